@@ -72,6 +72,8 @@ pub struct Seen {
     was_turned_away: AtomicBool,
     /// Those of the catalog's former servers that have no slot of ours any more.
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
+    /// When the source last answered a session that streamed.
+    streamed_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
 }
 
 impl Seen {

@@ -14,14 +14,20 @@
 //! | the slot is past the last commit, or sends that again | a restart |
 //!
 //! The last two can be misled, by a restore before the failover, or by somebody who moves the slot. So they count only
-//! if neither the WAL nor a landmark speaks against them.
+//! if neither the WAL nor a landmark speaks against them, and the timeline not for a decoder that comes too late for that WAL.
+
+use std::time::Duration;
 
 use freshet_types::{Lsn, SourcePosition};
 
+use super::last_commit::Sighting;
 use super::slot::Slot;
 use super::{Connection, in_time, landmark, last_commit, wal};
 use crate::translate::lineage::{Landmark, Lineage, Loss};
 use crate::{Interruption, Result};
+
+/// For a restore, new work, a failover and a checkpoint, all out of the sight of a decoder that keeps calling.
+const UNSEEN_RESTORE_TIME_MIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -57,14 +63,17 @@ pub(crate) async fn judge(
         return Ok(verdict);
     }
     let (commit, spare) = (position.last_commit, lineage.spare_landmark.as_ref());
-    match last_commit::look_for(slot, commit).await? {
-        Some(false) => return Ok(Verdict::Broken(Loss::Commits)),
-        Some(true) if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
+    let sighting = last_commit::look_for(slot, commit).await?;
+    match sighting {
+        Sighting::Replaced => return Ok(Verdict::Broken(Loss::Commits)),
+        Sighting::Found if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
         _ => {}
     }
     // The histories part before this.
     let missing = spare.map(|it| it.lsn).filter(|&lsn| found.spare_landmark == Some(false) && lsn <= position.passed);
-    if slot.timeline != position.timeline && missing.is_none() {
+    let is_recent = commit.end > spare.unwrap_or(&lineage.landmark).lsn;
+    let is_late = sighting == Sighting::Recycled && is_recent && !slot.has_streamed_within(UNSEEN_RESTORE_TIME_MIN);
+    if slot.timeline != position.timeline && missing.is_none() && !is_late {
         return Ok(Verdict::Continues);
     }
     // A slot is restored with its server, so it stands in WAL that both histories share. The physical WAL has a commit

@@ -62,6 +62,10 @@ impl SlotStatus {
         self.held_at.lock().is_some_and(|at| at > instant)
     }
 
+    pub fn held_at(&self) -> Option<Instant> {
+        *self.held_at.lock()
+    }
+
     pub fn note_lost(&self) {
         *self.held_at.lock() = None;
     }

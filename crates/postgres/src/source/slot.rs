@@ -86,6 +86,11 @@ impl<'a> Slot<'a> {
         }
     }
 
+    /// Whether this process has streamed from some server of the source within that time.
+    pub fn has_streamed_within(&self, time: Duration) -> bool {
+        self.source.seen.streamed_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
     pub fn reads_wal(&self) -> bool {
         self.source.reads_wal()
     }

@@ -49,13 +49,16 @@ impl Sender {
         Sender::start(connection, commands).await
     }
 
-    /// For a short read, which needs no reports. Returns the body of a CopyData.
-    pub(super) async fn next_message(&mut self) -> Result<Bytes> {
+    /// For a short read, which needs no reports. Returns the body of a CopyData, or `None` if the server lacks that WAL.
+    pub(super) async fn next_message(&mut self) -> Result<Option<Bytes>> {
+        const UNDEFINED_FILE: &str = "58P01";
         loop {
-            match self.connection.receive().await? {
-                (b'd', body) => return Ok(body),
-                (b'c' | b'C', _) => self.go_on().await?,
-                _ => {}
+            match self.connection.receive_or_refusal().await? {
+                Ok((b'd', body)) => return Ok(Some(body)),
+                Ok((b'c' | b'C', _)) => self.go_on().await?,
+                Ok(_) => {}
+                Err(refusal) if refusal.code == UNDEFINED_FILE => return Ok(None),
+                Err(refusal) => return Err(refusal.into()),
             }
         }
     }

@@ -128,14 +128,14 @@ async fn and_if_the_source_restarts_before_the_copy_is_whole() {
     assert_goes_on_answering(&trio).await;
 }
 
-/// The new timeline begins after all that was passed on, but in another history than ours. If the WAL is gone, it takes
-/// a landmark to show that, though commits never paused.
+/// The new timeline begins after all that was passed on, but in another history than ours. If the WAL is gone, a landmark
+/// shows that, though commits never paused. If they had no time to leave one, nobody can tell.
 #[tokio::test]
 async fn a_promotion_does_not_hide_a_restore_before_it() {
-    for is_wal_gone in [false, true] {
+    for (is_wal_gone, has_landmark) in [(false, false), (true, true), (true, false)] {
         let mut trio = Trio::start(ORDERS).await;
         let backup = trio.back_up().await;
-        if is_wal_gone {
+        if has_landmark {
             let source = trio.postgres.connect().await;
             let xid = &sql(&source, "INSERT INTO orders VALUES (-1) RETURNING pg_current_xact_id()").await[0];
             let flow = wait_for("the landmark", async || sql(&source, "UPDATE orders SET note = ''").await.pop());
@@ -155,6 +155,25 @@ async fn a_promotion_does_not_hide_a_restore_before_it() {
         let _job = begin_a_copy_behind_a_job(&mut trio).await;
         until_lost_order_is_withdrawn(&trio.replica).await;
     }
+}
+
+/// The decoder is paused only until the checkpoints are over.
+#[tokio::test]
+async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
+    let mut trio = Trio::start(ORDERS).await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.pause();
+    trio.postgres.crash();
+    trio.postgres.install("standby.signal", b"");
+    trio.postgres.restart().await;
+    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    drop_slots(&trio.postgres).await;
+    recycle_wal(&trio).await;
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.resume();
+    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    assert_goes_on_answering(&trio).await;
 }
 
 #[tokio::test]

@@ -255,6 +255,12 @@ impl Connection {
         self.receive_any().await.and_then(unless_error)
     }
 
+    /// For a caller who needs the SQLSTATE of an error.
+    pub(super) async fn receive_or_refusal(&mut self) -> Result<Result<(u8, Bytes), Refusal>> {
+        let (tag, body) = self.receive_any().await?;
+        Ok(if tag == b'E' { Err(Refusal::from_fields(&body)) } else { Ok((tag, body)) })
+    }
+
     async fn receive_any(&mut self) -> Result<(u8, Bytes)> {
         loop {
             if let Some(message) = self.buffered_any()? {

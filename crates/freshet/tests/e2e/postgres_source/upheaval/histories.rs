@@ -11,7 +11,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::fs;
-use std::mem::swap;
+use std::mem::{replace, swap};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,9 @@ const WRITERS: u64 = 2;
 const PAUSE: Duration = Duration::from_millis(5);
 /// Longer than the decoder waits before it leaves a landmark.
 const QUIET: Duration = Duration::from_millis(1300);
+/// The names of the WAL's files, without their timelines.
+const OLDEST_SEGMENT: &str = "SELECT min(right(name, 16)) FROM pg_ls_waldir() WHERE length(name) = 24";
+const CURRENT_SEGMENT: &str = "SELECT right(pg_walfile_name(pg_current_wal_lsn()), 16)";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Upheaval {
@@ -71,6 +74,8 @@ struct Cluster<'a> {
     primary: Postgres,
     standby: Postgres,
     dice: StdRng,
+    /// Of the WAL. The last commit that replicas show is no earlier.
+    shown_segment: String,
 }
 
 async fn play(mut primary: Postgres, decoders: u64) {
@@ -93,7 +98,8 @@ async fn play(mut primary: Postgres, decoders: u64) {
 
     let run = Run { states: states.into(), primary_url: primary.url().into(), is_quiet: false.into() };
     let urls = replicas.each_ref().map(Node::url);
-    let mut cluster = Cluster { run: &run, replicas, decoders, primary, standby, dice: dice(30) };
+    let mut cluster =
+        Cluster { run: &run, replicas, decoders, primary, standby, dice: dice(30), shown_segment: String::new() };
     let rounds = async {
         let deadline = Instant::now() + Duration::from_secs(60 * minutes.unwrap_or(0));
         for upheaval in UPHEAVALS {
@@ -152,8 +158,7 @@ async fn read(run: &Run, reader: usize, url: &str) {
 
 impl Cluster<'_> {
     async fn play_round(&mut self, upheavals: &[Upheaval]) {
-        let lines = ["has lost commits", "nothing proves", "the copy is whole"];
-        let (before, began) = (lines.map(|line| self.count_in_logs(line)), Instant::now());
+        let (before, began) = (self.count_setbacks(), Instant::now());
         let is_unseen = self.dice.random();
         println!("{upheavals:?}, {}", if is_unseen { "while no decoder runs" } else { "under a decoder" });
         for (place, &upheaval) in upheavals.iter().enumerate() {
@@ -180,17 +185,20 @@ impl Cluster<'_> {
         states.borrow_mut().forbid(&lost);
         self.commits_pass(10).await;
         sql(&job, "COMMIT").await;
+        let oldest = sql(&source, OLDEST_SEGMENT).await.remove(0);
+        let has_kept_wal = oldest <= replace(&mut self.shown_segment, sql(&source, CURRENT_SEGMENT).await.remove(0));
         let first_new = states.borrow().count();
         wait_for("the replicas to follow", async || states.borrow().have_all_reached(first_new).then_some(())).await;
 
-        let [losses, doubts, copies] = std::array::from_fn(|line| self.count_in_logs(lines[line]) - before[line]);
+        let after = self.count_setbacks();
+        let [losses, doubts, copies] = std::array::from_fn(|kind| after[kind] - before[kind]);
         let elapsed = began.elapsed();
         println!("  {} states lost; {losses} losses, {doubts} doubts and {copies} copies in {elapsed:.1?}", lost.len());
         let are_all = |kinds: &[Upheaval]| upheavals.iter().all(|upheaval| kinds.contains(upheaval));
         if are_all(&[Reconnect, Restart, LossOfSlot, Switchover]) {
             assert_eq!(losses, 0, "nothing was lost");
-            // A server that has restarted with no slot may have let go of the WAL that holds the last commit.
-            assert!(doubts == 0 || upheavals.len() > 1, "the replicas should have gone on answering");
+            let is_unprovable = !has_kept_wal && (upheavals.len() > 1 || upheavals == [Switchover]);
+            assert!(doubts == 0 || is_unprovable, "the replicas should have gone on answering");
         }
         if are_all(&[Reconnect, Restart]) {
             assert_eq!((doubts, copies), (0, 0));
@@ -291,7 +299,15 @@ impl Cluster<'_> {
         wait_for("commits", async || (count() >= target).then_some(())).await;
     }
 
-    fn count_in_logs(&self, line: &str) -> usize {
-        self.decoders.iter().map(|decoder| decoder.log().matches(line).count()).sum()
+    /// How often replicas were stopped for a loss, or for a doubt, and all tables were copied. A decoder that returns with
+    /// a stream from before an earlier loss may withdraw that, which stops no replica.
+    fn count_setbacks(&self) -> [usize; 3] {
+        let count = |nodes: &[Node], line| nodes.iter().map(|node| node.log().matches(line).count()).sum::<usize>();
+        let withdrawals = count(&self.replicas, "the source may have lost commits");
+        [
+            count(&self.decoders, "afresh, because the source has lost commits"),
+            count(&self.decoders, "afresh, because the source has restarted") + withdrawals,
+            count(&self.decoders, "the copy is whole"),
+        ]
     }
 }
