@@ -279,9 +279,6 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
         ended = prober::run(&env, &source, probes, &status.slot, holder) => ended,
         ended = following => ended,
     };
-    if matches!(*status.phase.lock(), Phase::Streaming) {
-        *source.seen.streamed_at.lock() = status.slot.held_at();
-    }
     let is_unreleased = *session.durable.borrow() == shown.position;
     loss.filter(|_| is_unreleased).inspect(|&loss| status.withdraw(shown.tip, loss));
     ended

@@ -116,6 +116,9 @@ impl Streaming<'_> {
                 translator.tables.commit_mirror(&mut translator.log, index.mirror, index.after);
                 let _ = index.committed.send(());
             }
+            if let Some(held_at) = session.status.slot.held_at() {
+                *session.source.seen.streamed_at.lock() = Some(held_at);
+            }
             proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;
