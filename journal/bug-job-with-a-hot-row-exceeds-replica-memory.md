@@ -11,5 +11,5 @@
   again, and a reader opens each only when it comes to it. No version of an open job is dropped.
 - **Test:** `a_job_that_keeps_updating_one_row_fits_a_replica` in `crates/freshet/tests/e2e/follower_memory.rs`. In the
   store's tests, `memory.rs` cuts such a job afterwards, and the model's smallest segments divide rows amid crashes.
-- **Peak:** 68 MiB for 17,500 updates, of 544 MB.
+- **Peak:** 68 MiB for 17,500 updates, and 87 for 70,000, of 544 MB.
 - **Cost:** A step still takes as long as its row has versions, and a node that is stopping waits for it.

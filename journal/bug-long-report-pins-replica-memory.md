@@ -13,5 +13,6 @@
 - **Test:** `an_open_snapshot_does_not_make_a_replica_grow_with_every_large_transaction` in
   `crates/freshet/tests/e2e/follower_memory.rs`. The store's model also runs with every transaction retired as early as it can
   be, and its `memory.rs` shows that the garbage goes in the end.
-- **Peak:** 109 MiB after 320 transactions that each wrote keys of 2 kB in 50 tables, and 115 after 1,280, of 160 MB.
+- **Peak:** 94 MiB after 40,000 transactions, and 97 after 160,000, of 160 MB. With keys of 2 kB in 50 tables, 109 MiB after
+  320 and 115 after 1,280.
 - **Cost:** A job in key order that is retired early is folded, and not trimmed. A [primary](bug-long-report-pins-primary-memory.md) still grows.

@@ -14,4 +14,5 @@
   store's model also runs with no memory to spare, and its `memory.rs` reads 30 layers in every way.
 - **Peak:** 271 MiB after 75 jobs, and 274 after 300, of 768 MB.
 - **Cost:** Until the vacuum has merged them, reports on that many segments are slower, since each page is decoded again for
-  every few rows. By default RocksDB has 19 MB less. Each overlapping segment still takes a few hundred bytes of a cursor.
+  every few rows. At worst, with 300 columns under the least budget, a count of 150,000 rows took 46 s on a very busy
+  machine. By default RocksDB has 19 MB less. Each overlapping segment still takes a few hundred bytes of a cursor.
