@@ -63,7 +63,7 @@ pub fn whole_row(shared: &Shared, versions: &mut VersionCursor, lsn: Lsn) -> Res
         }
         Assembled::TooLarge => {
             note_wide(ROW_BYTES_MAX);
-            Err(Fault::RowTooLarge)
+            Err(Fault::RowTooLarge { bytes_max: ROW_BYTES_MAX })
         }
         _ => Err(Fault::Inconsistent("no earlier version of a row has the value that an update left unchanged".into())),
     }

@@ -4,8 +4,6 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::change::ROW_BYTES_MAX;
-
 /// Bytes that do not decode. The caller knows where they came from, and turns this into a [`Fault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -38,8 +36,8 @@ pub enum Fault {
     Inconsistent(String),
 
     /// Only its readers fail. Each of its versions is within the limit, and together they are not.
-    #[error("updates have grown a row to over {} MB, which is more than a replica reads", ROW_BYTES_MAX >> 20)]
-    RowTooLarge,
+    #[error("updates have grown a row to over {} MB, which is more than a replica reads", bytes_max >> 20)]
+    RowTooLarge { bytes_max: usize },
 
     /// A peer will not or cannot serve us, or we it. The message names the next step.
     #[error("{0}")]

@@ -39,7 +39,7 @@ impl From<Fault> for SqlError {
         let state = match fault {
             Fault::Stopping => SqlState::ADMIN_SHUTDOWN,
             Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) => SqlState::DATA_CORRUPTED,
-            Fault::RowTooLarge => {
+            Fault::RowTooLarge { .. } => {
                 return SqlError::new(SqlState::OUT_OF_MEMORY, fault.to_string())
                     .with_hint("Shorten or delete the row at the source, or ask the source. Other keys can be read.");
             }
