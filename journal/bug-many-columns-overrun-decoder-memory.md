@@ -10,7 +10,7 @@
   standby at each change, decode it from one buffer. A fix would keep schemas on disk, and store and patch them table by table.
 - **Test:** `a_decoder_fits_behind_many_partitions_of_many_columns` and `a_decoder_fits_behind_a_quarter_of_a_million_columns` in
   `crates/freshet/tests/e2e/postgres_source/budgets.rs` pass. `a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns` is expected to fail.
-- **Cost:** A patch of the catalog has another layout in format 6. Each change of the catalog compresses all of it.
+- **Cost:** A patch of the catalog has another layout in format 6. The samples were not recorded again, as only a standby applies patches. Each change of the catalog compresses all of it.
 
 | Partitions of 100 columns, which gain one; peak in MiB under `--memory 256MB` | 1,000 | 4,000 |
 |---|---|---|

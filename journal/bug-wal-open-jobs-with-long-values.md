@@ -12,6 +12,8 @@
   `a_binary_copy_of_long_values_costs_no_copy_of_its_table` in `budgets.rs`.
 - **Cost:** Disk for those values, until their rows come.
 
-| Open jobs with a value of 1 MB; peak in MiB under `--memory 256MB` | 80 | 320 |
-|---|---|---|
-| `--read wal` | 78 | 111 |
+| Open jobs with a value of 1 MB; peak in MiB under `--memory 256MB` | 80 | 320 | 900 |
+|---|---|---|---|
+| `--read wal` | 78 | 111 | 123 |
+
+It levels off. What makes up the rise before that was not looked into; the queues behind the translator may hold as much.

@@ -193,6 +193,18 @@ fn a_control_file_holds_the_old_value_or_the_new() {
 }
 
 #[test]
+fn a_control_value_that_is_written_in_pieces_is_whole_or_leaves_the_old() {
+    World::run(0, async |world| {
+        let (machine, path) = (world.machine("a"), Path::new("control"));
+        let value = |version: u32| Vec::from_iter((0..300_000).map(|n| format!("{version} {n}")));
+        control::write(&machine.env(), path, &value(1)).unwrap();
+        machine.set_disk_capacity(Some(4_000_000));
+        assert!(control::write(&machine.env(), path, &value(2)).unwrap_err().is_full_disk());
+        assert!(control::read(&machine.env(), path).unwrap() == Some(value(1)));
+    });
+}
+
+#[test]
 fn a_control_value_that_was_read_after_a_kill_outlives_a_power_cut() {
     for seed in 0..200 {
         World::run(seed, async |world| {
