@@ -25,7 +25,7 @@ pub use control::{Control, Modes};
 pub use cursors::Named;
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
-pub use print::stored_text;
+pub use print::{printed, stored_text};
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
 use sqlparser::ast;
 pub use sqlparser::ast::{Expr, Statement};

@@ -11,7 +11,7 @@ use super::failover::follow;
 use super::promises::wait_for_answer;
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right, assert_right_or_refused, until_right_or_refused};
 use super::{Trio, decoder_at, source_with};
-use crate::harness::{Node, Shows, connect, expect_failure, output_of, sql};
+use crate::harness::{Node, connect, output_of, sql};
 
 #[tokio::test]
 async fn text_functions_count_and_hash_in_the_sources_encoding() {
@@ -183,12 +183,24 @@ async fn so_is_one_that_names_a_zone_by_an_abbreviation() {
     }
     assert_right_or_refused(&answers[..4]);
     assert_right(&answers[4..6]);
-    let is_computed = trio.run("SELECT current_setting('server_version_num')::int < 180000").await == ["t"];
-    let shows = if is_computed { Shows::Always } else { Shows::Sometimes };
-    expect_failure("generated-column-with-a-writers-abbreviation", shows, async {
-        assert_right_or_refused(&answers[6..])
-    })
+    assert_right_or_refused(&answers[6..]);
+}
+
+#[tokio::test]
+async fn a_zone_from_another_column_is_refused_only_in_rows_where_it_is_such_an_abbreviation() {
+    let table = "CREATE TABLE t (id int PRIMARY KEY, at timestamptz, zone text, shift interval,
+        a timestamp GENERATED ALWAYS AS (at AT TIME ZONE lower(zone)) STORED,
+        b timestamptz GENERATED ALWAYS AS (timezone(zone, at AT TIME ZONE shift)) STORED)";
+    let trio = Trio::start_with(table, &PGOUTPUT).await;
+    trio.run(
+        "SET timezone_abbreviations = 'Australia';
+         INSERT INTO t SELECT id, '2020-01-01 00:00Z', zone, '2 h' FROM unnest('{EST,Asia/Tokyo,PST,NULL}'::text[]) WITH ORDINALITY AS z (zone, id)",
+    )
     .await;
+    for column in ["a", "b"] {
+        assert_right_or_refused(&[Answers::to(&trio, &[&format!("SELECT {column} FROM t WHERE id = 1")]).await]);
+        assert_right(&[Answers::to(&trio, &[&format!("SELECT {column} FROM t WHERE id > 1 ORDER BY id")]).await]);
+    }
 }
 
 #[tokio::test]

@@ -87,8 +87,13 @@ async fn the_home_region_is_lost_and_a_far_replica_becomes_the_primary() {
     let mut behind = Node::replica(&[&decoder], &[]).await;
     let mut ahead = Node::replica(&[&decoder], &[]).await;
     assert!(behind.terminate().await.success());
-    execute(&url, BILLING).await;
-    Taken::one(&url).await.are_all_on(&chosen).await;
+    // On a busy machine the job may arrive in pieces that are each too small for a segment.
+    wait_for("a segment", async || {
+        execute(&url, BILLING).await;
+        Taken::one(&url).await.are_all_on(&chosen).await;
+        (chosen.status().await.disk.segments > 0).then_some(())
+    })
+    .await;
     until_its_spools_are_synced(&chosen).await;
     let _job = execute(&url, OPEN_JOB).await;
     let kept = Orders::start(&url).await.finish().await;

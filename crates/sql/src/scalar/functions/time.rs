@@ -40,6 +40,8 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("timezone", &[Interval, Timestamp], TimestampTz, |a| {
         fixed_zone(a)?.to_utc(a.integer(1)?).map(Value::Timestamp)
     }),
+    immutable("zone of a writer", &[Text], Text, zone_of_writer),
+    immutable("zone of a writer", &[Interval], Interval, |a| a.interval(0).map(Value::Interval)),
     immutable("extract", &[Text, TimestampTz], NUMERIC, |a| zoned_field(a).map(Value::Numeric)),
     immutable("extract", &[Text, Timestamp], NUMERIC, |a| time_field(a.text(0)?, a.integer(1)?).map(Value::Numeric)),
     immutable("extract", &[Text, Date], NUMERIC, |a| date_field(a.text(0)?, a.date(1)?.into()).map(Value::Numeric)),
@@ -187,6 +189,17 @@ fn date_part(a: Arguments<'_>, field: Numeric) -> SqlResult<Value> {
 pub(super) fn to_float(Numeric { digits, scale }: Numeric) -> f64 {
     let (unit, fraction) = (10_i128.pow(scale.into()), digits % if scale == 0 { 1 } else { 1_000_000 });
     ((digits - fraction) / unit) as f64 + fraction as f64 / unit as f64
+}
+
+/// Of the abbreviations that we know, PostgreSQL's own sets differ in these.
+fn zone_of_writer(a: Arguments<'_>) -> SqlResult<Value> {
+    let name = a.text(0)?;
+    if ["CST", "EST", "SAST"].iter().any(|it| it.eq_ignore_ascii_case(name)) {
+        return Err(SqlError::unsupported(format_args!("computing a stored generated column in the zone \"{name}\""))
+            .with_detail("The source does not send the column, and the zone depends on its writer's settings.")
+            .with_hint("Name the zone, as in America/New_York, or leave the column out of the query."));
+    }
+    Ok(Value::Text(name.into()))
 }
 
 fn zoned_field(a: Arguments<'_>) -> SqlResult<Numeric> {
