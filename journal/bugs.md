@@ -29,10 +29,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [After its own `ADD PRIMARY KEY`, a `REPEATABLE READ` transaction saw later commits and overwrote them](bug-add-primary-key-breaks-repeatable-read.md)
 - Fixed: [An old voter that was added to a restored group mixed the two histories](bug-old-voter-keeps-a-lost-commit.md)
 - Fixed: [A crash while a transaction with 16,384 or more cuts was being retired could lose a row](bug-retirement-cut-in-two.md)
-- **Open:** [Removed voters elected a second leader](bug-old-members-elect-a-second-leader.md)
-- **Open:** [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](bug-change-of-front-end-takes-a-subscribers-slot.md)
-- **Open:** [For a few seconds after the source's first large object, a dump succeeds without it](bug-dump-lacks-a-new-large-object.md)
-- **Open:** [Behind an emptied decoder, a lone voter on an old disk acknowledges writes though a replica is ahead](bug-emptied-decoder-hides-an-old-disk.md)
+- **Open:** [Removed voters that no other node reaches elect a second leader](bug-old-members-elect-a-second-leader.md)
+- Fixed: [After a change from `--read wal` to `pgoutput`, the decoder takes another subscriber's slot of its name](bug-change-of-front-end-takes-a-subscribers-slot.md)
+- Fixed: [For a few seconds after the source's first large object, a dump succeeds without it](bug-dump-lacks-a-new-large-object.md)
+- Fixed: [Behind an emptied decoder, a lone voter on an old disk acknowledged writes though a replica was ahead](bug-emptied-decoder-hides-an-old-disk.md)
+- Fixed: [A damaged voter that had led alone replaced its files with those of a removed voter](bug-damaged-lone-voter-copies-a-removed-one.md)
+- Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](bug-held-rows-push-out-the-keys-of-a-copy.md)
+- Fixed: [A slot that somebody had moved on hid a restore, for good](bug-moved-slot-hides-a-restore.md)
+- Fixed: [Voters that were all put back to one snapshot took writes, though their followers were ahead](bug-voters-on-one-snapshot-take-writes.md)
 
 ## Wrong answers
 
@@ -44,27 +48,27 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [`= ANY (ARRAY[…])` and `LIKE` found other rows of `citext` and `char`](bug-any-of-an-array-is-taken-for-in.md)
 - Fixed: [A random sample of groups had wrong counts and sums](bug-random-sample-moves-below-groups.md)
 - Fixed: [`verify` said that a replica agreed, having read another node](bug-verify-compares-another-node.md)
-- **Open:** [A restore of the source that lost only a migration went unnoticed](bug-restore-that-loses-only-a-migration-goes-unnoticed.md)
-- **Open:** [After a restore with no slot, replicas showed lost commits though the decoder had connected](bug-restored-source-lost-commits-still-shown.md)
-- **Open:** [After a restore that went back over 1 GB of WAL, replicas showed the lost commits for good](bug-restore-far-back-never-reaches-replicas.md)
-- **Open:** [Replicas showed lost commits while the new primary failed the server's check](bug-unfit-new-primary-leaves-lost-commits-shown.md)
-- **Open:** [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](bug-lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
-- **Open:** [A failover that lost commits went unnoticed while a copy of all tables was pending](bug-failover-during-a-pending-copy-hides-lost-commits.md)
-- **Open:** [With a decoder on each side of a cut, a replica went back to the old primary](bug-replica-goes-back-to-the-old-primary.md)
-- **Open:** [With `--read wal`, a database that was swapped back kept the other one's rows](bug-wal-database-swapped-back-keeps-the-others-rows.md)
-- **Open:** [An object that came and went between two readings of the catalog was never seen](bug-documented-short-lived-objects.md)
+- Fixed: [A restore of the source that lost only a migration went unnoticed](bug-restore-that-loses-only-a-migration-goes-unnoticed.md)
+- Fixed: [After a restore with no slot, replicas showed lost commits though the decoder had connected](bug-restored-source-lost-commits-still-shown.md)
+- Fixed: [After a restore that went back over 1 GB of WAL, replicas showed the lost commits for good](bug-restore-far-back-never-reaches-replicas.md)
+- Fixed: [Replicas showed lost commits while the new primary failed the server's check](bug-unfit-new-primary-leaves-lost-commits-shown.md)
+- Fixed: [Replicas showed lost commits for 30 s more if the active decoder was lost with the primary](bug-lossy-failover-with-a-decoder-lost-shows-lost-commits.md)
+- Fixed: [A failover that lost commits went unnoticed while a copy of all tables was pending](bug-failover-during-a-pending-copy-hides-lost-commits.md)
+- Fixed: [With a decoder on each side of a cut, a replica went back to the old primary](bug-replica-goes-back-to-the-old-primary.md)
+- Fixed: [With `--read wal`, a database that was swapped back kept the other one's rows](bug-wal-database-swapped-back-keeps-the-others-rows.md)
+- Fixed: [An object that came and went between two readings of the catalog was never seen](bug-documented-short-lived-objects.md)
 - Fixed: [Text functions were computed as UTF-8, whatever the source's encoding](bug-other-encodings-give-wrong-text-functions.md)
-- **Open:** [A view read the wrong column just after a migration](bug-view-reads-the-wrong-column.md)
-- **Open:** [A view kept the text that it had while two names were swapped](bug-view-keeps-the-text-of-a-passing-name.md)
-- **Open:** [While a replica caught up, a cast to an enum used the labels of a later commit](bug-cast-uses-labels-from-the-future.md)
+- Fixed: [A view read the wrong column just after a migration](bug-view-reads-the-wrong-column.md)
+- Fixed: [A view kept the text that it had while two names were swapped](bug-view-keeps-the-text-of-a-passing-name.md)
+- Fixed: [While a replica caught up, a cast to an enum used the labels of a later commit](bug-cast-uses-labels-from-the-future.md)
 - Fixed: [Values of `regconfig` were shown under another name, and a deleted row stayed](bug-regconfig-values-go-wrong.md)
 - Fixed: [A materialized view did not hide a view of its name](bug-materialized-view-does-not-hide-a-view.md)
-- **Open:** [A change of `lc_monetary` left old rows as they were](bug-lc-monetary-change-leaves-old-rows.md)
+- Fixed: [A change of `lc_monetary` left old rows as they were](bug-lc-monetary-change-leaves-old-rows.md)
 - Fixed: [A column of an unfollowed table's row type kept a dropped field](bug-row-type-of-unfollowed-table.md)
-- **Open:** [A generated column was computed without its writer's settings](bug-generated-column-depends-on-writers-settings.md)
-- **Open:** [The mirror misprinted a view, and missed new roles](bug-mirror-gives-wrong-catalog-answers.md)
-- **Open:** [During a migration, `pg_class` was older than the tables in the same statement](bug-catalog-older-than-the-tables-it-is-read-with.md)
-- **Open:** [The source's own `==`, `count` and `date` were taken for built-in ones](bug-source-definitions-go-unnoticed.md)
+- Fixed: [A generated column was computed without its writer's settings](bug-generated-column-depends-on-writers-settings.md)
+- Fixed: [The mirror misprinted a view, and missed new roles](bug-mirror-gives-wrong-catalog-answers.md)
+- Fixed: [During a migration, `pg_class` was older than the tables in the same statement](bug-catalog-older-than-the-tables-it-is-read-with.md)
+- Fixed: [The source's own `==`, `count` and `date` were taken for built-in ones](bug-source-definitions-go-unnoticed.md)
 - Fixed: [After a rollback, a session saw less than it had just seen](bug-session-goes-back-after-rollback.md)
 - Fixed: [A literal default was read again by each session that inserts](bug-own-defaults-are-read-again.md)
 - Fixed: [A write's subquery took an inner table for the written row's column of the same name](bug-subquery-takes-a-table-for-the-rows-column.md)
@@ -80,17 +84,32 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [`random()` was drawn twice where the binder copies an operand](bug-random-is-drawn-twice.md)
 - Fixed: [`(SELECT … LIMIT n) ORDER BY x` limited before it sorted](bug-order-by-after-a-limit-in-parentheses.md)
 - Fixed: [`GROUP BY (name)` took the output's name before the column's](bug-group-by-a-name-in-parentheses.md)
-- **Open:** [An inner `USING` or `NATURAL` join showed the wrong side's value](bug-join-using-shows-the-wrong-side.md)
+- Fixed: [An inner `USING` or `NATURAL` join showed the wrong side's value](bug-join-using-shows-the-wrong-side.md)
 - Fixed: [`GREATEST` and `LEAST` of `char(n)` compared the padding](bug-greatest-of-char-compares-the-padding.md)
-- **Open:** [Eighteen rare forms gave another answer than the source's](bug-small-differences.md)
-- **Open:** [Guarded expressions failed, with an error that blamed the data](bug-guarded-expressions-fail.md)
+- Fixed: [Eighteen rare forms gave another answer than the source's](bug-small-differences.md)
+- Fixed: [Guarded expressions failed, with an error that blamed the data](bug-guarded-expressions-fail.md)
 - Fixed: [`verify` said "agrees" having compared nothing](bug-documented-verify-passes-unread-tables.md)
 - Fixed: [`verify` condemned sound replicas once the table that a `regclass` names was renamed](bug-verify-condemns-a-sound-replica.md)
 - Fixed: [A voter that had stopped taking the log was called healthy and spare](bug-stuck-voter-counts-as-spare.md)
-- **Open:** [`source check` passed sources that the decoder cannot follow](bug-check-passes-what-cannot-start.md)
+- Fixed: [`source check` passed sources that the decoder cannot follow](bug-check-passes-what-cannot-start.md)
 - **Open:** [After a restore of the source, replicas showed lost commits until a decoder connected](bug-documented-lost-commits-after-restore.md)
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](bug-oid-outgrows-32-bits.md)
 - Fixed: [A select list could not begin with a column named `top`](bug-top-is-taken-for-a-keyword.md)
+- Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](bug-array-of-names-is-not-cut.md)
+- **Open:** [Text that was cast to `name` was sorted by its bytes](bug-cast-to-name-takes-the-c-collation.md)
+- Fixed: [`COMMIT AND CHAIN` gave an error for a commit that had taken effect](bug-commit-and-chain-denies-a-commit.md)
+- Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](bug-generated-column-with-a-writers-abbreviation.md)
+- Fixed: [A join's condition did not guard its subqueries](bug-join-condition-guards-no-subquery.md)
+- Fixed: [A hand-over that arrived late elected a leader within the old one's lease](bug-late-hand-over-ends-a-lease.md)
+- Fixed: [A literal beside an array of a domain was not rounded](bug-literal-beside-an-array-of-a-domain.md)
+- Fixed: [A long text was cut to a `name` by the bytes of UTF-8, whatever the source's encoding](bug-long-names-ignore-the-encoding.md)
+- Fixed: [`ON CONFLICT` straight after a select list was a syntax error](bug-on-conflict-after-a-select-list.md)
+- Fixed: [A promotion hid a restore that came before it](bug-promotion-hides-a-restore.md)
+- Fixed: [A restored server that allowed no sender left lost commits showing](bug-server-with-no-sender-hides-a-restore.md)
+- Fixed: [A `FOR UPDATE` portal that locks step by step tested each row twice](bug-stepping-portal-tests-rows-twice.md)
+- **Open:** [A subquery failed for a row that a later step drops](bug-subquery-fails-for-a-row-that-is-dropped.md)
+- Fixed: [`voters remove` of a voter's other name succeeded, and removed nothing](bug-voters-remove-by-another-name.md)
+- Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](bug-wait-for-lsn-between-two-restores.md)
 
 ## Security
 
@@ -101,13 +120,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A standby decoder with other flags sent excluded columns and tables](bug-standby-decoder-sends-excluded-columns.md)
 - Fixed: [The source's password went to an impostor in spite of `channel_binding=require`](bug-source-channel-binding-ignored.md)
 - Fixed: [A view was stored as other SQL than it was given](bug-view-text-is-not-what-was-given.md)
-- **Open:** [On Freshet's own primary, a listed view cannot hide rows](bug-listed-view-leaks-hidden-rows.md)
+- Fixed: [On Freshet's own primary, a listed view could not hide rows](bug-listed-view-leaks-hidden-rows.md)
 - Fixed: [A decoder that lost its disk sent a column that was being kept off](bug-lost-decoder-disk-forgets-a-kept-off-column.md)
 - Fixed: [A catalog that the source has closed stays open on replicas](bug-revoked-catalog-stays-readable.md)
 - Fixed: [A mistake in the `--config` file prints the source's password](bug-bad-config-prints-the-password.md)
 - Fixed: [`sslmode=prefer` is accepted, and never tries TLS](bug-sslmode-prefer-never-tries-tls.md)
-- **Open:** [A decoder on a new disk sends what was kept off, if no replica tells it in time](bug-new-decoder-disk-with-no-replica-forgets-protections.md)
+- Fixed: [A decoder on a new disk sends what was kept off, if no replica tells it in time](bug-new-decoder-disk-with-no-replica-forgets-protections.md)
 - **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, with the decoder's rights](bug-planning-a-copy-runs-a-users-function.md)
+- Fixed: [A superuser's decoder passed by the source's event triggers](bug-decoder-passes-by-event-triggers.md)
+- Fixed: [A decoder on a new disk sent an excluded column that had been renamed](bug-new-disk-sends-a-renamed-column.md)
+- Fixed: [A select list was computed for rows that a view hides, and its error quoted them](bug-projection-sees-dropped-rows.md)
+- Fixed: [The cap on WAL wiped out the sign that something had been kept off the replicas](bug-wal-cap-wipes-the-trace-of-a-protection.md)
 
 ## Harm to the source
 
@@ -115,15 +138,21 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A copy deadlocked with a migration and a concurrent index, at times for good](bug-copy-deadlock-goes-undetected.md)
 - Fixed: [`VACUUM FULL` deadlocked with the mirror for 30 s](bug-vacuum-full-deadlocks-with-the-decoder.md)
 - Fixed: [A planned switchover left our slot on the old primary, which kept all WAL for ever](bug-switchover-leaves-the-slot-on-the-old-primary.md)
-- **Open:** [With `--read wal`, a slot is left behind when the database is swapped for another, and keeps WAL for ever](bug-wal-slot-left-by-a-renamed-database.md)
-- **Open:** [`pg_restore --clean` into the source fails because of the decoder](bug-restore-into-the-source-fails.md)
-- **Open:** [A common event trigger blocks the publication, and updates on the source fail for ever](bug-event-trigger-blocks-the-publication.md)
+- Fixed: [With `--read wal`, a slot is left behind when the database is swapped for another, and keeps WAL for ever](bug-wal-slot-left-by-a-renamed-database.md)
+- Fixed: [`pg_restore --clean` into the source failed because of the decoder](bug-restore-into-the-source-fails.md)
+- Fixed: [A common event trigger blocked the publication, and updates on the source failed for ever](bug-event-trigger-blocks-the-publication.md)
 - Fixed: [A fresh copy of all tables can deadlock with a migration that drops tables](bug-fresh-copy-deadlocks-with-a-migration.md)
 - Fixed: [A decoder that is paused as it reads the catalog keeps its locks on the source](bug-paused-decoder-keeps-mirror-locks.md)
-- **Open:** [Updates failed on the source while a published table had no identity](bug-updates-fail-while-index-is-built.md)
-- **Open:** [`SET UNLOGGED` and `SET EXPRESSION` failed on a followed table](bug-documented-set-unlogged-fails.md)
-- **Open:** [A decoder on an empty disk that changes to `--read wal` leaves its logical slot behind](bug-change-of-front-end-leaves-our-slot.md)
-- **Open:** [Our slot stays on an old primary that the URL no longer reaches, and that keeps all WAL](bug-moved-address-leaves-the-slot-behind.md)
+- **Open:** [Updates fail on the source while a published table has no identity, unless a superuser has installed our triggers](bug-updates-fail-while-index-is-built.md)
+- **Open:** [`SET UNLOGGED` and `SET EXPRESSION` fail on a followed table, unless a superuser has installed our triggers](bug-documented-set-unlogged-fails.md)
+- Fixed: [A decoder on an empty disk that changes to `--read wal` leaves its logical slot behind](bug-change-of-front-end-leaves-our-slot.md)
+- Fixed: [Our slot stays on an old primary that the URL no longer reaches, and that keeps all WAL](bug-moved-address-leaves-the-slot-behind.md)
+- **Open:** [An event trigger can keep a table that has lost its key in the publication, where its updates fail](bug-event-trigger-keeps-a-keyless-table-published.md)
+- Fixed: [With `pgoutput`, the slot of a renamed database kept WAL without a cap](bug-logical-slot-of-a-renamed-database-has-no-cap.md)
+- Fixed: [With the optional triggers, every `ALTER TABLE` failed in a session with `standard_conforming_strings = off`](bug-optional-triggers-fail-every-alter-table.md)
+- Fixed: [A decoder that was paused as it began a copy kept its locks on system catalogs](bug-paused-decoder-locks-catalogs-in-a-copy.md)
+- **Open:** [A restore without `--clean` fails on the publication of a decoder that is already there](bug-restore-meets-our-publication.md)
+- Fixed: [A slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-our-slot-past-the-cap.md)
 
 ## Crashes and hangs
 
@@ -134,23 +163,23 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A job that fills a follower's disk stops it for good, even once it is rolled back](bug-rolled-back-job-leaves-replica-full-for-good.md)
 - Fixed: [With `--read wal`, one commit record of over 17 MB stops the decoder for good](bug-wal-huge-commit-record.md)
 - Fixed: [With `--read wal`, about one copy of all tables in 500 leaves the decoder reconnecting for ever](bug-wal-slot-begins-inside-a-record.md)
-- **Open:** [A table whose loaders' batches overlap is never copied](bug-copy-starves-beside-overlapping-loaders.md)
-- **Open:** [With a standby as the source, a busy table is never copied](bug-standby-copy-restarts-for-ever.md)
-- **Open:** [A reconnect can be taken for lost commits, and all tables are refused and copied](bug-restart-taken-for-lost-commits.md)
-- **Open:** [A replica with an empty store stops for good when its decoder returns with an old disk](bug-empty-replica-stops-for-good-on-another-history.md)
-- **Open:** [A replica that is too far behind refuses every base backup once its decoder returns with an old disk](bug-outdated-replica-refuses-every-base-backup.md)
-- **Open:** [A standby decoder on a lost history counts as in sync, and then displaces the good stream](bug-standby-on-a-lost-history-counts-as-in-sync.md)
-- **Open:** [A takeover during a copy of all tables waits 30 s](bug-takeover-during-a-whole-copy-waits-30-s.md)
-- **Open:** [Some 300,000 columns in the source's tables stop the decoder](bug-large-catalog-stops-the-decoder.md)
+- Fixed: [A table whose loaders' batches overlap is never copied](bug-copy-starves-beside-overlapping-loaders.md)
+- Fixed: [With a standby as the source, a busy table is never copied](bug-standby-copy-restarts-for-ever.md)
+- Fixed: [A reconnect can be taken for lost commits, and all tables are refused and copied](bug-restart-taken-for-lost-commits.md)
+- Fixed: [A replica with an empty store stops for good when its decoder returns with an old disk](bug-empty-replica-stops-for-good-on-another-history.md)
+- Fixed: [A replica that is too far behind refuses every base backup once its decoder returns with an old disk](bug-outdated-replica-refuses-every-base-backup.md)
+- Fixed: [A standby decoder on a lost history counts as in sync, and then displaces the good stream](bug-standby-on-a-lost-history-counts-as-in-sync.md)
+- Fixed: [A takeover during a copy of all tables waits 30 s](bug-takeover-during-a-whole-copy-waits-30-s.md)
+- Fixed: [Some 300,000 columns in the source's tables stop the decoder](bug-large-catalog-stops-the-decoder.md)
 - Fixed: [Any user's huge comment has all tables copied again and again](bug-huge-comment-stops-every-table.md)
 - Fixed: [In a SQL_ASCII database, a default that is not UTF-8 stops every table](bug-bad-byte-in-catalog-stops-every-table.md)
 - Fixed: [A generated column that uses `tableoid` stops every table](bug-generated-tableoid-stops-every-table.md)
 - Fixed: [With `standard_conforming_strings = off` on the source, the decoder never connects again](bug-nonstandard-strings-stop-the-decoder.md)
 - Fixed: [With `quote_all_identifiers = on`, a table with a generated column is never copied](bug-quoted-identifiers-copy-never-ends.md)
-- **Open:** [A second cluster with the same slot name takes the first one's slot at its next restart](bug-second-cluster-takes-the-slot.md)
-- **Open:** [Any user of the source can lock the decoder out](bug-any-source-user-locks-decoder-out.md)
+- Fixed: [A second cluster with the same slot name takes the first one's slot at its next restart](bug-second-cluster-takes-the-slot.md)
+- Fixed: [Any user of the source can lock the decoder out](bug-any-source-user-locks-decoder-out.md)
 - Fixed: [A thread that cannot start is dropped, and the node hangs for good](bug-failed-thread-start-hangs-the-node.md)
-- **Open:** [A founder that is damaged before anyone has copied it stops the group](bug-founder-damaged-early-stops-the-group.md)
+- Fixed: [A founder that was damaged before anyone had copied it stopped the group](bug-founder-damaged-early-stops-the-group.md)
 - Fixed: [Many columns of a large enum make the decoder panic, at every start](bug-large-enum-kills-the-decoder.md)
 - Fixed: [A long chain of `UNPIVOT` overflowed the stack, and the node aborted](bug-deep-from-item-overflows-stack.md)
 - Fixed: [A SELECT from nested views overflowed the stack, and the replica aborted](bug-nested-views-overflow-the-stack.md)
@@ -158,50 +187,69 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A leader whose disk is out of inodes halts](bug-no-inodes-halts-the-leader.md)
 - Fixed: [A damaged `role` file, or a missing spool file, stopped a node at every start](bug-damaged-directory-stops-the-node.md)
 - Fixed: [`CREATE TABLE IF NOT EXISTS` beside a job stopped all the table's writers](bug-create-if-not-exists-stops-writers.md)
-- **Open:** [A cancelled window goes on computing, and holds up other users' reports](bug-cancelled-report-blocks-the-next.md)
-- **Open:** [Planning nested scalar subqueries takes exponential time, and cannot be cancelled](bug-planning-never-ends.md)
-- **Open:** [Two long statements that wait for a row stop other tables' writers](bug-long-statements-of-jobs-stop-other-writers.md)
-- **Open:** [Writers that wait for a wide row hold up all reads of other wide rows](bug-lock-waiters-block-reads-of-wide-rows.md)
-- **Open:** [A session with a cursor `WITH HOLD` on wide rows waits for itself](bug-held-cursor-blocks-its-own-session.md)
-- **Open:** [Two half-sent messages hold up every long statement on a node](bug-half-sent-message-blocks-writers.md)
-- **Open:** [One session's prepared statements refuse every login](bug-prepared-statements-lock-out-logins.md)
-- **Open:** [Some statements ignore `statement_timeout` and `pg_terminate_backend`](bug-statements-that-cannot-be-stopped.md)
+- Fixed: [A cancelled window goes on computing, and holds up other users' reports](bug-cancelled-report-blocks-the-next.md)
+- Fixed: [Planning nested scalar subqueries takes exponential time, and cannot be cancelled](bug-planning-never-ends.md)
+- Fixed: [Two long statements that wait for a row stop other tables' writers](bug-long-statements-of-jobs-stop-other-writers.md)
+- Fixed: [Writers that wait for a wide row hold up all reads of other wide rows](bug-lock-waiters-block-reads-of-wide-rows.md)
+- Fixed: [A session with a cursor `WITH HOLD` on wide rows waits for itself](bug-held-cursor-blocks-its-own-session.md)
+- Fixed: [Two half-sent messages hold up every long statement on a node](bug-half-sent-message-blocks-writers.md)
+- Fixed: [One session's prepared statements refuse every login](bug-prepared-statements-lock-out-logins.md)
+- Fixed: [Some statements ignore `statement_timeout` and `pg_terminate_backend`](bug-statements-that-cannot-be-stopped.md)
 - Fixed: [After a schema is renamed, its collations are refused until the next day](bug-renamed-schema-loses-its-collations.md)
-- **Open:** [A prepared statement fails for good after a change of type and a new label](bug-prepared-statement-stops-following-labels.md)
-- **Open:** [A wide row, or a burst of commits, on a thin link between voters deposes the leader](bug-wide-row-deposes-the-leader.md)
-- **Open:** [The advised URL ends a COPY that waits for two seconds](bug-printed-url-drops-a-waiting-copy.md)
+- Fixed: [A prepared statement fails for good after a change of type and a new label](bug-prepared-statement-stops-following-labels.md)
+- Fixed: [A wide row, or a burst of commits, on a thin link between voters deposed the leader](bug-wide-row-deposes-the-leader.md)
+- Fixed: [The advised URL ends a COPY that waits for two seconds](bug-printed-url-drops-a-waiting-copy.md)
 - Fixed: [`freshet restore` refuses a voter that has just taken a base backup](bug-restore-refuses-a-refilled-voter.md)
 - Fixed: [`cluster down` on a copy of a cluster's directory stops the original](bug-down-on-a-copy-stops-the-original.md)
 - Fixed: [A voter that lost its disk while it removed the only other stopped for good, though that one had everything](bug-emptied-voter-is-taken-for-alone.md)
-- **Open:** [In an EUC database, a default with no Unicode equivalent stops every table](bug-euc-default-stops-every-table.md)
-- **Open:** [Dozens of tables with a huge enum, made or altered at once, make the decoder panic](bug-many-large-definitions-kill-the-decoder.md)
-- **Open:** [A replica refuses queries while it replaces a store that is only behind](bug-replica-refuses-while-it-replaces-its-store.md)
-- **Open:** [A rollback to a savepoint ends a `FOR UPDATE` portal that was bound before it](bug-rollback-ends-an-older-locking-portal.md)
-- **Open:** [A job that uses up a follower's quota to the last byte stops it, even once it is rolled back](bug-rolled-back-job-leaves-a-quota-used-up.md)
-- **Open:** [A job that fills the disk of a decoder of PostgreSQL stops it for good, even once it is rolled back](bug-rolled-back-job-leaves-postgres-decoder-full.md)
+- Fixed: [In an EUC database, a default with no Unicode equivalent stops every table](bug-euc-default-stops-every-table.md)
+- Fixed: [Dozens of tables with a huge enum, made or altered at once, make the decoder panic](bug-many-large-definitions-kill-the-decoder.md)
+- Fixed: [A replica refused queries while it replaced a store that was only behind](bug-replica-refuses-while-it-replaces-its-store.md)
+- Fixed: [A rollback to a savepoint ends a `FOR UPDATE` portal that was bound before it](bug-rollback-ends-an-older-locking-portal.md)
+- Fixed: [A job that uses up a follower's quota to the last byte stops it, even once it is rolled back](bug-rolled-back-job-leaves-a-quota-used-up.md)
+- Fixed: [A job that fills the disk of a decoder of PostgreSQL stops it for good, even once it is rolled back](bug-rolled-back-job-leaves-postgres-decoder-full.md)
 - Fixed: [A node that was started over its quota halted, where a running one waits for room](bug-start-over-a-quota-halts.md)
+- Fixed: [`CREATE TABLE IF NOT EXISTS` could wait for a job on a table that had only just been made](bug-create-waits-for-a-job-on-a-new-table.md)
+- Fixed: [On a replica, a flushed `REPEATABLE READ` portal got `40001` where it could have waited](bug-flushed-portal-does-not-wait-for-its-table.md)
+- **Open:** [Behind dozens of tables with a huge enum, a second decoder can never stand by](bug-large-catalog-stops-the-standby-decoder.md)
+- Fixed: [`voters add` blamed the only voter's list, which was right](bug-learner-refuses-a-newcomer.md)
+- Fixed: [A query with more than 128 joins in a chain never ended](bug-long-chain-of-joins-never-ends.md)
+- Fixed: [Replicas stopped answering if the source lost the slot and restarted, though it had lost no commit](bug-lost-slot-and-a-restart-stop-replicas.md)
+- Fixed: [`status` did not say what the mirror lacked, nor that it failed](bug-mirror-trouble-has-no-reason.md)
+- **Open:** [A decoder that is paused before it streams keeps the slot from its standby](bug-paused-decoder-keeps-the-slot-in-a-copy.md)
+- Fixed: [`pg_restore --clean --no-comments` into the source stopped the decoder](bug-restore-without-comments-stops-the-decoder.md)
+- Fixed: [A replica of a restored copy stopped the group that the copy was taken from](bug-restored-copy-stops-the-group.md)
+- Fixed: [A voter that had asked the wrong voters stopped for good, though its group had lost nothing](bug-returning-voter-stops-for-good.md)
+- **Open:** [A job that fills a node's disk within a savepoint stops it, even once that is rolled back and the rest has committed](bug-rollback-to-a-savepoint-leaves-a-node-full.md)
+- **Open:** [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](bug-waiters-with-wide-values-block-reads.md)
+- Fixed: [What a waiting session took from its client could fill the disk for everybody](bug-waiting-input-takes-the-reserve.md)
 
 ## Memory and delay
 
-- **Open:** [A job that updates one row many times is held whole in a replica's memory](bug-job-with-a-hot-row-exceeds-replica-memory.md)
-- **Open:** [After many concurrent jobs, plain reports take a replica over its budget](bug-overlapping-segments-exceed-replica-memory.md)
-- **Open:** [Loading a table with many optional columns takes a replica over its budget](bug-sparse-columns-exceed-replica-memory.md)
-- **Open:** [A row that grows a column at a time takes a replica far beyond its memory](bug-row-grown-by-updates-overruns-replica.md)
-- **Open:** [One open snapshot makes a replica's memory grow with every large transaction](bug-long-report-pins-replica-memory.md)
-- **Open:** [After `ADD COLUMN` with a long default, one report takes a replica over its budget](bug-long-default-exceeds-replica-memory.md)
-- **Open:** [Many open jobs with wide rows take the decoder beyond `--memory`](bug-open-jobs-with-wide-rows-exceed-memory.md)
-- **Open:** [The decoder's memory grows with a job's subtransactions](bug-wal-savepoints-exceed-memory.md)
+- Fixed: [A job that updates one row many times is held whole in a replica's memory](bug-job-with-a-hot-row-exceeds-replica-memory.md)
+- Fixed: [After many concurrent jobs, plain reports take a replica over its budget](bug-overlapping-segments-exceed-replica-memory.md)
+- Fixed: [Loading a table with many optional columns takes a replica over its budget](bug-sparse-columns-exceed-replica-memory.md)
+- Fixed: [A row that grows a column at a time takes a replica far beyond its memory](bug-row-grown-by-updates-overruns-replica.md)
+- Fixed: [One open snapshot makes a replica's memory grow with every large transaction](bug-long-report-pins-replica-memory.md)
+- Fixed: [After `ADD COLUMN` with a long default, one report takes a replica over its budget](bug-long-default-exceeds-replica-memory.md)
+- Fixed: [Many open jobs with wide rows take the decoder beyond `--memory`](bug-open-jobs-with-wide-rows-exceed-memory.md)
+- Fixed: [The decoder's memory grows with a job's subtransactions](bug-wal-savepoints-exceed-memory.md)
 - **Open:** [Many partitions of many columns take the decoder beyond `--memory`](bug-many-columns-overrun-decoder-memory.md)
-- **Open:** [Copying rows of 15 MB takes the decoder beyond `--memory`](bug-wide-rows-overrun-decoder-memory.md)
-- **Open:** [Behind PostgreSQL, the decoder's buffers ignore `--memory`](bug-postgres-decoder-exceeds-least-memory.md)
+- Fixed: [Copying rows of 15 MB takes the decoder beyond `--memory`](bug-wide-rows-overrun-decoder-memory.md)
+- Fixed: [Behind PostgreSQL, the decoder's buffers ignore `--memory`](bug-postgres-decoder-exceeds-least-memory.md)
 - **Open:** [Each retained spool costs a kilobyte of memory that nothing counts](bug-retained-spools-exceed-decoder-memory.md)
 - **Open:** [Wide rows take decoders and replicas over their memory](bug-wide-rows-exceed-follower-memory.md)
 - **Open:** [Each new label keeps a copy of its whole enum, for ever](bug-every-new-label-keeps-a-copy-of-its-enum.md)
-- **Open:** [Planning takes gigabytes outside any budget](bug-planning-takes-all-memory.md)
+- Fixed: [Planning takes gigabytes outside any budget](bug-planning-takes-all-memory.md)
 - **Open:** [One read-only session takes memory without bound](bug-one-session-exceeds-memory.md)
 - **Open:** [A primary goes far over `--memory` with a few ordinary sessions](bug-primary-memory-outside-the-budget.md)
-- **Open:** [With `--read wal`, open jobs with long values make their table refuse queries](bug-wal-open-jobs-with-long-values.md)
-- **Open:** [With `--read wal`, another database's commit that waits for a standby holds up all of ours](bug-wal-other-database-holds-commits-up.md)
+- Fixed: [With `--read wal`, open jobs with long values make their table refuse queries](bug-wal-open-jobs-with-long-values.md)
+- Fixed: [With `--read wal`, another database's commit that waits for a standby holds up all of ours](bug-wal-other-database-holds-commits-up.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](bug-reconnect-makes-small-commits-wait.md)
 - **Open:** [A long default made PostgreSQL's sender fail, so that jobs were not streamed](bug-long-default-ends-streaming.md)
 - **Open:** [With 300 open jobs, two leaders held 292 and 286 MB of `--memory 256MB`](bug-many-jobs-take-a-leader-over-its-budget.md)
+- **Open:** [With `pgoutput`, migrations that never pause can hold replicas back until they end](bug-endless-migrations-hold-replicas-back.md)
+- **Open:** [Hundreds of bulk writes that wait for a lock take a primary over `--memory`](bug-lock-waiters-keep-their-batches.md)
+- Fixed: [Statements that waited for a lock kept wide rows that no budget counted](bug-lock-waiters-keep-wide-rows.md)
+- **Open:** [One open snapshot makes a primary's memory grow with every large transaction](bug-long-report-pins-primary-memory.md)
+- Fixed: [Replicas showed nothing new while temporary tables were being made](bug-temporary-tables-stop-replicas.md)
