@@ -25,6 +25,10 @@ use crate::layout::{self, Stored, TABLE_BYTES, Target};
 use crate::shared::{Shared, VersionCursor};
 use crate::transactions::VersionStatus;
 
+const UNMEASURED_BYTES_MAX: usize = 1 << 20;
+/// What a value takes the place of.
+const NULL_BYTES: usize = 1;
+
 pub enum Assembled {
     Whole(Vec<u8>),
     /// The rest is under another key, where this cursor was not to go.
@@ -70,14 +74,36 @@ pub fn whole_row(shared: &Shared, versions: &mut VersionCursor, lsn: Lsn) -> Res
 }
 
 /// Goes down from the version that the cursor is at, through those committed by `lsn`.
+/// A row that is being made of several long values is measured first, so that one that is too large takes no memory.
 pub fn assemble(versions: &mut VersionCursor, lsn: Lsn, follows_moves: bool) -> Result<Assembled, Fault> {
-    let mut assembler = None::<RowAssembler>;
+    let Some(newest) = versions.cursor.entry()?.map(|(key, _)| key.to_vec()) else { return Ok(Assembled::Lost) };
+    match assemble_within(versions, lsn, follows_moves, UNMEASURED_BYTES_MAX)? {
+        Assembled::TooLarge => versions.cursor.seek(&newest),
+        outcome => return Ok(outcome),
+    }
+    match measure(versions, lsn, follows_moves)? {
+        Assembled::Whole(_) => versions.cursor.seek(&newest),
+        outcome => return Ok(outcome),
+    }
+    assemble_within(versions, lsn, follows_moves, ROW_BYTES_MAX)
+}
+
+/// Gives up on a row that weighs more than `lacking_bytes_max` and would still lack a value.
+fn assemble_within(
+    versions: &mut VersionCursor,
+    lsn: Lsn,
+    follows_moves: bool,
+    lacking_bytes_max: usize,
+) -> Result<Assembled, Fault> {
+    let (mut assembler, mut lacking) = (None::<RowAssembler>, Vec::new());
     walk(versions, lsn, follows_moves, |partial| {
         match &mut assembler {
-            None => assembler = Some(RowAssembler::new(partial)),
+            None => (lacking, assembler) = (partial.unchanged.clone(), Some(RowAssembler::new(partial))),
             Some(assembler) => {
-                let may_be_too_large = assembler.bytes() + partial.row.len() > ROW_BYTES_MAX;
-                if may_be_too_large && assembler.bytes_with(&partial).is_ok_and(|bytes| bytes > ROW_BYTES_MAX) {
+                lacking.retain(|place| partial.unchanged.contains(place));
+                let bytes_max = if lacking.is_empty() { ROW_BYTES_MAX } else { lacking_bytes_max };
+                let may_be_too_large = assembler.bytes() + partial.row.len() > bytes_max;
+                if may_be_too_large && assembler.bytes_with(&partial).is_ok_and(|bytes| bytes > bytes_max) {
                     return Ok(Some(Assembled::TooLarge));
                 }
                 if assembler.fill_from(&partial).is_err() {
@@ -86,6 +112,19 @@ pub fn assemble(versions: &mut VersionCursor, lsn: Lsn, follows_moves: bool) -> 
             }
         }
         Ok(assembler.take_if(|assembler| assembler.is_whole()).map(|whole| Assembled::Whole(whole.finish())))
+    })
+}
+
+/// What assembling would come to, but with an empty row.
+fn measure(versions: &mut VersionCursor, lsn: Lsn, follows_moves: bool) -> Result<Assembled, Fault> {
+    let mut so_far = None::<(usize, Vec<usize>)>;
+    walk(versions, lsn, follows_moves, |partial| {
+        let (bytes, lacking) = so_far.get_or_insert_with(|| (partial.row.len(), partial.unchanged.clone()));
+        let Ok(values) = partial.values_at(lacking) else { return Ok(Some(Assembled::Lost)) };
+        *bytes += values.iter().map(|(_, value)| value.len() - NULL_BYTES).sum::<usize>();
+        lacking.retain(|place| partial.unchanged.contains(place));
+        let whole = lacking.is_empty().then(|| Assembled::Whole(Vec::new()));
+        Ok(if *bytes > ROW_BYTES_MAX { Some(Assembled::TooLarge) } else { whole })
     })
 }
 

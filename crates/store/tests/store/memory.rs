@@ -170,5 +170,6 @@ fn a_row_that_has_grown_too_large_is_refused_and_can_be_moved_and_shortened_agai
         }
         assert!(get(&history, 2).unwrap() == Some(row(&[1, 2])));
         assert_eq!(history.versions(ORDERS), 1 + 3, "the move has let go of the old key");
+        assert!(rig::scan(&history.store.snapshot(), ORDERS, &KeyRange::default())[0] == (key(2), row(&[1, 2])));
     });
 }
