@@ -25,4 +25,6 @@ pub enum PartnerReply {
     State { id: u64, is_active: bool, received: Option<Lsn>, timeline: Option<u32> },
     /// The start of its stream, and what it knows of the source's tables at a later position.
     Start { oldest: RecoveryPoint, catalog_at: Lsn, catalog: Bytes },
+    /// The first bytes of a catalog that one message cannot hold. `Start` follows the last of these, with the rest.
+    CatalogPiece(Bytes),
 }

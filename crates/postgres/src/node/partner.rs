@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
 use freshet_stream::lanes;
 use freshet_types::{Lsn, Tip};
@@ -14,10 +15,11 @@ use tokio::time::{sleep, timeout};
 use super::Node;
 use super::files::Files;
 use crate::source::prober::PERIOD;
-use crate::translate::catalog_patch;
+use crate::translate::catalog_patch::{self, CATALOG_BYTES_MAX};
 
 /// For a question that a living node answers at once.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const PIECE_BYTES: usize = 1 << 20;
 
 pub(super) struct Partner {
     pub address: String,
@@ -60,13 +62,22 @@ impl Node {
     pub(super) async fn begin_from(&self, partner: &Partner) -> Result<Files, Broken> {
         let request = Request::Partner(PartnerRequest::Start);
         let (mut link, database) = peer::dial(&self.shell.env, &partner.address, None, request).await?;
-        match link.receiver.receive(SILENCE_MAX).await? {
-            Message::Partner(PartnerReply::Start { oldest, catalog_at, catalog }) => {
-                let catalog = catalog_patch::unpack_whole(&catalog).map_err(|why| Broken::Peer(why.to_string()))?;
-                Ok(Files::create(&self.shell, database, &oldest, (catalog_at, Arc::new(catalog)))?)
+        let mut packed = Vec::new();
+        let (oldest, catalog_at) = loop {
+            match link.receiver.receive(SILENCE_MAX).await? {
+                Message::Partner(PartnerReply::CatalogPiece(piece)) if packed.len() < CATALOG_BYTES_MAX => {
+                    packed.extend_from_slice(&piece)
+                }
+                Message::Partner(PartnerReply::Start { oldest, catalog_at, catalog }) => {
+                    packed.extend_from_slice(&catalog);
+                    break (oldest, catalog_at);
+                }
+                other => return Err(Broken::unexpected(&other)),
             }
-            other => Err(Broken::unexpected(&other)),
-        }
+        };
+        let catalog = catalog_patch::unpack_whole(&packed).map_err(|why| Broken::Peer(why.to_string()))?;
+        drop(packed);
+        Ok(Files::create(&self.shell, database, &oldest, (catalog_at, Arc::new(catalog)))?)
     }
 
     pub(super) async fn answer_partner(&self, request: PartnerRequest, link: &mut Link) -> Result<(), Broken> {
@@ -88,7 +99,12 @@ impl Node {
                 let oldest = self.shell.stream()?.oldest_point();
                 let usable = self.usable.lock().clone().filter(|&(end, _)| oldest.applied <= end);
                 let (catalog_at, catalog) = usable.ok_or_else(unusable)?;
-                PartnerReply::Start { oldest, catalog_at, catalog: catalog_patch::pack_whole(&catalog).into() }
+                let mut catalog = Bytes::from(catalog_patch::pack_whole(&catalog));
+                while catalog.len() > PIECE_BYTES {
+                    let piece = PartnerReply::CatalogPiece(catalog.split_to(PIECE_BYTES));
+                    link.sender.send(&Message::Partner(piece)).await?;
+                }
+                PartnerReply::Start { oldest, catalog_at, catalog }
             }
             PartnerRequest::Fetch { after } => return self.send_synced(after, link).await,
             PartnerRequest::Follow { after } => {

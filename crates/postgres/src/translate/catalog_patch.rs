@@ -16,7 +16,7 @@ use super::catalog::Catalog;
 /// A patch must fit in a row. A larger one is left empty, and fails its checksum: its reader then starts over from
 /// its partner's whole catalog.
 const PACKED_BYTES_MAX: usize = 8 << 20;
-const UNPACKED_BYTES_MAX: usize = 1 << 30;
+pub const CATALOG_BYTES_MAX: usize = 1 << 30;
 const BLOCK_BYTES: usize = 256 << 10;
 const MISFIT: Malformed = Malformed("a change of the catalog does not fit the catalog before it");
 
@@ -128,7 +128,7 @@ fn apply(old: &EncodedCatalog, patch: &[u8]) -> Result<Vec<u8>, Malformed> {
     old.visit(0..patch.kept_start, |bytes| new.extend_from_slice(bytes));
     for block in &patch.between {
         new.extend(block.unpack()?);
-        if new.len() > UNPACKED_BYTES_MAX {
+        if new.len() > CATALOG_BYTES_MAX {
             return Err(MISFIT);
         }
     }

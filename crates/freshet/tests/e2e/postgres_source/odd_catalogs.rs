@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{Node, sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -177,9 +177,6 @@ async fn a_second_decoder_stands_by_behind_many_tables_of_a_huge_enum() {
     wait_for_answer(&trio.replica, "SELECT count(*) FROM freshet_tables", "46").await;
     let received = trio.decoder.status().await.received;
     standby.start();
-    expect_failure("large-catalog-stops-the-standby-decoder", Shows::Sometimes, async {
-        let is_ready = async { drop(standby.wait_until("stands by", |it| it.ready && it.received >= received).await) };
-        unless_logged(&standby, "failed its checksum", is_ready).await;
-    })
-    .await;
+    let is_ready = async { drop(standby.wait_until("stands by", |it| it.ready && it.received >= received).await) };
+    unless_logged(&standby, "failed its checksum", is_ready).await;
 }
