@@ -11,5 +11,4 @@
   on it. It is emptied, so that it makes no update fail, and `source remove` drops it.
 - **Test:** `a_dump_of_the_source_can_be_restored_over_it` in `crates/freshet/tests/e2e/postgres_source/owners_work.rs`. Without the fix,
   `pg_restore` said that the publication already exists.
-- **Cost:** such a restore leaves an empty publication behind. A decoder on an empty disk cannot know what was dropped and takes the slot's name,
-  so the very first start should not fall within a restore of a dump that holds that name.
+- **Cost:** such a restore leaves an empty publication behind. The first name [now has such an ending too](bug-restore-meets-our-publication.md).

@@ -38,7 +38,7 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "SIZE")]
     max_source_wal: Option<ByteSize>,
 
-    /// The name of the replication slot, and of the publication that Freshet makes
+    /// The name of the replication slot, which also begins that of the publication that Freshet makes
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
     slot: String,
 

@@ -38,7 +38,7 @@ pub use translate::schema::Obstacle;
 #[derive(Clone)]
 pub struct Source {
     pub server: Server,
-    /// Also the name of the publication that the decoder makes, if it makes one.
+    /// Also begins the name of the publication that the decoder makes, if it makes one.
     pub slot: String,
     pub front_end: FrontEnd,
     /// The most WAL that the slot may hold.

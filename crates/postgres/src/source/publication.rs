@@ -143,6 +143,7 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
 /// Any table that is locked just now is left for [`maintain`] to add.
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
+        publication_names::choose(sql, source).await?;
         let (name, comment) = (escape_identifier(&source.publication()), whole_comment(sql, source).await?);
         // From 18, the source refuses to update a published table with `REPLICA IDENTITY FULL` unless it may send its
         // generated columns.

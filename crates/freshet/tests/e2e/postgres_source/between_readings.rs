@@ -230,8 +230,10 @@ async fn schemas_that_swap_their_names_and_swap_back_show_no_state_that_the_sour
 #[tokio::test]
 async fn a_publication_that_had_another_name_for_a_while_does_not_stop_the_stream_for_good() {
     let trio = Trio::start(ORDERS).await;
-    let (away, back) = ("ALTER PUBLICATION freshet RENAME TO other", "ALTER PUBLICATION other RENAME TO freshet");
-    unseen(&trio, "orders", &[away, "INSERT INTO orders VALUES (1)", back]).await;
+    let name = trio.publication().await;
+    let away = format!(r#"ALTER PUBLICATION "{name}" RENAME TO other"#);
+    let back = format!(r#"ALTER PUBLICATION other RENAME TO "{name}""#);
+    unseen(&trio, "orders", &[&away, "INSERT INTO orders VALUES (1)", &back]).await;
 }
 
 /// After a rename of the table that it names, the row would come under another key.

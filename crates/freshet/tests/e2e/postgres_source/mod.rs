@@ -150,6 +150,12 @@ impl Trio {
         .await
     }
 
+    /// The name of the source's only publication.
+    async fn publication(&self) -> String {
+        let [name] = self.run("SELECT pubname FROM pg_publication").await.try_into().unwrap();
+        name
+    }
+
     async fn read(&self, query: &str) -> Vec<String> {
         sql(&self.catch_up(&self.replica).await, query).await
     }

@@ -112,7 +112,7 @@ fn dump(postgres: &Postgres) -> NamedTempFile {
 #[tokio::test]
 async fn a_restore_that_leaves_out_comments_does_not_stop_the_decoder() {
     let mut trio = Trio::start_with(&format!("{ORDERS} INSERT INTO orders VALUES (1)"), &PGOUTPUT).await;
-    let (url, dump) = (trio.postgres.url(), dump(&trio.postgres));
+    let (url, dump, name) = (trio.postgres.url(), dump(&trio.postgres), trio.publication().await);
     trio.decoder.kill();
     output_of(Command::new("pg_restore").args(["--dbname", &url, "--clean", "--no-comments", "-e"]).arg(dump.path()));
     for (id, loses_disk) in [(2, false), (3, false), (4, true)] {
@@ -125,7 +125,8 @@ async fn a_restore_that_leaves_out_comments_does_not_stop_the_decoder() {
     }
     output_of(freshet().args(["source", "check", "--running", "--source", &url]));
     // Nothing says that it is ours.
-    assert_eq!(trio.run("SELECT tablename FROM pg_publication_tables WHERE pubname = 'freshet'").await, ["orders"]);
+    let published = format!("SELECT tablename FROM pg_publication_tables WHERE pubname = '{name}'");
+    assert_eq!(trio.run(&published).await, ["orders"]);
 }
 
 #[tokio::test]
@@ -133,10 +134,9 @@ async fn a_dump_of_one_followed_database_can_be_restored_into_another() {
     let (production, staging) = (Trio::start_with(ORDERS, &PGOUTPUT).await, Trio::start_with("", &PGOUTPUT).await);
     let (url, dump) = (staging.postgres.url(), dump(&production.postgres));
     let restored = Command::new("pg_restore").args(["--dbname", &url, "-e"]).arg(dump.path()).output().unwrap();
-    expect_failure("restore-meets-our-publication", Shows::Always, async {
-        assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
-    })
-    .await;
+    assert!(restored.status.success(), "{}", String::from_utf8_lossy(&restored.stderr));
+    staging.run("INSERT INTO orders VALUES (1)").await;
+    staging.assert_returns("orders").await;
 }
 
 const LOG_DDL: &str = "

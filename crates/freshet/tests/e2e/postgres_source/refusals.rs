@@ -76,13 +76,12 @@ async fn a_publication_that_only_has_the_slots_name_is_left_alone() {
 #[tokio::test]
 async fn so_is_one_that_its_owner_takes_over_under_a_running_decoder() {
     let trio = Trio::start_with(ORDERS, &["--read", "pgoutput"]).await;
-    trio.run("COMMENT ON PUBLICATION freshet IS 'The archive reads this'").await;
-    trio.run(INVOICES).await;
-    wait_for("a refusal", async || {
-        assert_eq!(trio.run(PUBLISHED).await, ["orders"]);
-        trio.decoder.log().contains("was not made by Freshet").then_some(())
-    })
-    .await;
+    let name = trio.publication().await;
+    trio.run(&format!(r#"COMMENT ON PUBLICATION "{name}" IS 'The archive reads this'"#)).await;
+    trio.run(&format!("{INVOICES} INSERT INTO invoices VALUES (1)")).await;
+    trio.assert_returns("invoices").await;
+    let published = format!("SELECT tablename FROM pg_publication_tables WHERE pubname = '{name}'");
+    assert_eq!(trio.run(&published).await, ["orders"]);
 }
 
 #[tokio::test]
