@@ -13,4 +13,4 @@
   Without the fix, `WAIT FOR LSN` ran out after a minute in each.
 - **Cost:** Each reading counts some hundreds of index entries more, and two for each object in the database's schemas. An index leaves only a faint sign, so one that
   hides a table for some milliseconds is not passed over if it is dropped while such a commit is being flushed. With `pgoutput`,
-  [endless migrations still hold replicas back](bug-endless-migrations-hold-replicas-back.md).
+  [endless migrations took another fix](bug-endless-migrations-hold-replicas-back.md).

@@ -79,7 +79,7 @@ async fn copy_tables(
     settings: Option<DatabaseSettings>,
 ) -> Result<()> {
     *status.phase.lock() = Phase::AwaitingSnapshot;
-    let NewSlot { start: SlotStart { lsn: start, snapshot, restart }, awaited, holder: _holder } =
+    let NewSlot { start: SlotStart { lsn: start, restart, .. }, snapshot, awaited, holder } =
         outlet.meanwhile(log, new_slot::make(slot, source)).await??;
     let published: BTreeMap<_, _> = awaited.into_iter().map(|schema| (schema.oid, schema)).collect();
     let kept_off = log.catalog().protections().kept_off;
@@ -91,6 +91,8 @@ async fn copy_tables(
         let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));
         let rows = if is_published && schema.can_stream() {
             Rows::Current
+        } else if holder.is_some() {
+            Rows::Stale("all tables could not be copied at once".into())
         } else {
             Rows::Stale("it has only now been published".into())
         };

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_env::Env;
+use freshet_env::{Env, Priority};
 use freshet_net::status::CopyProgress;
 use freshet_types::{DatabaseId, Lsn, SourcePosition, Tip};
 use outlet::Outlet;
@@ -41,7 +41,7 @@ use crate::source::prober::{Probe, SlotStatus};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{self, Slot};
 use crate::source::traces::{self, Traces};
-use crate::source::{Connection, hosts, in_time, preflight, prober, standby_slots, walsender};
+use crate::source::{Connection, claim, hosts, in_time, preflight, prober, standby_slots, walsender};
 use crate::translate::lineage::{Lineage, Loss};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
@@ -221,6 +221,13 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     let (mut sql, source) = connected?;
     let (mut slot, position_limit) = claim(&mut sql, &source).await?;
     check_is_same(slot.database, shown.database)?;
+    let signs_of_life = has_partner.then(|| {
+        let (source, holder) = (source.clone(), slot.holder);
+        env.spawn("signs of life", Priority::Normal, async move {
+            claim::show_life(&source, holder).await;
+            Ok(())
+        })
+    });
     if has_partner {
         in_time(slot.make_way_when_silent()).await?;
     }
@@ -276,7 +283,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
         ended = hosts::watch_for_move(&source.server) => ended,
         never = former_databases.keep_dropping() => match never {},
         never = former_servers.keep_dropping() => match never {},
-        ended = prober::run(&env, &source, probes, &status.slot, holder) => ended,
+        ended = prober::run(&env, &source, probes, &status.slot, holder, signs_of_life) => ended,
         ended = following => ended,
     };
     let is_unreleased = *session.durable.borrow() == shown.position;

@@ -135,7 +135,15 @@ fn unreadable_column(schema: &TableSchema) -> Option<Obstacle> {
     })
 }
 
-/// Replaces the prepared statement `fingerprint`, whose answer changes whenever [`schemas`] may have another.
+#[derive(Default, PartialEq, Deserialize)]
+pub(super) struct Fingerprint {
+    /// Changes whenever [`schemas`] may have another answer.
+    all: String,
+    /// The same, but not when a table merely gets other files, as by `TRUNCATE`.
+    pub of_definitions: String,
+}
+
+/// Replaces the prepared statement `fingerprint`, which answers with a [`Fingerprint`] and its snapshot.
 pub(super) async fn prepare_fingerprint(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<()> {
     let tables = array(tables);
     let row_types = without_comments(include_str!("row-types.sql"))

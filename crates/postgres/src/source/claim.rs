@@ -4,16 +4,25 @@
 //! at random, so that nobody can be there first. The other half says which slot is meant.
 //!
 //! Invariant: a decoder takes its lock before it looks for another's. Of two that do so at once, at least one gives way.
+//!
+//! The server ends the connection of a silent decoder only while that streams. Until then it cannot even show life, since any
+//! command would end the snapshot that it has exported. So a decoder that has a partner shows life on another connection,
+//! which [says whose it is](stand_for). Whoever is turned away ends a claim whose connections have all been idle for long.
 
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Connection;
+use super::{Connection, in_time};
 use crate::{Interruption, Result, Source};
 
+/// With a decoder standing by, the source lets go of one that has been silent for this long.
+pub(crate) const SILENCE_BEFORE_TAKEOVER: Duration = Duration::from_secs(3);
+/// Before it streams it has this many times as long, since its copy would be lost.
+const PATIENCE_FACTOR: u32 = 2;
 const LOOK_PAUSE: Duration = Duration::from_millis(100);
 /// By then the server has read all that a dead decoder had sent.
 const LAST_WORDS_WITHIN: Duration = Duration::from_secs(1);
@@ -53,12 +62,51 @@ pub(super) async fn take(replication: &mut Connection, source: &Source) -> Resul
             None => drop(replication.execute("SELECT pg_advisory_unlock_all()").await?),
         }
     }
+    end_if_silent(replication, source).await?;
     source.seen.was_turned_away.store(true, Relaxed);
     Err(Interruption::Reconnect(format!(
         "a decoder is using the slot {}; stop it, choose another name with --slot, or to stand by for it, \
          see that --decoders reaches it",
         source.slot
     )))
+}
+
+/// From now on, what this connection does shows that the decoder lives whose claim the process `holder` has.
+pub(super) async fn stand_for(sql: &mut Connection, source: &Source, holder: u32) -> Result<()> {
+    let lock = format!("SELECT to_json(pg_try_advisory_lock_shared({}, {holder}))", slots_half(source));
+    sql.ask::<bool>(&lock).await.map(drop)
+}
+
+/// For the time before the prober does that. With no connection to spare, the claim lasts as long as its own.
+pub(crate) async fn show_life(source: &Source, holder: u32) {
+    let _: Result<Infallible> = async {
+        let mut sql = Connection::for_sql(&source.server).await?;
+        stand_for(&mut sql, source, holder).await?;
+        loop {
+            sleep(LOOK_PAUSE).await;
+            sql.execute("SELECT").await?;
+        }
+    }
+    .await;
+}
+
+/// Only the holder's own role can stand for it. The URL's `options` may say how long a silence is too long, as for a sender.
+async fn end_if_silent(sql: &mut Connection, source: &Source) -> Result<()> {
+    let end = format!(
+        "SELECT pg_terminate_backend(holder.pid)
+         FROM (SELECT pid, usesysid {others} AND state = 'startup') AS holder, pg_settings
+         WHERE name = 'wal_sender_timeout' AND (
+             SELECT count(*) > 1 AND bool_and((state LIKE 'idle%' AND clock_timestamp() - state_change > interval '1 ms'
+                 * {PATIENCE_FACTOR} * CASE source WHEN 'client' THEN nullif(setting::int, 0) ELSE {silence} END) IS TRUE)
+             FROM pg_stat_activity WHERE usesysid = holder.usesysid AND (pid = holder.pid OR pid IN (
+                 SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND granted AND objsubid = 2
+                     AND classid = {half} AND objid = holder.pid::oid)))",
+        others = from_others(source),
+        silence = SILENCE_BEFORE_TAKEOVER.as_millis(),
+        half = slots_half(source),
+    );
+    // We may lack the privilege, if it has another role.
+    in_time(sql.try_execute(&end)).await.map(drop)
 }
 
 /// `None` if nobody has the slot, or only the connection of a decoder that has ended or is silent.

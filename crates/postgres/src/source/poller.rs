@@ -22,13 +22,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::catalog::Digests;
+use super::catalog::{Digests, Fingerprint};
 use super::large_objects::LargeObjects;
 use super::parents::{self, ParentWatch, ParsedAt};
 use super::stirrings::{self, Stirrings};
 use super::timeline::TimelineWatch;
 use super::{Connection, catalog, currency, in_time, landmark, overrides, publication, wal};
-use crate::translate::pgoutput::Oid;
+use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::{Obstacle, TableSchema};
 use crate::translate::{Catalog, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch};
@@ -80,7 +80,7 @@ pub(crate) struct CatalogPoller<'a> {
     schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
     overrides: Overrides,
     digests: Digests,
-    fingerprint: String,
+    fingerprint: Fingerprint,
     parents: ParentWatch,
     stirrings: Stirrings,
     large_objects: LargeObjects,
@@ -121,7 +121,7 @@ impl<'a> CatalogPoller<'a> {
             moment,
             due_at: None,
         };
-        poller.read_schemas().await?;
+        poller.read_schemas(Some(Sign::Clear)).await?;
         Ok(poller)
     }
 
@@ -157,7 +157,7 @@ impl<'a> CatalogPoller<'a> {
                     String,
                     _,
                     _,
-                    (String, _),
+                    (Fingerprint, _),
                     _,
                     _,
                 ) = self.large_objects.look_after(&mut self.sql, &statements).await?;
@@ -170,7 +170,7 @@ impl<'a> CatalogPoller<'a> {
                     let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
                     self.deliver(taken, BTreeMap::new(), None, Some(probed)).await?;
                 } else {
-                    self.read_schemas().await?;
+                    self.read_schemas(sign).await?;
                 }
                 read_at = Instant::now();
             }
@@ -194,7 +194,7 @@ impl<'a> CatalogPoller<'a> {
         let [(flushed, snapshot)]: [(String, _); 1] =
             self.large_objects.look_after(&mut self.sql, "EXECUTE glance").await?;
         if !self.has_told_of_large_objects() {
-            return self.read_schemas().await;
+            return self.read_schemas(Some(Sign::Clear)).await;
         }
         self.mailbox.readings.lock().latest =
             Moment { number: self.moment.number, flushed: flushed.parse()?, snapshot };
@@ -202,7 +202,8 @@ impl<'a> CatalogPoller<'a> {
         Ok(())
     }
 
-    async fn read_schemas(&mut self) -> Result<()> {
+    /// `sign` is what has been found since the last reading that was delivered.
+    async fn read_schemas(&mut self, sign: Option<Sign>) -> Result<()> {
         let (opening, sql, source) = (self.opening(&catalog::beginning()), &mut self.sql, self.source);
         let (flushed, after, entries): (String, _, _) = sql.ask_each(&opening).await?;
         if publication::oid(sql, source).await? != self.publication {
@@ -212,7 +213,10 @@ impl<'a> CatalogPoller<'a> {
         let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
         let mut overrides = overrides::read(sql, source).await?;
         catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
-        let [(fingerprint, snapshot)] = self.large_objects.look_after(sql, "EXECUTE fingerprint; COMMIT").await?;
+        let closing = format!("EXECUTE fingerprint; COMMIT; {}", stirrings::SEARCH);
+        let ((fingerprint, snapshot), searches): ((Fingerprint, _), _) =
+            self.large_objects.look_after(sql, &closing).await?;
+        let is_redefined = fingerprint.of_definitions != self.fingerprint.of_definitions;
         overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
         let overrides = Some(overrides).filter(|read| *read != self.overrides);
         let changed = differences(&self.schemas.borrow(), &digests, read);
@@ -223,13 +227,15 @@ impl<'a> CatalogPoller<'a> {
                 schemas.retain(|oid, _| !changed.contains_key(oid));
                 schemas.extend(changed.values().flatten().map(|schema| (schema.oid, schema.clone())));
             });
-        } else if source.own_publication() != source.slot {
+        } else {
             // A restore may have added tables to an earlier publication.
             self.schemas.send_modify(|_| ());
         }
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
-        self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
-        let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign: Some(Sign::Clear) };
+        let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+        let found = Some(if is_redefined { Sign::Clear } else { Sign::Faint });
+        let sign = sign.max(counted).max(self.stirrings.note_search(searches)).max(found);
+        let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
         self.deliver(taken, changed, overrides, None).await
     }
 
@@ -259,12 +265,15 @@ impl<'a> CatalogPoller<'a> {
             change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas: changed, overrides });
         }
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
-        let sign = sign.max(change.as_ref().map(|_| Sign::Clear));
+        let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
         let stretch = Stretch {
             sign: sign.unwrap_or(Sign::Faint),
             since: self.moment.clone(),
             until: change.as_ref().map_or(after, |change| change.until),
-            seen: if is_standby { Seen::OnStandby(flushed, after) } else { Seen::OnPrimary(snapshot.clone()) },
+            seen: match is_standby {
+                true => Seen::OnStandby(flushed..=after, snapshot.next.wrapping_sub(1) as SourceXid),
+                false => Seen::OnPrimary(snapshot.clone()),
+            },
         };
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
         let timeline = self.timeline.through(flushed).await?;

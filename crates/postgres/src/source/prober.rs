@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_env::Env;
+use freshet_env::{Env, Task};
 use freshet_types::{Lsn, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -18,7 +18,7 @@ use tracing::warn;
 
 use super::catalog::SNAPSHOT;
 use super::slot::{self, SILENCE_BEFORE_TAKEOVER};
-use super::{Connection, wal, wal_limit};
+use super::{Connection, claim, wal, wal_limit};
 use crate::translate::SourceSnapshot;
 use crate::{Interruption, Result, Source};
 
@@ -71,15 +71,20 @@ impl SlotStatus {
     }
 }
 
-/// `holder` is the server's process that holds the slot for us, if one does.
+/// `holder` is the server's process that holds the slot for us, if one does. If a task has been showing
+/// that [we live](claim), the probes do that in its place.
 pub(crate) async fn run(
     env: &Env,
     source: &Source,
     probes: mpsc::Sender<Probe>,
     slot: &SlotStatus,
     holder: Option<u32>,
+    signs_of_life: Option<Task>,
 ) -> Result<Infallible> {
     let mut sql = Connection::for_sql(&source.server).await?;
+    if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
+        claim::stand_for(&mut sql, source, holder).await?;
+    }
     let segment_bytes = sql.ask(&format!("SELECT to_json({})", wal::SEGMENT_BYTES)).await?;
     let query = format!(
         "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),

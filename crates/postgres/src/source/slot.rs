@@ -10,6 +10,7 @@ use freshet_types::{DatabaseId, Lsn, Malformed};
 use postgres_protocol::escape::escape_identifier;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use super::claim::SILENCE_BEFORE_TAKEOVER;
 use super::leftovers::Leftovers;
 use super::ownership::{self, Witness};
 pub(crate) use super::slot_names::name_in_sql;
@@ -18,8 +19,10 @@ use super::walsender::Sender;
 use super::{Connection, claim, hosts, in_time, publication, standby_slots, wal};
 use crate::{FrontEnd, Interruption, Result, Source};
 
-/// With a decoder standing by, the source lets go of one that has been silent for this long.
-pub(crate) const SILENCE_BEFORE_TAKEOVER: Duration = Duration::from_secs(3);
+/// Each waits for all open transactions.
+const EXPORTS_MAX: u32 = 2;
+/// The SQLSTATE of "initial slot snapshot too large".
+const SERIALIZATION_FAILURE: &str = "40001";
 
 /// SQL for how far a slot of either kind has been confirmed.
 const CONFIRMED: &str = "CASE slot_type WHEN 'physical' THEN restart_lsn ELSE confirmed_flush_lsn END";
@@ -27,8 +30,8 @@ const CONFIRMED: &str = "CASE slot_type WHEN 'physical' THEN restart_lsn ELSE co
 /// Where a new slot starts.
 pub(crate) struct SlotStart {
     pub lsn: Lsn,
-    /// The name of a snapshot of that moment. It lasts only until the slot's connection is next used.
-    pub snapshot: String,
+    /// The name of a snapshot of that moment, if there is one. It lasts only until the slot's connection is next used.
+    pub snapshot: Option<String>,
     /// Of a physical slot: every transaction that the snapshot does not see has all its changes from here on.
     pub restart: Option<Lsn>,
 }
@@ -238,6 +241,9 @@ impl SlotSnapshot {
         let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
         let (lsn, snapshot) =
             create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Lifetime::Temporary).await?;
+        let snapshot = snapshot.ok_or_else(|| {
+            Interruption::Reconnect("it can give no snapshot beside so many savepoints; try at a quieter time".into())
+        })?;
         Ok(SlotSnapshot { lsn, snapshot, source, _connection: connection })
     }
 }
@@ -267,27 +273,40 @@ enum Lifetime {
 }
 
 /// Where the server can, it keeps a copy of a lasting slot on its standbys, for a failover.
+///
+/// A snapshot lists each recent transaction and savepoint that has not committed, and has room for only as many as the
+/// server has processes. If they keep being more, the slot is made without one.
 async fn create_slot(
     connection: &mut Connection,
     source: &Source,
     name: &str,
     lifetime: Lifetime,
-) -> Result<(Lsn, String)> {
+) -> Result<(Lsn, Option<String>)> {
     let (is_standby, version): (bool, u32) = connection
         .ask("SELECT json_build_array(pg_is_in_recovery(), current_setting('server_version_num')::int)")
         .await?;
-    let kind = match lifetime {
-        Lifetime::Temporary => "TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
-        Lifetime::Lasting if version >= 170_000 && !is_standby => "LOGICAL pgoutput (SNAPSHOT 'export', FAILOVER)",
-        Lifetime::Lasting => "LOGICAL pgoutput EXPORT_SNAPSHOT",
+    let [exporting, bare] = match lifetime {
+        Lifetime::Temporary => ["EXPORT", "NOEXPORT"].map(|it| format!("TEMPORARY LOGICAL pgoutput {it}_SNAPSHOT")),
+        Lifetime::Lasting if version >= 170_000 && !is_standby => {
+            ["export", "nothing"].map(|it| format!("LOGICAL pgoutput (SNAPSHOT '{it}', FAILOVER)"))
+        }
+        Lifetime::Lasting => ["EXPORT", "NOEXPORT"].map(|it| format!("LOGICAL pgoutput {it}_SNAPSHOT")),
     };
-    let create = format!("CREATE_REPLICATION_SLOT {name} {kind}");
+    let create = async {
+        for _ in 0..EXPORTS_MAX {
+            match connection.try_execute(&format!("CREATE_REPLICATION_SLOT {name} {exporting}")).await? {
+                Err(refusal) if refusal.code == SERIALIZATION_FAILURE => {}
+                created => return Ok(created?),
+            }
+        }
+        connection.execute(&format!("CREATE_REPLICATION_SLOT {name} {bare}")).await
+    };
     let created = tokio::select! {
-        created = connection.execute(&create) => created?,
+        created = create => created?,
         never = ask_primary_for_running_transactions(source), if is_standby => match never {},
     };
     let [_, start, snapshot, _] = fields(created)?;
-    Ok((start.parse()?, snapshot))
+    Ok((start.parse()?, Some(snapshot).filter(|name| !name.is_empty())))
 }
 
 /// A standby can make a slot only once its primary logs which transactions are running. A busy primary does so every

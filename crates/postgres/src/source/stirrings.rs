@@ -7,10 +7,10 @@
 //! - A cast, a collation, a schema, or anything in a schema that is not temporary leaves an entry in an index, until a scan
 //!   has found it dead. A logical slot puts that off until we have read again. So we count the entries, and again once that
 //!   scan has been. One is made before its transaction commits, so after a new entry, the end of each transaction that was
-//!   open counts.
+//!   open counts. A standby does not list those, so there every reading counts until the last of them has ended.
 //!
-//! Word of a relation alone is a [faint](Sign::Faint) sign, since `ANALYZE`, `VACUUM` and temporary tables send it too. A
-//! server that counts nothing is always taken to have stirred.
+//! Word of a relation alone is a [faint](Sign::Faint) sign, since `ANALYZE`, `VACUUM`, `TRUNCATE` and temporary tables send it
+//! too. A server that counts nothing is always taken to have stirred.
 
 use std::mem::replace;
 
@@ -44,8 +44,8 @@ const SCAN: &str = "(SELECT count(*) FROM pg_cast WHERE oid >= 16384)
 
 /// Whether there was one for the relation, and one for the function or the operator.
 pub(super) type Searches = (bool, bool);
-/// How many the first scan met, how many the second, and then the id of the next transaction.
-pub(super) type Entries = (u64, u64, u64);
+/// How many the first scan met, how many the second, the id of the next transaction, and on a standby that of the oldest.
+pub(super) type Entries = (u64, u64, u64, Option<u64>);
 
 #[derive(Default)]
 pub(super) struct Stirrings {
@@ -54,6 +54,8 @@ pub(super) struct Stirrings {
     entries: Option<u64>,
     /// No transaction with this id or a later one had begun when there was last a new entry.
     suspects_end: u64,
+    /// On a standby, one of the earlier ones may have been open at the last reading.
+    may_have_suspects: bool,
 }
 
 impl Stirrings {
@@ -69,7 +71,8 @@ impl Stirrings {
                  num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none')),
                  {OF_RELATIONS}, {OF_ROUTINES}
              ] AS counts OFFSET 0) AS looked;
-             PREPARE entries AS SELECT json_build_array(counts[3] - counts[1], counts[5] - counts[3], counts[6])
+             PREPARE entries AS SELECT json_build_array(counts[3] - counts[1], counts[5] - counts[3], counts[6],
+                 CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot())::text::int8 END)
              FROM (SELECT ARRAY[{met}, {SCAN}, {met}, {SCAN}, {met}, (
                  SELECT later::text::int8 + age(later::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) AS later
              )] AS counts OFFSET 0) AS counted"
@@ -86,12 +89,14 @@ impl Stirrings {
 
     /// The same for [`COUNT`], with the snapshots of the last reading and of this one.
     pub fn note_count(&mut self, entries: Entries, last: &SourceSnapshot, this: &SourceSnapshot) -> Option<Sign> {
-        let (met, left, next) = entries;
+        let (met, left, next, oldest_on_standby) = entries;
         let is_news = self.entries.replace(left) != Some(met);
         if is_news {
             self.suspects_end = next;
         }
         let of_suspects = SourceSnapshot { next: this.next.min(self.suspects_end), running: this.running.clone() };
-        (is_news || !last.sees_all_of(&of_suspects)).then_some(Sign::Clear)
+        let may_have_suspects = oldest_on_standby.is_some_and(|oldest| oldest < self.suspects_end);
+        let may_have_ended = replace(&mut self.may_have_suspects, may_have_suspects);
+        (is_news || may_have_ended || !last.sees_all_of(&of_suspects)).then_some(Sign::Clear)
     }
 }

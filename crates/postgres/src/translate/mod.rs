@@ -467,6 +467,7 @@ impl Translator {
             return Ok(Some(question));
         }
         let mut transaction = self.end(xid);
+        self.stretches.note_commit(xid, record);
         self.tables.check_copies(&mut self.log, &mut transaction, record.start);
         self.tables.check_type_uses(&mut self.log, &transaction);
         self.redefine_tables(&mut transaction);

@@ -122,8 +122,9 @@ pub enum Sign {
 #[derive(Clone)]
 pub enum Seen {
     OnPrimary(SourceSnapshot),
-    /// Its replay was between these places.
-    OnStandby(Lsn, Lsn),
+    /// Its replay, which shows commits in order, was between these places. Of the transactions that had ended, this one had
+    /// begun last.
+    OnStandby(RangeInclusive<Lsn>, SourceXid),
 }
 
 impl Stretch {
@@ -131,9 +132,8 @@ impl Stretch {
     pub fn ends_after(&self, xid: SourceXid, commit_start: Lsn) -> Option<bool> {
         match self.seen {
             Seen::OnPrimary(ref snapshot) => Some(snapshot.has_ended(xid)),
-            Seen::OnStandby(before, after) => {
-                (!(before..=after).contains(&commit_start)).then_some(commit_start < before)
-            }
+            Seen::OnStandby(ref replay, _) if !replay.contains(&commit_start) => Some(commit_start < *replay.start()),
+            Seen::OnStandby(_, latest) => (!precedes(xid, latest)).then_some(xid == latest),
         }
     }
 }

@@ -3,39 +3,57 @@
 //! Two readings that are alike do not prove that the catalog stood still between them: a table that hides another may
 //! have come and gone. So a reading after any sign of a change, or after we have been away, brings a [`Stretch`].
 //!
-//! Invariant: replicas show a commit only if it lies in no stretch, or if the commits up to it are exactly those that a
-//! reading saw. The second keeps them moving while the catalog never rests, as when every session makes temporary tables.
-//! It is known only once the stream has passed all that the reading can have seen, since the source shows concurrent
-//! commits in another order than its WAL's.
+//! Invariant: replicas show a commit only if it lies in no stretch, or if the commits up to it are those that a reading saw
+//! and none besides that has changed the catalog. The second keeps them moving while the catalog never rests. It is known
+//! only once the stream has passed all that the reading can have seen, since the source shows concurrent commits in another
+//! order than its WAL's.
 //!
-//! Beside asynchronous commits it nearly always does, and no reading is exact. So with the physical WAL only the commits
-//! that change the catalog count. And where every sign is [faint](Sign::Faint), it is enough that a reading saw all the
-//! commits so far.
+//! ```text
+//!  the WAL     a   b   C   d   e   F   G        the reading saw the small letters
+//!                        ↑       ↑
+//!                      Hold    Hold, and proved unless C has changed the catalog
+//! ```
+//!
+//! `C` was committing during the reading, since `d` had overtaken it, so it rests on nothing that the reading missed. The
+//! physical WAL says whether it changed the catalog. With `pgoutput`, its record may be too short to have. Failing that,
+//! where every sign is [faint](Sign::Faint), it is enough that a reading saw all the commits so far.
 
-use freshet_types::Lsn;
 use freshet_types::showing::Showing;
+use freshet_types::{CommitRecord, Lsn};
 
 use super::pgoutput::SourceXid;
 use super::readings::{Moment, Readings, Sign, Stretch};
 use super::sequencer::Sequencer;
 
+/// A commit that changes a catalog lists what other sessions must forget. With one such message its record has 66 bytes: 26
+/// of headers, 8 of the time, 4 of flags, 8 of the database, 4 of a count and 16 of the message.
+const PLAIN_COMMIT_BYTES_MAX: u64 = 64;
+
 #[derive(Default)]
 pub(super) struct Stretches {
     /// Those that the stream is in.
-    begun: Vec<(Stretch, Cut)>,
+    begun: Vec<Begun>,
     /// How far in the source's WAL replicas show, unless that is as far as the stream has passed.
     shown: Option<Lsn>,
+}
+
+struct Begun {
+    stretch: Stretch,
+    cut: Cut,
+    /// Its last reading has missed a commit that may have changed the catalog, so no later place can be proved by it.
+    has_missed_change: bool,
 }
 
 /// Where the commits that a stretch's last reading saw end.
 #[derive(Clone, Copy, PartialEq)]
 enum Cut {
-    /// It saw all so far.
+    /// It saw the last so far.
     Ahead,
     /// At the last `Hold`, when the stream had passed this.
     Held(Lsn),
     /// There, or near enough.
     Near(Lsn),
+    /// At no place that replicas have kept.
     Ragged,
 }
 
@@ -54,7 +72,7 @@ impl Stretches {
     /// The physical WAL says that this commit changes the catalog, and a whole reading has followed it.
     pub fn enter_at(&mut self, log: &mut Sequencer, readings: &mut Readings, xid: SourceXid, commit_start: Lsn) {
         self.enter(log, readings, |moment| moment.follows(xid, commit_start));
-        if self.begun.iter().all(|(stretch, _)| stretch.ends_after(xid, commit_start) != Some(true)) {
+        if self.begun.iter().all(|begun| begun.stretch.ends_after(xid, commit_start) != Some(true)) {
             readings.up_to_latest_whole.iter().for_each(|stretch| self.begin(log, stretch.clone()));
         }
     }
@@ -65,7 +83,7 @@ impl Stretches {
             self.shown = Some(if stretch.since.number == 0 { Lsn::ZERO } else { log.source_position().passed });
             log.mark_showing(Showing::Hold);
         }
-        self.begun.push((stretch, Cut::Ahead));
+        self.begun.push(Begun { stretch, cut: Cut::Ahead, has_missed_change: false });
     }
 
     /// The tables stand at `lsn`, and every commit before that has been appended.
@@ -73,7 +91,7 @@ impl Stretches {
         if self.shown.is_none() {
             return;
         }
-        let ended: Vec<_> = self.begun.extract_if(.., |(stretch, _)| stretch.until <= lsn).map(|it| it.1).collect();
+        let ended: Vec<_> = self.begun.extract_if(.., |begun| begun.stretch.until <= lsn).map(|it| it.cut).collect();
         if self.begun.is_empty() {
             self.shown = None;
             return log.mark_showing(Showing::Resume);
@@ -89,21 +107,32 @@ impl Stretches {
         }
     }
 
-    /// This commit is the next to be appended, and may have changed the catalog. It may be told more than once.
+    /// This commit is the next to be appended. It may be told more than once.
     pub fn approach(&mut self, log: &mut Sequencer, xid: SourceXid, commit_start: Lsn) {
         for at in 0..self.begun.len() {
-            let (stretch, cut) = &self.begun[at];
-            self.begun[at].1 = match (*cut, stretch.ends_after(xid, commit_start)) {
-                (cut @ Cut::Ahead, Some(true)) | (cut @ Cut::Held(_), Some(false)) | (cut @ Cut::Near(_), _) => cut,
-                (Cut::Ahead, is_seen) if is_seen.is_some() || self.are_faint() => self.hold(log),
+            let Begun { ref stretch, cut, has_missed_change } = self.begun[at];
+            let is_seen = stretch.ends_after(xid, commit_start);
+            self.begun[at].cut = match (cut, is_seen) {
+                (_, Some(true)) if !has_missed_change => Cut::Ahead,
+                (Cut::Ahead, Some(true)) | (Cut::Held(_), Some(false) | None) | (Cut::Near(_), _) => cut,
+                (Cut::Ahead, _) if is_seen.is_some() || self.are_faint() => self.hold(log),
                 _ => Cut::Ragged,
             };
         }
     }
 
+    /// The commit that was last approached has this record.
+    pub fn note_commit(&mut self, xid: SourceXid, record: CommitRecord) {
+        if record.end.0.saturating_sub(record.start.0) > PLAIN_COMMIT_BYTES_MAX {
+            for begun in &mut self.begun {
+                begun.has_missed_change |= begun.stretch.ends_after(xid, record.start) != Some(true);
+            }
+        }
+    }
+
     /// Replicas keep only one such place.
     fn hold(&self, log: &mut Sequencer) -> Cut {
-        if self.begun.iter().any(|(_, cut)| matches!(cut, Cut::Held(_) | Cut::Near(_))) {
+        if self.begun.iter().any(|begun| matches!(begun.cut, Cut::Held(_) | Cut::Near(_))) {
             return Cut::Ragged;
         }
         log.mark_showing(Showing::Hold);
@@ -112,6 +141,6 @@ impl Stretches {
     }
 
     fn are_faint(&self) -> bool {
-        self.begun.iter().all(|(stretch, _)| stretch.sign == Sign::Faint)
+        self.begun.iter().all(|begun| begun.stretch.sign == Sign::Faint)
     }
 }

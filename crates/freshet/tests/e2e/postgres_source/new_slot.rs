@@ -1,5 +1,6 @@
 //! PostgreSQL makes a slot in two waits, and its sender never learns what became of the catalog during the first.
 
+use freshet_net::status::Role;
 use tokio_postgres::Client;
 
 use super::{ORDERS, Trio, decoder_at, source_with};
@@ -10,7 +11,7 @@ const WRITE: &str = "INSERT INTO others DEFAULT VALUES";
 
 fn not_started(postgres: Postgres) -> Trio {
     let decoder = decoder_at(&postgres.address, &["--read", "pgoutput"]);
-    let replica = Node::new(freshet_net::status::Role::Replica, &["--upstream", &decoder.peer_address]);
+    let replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
     Trio { replica, decoder, postgres }
 }
 
@@ -123,4 +124,40 @@ async fn the_first_copy_finishes_once_under_migrations_that_never_pause() {
 #[tokio::test]
 async fn so_it_does_with_room_for_only_one_slot() {
     copy_under_migrations(1).await;
+}
+
+/// Some transaction is always open that has rolled back more savepoints than the server has room for in a snapshot.
+async fn copy_beside_savepoints(read: &str) {
+    let skip_duplicates = "DO $$ BEGIN FOR n IN 1..600 LOOP
+        BEGIN INSERT INTO orders VALUES (1); EXCEPTION WHEN unique_violation THEN END; END LOOP; END $$";
+    let postgres = source_with(&format!("{ORDERS} {OTHERS} {ORDER}")).await;
+    let decoder = decoder_at(&postgres.address, &["--read", read]);
+    let mut trio =
+        Trio { replica: Node::new(Role::Replica, &["--upstream", &decoder.peer_address]), decoder, postgres };
+    let load = format!("{WRITE}; {skip_duplicates}");
+    let mut open = trio.begin(&load).await;
+    trio.decoder.start();
+    trio.replica.start();
+    wait_for("the copy", async || {
+        let next = trio.begin(&load).await;
+        trio.run(WRITE).await;
+        sql(&std::mem::replace(&mut open, next), "COMMIT").await;
+        trio.decoder.log().contains("the copy is whole").then_some(())
+    })
+    .await;
+    sql(&open, "COMMIT").await;
+    trio.run("INSERT INTO orders VALUES (2, 'afterwards')").await;
+    trio.assert_returns("orders").await;
+    trio.assert_returns("others").await;
+    assert_eq!(trio.run("SELECT count(*) FROM pg_replication_slots").await, ["1"]);
+}
+
+#[tokio::test]
+async fn the_first_copy_begins_beside_transactions_that_roll_back_many_savepoints() {
+    copy_beside_savepoints("pgoutput").await;
+}
+
+#[tokio::test]
+async fn the_first_copy_from_the_wal_begins_beside_transactions_that_roll_back_many_savepoints() {
+    copy_beside_savepoints("wal").await;
 }

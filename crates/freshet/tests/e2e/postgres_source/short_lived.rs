@@ -26,9 +26,12 @@ const OVERLOAD: Life =
 const CAST: Life = ["CREATE CAST (int AS text) WITH FUNCTION word(int)", "DROP CAST (int AS text)", "id::text"];
 
 /// The object lives for a few milliseconds at a time. A large transaction within its life has a replica stop there.
-async fn answers_beside(flags: &[&str], [make, drop, expression]: Life<'_>) -> BTreeSet<String> {
+async fn answers_beside(flags: &[&str], life: Life<'_>) -> BTreeSet<String> {
     let _turn = take_turn().await;
-    let trio = Trio::start_with(SCHEMA, flags).await;
+    answers_of(&Trio::start_with(SCHEMA, flags).await, life).await
+}
+
+async fn answers_of(trio: &Trio, [make, drop, expression]: Life<'_>) -> BTreeSet<String> {
     let (source, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
     let life = format!(
         "BEGIN; {make}; UPDATE phase SET n = 1; COMMIT;
@@ -78,6 +81,32 @@ async fn a_cast_that_lives_for_a_moment_is_not_passed_by() {
 async fn a_cast_whose_transaction_was_open_during_a_reading_is_not_passed_by() {
     let make = format!("{}; SELECT pg_sleep(0.04)", CAST[0]);
     assert_real(&answers_beside(&[], [&make, CAST[1], CAST[2]]).await);
+}
+
+#[tokio::test]
+async fn a_cast_whose_transaction_was_open_during_a_reading_of_a_standby_is_not_passed_by() {
+    let _turn = take_turn().await;
+    let mut postgres = Postgres::start_at_least(16, &["wal_level=logical"]).await;
+    sql(&postgres.connect().await, &format!("{SCHEMA} CREATE PUBLICATION reports FOR ALL TABLES")).await;
+    let (standby, other) = (postgres.standby().await, postgres.connect().await);
+    let later_transactions = async {
+        loop {
+            sql(&other, "UPDATE rates SET id = id; SELECT pg_log_standby_snapshot()").await;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let follow = async {
+        let mut decoder = decoder_at(&standby.address, &["--read", "pgoutput", "--publication", "reports"]);
+        decoder.restart().await;
+        let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+        let make = format!("{}; SELECT pg_sleep(0.1)", CAST[0]);
+        assert_real(&answers_of(&trio, [&make, CAST[1], CAST[2]]).await);
+        assert_moves_on(&trio).await;
+    };
+    tokio::select! {
+        () = later_transactions => {}
+        () = follow => {}
+    }
 }
 
 #[tokio::test]
@@ -131,18 +160,21 @@ async fn a_replica_moves_on_while_the_catalog_never_rests() {
 }
 
 /// Three sessions wait for a standby, and are let go in turn. So at every moment the source shows a commit of the fourth
-/// that is later in its WAL than one that it does not show yet.
+/// that is later in its WAL than one that it does not show yet. In `churn`, `$SESSION` is the session's number.
 async fn beside_commits_out_of_order(read: &str, churn: [&str; 2], check: impl AsyncFnOnce(&Trio)) {
     let _turn = take_turn().await;
     let postgres =
         Postgres::start_with(&["wal_level=logical", "synchronous_standby_names=away", "synchronous_commit=local"])
             .await;
     sql(&postgres.connect().await, &format!("{SCHEMA} CREATE TABLE public.ticks (id serial PRIMARY KEY)")).await;
+    let staging: String = (0..4).map(|n| format!("CREATE TABLE public.staging_{n} (id int PRIMARY KEY);")).collect();
+    sql(&postgres.connect().await, &staging).await;
     let mut decoder = decoder_at(&postgres.address, &["--read", read]);
     decoder.restart().await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     trio.catch_up(&trio.replica).await;
-    let repeat = async |is_synchronous: bool, work: &str| {
+    let repeat = async |number: u8, is_synchronous: bool, work: &str| {
+        let work = work.replace("$SESSION", &number.to_string());
         let session = trio.postgres.connect().await;
         sql(&session, &format!("SET synchronous_commit = {is_synchronous}")).await;
         loop {
@@ -167,10 +199,10 @@ async fn beside_commits_out_of_order(read: &str, churn: [&str; 2], check: impl A
     };
     let load = async {
         tokio::join!(
-            repeat(true, churn[0]),
-            repeat(true, churn[0]),
-            repeat(true, churn[0]),
-            repeat(false, churn[1]),
+            repeat(0, true, churn[0]),
+            repeat(1, true, churn[0]),
+            repeat(2, true, churn[0]),
+            repeat(3, false, churn[1]),
             release
         );
     };
@@ -208,9 +240,64 @@ async fn endless_migrations_in_the_wal_stop_no_replica_beside_commits_out_of_ord
 
 #[tokio::test]
 async fn endless_migrations_stop_no_replica_beside_commits_out_of_order() {
-    beside_commits_out_of_order("pgoutput", ["", MIGRATION], async |trio: &Trio| {
+    beside_commits_out_of_order("pgoutput", ["", MIGRATION], assert_moves_on).await;
+}
+
+#[tokio::test]
+async fn views_that_come_and_go_stop_no_replica_beside_commits_out_of_order() {
+    let life = format!("BEGIN; {}; COMMIT; {}", VIEW[0], VIEW[1]);
+    beside_commits_out_of_order("pgoutput", ["", &life], assert_moves_on).await;
+}
+
+#[tokio::test]
+async fn a_source_that_counts_nothing_stops_no_replica_beside_commits_out_of_order() {
+    beside_commits_out_of_order("pgoutput", ["", ""], async |trio: &Trio| {
+        trio.run("ALTER SYSTEM SET track_counts = off").await;
+        trio.run("SELECT pg_reload_conf()").await;
+        trio.wait_on_source("NOT current_setting('track_counts')::bool").await;
+        assert_moves_on(trio).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn truncations_that_are_overtaken_stop_no_replica_beside_commits_out_of_order() {
+    beside_commits_out_of_order("pgoutput", ["TRUNCATE staging_$SESSION", ""], assert_moves_on).await;
+}
+
+#[tokio::test]
+async fn migrations_that_write_rows_and_are_overtaken_stop_no_replica_beside_commits_out_of_order() {
+    let migration = "DROP VIEW IF EXISTS early.view_$SESSION; CREATE VIEW early.view_$SESSION AS SELECT 1";
+    beside_commits_out_of_order("pgoutput", [migration, ""], async |trio: &Trio| {
         let moves_on = within(10, "the replica to move on", assert_moves_on(trio));
-        expect_failure("endless-migrations-hold-replicas-back", Shows::Sometimes, moves_on).await;
+        expect_failure("overtaken-migrations-hold-replicas-back", Shows::Sometimes, moves_on).await;
+    })
+    .await;
+}
+
+/// The commits that mark the view's life write rows, and overtake others.
+#[tokio::test]
+async fn a_view_that_lives_for_a_moment_is_not_passed_by_beside_commits_out_of_order() {
+    let [make, drop, expression] = VIEW;
+    let life = format!("BEGIN; {make}; UPDATE phase SET n = 1; COMMIT; BEGIN; UPDATE phase SET n = 0; COMMIT; {drop}");
+    beside_commits_out_of_order("pgoutput", ["", &life], async |trio: &Trio| {
+        let (reader, mut seen) = (connect(&trio.replica.url()).await.unwrap(), BTreeSet::new());
+        let query = format!("SELECT n, {expression} FROM phase");
+        let read = async {
+            loop {
+                seen.extend(try_sql(&reader, &query).await.unwrap_or_default());
+            }
+        };
+        let follow = async {
+            for _ in 0..10 {
+                assert_moves_on(trio).await;
+            }
+        };
+        tokio::select! {
+            () = read => {}
+            () = follow => {}
+        }
+        assert!(!seen.contains("1|1"), "{seen:?}");
     })
     .await;
 }

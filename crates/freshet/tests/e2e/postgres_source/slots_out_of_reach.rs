@@ -2,13 +2,13 @@
 
 use std::process::Command;
 
-use freshet_net::status::Role;
+use freshet_net::status::{Duty, Role};
 use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, allow_for, follow, follow_database, wait_for_log, wait_for_row};
-use super::{ORDERS, decoder_at, source_with};
+use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Node, output_of, sql, wait_for, within};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
@@ -76,6 +76,12 @@ async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_stre
     second.start();
     first.pause();
     sql(&job, "COMMIT").await;
-    let takeover = within(15, "a takeover", wait_for_log(&second, "the copy is whole"));
-    expect_failure("paused-decoder-keeps-the-slot-in-a-copy", Shows::Always, takeover).await;
+    within(15, "a takeover", wait_for_log(&second, "the copy is whole")).await;
+
+    let replica = Node::replica(&[&first, &second], &[]).await;
+    first.resume();
+    first.wait_until("stands by", |it| it.duty == Some(Duty::Standby)).await;
+    let trio = Trio { replica, decoder: second, postgres };
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    trio.assert_returns("orders").await;
 }

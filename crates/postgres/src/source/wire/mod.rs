@@ -228,6 +228,25 @@ impl Connection {
         Ok(data_row(&last)?.into_iter().map(text).collect())
     }
 
+    /// The same for statements that may well fail. It leaves the connection ready for more.
+    pub async fn try_execute(&mut self, statements: &str) -> Result<Result<Vec<String>, Refusal>> {
+        let mut last = Vec::new();
+        self.send_query(statements).await?;
+        let refusal = loop {
+            match self.receive_any().await? {
+                (b'D', row) => last = data_row(&row)?.into_iter().map(text).collect(),
+                (b'E', fields) => break Refusal::from_fields(&fields),
+                (b'Z', _) => return Ok(Ok(last)),
+                _ => {}
+            }
+        };
+        match self.drop_answer().await {
+            Ok(()) => Ok(Err(refusal)),
+            // The error has ended the connection, and says why.
+            Err(_) => Err(refusal.into()),
+        }
+    }
+
     pub async fn send_query(&mut self, statements: &str) -> Result<()> {
         self.send(|out| frontend::query(statements, out)).await
     }

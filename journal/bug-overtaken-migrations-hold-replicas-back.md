@@ -1,0 +1,12 @@
+# With `pgoutput`, endless migrations that write rows and are always overtaken hold replicas back
+
+**Open.**
+
+- **How it showed:** Three sessions each replaced a view and wrote a row in every transaction, and waited for a standby. A fourth committed asynchronously. Replicas
+  went on answering, rightly, at one old commit until that ended.
+- **Cause:** It is what is left of [a wider bug](bug-endless-migrations-hold-replicas-back.md). At every reading, a commit that may have made an object is in the WAL and does not
+  show yet, while a later one does. So no place has a catalog that is proved. A commit with a temporary table, with over three savepoints that wrote, or with a
+  replication origin has as long a record, and counts too if other migrations never pause or `track_counts` is off.
+- **What a fix needs:** To know what such a commit has made. Its locks show relations, but no function, cast or type. `--read wal` is held back only if the commit that overtakes changes the catalog too.
+- **Test:** `migrations_that_write_rows_and_are_overtaken_stop_no_replica_beside_commits_out_of_order` in `crates/freshet/tests/e2e/postgres_source/short_lived.rs`, which is expected to fail.
+- **Cost:** none, since nothing has changed.
