@@ -28,7 +28,11 @@ pub async fn take_part(node: &Arc<Node>, wal: Wal, store: &Store, admission: &Ad
     *node.store.write() = Some(store.clone());
     let (trimmer, trimmed) = (node.clone(), store.clone());
     let trimming = async move {
-        keep_trimming(&trimmer, &trimmed).await.unwrap_or_else(|fault| trimmer.group.fail(fault));
+        match keep_trimming(&trimmer, &trimmed).await {
+            // It syncs files of the WAL too, and a failed sync halts the node at once.
+            Err(fault @ Fault::Disk { .. }) if !fault.is_full_disk() => return Err(fault),
+            trimmed => trimmed.unwrap_or_else(|fault| trimmer.group.fail(fault)),
+        }
         Ok(())
     };
     let trimming = node.env.spawn("wal-recycler", Priority::Bulk, trimming);
