@@ -1,5 +1,6 @@
 //! Finds the table or view that a name means, in a statement's view. This is where a user's access to it is checked.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use freshet_types::database::View;
@@ -24,6 +25,9 @@ impl Reference<'_> {
                 return Ok(Some(found));
             }
             if self.schema.is_none() && context.locale.overrides.have_relation(&name.schema, &name.table) {
+                if context.locale.overrides.may_lack_tables() {
+                    return Err(tables_are_changing(&name));
+                }
                 let message =
                     format!("relation \"{self}\" means {name} on the source, which this replica does not have");
                 return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)
@@ -53,10 +57,7 @@ impl Reference<'_> {
         match context.has_source().then(kind).flatten().as_deref() {
             _ if error.state != SqlState::UNDEFINED_TABLE => error,
             Some(_) if self.table.starts_with("pg_") => SqlError::unsupported(format_args!("the system table {self}")),
-            _ if context.locale.overrides.may_lack_tables() => {
-                let message = format!("the source's tables are changing, and it may have one named \"{self}\"");
-                SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Try again once this replica has caught up.")
-            }
+            _ if context.locale.overrides.may_lack_tables() => tables_are_changing(self),
             Some("S") => error
                 .with_detail("It is a sequence on the source, and those are not replicated.")
                 .with_hint("For pg_dump, name each sequence in an --exclude-table-data, as docs/tools.md shows."),
@@ -65,6 +66,12 @@ impl Reference<'_> {
             None => error,
         }
     }
+}
+
+/// Between two readings of the catalog, no name is known to be missing, or to be there.
+fn tables_are_changing(name: &dyn Display) -> SqlError {
+    let message = format!("the source's tables are changing, and it may have one named \"{name}\"");
+    SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Try again once this replica has caught up.")
 }
 
 fn find_exactly(

@@ -115,6 +115,51 @@ async fn a_cast_that_lives_for_a_moment_is_found_in_the_wal() {
 }
 
 #[tokio::test]
+async fn a_table_is_not_called_missing_just_after_its_namesake_was_dropped() {
+    let _turn = take_turn().await;
+    let trio =
+        Trio::start_with(&format!("{SCHEMA} CREATE TABLE public.noise (id serial PRIMARY KEY)"), &["--read", "wal"])
+            .await;
+    let (source, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    let migrate = async {
+        for round in 0..12 {
+            sql(&source, "CREATE TABLE early.rates (id int PRIMARY KEY); INSERT INTO early.rates VALUES (2); UPDATE phase SET n = 1").await;
+            sleep(Duration::from_millis(700)).await;
+            sql(&source, "DROP TABLE early.rates; UPDATE phase SET n = 0").await;
+            for (step, pause) in [0, 10, 30, 50, 100, 100].into_iter().enumerate() {
+                sleep(Duration::from_millis(pause)).await;
+                sql(&source, &format!("CREATE TABLE made_{round}_{step} (id int PRIMARY KEY); UPDATE phase SET n = 0"))
+                    .await;
+            }
+        }
+    };
+    let write = async |durability| {
+        let writer = trio.postgres.connect().await;
+        sql(&writer, &format!("SET synchronous_commit = {durability}")).await;
+        loop {
+            sql(&writer, "INSERT INTO noise DEFAULT VALUES").await;
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let mut seen = BTreeSet::new();
+    let read = async {
+        loop {
+            match try_sql(&reader, "SELECT n, (SELECT id FROM rates) FROM phase").await {
+                Ok(rows) => seen.extend(rows),
+                Err(error) => assert_eq!(error.code(), Some(&SqlState::OBJECT_IN_USE), "{error:?}"),
+            }
+        }
+    };
+    tokio::select! {
+        () = migrate => {}
+        () = write("on") => {}
+        () = write("off") => {}
+        () = read => {}
+    }
+    assert_real(&seen);
+}
+
+#[tokio::test]
 async fn queries_are_answered_while_a_replica_passes_the_time_that_the_decoder_was_away() {
     let mut trio = Trio::start(&format!("{ORDERS} {SCHEMA}")).await;
     let reader = trio.catch_up(&trio.replica).await;
