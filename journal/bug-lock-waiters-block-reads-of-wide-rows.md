@@ -12,5 +12,5 @@
 - **Test:** `writers_that_wait_for_a_wide_row_do_not_stop_readers_of_another` and
   `no_kind_of_write_keeps_memory_for_a_wide_row_while_it_waits_for_a_lock` in `crates/freshet/tests/e2e/waiting.rs`. Both failed without the fix.
 - **Cost:** A write over several keys reads a row of over 256 kB once more.
-- **Attack:** Waiters [kept rows of up to 1 MB](bug-lock-waiters-keep-wide-rows.md) outside the budget, which is mended. Those that cannot be
-  parked [still hold up readers](bug-waiters-with-wide-values-block-reads.md).
+- **Attack:** Waiters [kept rows of up to 1 MB](bug-lock-waiters-keep-wide-rows.md) outside the budget, which is mended. Those that could not be
+  parked [held up readers](bug-waiters-with-wide-values-block-reads.md), which is mended too.

@@ -1,13 +1,13 @@
 # With 300 open jobs, two leaders held 292 and 286 MB of `--memory 256MB`
 
-**Open.**
+**Fixed.**
 
-- **How it showed:** Once, in a check from outside with 300 transactions of about 1 MB, kills and old disks, on a machine at a load
-  of 200. In [other runs of that kind](211-promises-checked.md) leaders peaked at 230 to 249 MB, as they did at `f6fbb40`.
-  A second check saw 299 MB, and 267 MB with only twenty jobs, at loads of over 200. Side by side, voters then held 3 to 23 MB more than at `f6fbb40`,
-  which was never seen over its budget. So the fixes since may have made it worse.
-- **Cause:** Not known. The stamps' 6 MB were in no share, and now come out of the store's, but that is far less than the excess.
-- **What a fix needs:** A heap profile of a leader under that load, and then a share for whatever it shows.
-- **Test:** `three_hundred_open_jobs_fit_a_leader` in `crates/freshet/tests/e2e/voters/crowds.rs`, which is marked as failing sometimes.
-  It has the jobs, but neither the readers nor the faults, and **has not been seen to fail**: the same load from a script peaked at 162 MB.
-- **Cost:** A primary's store has 6 MB less.
+- **How it showed:** In [checks from outside](211-promises-checked.md) with 300 transactions of about 1 MB, readers, kills and old disks, on a machine at a load
+  of 200, leaders held up to 299 MB. Seed 6106 showed it again, with 266 MB.
+- **Cause:** That leader's memory map had 95 MB of the program's own pages, and 27 MB of stacks. The shares left about 25 MB for both. The stacks are of threads that are added when
+  sessions' polls look stuck, as on a busy machine they all do: another leader had 384 threads, where an idle one has 186.
+- **Fix:** 80 MB come off `--memory` for the program before the primary divides it. The pool for long statements adds at most 48 threads.
+- **Test:** `three_hundred_open_jobs_fit_a_leader` in `crates/freshet/tests/e2e/voters/crowds.rs`. It has neither the readers nor the faults, and **was never seen to fail**,
+  so the evidence is from outside.
+- **Cost:** With 256MB the store has about 50 MB and not 90, and open transactions 13 MB and not 24, so it compacts more, and jobs stream sooner. With 1GB they have a ninth less.
+  More than 48 long statements beyond the processors, each stuck in one step, now hold up other long ones.

@@ -9,7 +9,7 @@
 //! | 1/64  | batches on their way to the store, and a few times that for their copies |
 //! | 1/64  | commits that are not yet applied, and a few times that for the overlay   |
 //!
-//! The rest is for code and the allocator's slack.
+//! The rest is for threads' stacks and the allocator's slack. The command has set aside the reports' share, and the program's.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -20,6 +20,8 @@ use crate::applier::{APPLIER_WORKERS, COMMITS_SHARED_MIN, apply_large};
 
 const BATCH_BYTES: usize = 1 << 20;
 const RUNS_IN_FLIGHT_MAX: usize = 2 * WorkerPool::WORKERS;
+/// A longer one has a huge row, and waits until the others are staged.
+const ORDINARY_RUN_BYTES_MAX: u32 = 3 << 20;
 /// The leader holds a job back for its own compactions. Ours may be this many times as far behind before we wait.
 const COMPACTION_SLACK: u64 = 2;
 
@@ -125,7 +127,8 @@ impl Replay {
             &Record::Changes { xid, ref run } => {
                 let progress = Progress { through, checksum: self.open[&xid].checksum + run.checksum };
                 self.open.insert(xid, progress);
-                if self.staging.len() == RUNS_IN_FLIGHT_MAX {
+                let in_flight_max = if run.length > ORDINARY_RUN_BYTES_MAX { 1 } else { RUNS_IN_FLIGHT_MAX };
+                while self.staging.len() >= in_flight_max {
                     self.finish_oldest_run().await?;
                 }
                 self.store.admit_bulk_with_slack(|| COMPACTION_SLACK).await;

@@ -19,6 +19,11 @@ impl RowId {
         RowId { hash: FxBuildHasher.hash_one((table, key)), table, key: SmallVec::from_slice(key) }
     }
 
+    /// What each copy of it takes beyond its own size.
+    pub fn heap_bytes(&self) -> usize {
+        if self.key.spilled() { self.key.len() } else { 0 }
+    }
+
     pub fn of(change: &Change) -> RowId {
         RowId::new(change.table, change.key)
     }

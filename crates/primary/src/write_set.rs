@@ -108,12 +108,15 @@ pub struct WriteSet {
     pub open: SharedBatch,
     /// The batches before these are in the store, at positions below this one.
     pub staged_through: Option<Lsn>,
-    viewed: Viewed,
+    /// Where the changes ended when the transaction's last view was taken. Those from there on are its statement's own.
+    viewed: End,
+    /// And when it last asked for a mark, which no view moves.
+    marked: End,
 }
 
-/// Where the changes ended when the transaction's last view was taken. Those from there on are its statement's own.
+/// Where the changes once ended.
 #[derive(Clone, Copy)]
-enum Viewed {
+enum End {
     /// After so many of the batches, and so many bytes of the next.
     Here {
         batches: usize,
@@ -122,9 +125,33 @@ enum Viewed {
     Staged(Lsn),
 }
 
-impl Default for Viewed {
-    fn default() -> Viewed {
-        Viewed::Here { batches: 0, bytes: 0 }
+impl Default for End {
+    fn default() -> End {
+        End::Here { batches: 0, bytes: 0 }
+    }
+}
+
+impl End {
+    /// How much of the batch at this index lies before it.
+    fn bytes_of(self, index: usize) -> usize {
+        match self {
+            End::Here { batches, .. } if index < batches => usize::MAX,
+            End::Here { batches, bytes } if index == batches => bytes,
+            _ => 0,
+        }
+    }
+
+    /// The changes that have left for the store lie before it if they are below this position.
+    fn position(self) -> Lsn {
+        if let End::Staged(position) = self { position } else { Lsn::MAX }
+    }
+
+    fn retire_oldest(&mut self, start: Lsn) {
+        match self {
+            End::Here { batches: 0, bytes } => *self = End::Staged(start + *bytes as u64),
+            End::Here { batches, .. } => *batches -= 1,
+            End::Staged(_) => {}
+        }
     }
 }
 
@@ -134,23 +161,40 @@ impl WriteSet {
         self.sealed.iter().chain([&self.open])
     }
 
+    fn end(&self) -> End {
+        End::Here { batches: self.sealed.len(), bytes: self.open.read().bytes.len() }
+    }
+
     pub fn note_view(&mut self) {
-        self.viewed = Viewed::Here { batches: self.sealed.len(), bytes: self.open.read().bytes.len() };
+        self.viewed = self.end();
+    }
+
+    pub fn mark(&mut self) {
+        self.marked = self.end();
     }
 
     /// The batches, newest first, each with the offset below which the last view shows its changes.
     pub fn newest_first(&self) -> impl Iterator<Item = (&SharedBatch, usize)> {
-        let viewed_bytes = |index| match self.viewed {
-            Viewed::Here { batches, .. } if index < batches => usize::MAX,
-            Viewed::Here { batches, bytes } if index == batches => bytes,
-            _ => 0,
-        };
-        self.batches().rev().zip((0..=self.sealed.len()).rev().map(viewed_bytes))
+        self.batches().rev().zip((0..=self.sealed.len()).rev().map(|index| self.viewed.bytes_of(index)))
     }
 
     /// The position below which the last view shows the changes that have left for the store.
     pub fn viewed_below(&self) -> Lsn {
-        if let Viewed::Staged(position) = self.viewed { position } else { Lsn::MAX }
+        self.viewed.position()
+    }
+
+    /// Whether the row's last change here is a write that came after the mark. `None` if it has none here.
+    pub fn is_written_since_mark(&self, row: &RowId) -> Option<bool> {
+        self.batches().rev().zip((0..=self.sealed.len()).rev()).find_map(|(batch, index)| {
+            let batch = batch.read();
+            let (offset, change) = batch.locate(row, usize::MAX)?;
+            Some(change.op != Op::Lock && offset >= self.marked.bytes_of(index))
+        })
+    }
+
+    /// The position from which the changes that have left for the store came after the mark.
+    pub fn marked_at(&self) -> Lsn {
+        self.marked.position()
     }
 
     /// What the last change to the row was.
@@ -169,11 +213,8 @@ impl WriteSet {
     pub fn retire_oldest(&mut self, run: Range<Lsn>) {
         self.sealed.pop_front().expect("a batch is retired once");
         self.staged_through = Some(run.end);
-        match &mut self.viewed {
-            Viewed::Here { batches: 0, bytes } => self.viewed = Viewed::Staged(run.start + *bytes as u64),
-            Viewed::Here { batches, .. } => *batches -= 1,
-            Viewed::Staged(_) => {}
-        }
+        self.viewed.retire_oldest(run.start);
+        self.marked.retire_oldest(run.start);
     }
 
     /// Keeps the first `length` bytes of the open batch, and returns the rows left with no change here.

@@ -317,6 +317,13 @@ pub trait Room: Send + Sync {
     async fn enter(&self) -> SqlResult<()>;
 }
 
+/// What a statement has in hand, and cannot read again.
+#[async_trait]
+pub trait Burden: Send + Sync {
+    /// Runs for as long as the statement waits for a row's lock. Returns only if it must give up for want of memory.
+    async fn bear(&self) -> SqlError;
+}
+
 /// The writing half of a transaction. A lock waits for its holder, and may fail with `40P01`. Under
 /// REPEATABLE READ, locking a row that has changed since the snapshot fails with `40001`.
 #[async_trait]
@@ -361,6 +368,15 @@ pub trait Writer: Send {
     /// From here on, a wait for a row's lock leaves this room, and the row is read again after it.
     fn read_within(&mut self, room: Option<Weak<dyn Room>>);
 
+    /// Says what the statement's waits for rows' locks keep in memory.
+    fn wait_with(&mut self, burden: Weak<dyn Burden>);
+
+    /// Marks where the transaction's writes end for now, in place of the last such mark.
+    fn mark_writes(&mut self);
+
+    /// Whether it has written at this key since then. It must not have rolled back meanwhile.
+    fn has_written_since_mark(&self, table: TableId, key: &[u8]) -> SqlResult<bool>;
+
     /// Finds the row at `key`, and locks and returns it if it qualifies. Needs no view.
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>>;
 
@@ -375,6 +391,16 @@ pub trait Writer: Send {
         rows: Vec<KeyedRow>,
         qualifies: Qualifies<'_>,
     ) -> SqlResult<Vec<KeyedRow>>;
+
+    /// [`Writer::lock_rows`], up to the first row that would have to be waited for. Also returns the keys, as they were
+    /// given, from that one on.
+    async fn lock_free_rows(
+        &mut self,
+        table: TableId,
+        seen: Lsn,
+        rows: Vec<KeyedRow>,
+        qualifies: Qualifies<'_>,
+    ) -> SqlResult<(Vec<KeyedRow>, Vec<Vec<u8>>)>;
 
     /// Inserts each row whose key is free, in order, and returns the indexes of the others. A key
     /// that an open transaction has inserted or deleted is waited for.

@@ -2,12 +2,32 @@
 
 use freshet_types::row::Field;
 use freshet_types::wire::{Cursor, put_signed};
-use freshet_types::{Malformed, SqlResult, Value};
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Value};
 
 use crate::error::{check_length, mistyped};
 
 /// PostgreSQL's limit.
 pub const DIMENSIONS_MAX: usize = 6;
+/// Unpacked, so many take as much memory as the longest value. A stored array may have more, and can still be shown.
+const ELEMENTS_MAX: usize = 1 << 21;
+
+pub fn check_elements(count: usize) -> SqlResult<()> {
+    if count <= ELEMENTS_MAX {
+        return Ok(());
+    }
+    let message = format!("array size exceeds the maximum allowed ({ELEMENTS_MAX})");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
+}
+
+/// The dimensions, and a cursor on the elements.
+pub(crate) fn open<'a>(value: impl Into<Field<'a>>) -> SqlResult<(Vec<Dimension>, Cursor<'a>)> {
+    let Field::Bytes(stored) = value.into() else { return Err(mistyped()) };
+    let mut cursor = Cursor(stored);
+    let dimensions = (0..cursor.byte()?)
+        .map(|_| Ok(Dimension { length: cursor.signed()? as i32, lower: cursor.signed()? as i32 }))
+        .collect::<Result<_, Malformed>>()?;
+    Ok((dimensions, cursor))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dimension {
@@ -36,11 +56,8 @@ impl<'a> Array<'a> {
     }
 
     pub fn decode(value: impl Into<Field<'a>>) -> SqlResult<Array<'a>> {
-        let Field::Bytes(stored) = value.into() else { return Err(mistyped()) };
-        let mut cursor = Cursor(stored);
-        let dimensions = (0..cursor.byte()?)
-            .map(|_| Ok(Dimension { length: cursor.signed()? as i32, lower: cursor.signed()? as i32 }))
-            .collect::<Result<_, Malformed>>()?;
+        let (dimensions, mut cursor) = open(value)?;
+        check_elements(dimensions.iter().fold(1, |count, it| count.saturating_mul(it.length as usize)))?;
         let mut elements = Vec::new();
         while !cursor.is_empty() {
             elements.push(Field::decode(&mut cursor)?);

@@ -8,10 +8,12 @@ use freshet_net::status::Role;
 use freshet_primary::{PrimaryOptions, StagingWait, Voter};
 
 use crate::machine;
-use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
+use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address, process};
 
 /// Reports and sessions get one part in this many of `--memory`.
 const REPORT_MEMORY_DIVISOR: u64 = 4;
+/// The pages of the program itself count as resident, and a voter that has run reports has about this much of them.
+const PROGRAM_BYTES: u64 = 80 << 20;
 
 const EXAMPLES: &str = "\
 Without --voters it is the only voter. Three voters elect a leader, which takes the writes, and lose nothing with
@@ -69,6 +71,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    process::free_huge_blocks_at_once();
     let memory = args.memory.unwrap_or_else(machine::primary_memory);
     let query_memory = ByteSize(memory.as_u64() / REPORT_MEMORY_DIVISOR);
     let node = Node::open(Role::Primary, &args.node, memory, Voter::status)?;
@@ -82,7 +85,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         voters: args.voters,
         trust_disk: args.trust_disk,
         election_timeout: args.election_timeout.unwrap_or(defaults.election_timeout),
-        memory_bytes: (memory - query_memory).as_u64(),
+        memory_bytes: (memory - query_memory).as_u64() - PROGRAM_BYTES,
         retain_bytes: args.node.retain_bytes(),
         large_bytes: args.large_transaction.map_or(defaults.large_bytes, |size| size.as_u64()),
         staging_wait: args.wait_for_staging.map(|limit| StagingWait { limit, slowest }),

@@ -31,6 +31,7 @@ mod resuming;
 mod rolling_restart;
 mod runaways;
 mod security;
+mod session_memory;
 mod statement_memory;
 mod stored_values;
 mod streaming;

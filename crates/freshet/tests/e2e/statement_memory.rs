@@ -60,7 +60,10 @@ async fn a_running_string_agg_fits() {
         INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 5000) g";
     let pair = least_replica(table).await;
     let query = "SELECT max(length(x)) FROM (SELECT string_agg(s, ',') OVER (ORDER BY id) x FROM t) y";
-    expect_failure("one-session-exceeds-memory", Shows::Always, assert_fits(&pair.replica, query, "164999")).await;
+    assert_fits(&pair.replica, query, "164999").await;
+    assert_fits(&pair.replica, &query.replace("ORDER BY id", ""), "164999").await;
+    let client = pair.replica.connect().await;
+    assert_eq!(sql(&client, &query.replace("FROM t", "FROM t WHERE id <= 200")).await, ["6599"]);
 }
 
 #[tokio::test]
@@ -86,10 +89,7 @@ async fn writes_with_large_subqueries_fit_a_primary() {
         assert_right_or_refused(rows_or_refusal(client, &update).await, &[], TOO_LARGE);
     });
     let watch = primary.watch_memory().await;
-    expect_failure("primary-memory-outside-the-budget", Shows::Sometimes, async {
-        watch.during(join_all(updates)).await;
-    })
-    .await;
+    watch.during(join_all(updates)).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! A session that holds a lock or memory, or waits for one, holds up only those who need the same thing.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -10,9 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{
-    Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, take_turn, within,
-};
+use crate::harness::{Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -140,8 +139,79 @@ async fn queries_that_wait_for_the_first_row_in_their_order_do_not_keep_the_othe
 async fn writers_that_wait_for_one_row_do_not_keep_the_ordinary_ones_after_it() {
     let _turn = take_turn().await;
     let (primary, _holder) = with_first_row_locked(&[250_000; 5]).await;
-    let fit = assert_waiters_fit(&primary, "UPDATE docs SET views = views + 1");
-    expect_failure("lock-waiters-keep-their-batches", Shows::Sometimes, fit).await;
+    assert_waiters_fit(&primary, "UPDATE docs SET views = views + 1").await;
+}
+
+#[tokio::test]
+async fn queries_that_wait_on_their_way_backwards_do_not_keep_the_rows_beyond() {
+    let _turn = take_turn().await;
+    let (primary, holder) = with_first_row_locked(&[250_000; 7]).await;
+    sql(&holder, "UPDATE docs SET views = views WHERE id = 7").await;
+    assert_waiters_fit(&primary, "SELECT id FROM docs ORDER BY id DESC FOR UPDATE").await;
+}
+
+#[tokio::test]
+async fn inserts_that_wait_with_a_full_batch_are_counted() {
+    let _turn = take_turn().await;
+    let (primary, holder) = with_first_row_locked(&[]).await;
+    let insert = "INSERT INTO docs SELECT 0, 0, repeat('d', 4000) FROM generate_series(1, 256) ON CONFLICT DO NOTHING";
+    let (watch, ended) = (primary.watch_memory().await, Cell::new(0));
+    let waiters = join_all((0..250).map(async |_| {
+        assert_right_or_refused(rows_or_refusal(&primary.connect().await, insert).await, &[], &["53200"]);
+        ended.set(ended.get() + 1);
+    }));
+    let holding = async {
+        primary.wait_until("has them all", |status| status.lock_waits + ended.get() == 250).await;
+        sql(&holder, "COMMIT").await;
+    };
+    watch.during(async { tokio::join!(waiters, holding) }).await;
+}
+
+#[tokio::test]
+async fn a_write_that_is_held_up_again_and_again_changes_each_row_once() {
+    let table = "CREATE TABLE t (id int PRIMARY KEY, v int, body text);
+        INSERT INTO t SELECT g, 0, repeat('x', CASE WHEN g % 100 = 0 THEN 300000 ELSE 3000 END) FROM generate_series(1, 600) g";
+    let (primary, writer) = least_primary(table).await;
+    let mut holders = Vec::new();
+    for change in [
+        "UPDATE t SET v = v + 10 WHERE id = 2",
+        "UPDATE t SET id = 1000 WHERE id = 99",
+        "UPDATE t SET v = v + 10 WHERE id = 100",
+        "DELETE FROM t WHERE id = 101",
+        "UPDATE t SET v = -1 WHERE id = 300",
+        "SELECT id FROM t WHERE id = 600 FOR UPDATE",
+    ] {
+        holders.push(primary.connect().await);
+        sql(holders.last().unwrap(), &format!("BEGIN; {change}")).await;
+    }
+    let committing = async {
+        for holder in &holders {
+            primary.wait_until("has a waiter", |status| status.lock_waits > 0).await;
+            sql(holder, "COMMIT").await;
+        }
+    };
+    tokio::join!(sql(&writer, "UPDATE t SET v = v + 1 WHERE v >= 0"), committing);
+    assert_eq!(sql(&writer, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await, ["-1|1", "1|596", "11|2"]);
+}
+
+#[tokio::test]
+async fn a_wide_row_that_is_waited_for_is_tested_once() {
+    let (primary, holder) = with_first_row_locked(&[300_000]).await;
+    sql(&holder, "SELECT id FROM docs WHERE id = 1 FOR UPDATE").await;
+    let update = "UPDATE docs SET views = views + 1 WHERE id = 1 AND random() < 0.5 RETURNING id";
+    let (mut waits, client) = (0, primary.connect().await);
+    while waits < 20 {
+        let mut updating = std::pin::pin!(sql(&client, update));
+        tokio::select! {
+            passed_over = &mut updating => assert!(passed_over.is_empty()),
+            _ = primary.wait_until("has a waiter", |status| status.lock_waits > 0) => {
+                sql(&holder, "COMMIT").await;
+                assert_eq!(updating.await, ["1"]);
+                sql(&holder, "BEGIN; SELECT id FROM docs WHERE id = 1 FOR UPDATE").await;
+                waits += 1;
+            }
+        }
+    }
 }
 
 #[tokio::test]
@@ -150,11 +220,8 @@ async fn writers_that_wait_with_a_wide_row_in_hand_do_not_stop_its_readers() {
     let copy = "INSERT INTO docs SELECT 0, views, body FROM docs WHERE id = 1 ON CONFLICT DO NOTHING";
     start_waiters(&primary, 2, copy).await;
     let reader = primary.connect().await;
-    expect_failure("waiters-with-wide-values-block-reads", Shows::Sometimes, async {
-        let read = sql(&reader, "SELECT length(body) FROM docs WHERE id = 1");
-        assert_eq!(within(3, "a read by key", read).await, ["4000000"]);
-    })
-    .await;
+    let read = sql(&reader, "SELECT length(body) FROM docs WHERE id = 1");
+    assert_eq!(within(3, "a read by key", read).await, ["4000000"]);
 }
 
 #[tokio::test]

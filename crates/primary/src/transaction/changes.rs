@@ -25,13 +25,15 @@ use crate::row_id::RowId;
 
 const BATCHES_IN_FLIGHT_MAX: usize = 8;
 const BARE_LOCKS_KEPT: usize = 16;
-/// What a lock is taken to weigh, in deciding whether there are too many bare ones.
+/// What a lock with a short key is taken to weigh, in deciding whether there are too many bare ones.
 const LOCK_BYTES: usize = 64;
 
 pub struct Changes {
     pub node: Arc<Node>,
     pub locker: Arc<Locker>,
     bare_locks: FxHashSet<RowId>,
+    /// Of their long keys.
+    bare_key_bytes: usize,
     /// Once the transaction is large.
     stream: Option<SentBatches>,
     /// Of all the changes that survive.
@@ -56,6 +58,7 @@ impl Changes {
             locker: node.new_locker(),
             node,
             bare_locks: FxHashSet::default(),
+            bare_key_bytes: 0,
             stream: None,
             checksum: Checksum::default(),
             open_bytes: 0,
@@ -77,14 +80,26 @@ impl Changes {
     pub fn keep(&mut self, ticket: Ticket) -> Lsn {
         let row = ticket.keep();
         let handed_over = self.node.handovers.last(&row);
-        self.bare_locks.insert(row);
+        let key_bytes = row.heap_bytes();
+        if self.bare_locks.insert(row) {
+            self.bare_key_bytes += key_bytes;
+        }
         self.work += ROW_WORK;
         handed_over
     }
 
     /// If the row's lock is bare, the caller must now write the row.
     pub fn take_bare_lock(&mut self, row: &RowId) -> bool {
-        self.bare_locks.remove(row)
+        let is_bare = self.bare_locks.remove(row);
+        if is_bare {
+            self.bare_key_bytes -= row.heap_bytes();
+        }
+        is_bare
+    }
+
+    fn take_bare_locks(&mut self) -> FxHashSet<RowId> {
+        self.bare_key_bytes = 0;
+        std::mem::take(&mut self.bare_locks)
     }
 
     /// The row must be locked, and pass [`check_size`].
@@ -107,7 +122,8 @@ impl Changes {
     /// To be called before more locks are taken: those taken so far are not about to be written.
     pub async fn make_room_for_locks(&mut self) -> Result<(), Fault> {
         self.recount();
-        if self.over_budget || self.bare_locks.len() * LOCK_BYTES >= self.node.budget.large_bytes {
+        if self.over_budget || self.bare_locks.len() * LOCK_BYTES + self.bare_key_bytes >= self.node.budget.large_bytes
+        {
             self.log_bare_locks()?;
         }
         self.make_room().await
@@ -181,7 +197,7 @@ impl Changes {
             freed
         };
         self.checksum = savepoint.checksum;
-        for row in freed.into_iter().chain(std::mem::take(&mut self.bare_locks)) {
+        for row in freed.into_iter().chain(self.take_bare_locks()) {
             self.node.overlay.release(&row, self.locker.id);
         }
         self.recount();
@@ -265,7 +281,7 @@ impl Changes {
 
     fn log_bare_locks(&mut self) -> Result<(), Fault> {
         let mut outcome = Ok(());
-        for row in std::mem::take(&mut self.bare_locks) {
+        for row in self.take_bare_locks() {
             self.push(&row, Op::Lock, &[]);
             if self.open_bytes >= BATCH_BYTES_MAX {
                 outcome = self.send_batch(None);
@@ -295,8 +311,9 @@ impl Changes {
     }
 
     fn recount(&mut self) {
-        // A batch's bytes may have up to twice the room that they use.
-        let bytes = 2 * self.open_bytes + (self.open_count + self.bare_locks.len()) * ROW_OVERHEAD_BYTES;
+        // A batch's bytes may have up to twice the room that they use. A bare lock's key is also in the overlay.
+        let bytes = 2 * (self.open_bytes + self.bare_key_bytes)
+            + (self.open_count + self.bare_locks.len()) * ROW_OVERHEAD_BYTES;
         self.over_budget |= self.node.budget.recount(&mut self.counted_bytes, bytes);
     }
 }

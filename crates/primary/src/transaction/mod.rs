@@ -19,11 +19,13 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use freshet_store::Snapshot;
-use freshet_types::database::{Isolation, KeyedRow, Qualifies, Room, Savepoint, TableLock, Transaction, View, Writer};
+use freshet_types::database::{
+    Burden, Isolation, KeyedRow, Qualifies, Room, Savepoint, TableLock, Transaction, View, Writer,
+};
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, Table, TableId, WideRows};
 
 use self::changes::{Changes, check_size};
-use self::rows::{Seen, Target};
+use self::rows::{OnObstacle, Seen, Target};
 use self::tables::TableSteps;
 use crate::node::Node;
 use crate::permits::BatchPermit;
@@ -38,6 +40,7 @@ pub struct OpenTransaction {
     tables: TableSteps,
     permit: Option<BatchPermit>,
     room: Option<Weak<dyn Room>>,
+    burden: Option<Weak<dyn Burden>>,
     /// Its own tables that hold copies of rows which the snapshot does not show.
     unreadable: Vec<TableId>,
 }
@@ -49,6 +52,7 @@ impl OpenTransaction {
             isolation,
             permit: None,
             room: None,
+            burden: None,
             snapshot: None,
             rests_on: Lsn::ZERO,
             changes,
@@ -160,6 +164,7 @@ impl Transaction for OpenTransaction {
 #[async_trait]
 impl Writer for OpenTransaction {
     async fn lock_table(&mut self, name: &str, lock: TableLock) -> SqlResult<Option<Arc<Table>>> {
+        self.burden = None;
         // DDL is let through a full disk, since it may be what makes room.
         if lock == TableLock::Shared {
             self.changes.node.env.room.check()?;
@@ -249,9 +254,29 @@ impl Writer for OpenTransaction {
         self.room = room;
     }
 
+    fn wait_with(&mut self, burden: Weak<dyn Burden>) {
+        self.burden = Some(burden);
+    }
+
+    fn mark_writes(&mut self) {
+        self.changes.locker.writes.lock().mark();
+    }
+
+    fn has_written_since_mark(&self, table: TableId, key: &[u8]) -> SqlResult<bool> {
+        let writes = self.changes.locker.writes.lock();
+        let (here, marked_at) = (writes.is_written_since_mark(&RowId::new(table, key)), writes.marked_at());
+        drop(writes);
+        if here.is_some() || marked_at == Lsn::MAX {
+            return Ok(here == Some(true));
+        }
+        Ok(self.changes.node.store.newest(table).find(key)?.open.is_some_and(|(holder, version)| {
+            Some(holder) == self.changes.xid() && version.op != Op::Lock && version.position >= marked_at
+        }))
+    }
+
     async fn lock_key(&mut self, table: TableId, key: &[u8], qualifies: Qualifies<'_>) -> SqlResult<Option<KeyedRow>> {
         self.fix_snapshot().await?;
-        let mut target = Target { key: key.to_vec(), seen: Seen::Nothing, row: None };
+        let mut target = Target::new(key.to_vec(), Seen::Nothing, None);
         if let Some(snapshot) = self.snapshot.clone() {
             let view = self.with_own_writes(snapshot);
             match view.get(table, key)? {
@@ -259,7 +284,8 @@ impl Writer for OpenTransaction {
                 _ => return Ok(None),
             }
         }
-        Ok(self.lock_candidates(table, [target].into(), qualifies).await?.pop().filter(|found| found.key == key))
+        let (mut locked, _) = self.lock_candidates(table, [target].into(), qualifies, OnObstacle::Wait).await?;
+        Ok(locked.pop().filter(|found| found.key == key))
     }
 
     async fn lock_rows(
@@ -269,8 +295,17 @@ impl Writer for OpenTransaction {
         rows: Vec<KeyedRow>,
         qualifies: Qualifies<'_>,
     ) -> SqlResult<Vec<KeyedRow>> {
-        let target = |KeyedRow { key, row }| Target { key, seen: Seen::AsOf(seen), row: Some(row) };
-        self.lock_candidates(table, rows.into_iter().map(target).collect(), qualifies).await
+        Ok(self.lock_candidates(table, Target::all(rows, seen), qualifies, OnObstacle::Wait).await?.0)
+    }
+
+    async fn lock_free_rows(
+        &mut self,
+        table: TableId,
+        seen: Lsn,
+        rows: Vec<KeyedRow>,
+        qualifies: Qualifies<'_>,
+    ) -> SqlResult<(Vec<KeyedRow>, Vec<Vec<u8>>)> {
+        self.lock_candidates(table, Target::all(rows, seen), qualifies, OnObstacle::Stop).await
     }
 
     async fn insert(&mut self, table: TableId, rows: &[KeyedRow]) -> SqlResult<Vec<usize>> {

@@ -23,11 +23,12 @@ impl OpenTransaction {
         let (node, seen) = (&self.changes.node, target.seen);
         node.applied.reached(self.rests_on).await?;
         let (through, is_news) = (node.applied.get(), |at, position| seen.is_before(at, position));
-        target.row = None;
+        (target.row, target.is_put_down) = (None, false);
         match (node.store.newest(table).first_delete(&target.key, through, is_news)?, newest) {
             (Some((_, delete)), _) if delete.row.is_empty() => return Ok(false),
             (Some((commit, delete)), _) => {
-                (target.key, target.seen) = (delete.row, Seen::Arrival { commit, position: delete.position })
+                target.first_key.get_or_insert(std::mem::replace(&mut target.key, delete.row));
+                target.seen = Seen::Arrival { commit, position: delete.position };
             }
             (None, None) => return Ok(false),
             (None, Some(Op::Update)) => target.seen = Seen::AsOf(through),

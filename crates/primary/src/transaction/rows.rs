@@ -12,13 +12,13 @@
 //! - An insert waits for another's write of its key, but not for a mere lock.
 //!
 //! Rows are looked up a window at a time. A wait ends the window, and the next starts small again. Whoever waits has no
-//! permit, and no room for a wide row.
+//! permit, no room for a wide row, and no more than a short row of the one that it waits for.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::sync::Weak;
 
 use freshet_types::database::{KeyedRow, Qualifies};
-use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, TableId};
 
 use super::OpenTransaction;
@@ -28,6 +28,8 @@ use crate::locks::rows::Ticket;
 use crate::row_id::RowId;
 
 const WINDOW_ROWS_MAX: usize = 512;
+/// A longer row is read again after a wait for its lock.
+const KEPT_ROW_BYTES_MAX: usize = 2 << 10;
 
 /// A row that a statement wants to lock.
 pub struct Target {
@@ -35,6 +37,27 @@ pub struct Target {
     pub seen: Seen,
     /// The row as it then was, if it qualified at this key.
     pub row: Option<Vec<u8>>,
+    /// It qualified, but was dropped for a wait. The clause is not asked of it twice, since it may draw a random number.
+    pub is_put_down: bool,
+    /// Where the statement saw it, if it has been followed from there.
+    pub first_key: Option<Vec<u8>>,
+}
+
+impl Target {
+    pub fn new(key: Vec<u8>, seen: Seen, row: Option<Vec<u8>>) -> Target {
+        Target { key, seen, row, is_put_down: false, first_key: None }
+    }
+
+    pub fn all(rows: Vec<KeyedRow>, seen: Lsn) -> VecDeque<Target> {
+        rows.into_iter().map(|KeyedRow { key, row }| Target::new(key, Seen::AsOf(seen), Some(row))).collect()
+    }
+}
+
+/// What to do about a row that another transaction holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnObstacle {
+    Wait,
+    Stop,
 }
 
 /// What the statement has seen of a row.
@@ -75,12 +98,14 @@ enum Action {
 }
 
 impl OpenTransaction {
+    /// Returns the rows, and the keys that it has stopped short of.
     pub(super) async fn lock_candidates(
         &mut self,
         table: TableId,
         mut targets: VecDeque<Target>,
         qualifies: Qualifies<'_>,
-    ) -> SqlResult<Vec<KeyedRow>> {
+        on_obstacle: OnObstacle,
+    ) -> SqlResult<(Vec<KeyedRow>, Vec<Vec<u8>>)> {
         self.changes.make_room_for_locks().await?;
         let node = self.changes.node.clone();
         let lookup = RowLookup { node: &node, locker: self.changes.locker.clone(), table };
@@ -113,7 +138,10 @@ impl OpenTransaction {
                 }
             }
             if let Some((blocker, row)) = obstacle {
-                targets[0].row.take_if(|row| row.len() > ORDINARY_ROW_BYTES_MAX);
+                if on_obstacle == OnObstacle::Stop {
+                    break;
+                }
+                targets[0].is_put_down |= targets[0].row.take_if(|row| row.len() > KEPT_ROW_BYTES_MAX).is_some();
                 granted = self.wait(blocker, &lookup, row).await?;
             }
             if let Some(newest) = astray
@@ -123,7 +151,10 @@ impl OpenTransaction {
             }
             window = (window * 2).clamp(1, WINDOW_ROWS_MAX);
         }
-        Ok(locked)
+        Ok((
+            locked,
+            targets.iter_mut().map(|target| target.first_key.take().unwrap_or(take(&mut target.key))).collect(),
+        ))
     }
 
     /// The ticket is kept through the wait for room, or waiters would hand it round for ever.
@@ -136,7 +167,15 @@ impl OpenTransaction {
         self.permit = None;
         let room = self.room.as_ref().and_then(Weak::upgrade);
         room.iter().for_each(|room| room.leave());
-        let granted = blocker.wait(lookup.node, &lookup.locker, row).await?;
+        let waiting = blocker.wait(lookup.node, &lookup.locker, row);
+        let granted = match self.burden.as_ref().and_then(Weak::upgrade) {
+            None => waiting.await?,
+            Some(burden) => tokio::select! {
+                biased;
+                granted = waiting => granted?,
+                error = burden.bear() => return Err(error),
+            },
+        };
         if let Some(room) = room {
             room.enter().await?;
         }
@@ -185,7 +224,7 @@ impl OpenTransaction {
             _ if blocked => Action::Wait,
             _ => match target.row.take() {
                 Some(row) if !changed => Action::Lock(row),
-                _ if qualifies(&newest.row)? => Action::Lock(newest.row.to_vec()),
+                _ if (target.is_put_down && !changed) || qualifies(&newest.row)? => Action::Lock(newest.row.to_vec()),
                 _ => Action::LockAndSkip,
             },
         })

@@ -1,4 +1,5 @@
-//! An aggregate over a window that looks at its query's cancellation before each row's result, and is otherwise the same.
+//! An aggregate over a window that looks at its query's cancellation before each row's result, and has a long one
+//! [charged](super::window_memory). It is otherwise the same.
 
 use std::sync::Arc;
 
@@ -9,7 +10,11 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, ReversedUDAF, SetMonotonicity, Signature};
 
 use super::cancellation::Cancellation;
+use super::window_memory::charge_results;
 use crate::error::external;
+
+/// Shorter results weigh no more than the rows that they are for.
+const SHORT_BYTES_MAX: usize = 256;
 
 pub fn watched(function: Arc<AggregateUDF>, cancellation: Cancellation) -> Arc<AggregateUDF> {
     Arc::new(Watched { function, cancellation }.into())
@@ -23,7 +28,7 @@ struct Watched {
 
 impl Watched {
     fn frame(&self, values: Box<dyn Accumulator>) -> Box<dyn Accumulator> {
-        Box::new(Frame { values, cancellation: self.cancellation.clone() })
+        Box::new(Frame { values, cancellation: self.cancellation.clone(), first_rows: Some(0) })
     }
 }
 
@@ -76,10 +81,13 @@ impl AggregateUDFImpl for Watched {
 struct Frame {
     values: Box<dyn Accumulator>,
     cancellation: Cancellation,
+    /// How many rows have entered, until the first result. That may be the only one, and be copied for each of them.
+    first_rows: Option<usize>,
 }
 
 impl Accumulator for Frame {
     fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
+        self.first_rows = self.first_rows.map(|rows| rows + entering.first().map_or(0, |values| values.len()));
         self.values.update_batch(entering)
     }
 
@@ -93,7 +101,11 @@ impl Accumulator for Frame {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         self.cancellation.check().map_err(external)?;
-        self.values.evaluate()
+        let (result, rows) = (self.values.evaluate()?, self.first_rows.take().unwrap_or(1).max(1));
+        if result.size() > SHORT_BYTES_MAX {
+            charge_results(result.size().saturating_mul(rows))?;
+        }
+        Ok(result)
     }
 
     fn size(&self) -> usize {

@@ -5,7 +5,8 @@
 //! that it will be long. So thousands of jobs are a queue for a few threads, and no small transaction stands in it.
 //! How long a poll took decides nothing: on a busy machine any may be slow, and would only get slower in the background.
 //!
-//! A watchdog adds threads to a pool whose own are all stuck in long polls. It also reports how long sessions queue in
+//! A watchdog adds threads to a pool whose own are all stuck in long polls: in the background only so many, since
+//! a busy machine makes them all look stuck, and each takes memory. It also reports how long sessions queue in
 //! the foreground, which is how a primary learns that its large transactions leave too little of the processors.
 
 mod pool;
@@ -27,6 +28,7 @@ use futures::future::BoxFuture;
 use self::pool::{Kind, Pool};
 
 const THREADS_MIN: usize = 4;
+const BACKGROUND_THREADS_ADDED_MAX: usize = 48;
 /// After so many polls without stepping aside, a session is back in the foreground. A job has a few between its statements.
 const SHORT_POLLS_TO_RETURN: u32 = 6;
 /// After so many it is a [regular](queue).
@@ -55,8 +57,9 @@ impl Scheduler {
         report: impl Fn(Duration) + Send + 'static,
     ) -> io::Result<Scheduler> {
         let reactor = Arc::new(tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-        let foreground = Pool::new(Kind::Foreground, threads, reactor.handle().clone());
-        let background = Pool::new(Kind::Background, threads, reactor.handle().clone());
+        let foreground = Pool::new(Kind::Foreground, threads, usize::MAX, reactor.handle().clone());
+        let background =
+            Pool::new(Kind::Background, threads, threads + BACKGROUND_THREADS_ADDED_MAX, reactor.handle().clone());
         let ((_watched, ended), pools) = (mpsc::channel(), [foreground.clone(), background.clone()]);
         let watch = move || {
             loop {

@@ -53,6 +53,7 @@ pub struct Pool {
     kind: Kind,
     /// It has more only while threads are stuck.
     threads_usual: usize,
+    threads_max: usize,
     reactor: Handle,
     state: Mutex<State>,
 }
@@ -77,7 +78,7 @@ struct State {
 
 impl Pool {
     /// It has no threads until [`Pool::add_threads_if_needed`] is called.
-    pub fn new(kind: Kind, threads_usual: usize, reactor: Handle) -> Arc<Pool> {
+    pub fn new(kind: Kind, threads_usual: usize, threads_max: usize, reactor: Handle) -> Arc<Pool> {
         let state = State {
             queue: Queue::new(),
             threads: 0,
@@ -91,7 +92,7 @@ impl Pool {
             polls: 0,
             is_closed: false,
         };
-        Arc::new(Pool { kind, threads_usual, reactor, state: Mutex::new(state) })
+        Arc::new(Pool { kind, threads_usual, threads_max, reactor, state: Mutex::new(state) })
     }
 
     pub fn push(&self, session: Runnable, is_regular: bool) {
@@ -115,7 +116,8 @@ impl Pool {
         let has_work = self.kind == Kind::Foreground || !state.queue.is_empty();
         let is_stuck =
             has_work && !state.is_watched && state.asleep.is_empty() && state.moved_at.elapsed() > STUCK_AFTER;
-        let missing = self.threads_usual.saturating_sub(state.threads).max(is_stuck.into());
+        let missing =
+            self.threads_usual.saturating_sub(state.threads).max((is_stuck && state.threads < self.threads_max).into());
         drop(state);
         for _ in 0..missing {
             let (pool, reactor) = (self.clone(), reactor.clone());

@@ -5,14 +5,17 @@
 //! needs nothing of the transaction, and holds one batch of rows. A statement that writes or locks
 //! does need the transaction: it runs to its end at once, and its rows wait in memory. But a query that
 //! locks, and first runs in a later savepoint than that of its Bind, may outlast its locks. So it takes them step by step.
+//!
+//! One stopped query is its session's running statement, and costs no more than that. Any others are counted, at an estimate
+//! of what they have read ahead.
 
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use freshet_sql::memory::{Claim, footprint};
-use freshet_sql::plan::{Outset, Plan, Tag};
+use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
+use freshet_sql::plan::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Outset, Plan, Tag};
 use freshet_sql::statement::{Context, RowSink};
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View};
@@ -28,6 +31,13 @@ use super::transaction::Block;
 use crate::client::{Client, attend};
 
 const HELD_BYTES_MAX: usize = 64 << 20;
+/// A query that has yet to give a row.
+const STOPPED_BYTES: usize = 16 << 10;
+/// A scan's page, and the batch that has been taken from it.
+const SCAN_BYTES: usize = 1 << 20;
+/// An analytical query has up to this many rows between its operators, in batches of a bounded size.
+const ROWS_AHEAD: usize = 8192;
+const AHEAD_BYTES_MAX: usize = 8 << 20;
 
 pub struct Portal {
     pub statement: Arc<Prepared>,
@@ -73,6 +83,10 @@ impl Portal {
 }
 
 impl State {
+    fn is_uncounted_query(&self) -> bool {
+        matches!(self, State::Open(cursor) if !cursor.is_counted && matches!(cursor.source, Source::Running { .. }))
+    }
+
     pub fn start_once(&mut self) -> SqlResult<()> {
         match std::mem::replace(self, State::Done(None)) {
             State::Bound => Ok(()),
@@ -112,6 +126,10 @@ impl Session<'_> {
             writer.describe(statement.columns());
         }
         let sink: &mut dyn RowSink = if let Delivery::Nowhere = delivery { &mut Discard } else { &mut writer };
+        let is_another_query = limit.is_some()
+            && matches!(state, State::Bound)
+            && plan.only_reads()
+            && self.portals.values().any(|other| other.state.is_uncounted_query());
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
             let tag = loop {
@@ -123,10 +141,17 @@ impl Session<'_> {
                         *mark = self.last_mark;
                     }
                     let open = Cursor::open(plan.clone(), parameters.clone(), outset.take(), transaction, context);
-                    *state = State::Open(Box::new(Box::pin(open).await?));
+                    let mut cursor = Box::new(Box::pin(open).await?);
+                    if is_another_query {
+                        cursor.is_counted = true;
+                        cursor.count_at_least(STOPPED_BYTES + self.settings.bytes_beyond(None), &context.memory)?;
+                    }
+                    *state = State::Open(cursor);
                 }
                 let attempt = match state {
-                    State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), sink)).await,
+                    State::Open(cursor) => {
+                        Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), sink, &context.memory)).await
+                    }
                     State::Stepping => {
                         outset.iter_mut().for_each(|outset| outset.step_by(limit.unwrap_or(u64::MAX)));
                         let step = Box::pin(plan.execute(parameters, outset.as_ref(), transaction, context, sink));
@@ -161,6 +186,9 @@ pub struct Cursor {
     rows: VecDeque<Vec<Value>>,
     rests_on: Lsn,
     source: Source,
+    is_analytical: bool,
+    is_counted: bool,
+    tally: Tally,
 }
 
 enum Source {
@@ -176,10 +204,13 @@ impl Cursor {
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
+        let is_analytical = plan.is_analytical();
+        let new =
+            |rows, tally, source, rests_on| Cursor { rows, rests_on, source, is_analytical, is_counted: false, tally };
         if !plan.only_reads() {
-            let mut held = Held::default();
+            let mut held = Held { rows: VecDeque::new(), tally: Tally::default(), memory: &context.memory };
             let tag = plan.execute(&parameters, outset.as_ref(), transaction, context, &mut held).await?;
-            return Ok(Cursor { rows: held.rows, rests_on: transaction.rests_on(), source: Source::Ended(tag) });
+            return Ok(new(held.rows, held.tally, Source::Ended(tag), transaction.rests_on()));
         }
         let mut frozen = Frozen(match &outset {
             Some(outset) => outset.view.clone(),
@@ -193,15 +224,30 @@ impl Cursor {
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await
         });
-        Ok(Cursor {
-            rows: VecDeque::new(),
-            rests_on: transaction.rests_on(),
-            source: Source::Running { query, batches },
-        })
+        Ok(new(VecDeque::new(), Tally::default(), Source::Running { query, batches }, transaction.rests_on()))
+    }
+
+    fn count_at_least(&mut self, bytes: usize, memory: &Memory) -> SqlResult<()> {
+        match self.tally.try_add(bytes.saturating_sub(self.tally.bytes()), memory) {
+            true => Ok(()),
+            false => Err(out_of_memory("to keep another cursor open", "Close some that are no longer needed")),
+        }
+    }
+
+    /// What the query is taken to hold, when it has just given `rows`. Wide ones have a claim of their own.
+    fn bytes_in_use(&self) -> usize {
+        let bytes: usize = self.rows.iter().flatten().map(footprint).sum();
+        let is_last = self.rows.len() < BATCH_ROWS_MAX && bytes < BATCH_BYTES_MAX;
+        let ahead = match &self.source {
+            Source::Running { .. } if self.is_analytical => SCAN_BYTES + bytes / self.rows.len().max(1) * ROWS_AHEAD,
+            Source::Running { .. } if !is_last => SCAN_BYTES,
+            _ => 0,
+        };
+        STOPPED_BYTES + (2 * bytes + ahead).min(AHEAD_BYTES_MAX)
     }
 
     /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
-    async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
+    async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink, memory: &Memory) -> SqlResult<Option<Tag>> {
         let mut sent = 0;
         while sent < limit {
             let count = self.rows.len().min(usize::try_from(limit - sent).unwrap_or(usize::MAX));
@@ -216,6 +262,9 @@ impl Cursor {
                         self.source = Source::Ended(tag?);
                     }
                 },
+            }
+            if count == 0 && self.is_counted {
+                self.count_at_least(self.bytes_in_use(), memory)?;
             }
             sent += count as u64;
         }
@@ -248,21 +297,24 @@ impl RowSink for Handover {
     fn notice(&mut self, _: String) {}
 }
 
-#[derive(Default)]
-struct Held {
+struct Held<'a> {
     rows: VecDeque<Vec<Value>>,
-    bytes: usize,
+    tally: Tally,
+    memory: &'a Memory,
 }
 
 #[async_trait]
-impl RowSink for Held {
+impl RowSink for Held<'_> {
     async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
-        self.bytes += rows.iter().flatten().map(footprint).sum::<usize>();
-        if self.bytes > HELD_BYTES_MAX {
+        let bytes = rows.iter().flatten().map(footprint).sum::<usize>();
+        if self.tally.bytes() + bytes > HELD_BYTES_MAX {
             let message = format!("a statement that writes or locks can hold back {} MB of rows", HELD_BYTES_MAX >> 20);
             return Err(
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Execute it with no row limit.")
             );
+        }
+        if !self.tally.try_add(bytes, self.memory) {
+            return Err(out_of_memory("to hold back this statement's rows", "Execute it with no row limit"));
         }
         self.rows.extend(rows.iter().cloned());
         Ok(())

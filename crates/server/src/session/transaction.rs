@@ -5,6 +5,7 @@
 //! rolled back at once to its innermost savepoint, so that its locks are free while it waits for the
 //! client to say ROLLBACK.
 
+use freshet_sql::memory::{Tally, out_of_memory};
 use freshet_sql::syntax::{Control, Modes};
 use freshet_types::database::{Isolation, Savepoint, Transaction};
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -12,6 +13,9 @@ use pgwire::messages::response::TransactionStatus;
 
 use super::Session;
 use super::settings::{Scoped, isolation_of};
+
+/// Room for so many is not given back.
+const SAVEPOINTS_KEPT: usize = 64;
 
 pub struct Block {
     explicit: bool,
@@ -23,9 +27,19 @@ pub struct Block {
     queried: bool,
     start: Mark,
     /// Innermost last. A search passes only what it then removes, so all are linear in total.
-    savepoints: Vec<(String, Savepoint, Mark)>,
+    savepoints: Vec<NamedSavepoint>,
+    /// For those.
+    tally: Tally,
     /// Why a rollback to one of them failed, and so took them all.
     lost: Option<Box<SqlError>>,
+}
+
+struct NamedSavepoint {
+    name: String,
+    savepoint: Savepoint,
+    mark: Mark,
+    /// What those before it are counted at.
+    bytes_before: usize,
 }
 
 /// What a rollback restores besides the data.
@@ -42,6 +56,14 @@ impl Block {
         let block = block.as_mut().expect("a statement runs in a block");
         block.queried = true;
         block.transaction.as_deref_mut().expect("only a failed block has no transaction")
+    }
+
+    fn keep_savepoints(&mut self, count: usize) {
+        self.savepoints.get(count).into_iter().for_each(|first| self.tally.shrink_to(first.bytes_before));
+        self.savepoints.truncate(count);
+        if self.savepoints.capacity() > SAVEPOINTS_KEPT.max(4 * count) {
+            self.savepoints.shrink_to(count);
+        }
     }
 }
 
@@ -117,6 +139,7 @@ impl Session<'_> {
             queried: false,
             start,
             savepoints,
+            tally: Tally::default(),
             lost: None,
         });
     }
@@ -154,25 +177,36 @@ impl Session<'_> {
             Control::Rollback { chain } => self.end(false, *chain).await,
             Control::Savepoint(name) => {
                 self.require_block("SAVEPOINT")?;
-                let (mark, block) = (self.mark(), self.block());
-                let savepoint = block.transaction.as_mut().expect("the block has not failed").savepoint();
-                block.savepoints.push((name.clone(), savepoint, mark));
-                Ok("SAVEPOINT")
+                self.add_savepoint(name).map(|()| "SAVEPOINT")
             }
             Control::Release(name) => {
                 let index = self.find_savepoint("RELEASE SAVEPOINT", name)?;
-                self.context.read_only = self.block().savepoints[index].2.read_only;
-                self.block().savepoints.truncate(index);
+                self.context.read_only = self.block().savepoints[index].mark.read_only;
+                self.block().keep_savepoints(index);
                 Ok("RELEASE")
             }
             Control::RollbackTo(name) => {
                 let index = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
-                self.block().savepoints.truncate(index + 1);
+                self.block().keep_savepoints(index + 1);
                 self.rollback_to_innermost().await?;
                 self.block().failed = false;
                 Ok("ROLLBACK")
             }
         }
+    }
+
+    fn add_savepoint(&mut self, name: &str) -> SqlResult<()> {
+        let (mark, block) = (self.mark(), self.block.as_mut().expect("a statement runs in a block"));
+        let (last, bytes_before) =
+            (block.savepoints.last().map_or(&block.start, |last| &last.mark), block.tally.bytes());
+        // The list is copied when it grows.
+        let bytes = 2 * size_of::<NamedSavepoint>() + name.len() + mark.settings.bytes_beyond(Some(&last.settings));
+        if !block.tally.try_add(bytes, &self.context.memory) {
+            return Err(out_of_memory("for another savepoint", "Release those that are no longer needed"));
+        }
+        let savepoint = block.transaction.as_mut().expect("the block has not failed").savepoint();
+        block.savepoints.push(NamedSavepoint { name: name.to_owned(), savepoint, mark, bytes_before });
+        Ok(())
     }
 
     pub(super) fn set_modes(&mut self, modes: Modes) -> SqlResult<()> {
@@ -278,13 +312,14 @@ impl Session<'_> {
     fn give_up(&mut self) {
         self.drop_portals();
         let block = self.block();
-        (block.failed, block.transaction, block.savepoints) = (true, None, Vec::new());
+        (block.failed, block.transaction) = (true, None);
+        block.keep_savepoints(0);
         self.settings = self.block().start.settings.clone();
     }
 
     async fn rollback_to_innermost(&mut self) -> SqlResult<()> {
         let block = self.block.as_mut().expect("a statement runs in a block");
-        let (_, savepoint, mark) = block.savepoints.last().expect("the caller has found a savepoint");
+        let NamedSavepoint { savepoint, mark, .. } = block.savepoints.last().expect("the caller has found a savepoint");
         self.portals.retain(|_, portal| portal.mark < mark.number);
         (self.settings, self.context.read_only) = (mark.settings.clone(), mark.read_only);
         let transaction = block.transaction.as_mut().expect("a block with savepoints has its transaction");
@@ -305,7 +340,7 @@ impl Session<'_> {
         if let Some(error) = &self.block().lost {
             return Err(SqlError::clone(error));
         }
-        self.block().savepoints.iter().rposition(|(candidate, ..)| candidate == name).ok_or_else(|| {
+        self.block().savepoints.iter().rposition(|candidate| candidate.name == name).ok_or_else(|| {
             SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
         })
     }

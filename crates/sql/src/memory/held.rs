@@ -16,6 +16,7 @@ pub trait Reservation: Send {
 pub enum Use {
     Parked = 12,
     Kept = 16,
+    Gathered = 18,
     Statement = 19,
     Connection = 20,
 }
@@ -35,9 +36,13 @@ impl Share {
         Arc::new(Share { budget_bytes, reservation: Mutex::new(reservation) })
     }
 
+    pub fn bytes_max(&self, purpose: Use) -> usize {
+        self.budget_bytes / 32 * purpose as usize
+    }
+
     pub fn hold(self: &Arc<Self>, bytes: usize, purpose: Use) -> Option<Held> {
         let mut reservation = self.reservation.lock();
-        (reservation.size() + bytes <= self.budget_bytes / 32 * purpose as usize).then(|| {
+        (reservation.size() + bytes <= self.bytes_max(purpose)).then(|| {
             reservation.grow(bytes);
             Held { share: self.clone(), bytes }
         })
@@ -45,10 +50,22 @@ impl Share {
 }
 
 impl Held {
-    pub fn divide(&mut self, divisor: usize) {
-        let freed = self.bytes - self.bytes / divisor;
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn absorb(&mut self, mut other: Held) {
+        self.bytes += std::mem::take(&mut other.bytes);
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let freed = self.bytes.saturating_sub(bytes);
         self.share.reservation.lock().shrink(freed);
         self.bytes -= freed;
+    }
+
+    pub fn divide(&mut self, divisor: usize) {
+        self.shrink_to(self.bytes / divisor);
     }
 }
 

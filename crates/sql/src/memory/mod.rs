@@ -2,7 +2,7 @@
 //!
 //! | Share | For                                                          | Beyond it                  |
 //! |-------|--------------------------------------------------------------|----------------------------|
-//! | 5/8   | connections, what they keep by name, and middling statements | refused; statements queue  |
+//! | 5/8   | connections, what they keep or [tally], middling statements  | refused; statements queue  |
 //! | 3/32  | long messages, and the copies that are made of them          | they wait, unread          |
 //! | 1/8   | the trees and plans of long statements                       | they wait, unparsed        |
 //! | 1/32  | COPY's batches                                               | it loads smaller ones      |
@@ -19,14 +19,17 @@
 //!
 //! Only if that share has no room does a waiter keep its place, and it may be waiting for a session that wants memory.
 //! So one that holds locks or cursors does not wait on a queue that has stopped moving: it borrows from the first share,
-//! and if that stays full too, its statement fails. The last of that share is [for logins](held::Use).
+//! and if that stays full too, its statement fails. A write that waits for a lock, with wide rows that cannot be parked,
+//! fails once another insists on its place. The last of the first share is [for logins](held::Use).
 
 mod held;
 mod queue;
 mod reservation;
+mod tally;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
@@ -35,6 +38,7 @@ pub use self::held::Reservation;
 use self::held::{Held, Share, Use};
 use self::queue::{Place, Queue};
 pub use self::reservation::{ROW_COPIES, RowReservation, RowRoom};
+pub use self::tally::Tally;
 use crate::syntax;
 
 const CONNECTION_BYTES: usize = 24 << 10;
@@ -52,6 +56,9 @@ const FEW_KEPT: usize = 100;
 
 const STALL: Duration = Duration::from_millis(200);
 const STALLS_MAX: u32 = 50;
+/// Before they insist. A writer may be about to wait for the same lock, so it does that only as a last resort.
+const READER_STALLS: u32 = 3;
+const WRITER_STALLS: u32 = 40;
 
 pub struct Memory {
     budget_bytes: usize,
@@ -60,6 +67,10 @@ pub struct Memory {
     trees: Queue,
     copies: Queue,
     rows: Queue,
+    /// Its holder is the one statement that may wait for its tally to grow.
+    growing: Arc<tokio::sync::Mutex<()>>,
+    /// Each statement that has gathered much has a reference to this.
+    gatherers: Arc<()>,
 }
 
 /// Dropping it gives the memory back.
@@ -72,7 +83,17 @@ pub struct Claim {
 impl Memory {
     pub fn new(budget_bytes: usize, held: Box<dyn Reservation>) -> Arc<Memory> {
         let [messages, trees, copies, rows] = [3, 4, 1, 4].map(|share| Queue::new(budget_bytes / 32 * share));
-        Arc::new(Memory { budget_bytes, share: Share::new(budget_bytes, held), messages, trees, copies, rows })
+        let share = Share::new(budget_bytes, held);
+        Arc::new(Memory {
+            budget_bytes,
+            share,
+            messages,
+            trees,
+            copies,
+            rows,
+            growing: Arc::default(),
+            gatherers: Arc::default(),
+        })
     }
 
     pub fn for_connection(self: &Arc<Self>) -> SqlResult<Claim> {
@@ -144,20 +165,25 @@ impl Memory {
         {
             return Ok(claim);
         }
+        let writes = may_park.as_ref().is_some_and(|may_park| may_park.load(Relaxed));
         let place = queue.join(bytes, may_park);
         let borrow = async {
             let mut stalls = 0;
-            while stalls < STALLS_MAX {
+            while stalls < STALLS_MAX || !in_transaction {
                 if queue.moves_within(STALL).await {
                     stalls = 0;
                     continue;
                 }
                 queue.park(STALL, &self.share);
-                if in_transaction && !place.has_entered() {
-                    stalls += 1;
-                    if let Some(claim) = self.hold(bytes, Use::Statement) {
-                        return Ok(claim);
-                    }
+                if place.has_entered() {
+                    continue;
+                }
+                stalls += 1;
+                if in_transaction && let Some(claim) = self.hold(bytes, Use::Statement) {
+                    return Ok(claim);
+                }
+                if stalls == if writes { WRITER_STALLS } else { READER_STALLS } {
+                    place.insist();
                 }
             }
             Err(out_of_memory(
@@ -179,6 +205,10 @@ impl Claim {
         Claim { held: None, place: Some(place) }
     }
 
+    fn is_in_the_way(&self) -> bool {
+        self.place.as_ref().is_some_and(Place::is_in_the_way)
+    }
+
     /// For a claim for parsing, once nothing is left of its text's trees but one plan.
     pub fn keep_only_for_plan(&mut self) {
         self.held.iter_mut().for_each(|held| held.divide(PLAN_DIVISOR));
@@ -198,7 +228,7 @@ pub fn footprint(value: &Value) -> usize {
 
 const MORE_MEMORY: &str = "or raise --query-memory on a replica, or --memory on a primary.";
 
-fn out_of_memory(purpose: &str, advice: &str) -> SqlError {
+pub fn out_of_memory(purpose: &str, advice: &str) -> SqlError {
     SqlError::new(SqlState::OUT_OF_MEMORY, format!("there is no memory {purpose}"))
         .with_hint(format!("{advice}, {MORE_MEMORY}"))
 }

@@ -35,6 +35,8 @@ struct Entry {
     may_park: Option<Arc<AtomicBool>>,
     entered: Option<Instant>,
     waker: Option<Waker>,
+    /// It has waited long on a queue that does not move.
+    insists: bool,
 }
 
 /// Dropping it leaves the queue, or gives the memory back.
@@ -52,7 +54,7 @@ impl Queue {
         let mut line = self.0.lock();
         line.last_ticket += 1;
         let ticket = line.last_ticket;
-        line.entries.insert(ticket, Entry { bytes, may_park, entered: None, waker: None });
+        line.entries.insert(ticket, Entry { bytes, may_park, entered: None, waker: None, insists: false });
         line.admit();
         Place { line: self.0.clone(), ticket }
     }
@@ -114,6 +116,16 @@ impl Place {
             _ => Poll::Ready(()),
         })
         .await
+    }
+
+    pub fn insist(&self) {
+        self.line.lock().entries.entry(self.ticket).and_modify(|entry| entry.insists = true);
+    }
+
+    /// Whether it could not be parked, and another insists on a place.
+    pub fn is_in_the_way(&self) -> bool {
+        let entries = &self.line.lock().entries;
+        entries.contains_key(&self.ticket) && entries.values().any(|entry| entry.insists && entry.entered.is_none())
     }
 
     pub fn divide(&mut self, divisor: usize) {

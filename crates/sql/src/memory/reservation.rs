@@ -3,17 +3,17 @@
 //! A statement has one claim at most, so it never waits for itself. Its readers use the claim in turn, and it is
 //! given back whenever no wide row is on its way through: a long query that meets few holds up nobody.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
-use freshet_types::SqlResult;
-use freshet_types::database::Room;
+use freshet_types::database::{Burden, Room};
+use freshet_types::{SqlError, SqlResult};
 use parking_lot::Mutex;
 use tokio::sync::MutexGuard;
 
-use super::{Claim, Memory};
+use super::{Claim, Memory, STALL, Tally, out_of_memory};
 
 /// A stored row is held in its block, in a page, as a row, as values and as a reply or a change.
 pub const ROW_COPIES: usize = 5;
@@ -28,12 +28,14 @@ pub struct RowReservation {
     claim: Mutex<Weak<Claim>>,
     /// For values that an analytical query's operators may still hold when their scan has ended.
     left_behind: Mutex<Option<Arc<Claim>>>,
+    /// For the new rows that an INSERT has in hand. Its permit is lost in a wait for a lock, so they are counted then.
+    batch_bytes: AtomicUsize,
 }
 
 impl RowReservation {
     pub fn new(memory: Arc<Memory>, in_transaction: bool) -> Arc<RowReservation> {
-        let (may_park, reader, claim, left_behind) = Default::default();
-        Arc::new(RowReservation { memory, in_transaction, may_park, reader, claim, left_behind })
+        let (may_park, reader, claim, left_behind, batch_bytes) = Default::default();
+        Arc::new(RowReservation { memory, in_transaction, may_park, reader, claim, left_behind, batch_bytes })
     }
 
     /// Waits until there is room for a row of `row_bytes`, and no other reader of the statement is using it.
@@ -54,12 +56,34 @@ impl RowReservation {
         self.may_park.store(may_park, Relaxed);
     }
 
+    pub fn carry(&self, batch_bytes: usize) {
+        self.batch_bytes.store(batch_bytes, Relaxed);
+    }
+
     pub fn claim(&self) -> Option<Arc<Claim>> {
         self.claim.lock().upgrade()
     }
 
     pub fn keep_to_the_end(&self, claim: Arc<Claim>) {
         *self.left_behind.lock() = Some(claim);
+    }
+}
+
+#[async_trait]
+impl Burden for RowReservation {
+    async fn bear(&self) -> SqlError {
+        let mut batch = Tally::default();
+        if batch.try_add(self.batch_bytes.load(Relaxed), &self.memory) {
+            // Most waits are short.
+            tokio::time::sleep(STALL).await;
+            loop {
+                tokio::time::sleep(STALL).await;
+                if self.claim().is_some_and(|claim| claim.is_in_the_way()) {
+                    break;
+                }
+            }
+        }
+        out_of_memory("to keep this statement's rows while it waits for a lock", "Run the transaction again")
     }
 }
 

@@ -10,10 +10,15 @@ use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Locale;
 
+use crate::memory::{Tally, footprint};
 use crate::scalar::{Expr, Scope};
 
 /// Lists on several columns multiply. Past this, the later column is left to the filter.
 const COMBINATIONS_MAX: usize = 1 << 16;
+/// Beyond what its values take.
+const KEY_OVERHEAD_BYTES: usize = 16;
+/// A range has two keys, and is made of a third.
+const RANGE_KEYS: usize = 3;
 
 #[derive(Default)]
 pub struct Access {
@@ -68,7 +73,8 @@ impl Access {
         self.leading.iter().take_while(|(_, candidates)| matches!(candidates, Candidates::One(_))).count()
     }
 
-    pub fn keys(&self, scope: &Scope<'_>) -> SqlResult<Keys> {
+    /// If there is no memory for a list, the range that it spans is left to the filter.
+    pub fn keys(&self, scope: &Scope<'_>, tally: &mut Tally) -> SqlResult<Keys> {
         let mut first = Vec::new();
         let mut columns = self.leading.as_slice();
         while let [(ty, Candidates::One(value)), rest @ ..] = columns {
@@ -82,8 +88,17 @@ impl Access {
         }
         let mut prefixes = vec![first];
         for (ty, candidates) in columns {
-            let parts = candidates.encode(*ty, scope)?;
-            if prefixes.len() > 1 && parts.len() > 1 && prefixes.len() * parts.len() > COMBINATIONS_MAX {
+            let bytes = candidates.key_bytes(&prefixes, scope) * if self.covers_key { 1 } else { RANGE_KEYS };
+            if !tally.try_add(bytes, &scope.context.memory) {
+                return Ok(Keys::Ranges(candidates.spans(*ty, prefixes, scope)));
+            }
+            let mut parts = candidates.encode(*ty, scope)?;
+            if let [prefix] = &prefixes[..] {
+                parts.iter_mut().for_each(|part| *part = [&prefix[..], part].concat());
+                prefixes = parts;
+                continue;
+            }
+            if parts.len() > 1 && prefixes.len() * parts.len() > COMBINATIONS_MAX {
                 return Ok(Keys::Ranges(prefixes.into_iter().map(KeyRange::with_prefix).collect()));
             }
             let extend = |prefix: &Vec<u8>| parts.iter().map(|part| [&prefix[..], part].concat()).collect::<Vec<_>>();
@@ -119,11 +134,34 @@ impl Access {
 }
 
 impl Candidates {
-    fn encode(&self, ty: Type, scope: &Scope<'_>) -> SqlResult<Vec<Vec<u8>>> {
-        let part = |value: &Value| {
-            let mut part = Vec::new();
-            append(value, ty, &mut part).map(|_| part)
+    /// About how much memory it takes to put each of them after each prefix.
+    fn key_bytes(&self, prefixes: &[Vec<u8>], scope: &Scope<'_>) -> usize {
+        let (count, bytes) = match self {
+            Candidates::One(_) => (1, size_of::<Value>()),
+            Candidates::List(values) => (values.len(), values.len() * size_of::<Value>()),
+            Candidates::Set(set) => {
+                let values = scope.sets[*set].values();
+                (values.len(), values.iter().map(footprint).sum())
+            }
         };
+        let combined = if count > 1 && prefixes.len() * count > COMBINATIONS_MAX { &prefixes[..1] } else { prefixes };
+        combined.iter().map(|prefix| bytes + count * (prefix.len() + KEY_OVERHEAD_BYTES)).sum()
+    }
+
+    /// For each prefix, a range that takes in all of them.
+    fn spans(&self, ty: Type, prefixes: Vec<Vec<u8>>, scope: &Scope<'_>) -> Vec<KeyRange> {
+        let values = if let Candidates::Set(set) = self { scope.sets[*set].values() } else { &[] };
+        let parts = || values.iter().filter_map(|value| part_of(value, ty));
+        let (least, greatest) = (parts().min().unwrap_or_default(), parts().max().unwrap_or_default());
+        let span = |prefix: Vec<u8>| KeyRange {
+            start: [&prefix[..], &least].concat(),
+            end: KeyRange::with_prefix([&prefix[..], &greatest].concat()).end,
+        };
+        prefixes.into_iter().map(span).collect()
+    }
+
+    fn encode(&self, ty: Type, scope: &Scope<'_>) -> SqlResult<Vec<Vec<u8>>> {
+        let part = |value: &Value| part_of(value, ty);
         let evaluate = |values: &[Expr]| {
             values.iter().filter_map(|value| value.value(scope).map(|value| part(&value)).transpose()).collect()
         };
@@ -137,6 +175,11 @@ impl Candidates {
         parts.dedup();
         Ok(parts)
     }
+}
+
+fn part_of(value: &Value, column: Type) -> Option<Vec<u8>> {
+    let mut part = Vec::new();
+    append(value, column, &mut part).map(|_| part)
 }
 
 #[derive(Clone, Copy)]

@@ -109,6 +109,10 @@ impl Bound {
         !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
     }
 
+    pub fn is_analytical(&self) -> bool {
+        matches!(self.action, Action::Analytical)
+    }
+
     pub fn may_read_tables(&self) -> bool {
         !matches!(&self.action, Action::Select(select) if !select.has_table()) || self.has_subqueries
     }
@@ -156,8 +160,11 @@ impl Bound {
 
     /// Neither for an analytical query nor for DDL.
     pub async fn execute_alone(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Tag> {
-        let sets =
-            if self.sets.is_empty() { Vec::new() } else { Box::pin(subquery::sets(&self.sets, execution)).await? };
+        let sets = if self.sets.is_empty() {
+            Default::default()
+        } else {
+            Box::pin(subquery::sets(&self.sets, execution)).await?
+        };
         let scope = execution.scope(&sets);
         match &self.action {
             Action::Select(select) => select.execute(scope, execution, sink).await,

@@ -4,9 +4,7 @@ use std::borrow::Cow;
 
 use freshet_types::database::KeyedRow;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
-use rustc_hash::FxHashSet;
 use sqlparser::ast::{self, ConflictTarget, OnConflictAction};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::assignment::Assignments;
 use super::execution::Execution;
@@ -16,9 +14,6 @@ use super::rows::fields;
 use super::target::column_index;
 use crate::error::syntax_error;
 use crate::scalar::{Binder, Expr, Relation, Scope, name_in_schema};
-
-/// About 35 MB of hashes.
-const REMEMBERED_KEYS_MAX: usize = 1 << 20;
 
 pub enum OnConflict {
     Fail,
@@ -96,13 +91,20 @@ impl Upsert {
         output: &mut Output<'_>,
         execution: &mut Execution<'_>,
     ) -> SqlResult<()> {
+        if written.highest.is_empty() {
+            execution.txn.writer()?.mark_writes();
+        }
         let existing = loop {
             let writer = execution.txn.writer()?;
             if writer.offer(table.id, std::slice::from_ref(proposed)).await?.is_empty() {
                 written.add(&proposed.key);
                 return output.push(&proposed.row, execution).await;
             }
-            written.check_absent(&proposed.key)?;
+            if proposed.key <= written.highest && writer.has_written_since_mark(table.id, &proposed.key)? {
+                let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
+                    .with_hint("Give the statement each key only once."));
+            }
             match writer.lock_key(table.id, &proposed.key, &|_| Ok(true)).await? {
                 Some(existing) => break existing,
                 None => execution.pause().await?,
@@ -120,38 +122,18 @@ impl Upsert {
     }
 }
 
-/// The keys that an upsert has written, since it may not write one twice. When there are too many, only
-/// the highest is kept: that is enough for a statement of any size whose rows come in key order.
+/// An upsert may not write a key twice. Its transaction knows which it has written, and need not be asked about one
+/// that is above them all.
 #[derive(Default)]
 pub struct WrittenKeys {
-    hashes: FxHashSet<u128>,
+    /// Empty before the first.
     highest: Vec<u8>,
-    forgotten_through: Option<Vec<u8>>,
 }
 
 impl WrittenKeys {
     fn add(&mut self, key: &[u8]) {
-        if self.hashes.len() == REMEMBERED_KEYS_MAX {
-            self.hashes.clear();
-            self.forgotten_through = Some(self.highest.clone());
-        }
-        self.hashes.insert(xxh3_128(key));
         if key > self.highest.as_slice() {
             key.clone_into(&mut self.highest);
         }
-    }
-
-    fn check_absent(&self, key: &[u8]) -> SqlResult<()> {
-        if self.hashes.contains(&xxh3_128(key)) {
-            let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
-            return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message)
-                .with_hint("Give the statement each key only once."));
-        }
-        if self.forgotten_through.as_deref().is_some_and(|forgotten| key <= forgotten) {
-            let message = format!("ON CONFLICT DO UPDATE takes at most {REMEMBERED_KEYS_MAX} rows out of key order");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-                .with_hint("Order the rows by the primary key, or split the statement."));
-        }
-        Ok(())
     }
 }

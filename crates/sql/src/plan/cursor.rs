@@ -8,7 +8,11 @@
 //!
 //! A cursor that may meet a wide row waits for memory before each batch. It keeps the memory until the next one
 //! only if it did meet one, and never while it waits for a lock. So a wide row is locked in a batch of its own.
+//!
+//! Nor does it keep a batch through such a wait. It gives the rows that it could lock, and puts off the others by their
+//! keys. The next call waits for the first of those alone.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::vec;
 
@@ -25,7 +29,7 @@ use super::filter::Filter;
 use super::helpers::WideBatches;
 use super::lookups::Lookups;
 use super::rows::BATCH_ROWS_MAX;
-use crate::memory::RowRoom;
+use crate::memory::{RowRoom, Tally};
 
 /// A batch closes after this many rows have been looked at, so that a search can be cancelled.
 const EXAMINED_ROWS_MAX: usize = 4096;
@@ -43,8 +47,12 @@ pub struct Cursor<'a> {
     /// The widest row that it may meet, or zero if all are ordinary.
     row_bytes_max: usize,
     room: Option<Arc<RowRoom>>,
-    /// The key of a row that was left out of the last batch.
-    put_off: Option<Vec<u8>>,
+    /// The keys of rows that have passed the filter, and were left out of their batches. They come before the feed's.
+    put_off: Vec<Vec<u8>>,
+    /// Another transaction holds the first of those.
+    is_held_up: bool,
+    /// For the feed's keys.
+    _tally: Tally,
 }
 
 enum Feed {
@@ -78,7 +86,8 @@ impl<'a> Cursor<'a> {
         locking: bool,
         execution: &mut Execution<'_>,
     ) -> SqlResult<Cursor<'a>> {
-        let keys = access.keys(&filter.scope)?;
+        let mut tally = Tally::default();
+        let keys = access.keys(&filter.scope, &mut tally)?;
         let wide_rows = match keys {
             Keys::One(_) if locking => execution.txn.writer()?.wide_rows(),
             _ if locking => execution.view_of(table.id).await?.wide_rows(),
@@ -113,7 +122,7 @@ impl<'a> Cursor<'a> {
             Keys::Ranges(ranges) => Feed::Ranges(execution.view().await?, table.id, ranges.into_iter(), None),
         };
         let wide = may_be_long.then(|| filter.scope.context.helpers.wide_batches()).flatten();
-        Ok(Cursor { wide, row_bytes_max, ..Cursor::new(feed, locking.then_some(table.id), filter) })
+        Ok(Cursor { wide, row_bytes_max, _tally: tally, ..Cursor::new(feed, locking.then_some(table.id), filter) })
     }
 
     fn new(feed: Feed, locks: Option<TableId>, filter: Filter<'a>) -> Cursor<'a> {
@@ -125,21 +134,23 @@ impl<'a> Cursor<'a> {
             started: false,
             row_bytes_max: 0,
             room: None,
-            put_off: None,
+            put_off: Vec::new(),
+            is_held_up: false,
+            _tally: Tally::default(),
         }
     }
 
     /// Locks the rows that the statement's view has at these keys. They have passed the filter there.
     pub async fn locking(
         table: TableId,
-        keys: Vec<Vec<u8>>,
+        (keys, tally): (Vec<Vec<u8>>, Tally),
         filter: Filter<'a>,
         execution: &mut Execution<'_>,
     ) -> SqlResult<Cursor<'a>> {
         let view = execution.view().await?;
         let widest = view.wide_rows().and_then(|rows| keys.iter().map(|key| rows.at(table, key)).max());
         let feed = Feed::Chosen(view, table, keys.into_iter());
-        Ok(Cursor { row_bytes_max: widest.unwrap_or(0), ..Cursor::new(feed, Some(table), filter) })
+        Ok(Cursor { row_bytes_max: widest.unwrap_or(0), _tally: tally, ..Cursor::new(feed, Some(table), filter) })
     }
 
     /// Rows of one integer, and no key.
@@ -152,20 +163,25 @@ impl<'a> Cursor<'a> {
         Cursor::new(Feed::Listed(rows.into_iter()), None, filter)
     }
 
+    /// Whether the next call is likely to wait for a lock.
+    pub fn is_held_up(&self) -> bool {
+        self.is_held_up
+    }
+
     /// At most `rows_max` rows, and perhaps none, until the end.
     pub async fn next(&mut self, rows_max: usize, execution: &mut Execution<'_>) -> SqlResult<Option<Vec<KeyedRow>>> {
-        if self.feed.is_none() && self.put_off.is_none() {
+        if self.feed.is_none() && self.put_off.is_empty() {
             return Ok(None);
         }
         if self.row_bytes_max > 0 {
             self.room = None;
             self.room = Some(execution.room_for_row(self.row_bytes_max).await?);
         }
-        if let Some((key, table)) = self.put_off.take().zip(self.locks) {
-            let found = execution.view().await?.get(table, &key)?.map(|row| KeyedRow { key, row });
-            return Box::pin(self.lock(table, Vec::from_iter(found), execution)).await.map(Some);
-        }
-        let Some(mut feed) = self.feed.take() else { return Ok(None) };
+        let is_put_off = !self.put_off.is_empty();
+        let mut feed = match self.locks.filter(|_| is_put_off) {
+            Some(table) => Feed::Chosen(execution.view().await?, table, take(&mut self.put_off).into_iter()),
+            None => self.feed.take().expect("it has not ended"),
+        };
         let filter = &self.filter;
         if let Feed::LockedKey(table, key) = &feed {
             execution.lend(self.room.as_ref())?;
@@ -179,7 +195,11 @@ impl<'a> Cursor<'a> {
         if std::mem::replace(&mut self.started, true) || wide.is_some() {
             execution.pause().await?;
         }
-        let portion = execution.take_permit(|| feed.rest()).await?;
+        let is_held_up = take(&mut self.is_held_up);
+        let portion = match is_held_up {
+            true => Portion { rows: 1, bytes: usize::MAX },
+            false => execution.take_permit(|| feed.rest()).await?,
+        };
         // So that a wide row is the last of its batch.
         let bytes_max = if self.room.is_some() && self.locks.is_some() { ORDINARY_ROW_BYTES_MAX } else { usize::MAX };
         let portion = Portion { rows: rows_max.min(portion.rows), bytes: bytes_max.min(portion.bytes) };
@@ -187,13 +207,16 @@ impl<'a> Cursor<'a> {
         if self.room.is_some() {
             feed.rest();
             if self.locks.is_some() && rows.len() > 1 {
-                self.put_off = rows.pop_if(|last| last.row.len() > ORDINARY_ROW_BYTES_MAX).map(|last| last.key);
+                self.put_off.extend(rows.pop_if(|last| last.row.len() > ORDINARY_ROW_BYTES_MAX).map(|last| last.key));
             }
             self.room.take_if(|_| rows.iter().all(|found| found.row.len() <= ORDINARY_ROW_BYTES_MAX));
         }
-        self.feed = has_more.then_some(feed);
+        match feed {
+            Feed::Chosen(.., keys) if is_put_off => self.put_off.extend(keys),
+            feed => self.feed = has_more.then_some(feed),
+        }
         match self.locks {
-            Some(table) if !rows.is_empty() => self.lock(table, rows, execution).await.map(Some),
+            Some(table) if !rows.is_empty() => self.lock(table, rows, is_held_up, execution).await.map(Some),
             _ => Ok(Some(rows)),
         }
     }
@@ -202,11 +225,17 @@ impl<'a> Cursor<'a> {
         &mut self,
         table: TableId,
         rows: Vec<KeyedRow>,
+        may_wait: bool,
         execution: &mut Execution<'_>,
     ) -> SqlResult<Vec<KeyedRow>> {
         let filter = &self.filter;
         execution.lend(self.room.as_ref())?;
-        let locked = execution.lock_rows(table, rows, &|row| filter.passes(row)).await?;
+        let (locked, left) = execution.lock_rows(table, rows, &|row| filter.passes(row), may_wait).await?;
+        if !left.is_empty() {
+            self.feed.iter_mut().for_each(Feed::rest);
+            self.put_off.splice(..0, left);
+            self.is_held_up = true;
+        }
         execution.lend(None).map(|()| locked)
     }
 }
@@ -216,6 +245,7 @@ impl Feed {
         match self {
             Feed::Lookups(lookups) => lookups.rest(),
             Feed::Ranges(.., Some(scan)) => scan.rest(),
+            Feed::Backwards(rows) => rows.rest(),
             _ => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use freshet_types::database::{KeyedRow, Qualifies, Room, TableLock, Transaction, View};
+use freshet_types::database::{Burden, KeyedRow, Qualifies, Room, TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableId, Type, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::locale::SourceOverrides;
@@ -27,6 +27,9 @@ pub struct Portion {
 const WITH_PERMIT: Portion = Portion { rows: usize::MAX, bytes: BATCH_BYTES_MAX };
 /// Thousands of statements may each be holding this much while they wait for the log.
 const WITHOUT_PERMIT: Portion = Portion { rows: 8, bytes: 2 << 10 };
+const UNCOUNTED_BATCH_BYTES_MAX: usize = 16 << 10;
+/// The rows, and those that they were made of.
+const BATCH_COPIES: usize = 2;
 
 pub struct Execution<'a> {
     pub txn: &'a mut dyn Transaction,
@@ -105,16 +108,21 @@ impl<'a> Execution<'a> {
     }
 
     /// Locks rows of the view. As in PostgreSQL, those that the transaction itself has changed since are left out.
+    /// Unless it `may_wait`, it stops at one that another holds, and also returns the keys from there on.
     pub async fn lock_rows(
         &mut self,
         table: TableId,
         rows: Vec<KeyedRow>,
         qualifies: Qualifies<'_>,
-    ) -> SqlResult<Vec<KeyedRow>> {
+        may_wait: bool,
+    ) -> SqlResult<(Vec<KeyedRow>, Vec<Vec<u8>>)> {
         let seen = self.view().await?.lsn();
-        let locked = self.txn.writer()?.lock_rows(table, seen, rows, qualifies).await?;
+        let (locked, left) = match may_wait {
+            true => (self.txn.writer()?.lock_rows(table, seen, rows, qualifies).await?, Vec::new()),
+            false => self.txn.writer()?.lock_free_rows(table, seen, rows, qualifies).await?,
+        };
         if !self.is_view_old {
-            return Ok(locked);
+            return Ok((locked, left));
         }
         // The writer does not look for its own updates among the rows that have left for the store.
         let (present, mut unchanged) = (self.context.view(self.txn).await?, Vec::new());
@@ -123,7 +131,7 @@ impl<'a> Execution<'a> {
                 unchanged.push(found);
             }
         }
-        Ok(unchanged)
+        Ok((unchanged, left))
     }
 
     /// [`Execution::view`], for a statement that has locked `table` and will read no other from here on. Its
@@ -226,12 +234,25 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    /// Says how many bytes of new rows would be kept through a wait for a lock.
+    pub fn carry(&mut self, batch_bytes: usize) {
+        if batch_bytes > UNCOUNTED_BATCH_BYTES_MAX || self.reservation.is_some() {
+            // A wider row is part of a message or of a stored row, which have their own claims.
+            self.reservation().carry(BATCH_COPIES * batch_bytes.min(BATCH_BYTES_MAX));
+        }
+    }
+
     fn reservation(&mut self) -> Arc<RowReservation> {
         let Context { memory, in_transaction, has_cursors, .. } = self.context;
         let new = || RowReservation::new(memory.clone(), self.writes_rows || *in_transaction || *has_cursors);
         let reservation = self.reservation.get_or_insert_with(new);
         // A write may wait for a lock with a wide row in hand that it cannot read again.
         reservation.allow_parking(self.writes_rows);
+        if self.writes_rows
+            && let Ok(writer) = self.txn.writer()
+        {
+            writer.wait_with(Arc::downgrade(reservation) as Weak<dyn Burden>);
+        }
         reservation.clone()
     }
 

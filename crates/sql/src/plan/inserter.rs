@@ -109,6 +109,7 @@ impl<'a> Inserter<'a> {
 
     async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
         let (table, rows) = (self.table, &self.batch.rows);
+        execution.carry(self.batch.bytes);
         if let OnConflict::Update(upsert) = self.on_conflict {
             for row in rows {
                 Box::pin(upsert.apply(table, row, &mut self.written, self.scope, &mut self.output, execution)).await?;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use freshet_types::database::{TableLock, Transaction};
 use freshet_types::{SqlResult, Table, Value};
-use freshet_value::compare::ValueSet;
 use freshet_value::typing::unbounded;
 use sqlparser::ast::{Ident, ObjectName};
 
@@ -21,7 +20,7 @@ pub struct Loader {
     table: Arc<Table>,
     columns: Vec<OutputColumn>,
     values: Vec<Expr>,
-    sets: Vec<ValueSet>,
+    sets: subquery::Sets,
 }
 
 impl Loader {

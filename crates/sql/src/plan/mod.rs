@@ -56,6 +56,7 @@ use self::bound::Bound;
 use self::execution::Execution;
 pub use self::helpers::Helpers;
 pub use self::outset::Outset;
+pub use self::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
 pub use self::shared::Plans;
 use self::target::Subject;
 pub use self::target::check_copy_of_table;
@@ -146,6 +147,11 @@ impl Plan {
     /// Whether it is a query whose answer depends on when its view is taken.
     pub fn is_query_of_tables(&self) -> bool {
         matches!(*self.statement, Statement::Query(_)) && self.first.may_read_tables()
+    }
+
+    /// Whether the query engine runs it.
+    pub fn is_analytical(&self) -> bool {
+        self.first.is_analytical()
     }
 
     pub fn signature(&self) -> &Signature {

@@ -99,18 +99,21 @@ impl Modify {
                 let new = || Arc::new(Recipe { table: table.clone(), values: values.clone(), scope: scope.into() });
                 let new_rows = NewRows { old: rows, recipe: recipe.get_or_insert_with(new).clone() };
                 Box::pin(updater.update_together(new_rows, &mut output, execution)).await?;
-                continue;
+            } else {
+                for KeyedRow { key, row } in rows {
+                    let Some(assignments) = &self.assignments else {
+                        execution.txn.writer()?.delete(table.id, &key, None).await?;
+                        output.push(&row, execution).await?;
+                        continue;
+                    };
+                    let scope = Scope { row: &fields(&table.columns, &row)?, ..scope };
+                    updater.update(key, assignments, &scope, &mut output, execution).await?;
+                }
+                updater.flush(&mut output, execution).await?;
             }
-            for KeyedRow { key, row } in rows {
-                let Some(assignments) = &self.assignments else {
-                    execution.txn.writer()?.delete(table.id, &key, None).await?;
-                    output.push(&row, execution).await?;
-                    continue;
-                };
-                let scope = Scope { row: &fields(&table.columns, &row)?, ..scope };
-                updater.update(key, assignments, &scope, &mut output, execution).await?;
+            if cursor.is_held_up() {
+                Box::pin(output.rest(execution)).await?;
             }
-            updater.flush(&mut output, execution).await?;
         }
         let command = if self.assignments.is_some() { "UPDATE" } else { "DELETE" };
         Ok(Tag::counted(command, output.flush(execution).await?))

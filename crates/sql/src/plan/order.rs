@@ -1,6 +1,7 @@
 //! ORDER BY: whether the key already gives it, and a bounded sort for when it does not.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
 
 use freshet_types::database::KeyedRow;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
@@ -14,11 +15,11 @@ use super::filter::Filter;
 use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
-use crate::memory::footprint;
+use crate::memory::{Tally, footprint};
 use crate::scalar::{Binder, Expr, Purpose, Scope, comparison_type, identifier, unparenthesized};
 
-/// For the keys and values that SELECT FOR UPDATE sorts before it locks any row.
-const SORT_BYTES_MAX: usize = 64 << 20;
+/// For the keys and values that SELECT FOR UPDATE chooses before it locks any row.
+const CHOSEN_BYTES_MAX: usize = 64 << 20;
 
 pub struct SortKey {
     value: Expr,
@@ -68,29 +69,65 @@ pub fn key_direction(order: &[SortKey], table: &Table, access: &Access) -> Optio
     (order.is_empty() || !table.primary_key.is_empty() && pairs.all(agrees)).then_some(descending)
 }
 
-/// The rows themselves are not kept, since their locks may have to be waited for.
-pub async fn sorted_keys(
-    mut cursor: Cursor<'_>,
+/// The keys of the rows that pass the filter, in order. The rows themselves are not kept, since their locks may have to
+/// be waited for.
+pub async fn chosen_keys(
+    table: &Arc<Table>,
+    access: &Access,
     order: &[SortKey],
     filter: Filter<'_>,
     execution: &mut Execution<'_>,
+) -> SqlResult<(Vec<Vec<u8>>, Tally)> {
+    let mut tally = Tally::default();
+    loop {
+        let cursor = Cursor::open(table, access, filter, false, execution).await?;
+        let keys = sorted_keys(cursor, order, filter, &mut tally, execution).await;
+        execution.return_permit()?;
+        if !tally.begins_again(&execution.context.memory).await {
+            let keys = keys?;
+            tally.shrink_to(keys.iter().map(|key| size_of::<KeyedRow>() + key.len()).sum());
+            return Ok((keys, tally));
+        }
+    }
+}
+
+async fn sorted_keys(
+    mut cursor: Cursor<'_>,
+    order: &[SortKey],
+    filter: Filter<'_>,
+    tally: &mut Tally,
+    execution: &mut Execution<'_>,
 ) -> SqlResult<Vec<Vec<u8>>> {
-    let (mut all, mut bytes) = (Vec::new(), 0);
+    let mut all = Vec::new();
     while let Some(rows) = cursor.next(BATCH_ROWS_MAX, execution).await? {
+        let mut bytes = 0;
         for row in rows {
             let scope = Scope { row: &fields(filter.columns, &row.row)?, ..filter.scope };
             let values = order.iter().map(|key| key.value.value(&scope)).collect::<SqlResult<Vec<_>>>()?;
             bytes += size_of::<KeyedRow>() + row.key.len() + values.iter().map(footprint).sum::<usize>();
-            if bytes > SORT_BYTES_MAX {
-                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many rows to sort for FOR UPDATE")
-                    .with_hint("Narrow the WHERE clause, or order by the primary key."));
+            if tally.bytes() + bytes > CHOSEN_BYTES_MAX {
+                return Err(too_many_to_choose(order));
             }
             all.push((values, row.key));
+        }
+        if !tally.try_add(bytes, &execution.context.memory) {
+            execution.return_permit()?;
+            tally.add(bytes, &execution.context.memory).await?;
         }
     }
     all.sort_by(|(left, _), (right, _)| {
         let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(left, right));
         orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
     });
-    Ok(all.into_iter().map(|(_, key)| key).collect())
+    let mut keys: Vec<_> = all.into_iter().map(|(_, key)| key).collect();
+    keys.shrink_to_fit();
+    Ok(keys)
+}
+
+fn too_many_to_choose(order: &[SortKey]) -> SqlError {
+    let (message, hint) = match order {
+        [] => ("too many rows for a portal with FOR UPDATE", "execute it with no row limit"),
+        _ => ("too many rows to sort for FOR UPDATE", "order by the primary key"),
+    };
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(format!("Narrow the WHERE clause, or {hint}."))
 }

@@ -12,6 +12,8 @@ use crate::scalar::{Binder, Expr, Scope, Typed, alias_name, output_name};
 use crate::statement::{OutputColumn, RowSink, check_width};
 
 const OUTPUT_ROW_BYTES_MAX: usize = 256 << 20;
+/// Through a wait for a lock.
+const KEPT_BYTES_MAX: usize = 16 << 10;
 
 /// An output column whose type may still be open.
 pub struct Item {
@@ -104,6 +106,11 @@ impl<'a> Output<'a> {
             self.flush(execution).await?;
         }
         Ok(())
+    }
+
+    /// Before a wait for a lock.
+    pub async fn rest(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
+        if self.bytes > KEPT_BYTES_MAX { self.flush(execution).await.map(drop) } else { Ok(()) }
     }
 
     /// Returns how many rows there have been. Every statement that has a cursor ends with this.

@@ -76,7 +76,7 @@ impl RowBuilder {
 #[derive(Default)]
 pub struct Batch {
     pub rows: Vec<KeyedRow>,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Batch {

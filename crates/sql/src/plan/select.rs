@@ -2,7 +2,6 @@
 //! forwards or backwards. `min` or `max` of the key is the first row of such a query.
 //! SELECT FOR UPDATE has nowhere else to go, so it alone may search a whole table, or sort.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +14,7 @@ use super::access::Access;
 use super::cursor::Cursor;
 use super::execution::Execution;
 use super::filter::Filter;
-use super::order::{SortKey, key_direction, sorted_keys};
+use super::order::{SortKey, chosen_keys, key_direction};
 use super::output::{self, Item, Output};
 use super::rows::BATCH_ROWS_MAX;
 use super::simple_query::{Origin, SimpleQuery};
@@ -23,13 +22,11 @@ use super::source::{self, Source};
 use super::stepping::{Rest, Stepping};
 use super::target::relation;
 use super::{Tag, refuse};
+use crate::memory::Tally;
 use crate::namespace::is_only;
 use crate::scalar::{Binder, Expr, Purpose, Scope};
 use crate::statement::{OutputColumn, RowSink};
 use crate::wait;
-
-/// For the keys that a portal has yet to lock.
-const KEYS_BYTES_MAX: usize = 64 << 20;
 
 pub struct Select {
     selection: Selection,
@@ -74,12 +71,7 @@ impl Select {
             Box::pin(self.selection.step(stepping, scope, &mut output, execution)).await?;
             return Ok(Tag::counted("SELECT", output.flush(execution).await?));
         }
-        let mut reader = self.selection.open(scope, execution).await?;
-        while let Some(rows) = reader.next(execution).await? {
-            for row in rows {
-                output.push(&row.row, execution).await?;
-            }
-        }
+        self.selection.open(scope, execution).await?.pour(&mut output, execution).await?;
         let count = output.flush(execution).await?;
         if self.is_aggregate && count == 0 {
             sink.rows(&[vec![Value::Null]], execution.txn.rests_on()).await?;
@@ -189,24 +181,17 @@ impl Selection {
             Some(rest) => rest,
             None => {
                 let (skip, take) = self.bounds(&scope)?;
-                let cursor = Cursor::open(table, access, filter, false, execution).await?;
-                let keys = match sort.is_empty() {
-                    true => keys_of(cursor, execution).await?,
-                    false => sorted_keys(cursor, sort, filter, execution).await?.into(),
-                };
-                Rest { keys, skip, take }
+                let (keys, _tally) = chosen_keys(table, access, sort, filter, execution).await?;
+                Rest { keys: keys.into(), _tally, skip, take }
             }
         };
         let mut wanted = stepping.rows_max.min(rest.take);
         while wanted > 0 && !rest.keys.is_empty() {
             let count = rest.skip.saturating_add(wanted).min(rest.keys.len()).min(BATCH_ROWS_MAX);
-            let cursor = Cursor::locking(table.id, rest.keys.drain(..count).collect(), filter, execution).await?;
+            let keys = (rest.keys.drain(..count).collect(), Tally::default());
+            let cursor = Cursor::locking(table.id, keys, filter, execution).await?;
             let mut reader = Reader { cursor, skip: rest.skip, take: wanted };
-            while let Some(rows) = reader.next(execution).await? {
-                for row in rows {
-                    output.push(&row.row, execution).await?;
-                }
-            }
+            reader.pour(output, execution).await?;
             (rest.skip, rest.take, wanted) = (reader.skip, rest.take - (wanted - reader.take), reader.take);
             execution.pause().await?;
         }
@@ -248,8 +233,7 @@ impl Selection {
                 Cursor::open(table, access, filter, *locking, execution).await?
             }
             Source::Table { table, access, sort, .. } => {
-                let unsorted = Cursor::open(table, access, filter, false, execution).await?;
-                let keys = Box::pin(sorted_keys(unsorted, sort, filter, execution)).await?;
+                let keys = Box::pin(chosen_keys(table, access, sort, filter, execution)).await?;
                 Box::pin(Cursor::locking(table.id, keys, filter, execution)).await?
             }
         };
@@ -276,19 +260,18 @@ impl Reader<'_> {
         self.take -= rows.len();
         Ok(Some(rows))
     }
-}
 
-async fn keys_of(mut cursor: Cursor<'_>, execution: &mut Execution<'_>) -> SqlResult<VecDeque<Vec<u8>>> {
-    let (mut keys, mut bytes) = (VecDeque::new(), 0);
-    while let Some(rows) = cursor.next(BATCH_ROWS_MAX, execution).await? {
-        bytes += rows.iter().map(|row| size_of::<KeyedRow>() + row.key.len()).sum::<usize>();
-        if bytes > KEYS_BYTES_MAX {
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many rows for a portal with FOR UPDATE")
-                .with_hint("Narrow the WHERE clause, or execute it with no row limit."));
+    async fn pour(&mut self, output: &mut Output<'_>, execution: &mut Execution<'_>) -> SqlResult<()> {
+        while let Some(rows) = self.next(execution).await? {
+            for row in rows {
+                output.push(&row.row, execution).await?;
+            }
+            if self.cursor.is_held_up() {
+                Box::pin(output.rest(execution)).await?;
+            }
         }
-        keys.extend(rows.into_iter().map(|row| row.key));
+        Ok(())
     }
-    Ok(keys)
 }
 
 fn row_count(count: &Option<Expr>, scope: &Scope<'_>, clause: &str, state: SqlState) -> SqlResult<Option<usize>> {

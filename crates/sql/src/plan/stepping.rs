@@ -6,6 +6,8 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 
+use crate::memory::Tally;
+
 #[derive(Default)]
 pub struct Stepping {
     /// How many rows this Execute may give.
@@ -16,6 +18,7 @@ pub struct Stepping {
 
 pub struct Rest {
     pub keys: VecDeque<Vec<u8>>,
+    pub _tally: Tally,
     /// What is left of OFFSET.
     pub skip: usize,
     /// And of LIMIT.

@@ -1,7 +1,7 @@
 //! The IN lists and subqueries of a statement. They are worked out first, on the statement's view, so
 //! a subquery cannot refer to the row that is being written.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Deref};
 use std::sync::Arc;
 
 use freshet_types::row::Field;
@@ -11,7 +11,7 @@ use sqlparser::ast::{self, Statement, visit_expressions};
 
 use super::execution::Execution;
 use crate::error::too_many_rows;
-use crate::memory::footprint;
+use crate::memory::{Memory, Tally, footprint};
 use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, elements_of, identifier};
 use crate::statement::Context;
 
@@ -64,19 +64,48 @@ fn references(query: &ast::Query, outer: Option<&Table>) -> (Vec<usize>, bool) {
     (parameters, shares_name)
 }
 
-pub async fn sets(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlResult<Vec<ValueSet>> {
-    let (mut sets, mut room) = (Vec::with_capacity(sources.len()), Room(SETS_BYTES_MAX));
+#[derive(Default)]
+pub struct Sets {
+    sets: Vec<ValueSet>,
+    _tally: Tally,
+}
+
+impl Deref for Sets {
+    type Target = [ValueSet];
+
+    fn deref(&self) -> &[ValueSet] {
+        &self.sets
+    }
+}
+
+pub async fn sets(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlResult<Sets> {
+    let mut tally = Tally::default();
+    loop {
+        let sets = gather(sources, &mut tally, execution).await;
+        if !tally.begins_again(&execution.context.memory).await {
+            return sets.map(|sets| Sets { sets, _tally: tally });
+        }
+    }
+}
+
+async fn gather(sources: &[SetSource], tally: &mut Tally, execution: &mut Execution<'_>) -> SqlResult<Vec<ValueSet>> {
+    let (mut sets, memory) = (Vec::with_capacity(sources.len()), &execution.context.memory);
     for source in sources {
-        let scope = execution.scope(&sets);
-        let values = match source {
+        let (scope, mut values) = (execution.scope(&sets), Vec::new());
+        match source {
             SetSource::List(members) => {
-                members.iter().map(|member| room.take(member.value(&scope)?)).collect::<SqlResult<_>>()?
+                for member in members {
+                    let value = member.value(&scope)?;
+                    count(footprint(&value), tally, memory).await?;
+                    values.push(value);
+                }
             }
             SetSource::Elements(array, _) => {
-                elements_of(array, &scope)?.into_iter().map(|member| room.take(member)).collect::<SqlResult<_>>()?
+                values = elements_of(array, &scope)?;
+                count(values.iter().map(footprint).sum(), tally, memory).await?;
             }
-            SetSource::Query(subquery, usage) => answer(subquery, usage, scope, &mut room, execution).await?,
-        };
+            SetSource::Query(subquery, usage) => values = answer(subquery, usage, scope, tally, execution).await?,
+        }
         sets.push(ValueSet::new(values));
     }
     Ok(sets)
@@ -86,32 +115,31 @@ async fn answer(
     subquery: &Subquery,
     usage: &SubqueryUse,
     scope: Scope<'_>,
-    room: &mut Room,
+    tally: &mut Tally,
     execution: &mut Execution<'_>,
 ) -> SqlResult<Vec<Value>> {
     let (mut answer, mut values) = (execution.start_query(&subquery.statement).await?, Vec::new());
     while let Some(rows) = answer.next().await? {
         for mut row in rows {
-            values.push(room.take(match usage {
+            let value = match usage {
                 SubqueryUse::Exists => return Ok(vec![Value::Bool(true)]),
                 SubqueryUse::Scalar if values.is_empty() => row.swap_remove(0),
                 SubqueryUse::Scalar => return Err(too_many_rows()),
                 SubqueryUse::Members(member) => member.value(&Scope { row: &[Field::from(&row[0])], ..scope })?,
-            })?);
+            };
+            count(footprint(&value), tally, &execution.context.memory).await?;
+            values.push(value);
         }
     }
     Ok(values)
 }
 
-/// The bytes that the statement's sets may still take.
-struct Room(usize);
-
-impl Room {
-    fn take(&mut self, value: Value) -> SqlResult<Value> {
-        self.0 = self.0.checked_sub(footprint(&value)).ok_or_else(|| {
-            let message = format!("a statement's IN lists and subqueries may hold {} MB", SETS_BYTES_MAX >> 20);
+async fn count(bytes: usize, tally: &mut Tally, memory: &Memory) -> SqlResult<()> {
+    if tally.bytes() + bytes > SETS_BYTES_MAX {
+        let message = format!("a statement's IN lists and subqueries may hold {} MB", SETS_BYTES_MAX >> 20);
+        return Err(
             SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Split it into ranges of its key.")
-        })?;
-        Ok(value)
+        );
     }
+    tally.add(bytes, memory).await
 }

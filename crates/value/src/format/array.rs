@@ -6,7 +6,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::identity::type_oid;
 use super::{invalid_binary, put};
-use crate::array::{Array, DIMENSIONS_MAX, Dimension, header};
+use crate::array::{DIMENSIONS_MAX, Dimension, header, open};
 use crate::error::check_length;
 
 pub fn parse(text: &str, element: &dyn Fn(&str) -> SqlResult<Value>) -> SqlResult<Value> {
@@ -115,25 +115,30 @@ fn is_space(character: char) -> bool {
 }
 
 pub fn write(value: &Value, element: &dyn Fn(&Value, &mut Vec<u8>), out: &mut Vec<u8>) {
-    let (dimensions, elements) = decode(value);
+    let (dimensions, mut elements) = decode(value);
     if dimensions.iter().any(|dimension| dimension.lower != 1) {
         dimensions.iter().for_each(|it| put(out, format_args!("[{}:{}]", it.lower, it.upper())));
         out.push(b'=');
     }
-    write_list(&dimensions, &elements, element, out);
+    write_list(&dimensions, &mut elements, element, out);
 }
 
-fn write_list(dimensions: &[Dimension], elements: &[Value], element: &dyn Fn(&Value, &mut Vec<u8>), out: &mut Vec<u8>) {
+fn write_list(
+    dimensions: &[Dimension],
+    elements: &mut impl Iterator<Item = Value>,
+    element: &dyn Fn(&Value, &mut Vec<u8>),
+    out: &mut Vec<u8>,
+) {
     out.push(b'{');
     if let [outer, inner @ ..] = dimensions {
-        for (index, part) in elements.chunks(elements.len() / outer.length as usize).enumerate() {
+        for index in 0..outer.length {
             out.extend((index > 0).then_some(b','));
-            match part {
-                _ if !inner.is_empty() => write_list(inner, part, element, out),
-                [Value::Null] => out.extend(b"NULL"),
-                _ => {
+            match inner.is_empty().then(|| elements.next().expect("an array has as many elements as it says")) {
+                None => write_list(inner, elements, element, out),
+                Some(Value::Null) => out.extend(b"NULL"),
+                Some(value) => {
                     let start = out.len();
-                    element(&part[0], out);
+                    element(&value, out);
                     quote(out, start);
                 }
             }
@@ -183,15 +188,16 @@ pub fn parse_binary(bytes: &[u8], ty: Type, element: &dyn Fn(&[u8]) -> SqlResult
 /// `counted` writes an element behind its length.
 pub fn write_binary(value: &Value, ty: Type, counted: &dyn Fn(&Value, &mut Vec<u8>), out: &mut Vec<u8>) {
     let (dimensions, elements) = decode(value);
-    let head = [dimensions.len() as i32, elements.iter().any(Value::is_null).into(), type_oid(ty) as i32];
+    let head = [dimensions.len() as i32, decode(value).1.any(|element| element.is_null()).into(), type_oid(ty) as i32];
     let bounds = dimensions.iter().flat_map(|dimension| [dimension.length, dimension.lower]);
     out.extend(head.into_iter().chain(bounds).flat_map(i32::to_be_bytes));
-    elements.iter().for_each(|element| counted(element, out));
+    elements.for_each(|element| counted(&element, out));
 }
 
-fn decode(value: &Value) -> (Vec<Dimension>, Vec<Value>) {
-    let decoded = Array::decode(value).and_then(|Array { dimensions, elements }| {
-        Ok((dimensions, elements.into_iter().map(Field::to_value).collect::<Result<_, _>>()?))
-    });
-    decoded.expect("a value has the type of its column")
+/// The elements are unpacked one at a time.
+fn decode(value: &Value) -> (Vec<Dimension>, impl Iterator<Item = Value>) {
+    const TYPED: &str = "a value has the type of its column";
+    let (dimensions, mut cursor) = open(value).expect(TYPED);
+    let next = move || (!cursor.is_empty()).then(|| Field::decode(&mut cursor).and_then(Field::to_value).expect(TYPED));
+    (dimensions, std::iter::from_fn(next))
 }

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use super::orders::execute;
-use crate::harness::{Group, Shows, expect_failure, sql, take_turn};
+use crate::harness::{Group, sql, take_turn};
 
 const JOBS: usize = 300;
 const STEPS: usize = 4;
@@ -35,5 +35,5 @@ async fn three_hundred_open_jobs_fit_a_leader() {
         join_all(clients.iter().map(|client| sql(client, "COMMIT"))).await;
     };
     let watch = leader.watch_memory().await;
-    expect_failure("many-jobs-take-a-leader-over-its-budget", Shows::Sometimes, watch.during(jobs)).await;
+    watch.during(jobs).await;
 }

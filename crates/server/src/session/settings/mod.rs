@@ -28,6 +28,8 @@ use crate::source_defaults::SourceDefaults;
 const UNKNOWN: &str = "(unknown)";
 
 const CUSTOM_BYTES_MAX: usize = 8192;
+/// What a setting takes beyond its text, and so does each member of a list.
+const ENTRY_BYTES: usize = 96;
 
 /// A value for every setting. Cheap to clone, as each savepoint does.
 #[derive(Clone, Default)]
@@ -184,6 +186,14 @@ impl Settings {
         reported.map(|setting| ParameterStatus::new(setting.name.to_owned(), self.get(setting.name).to_owned()))
     }
 
+    fn bytes(&self) -> usize {
+        let Values { changed, at_login, custom, .. } = &*self.0;
+        let texts = changed.values().chain(at_login.values()).chain(custom.keys()).chain(custom.values());
+        let path = self.get("search_path");
+        let entries = texts.map(|text| ENTRY_BYTES + text.len()).sum::<usize>();
+        size_of::<Values>() + entries + path.len() + ENTRY_BYTES * path.split(',').count()
+    }
+
     /// False may still mean equal values.
     pub fn is_same(&self, other: &Settings) -> bool {
         Arc::ptr_eq(&self.0, &other.0)
@@ -280,6 +290,16 @@ impl Scoped {
             self.session = self.session.with(name, value)?;
         }
         Ok(())
+    }
+
+    /// About how much memory it takes that `other` does not share.
+    pub fn bytes_beyond(&self, other: Option<&Scoped>) -> usize {
+        let is_shared = |settings: &Settings| other.is_some_and(|other| other.both().any(|it| it.is_same(settings)));
+        self.both().filter(|settings| !is_shared(settings)).map(Settings::bytes).sum()
+    }
+
+    fn both(&self) -> impl Iterator<Item = &Settings> {
+        self.local.iter().chain([&self.session])
     }
 
     pub fn reset_all(&mut self) {

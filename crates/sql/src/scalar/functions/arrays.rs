@@ -2,7 +2,7 @@
 
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::array::{Array, DIMENSIONS_MAX, Dimension};
+use freshet_value::array::{Array, DIMENSIONS_MAX, Dimension, check_elements};
 use freshet_value::cast::output;
 use freshet_value::error::{check_length, mistyped};
 
@@ -237,6 +237,7 @@ fn stack<'a>(parts: impl Iterator<Item = Field<'a>>) -> SqlResult<Value> {
         if *inner.get_or_insert_with(|| part.dimensions.clone()) != part.dimensions {
             return Err(bad_shape("the parts of an array must have matching dimensions"));
         }
+        check_elements(elements.len() + part.elements.len())?;
         elements.extend(part.elements);
         length += 1;
     }

@@ -28,7 +28,7 @@ use std::fmt;
 pub use calendar::frame_distance;
 use freshet_types::row::Field;
 use freshet_types::{Interval, SqlError, SqlResult, SqlState, Type, Value};
-use freshet_value::array::{Array, stored_list};
+use freshet_value::array::{Array, check_elements, stored_list};
 use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::error::{check_length, mistyped};
 use freshet_value::format::type_name;
@@ -302,6 +302,7 @@ fn list(elements: impl IntoIterator<Item = SqlResult<Value>>) -> SqlResult<Value
         Field::from(&element?).encode(&mut stored);
         check_length(stored.len())?;
         count += 1;
+        check_elements(count)?;
     }
     Ok(Value::Bytes(stored_list(count, &stored)))
 }

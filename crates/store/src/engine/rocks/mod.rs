@@ -9,7 +9,7 @@ mod tuning;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
 use freshet_env::{Disk, Env};
@@ -24,7 +24,7 @@ use rust_rocksdb::{
 use self::filter::Factory;
 use self::health::{Events, Health, is_full};
 use self::pacer::Pacer;
-use self::tuning::{Budget, bulk_limits, shares};
+use self::tuning::{Budget, HUGE_VALUE_BYTES_MIN, SETTLING_LOOKS_MAX, UNSETTLED, bulk_limits, shares};
 use super::{Access, Batch, Cursor, Engine, Setup, Usage};
 use crate::layout::Span;
 
@@ -47,6 +47,8 @@ pub struct Rocks {
     pacer: Arc<Pacer>,
     is_stopped: AtomicBool,
     trial_turn: Mutex<()>,
+    /// How many more times bulk writers are to wait for a huge value to settle.
+    settling_looks: AtomicU32,
 }
 
 #[allow(clippy::disallowed_methods, reason = "RocksDB is never simulated, and its callers expect to block")]
@@ -76,6 +78,7 @@ impl Rocks {
             pacer,
             is_stopped: AtomicBool::new(false),
             trial_turn: Mutex::default(),
+            settling_looks: AtomicU32::new(0),
         };
 
         // Until its first unlogged write has returned, RocksDB takes the memtable to be durable.
@@ -155,7 +158,11 @@ impl Rocks {
 impl Engine for Rocks {
     fn write(&self, mut batch: Batch) -> Result<(), Fault> {
         let mut writes = WriteBatch::with_capacity_bytes(batch.bytes() + (batch.len() + 1) * WRITE_OVERHEAD_BYTES);
+        let huge_bytes = self.budget.memtable_bytes.max(HUGE_VALUE_BYTES_MIN) as usize;
         for (key, value) in batch.sorted() {
+            if value.is_some_and(|value| value.len() > huge_bytes) {
+                self.settling_looks.store(SETTLING_LOOKS_MAX, SeqCst);
+            }
             match value {
                 Some(value) => writes.put(key, value),
                 None => writes.delete(key),
@@ -261,7 +268,10 @@ impl Engine for Rocks {
     }
 
     fn is_behind(&self, slack: u64) -> bool {
-        bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
+        let look = |left: u32| left.checked_sub(1);
+        let is_settling = self.settling_looks.fetch_update(SeqCst, SeqCst, look).is_ok();
+        is_settling && UNSETTLED.into_iter().any(|name| self.property(name) > 0)
+            || bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
     }
 
     fn vacuum_pause(&self) -> Duration {

@@ -48,6 +48,19 @@ pub fn bulk_limits(slack: u64) -> [(&'static str, u64); 3] {
     ]
 }
 
+/// A flush or a compaction holds a value several times over, and a compaction has one from each of its files. So after a
+/// value that outweighs a memtable, bulk writers wait until all of these are zero.
+pub const UNSETTLED: [&str; 4] = [
+    "rocksdb.num-immutable-mem-table",
+    "rocksdb.num-running-flushes",
+    "rocksdb.compaction-pending",
+    "rocksdb.num-running-compactions",
+];
+/// But for only so many looks, since small writers may never let them.
+pub const SETTLING_LOOKS_MAX: u32 = 2500;
+/// A shorter value is no more than a batch of ordinary ones.
+pub const HUGE_VALUE_BYTES_MIN: u64 = 2 * MB;
+
 /// The size of one memtable, and of the cache.
 pub fn shares(memory_bytes: u64) -> (u64, u64) {
     let reserve_bytes = (RESERVE_BYTES + memory_bytes / 6).min(memory_bytes / 3 * 2);
@@ -93,7 +106,8 @@ impl Budget {
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
         table.set_cache_index_and_filter_blocks(true);
-        table.set_pin_top_level_index_and_filter(true);
+        // With long keys even the top level grows with the rows, and what is pinned can outgrow the cache.
+        table.set_pin_top_level_index_and_filter(false);
         table.set_pin_l0_filter_and_index_blocks_in_cache(true);
         table.set_enable_index_compression(false);
 
@@ -132,6 +146,8 @@ impl Budget {
         options.set_compression_type(DBCompressionType::Lz4);
         options.set_compression_options(COMPRESSION_WINDOW_BITS, COMPRESSION_LEVEL, 0, 0);
         options.set_target_file_size_base(self.file_bytes);
+        // With long keys that compress well, the index would be many times the rest of the file.
+        options.set_target_file_size_is_upper_bound(true);
         // Emptying the first level rewrites most of this one, since every flush spans many tables.
         options.set_max_bytes_for_level_base(self.memtable_bytes * 3 / 2);
         options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);

@@ -22,7 +22,7 @@ struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     fn of(template: &'a str, conventions: Conventions) -> Option<Layout<'a>> {
-        let pieces = template::of_number(template);
+        let pieces = template::of_number(template).ok()?;
         let mut layout = Layout { pieces, whole: Vec::new(), fraction: Vec::new(), has_point: false, sign_after: None };
         for piece in &layout.pieces {
             let Piece::Field(name, _) = *piece else { continue };

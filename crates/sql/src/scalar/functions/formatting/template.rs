@@ -1,10 +1,13 @@
 //! The pieces of a template such as `FMDD "of" Month`.
 
-use freshet_types::SqlError;
+use freshet_types::{SqlError, SqlResult};
 
 pub use freshet_value::format::MONTHS;
 
 pub const WEEKDAYS: [&str; 7] = ["Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday"];
+
+/// Each byte may become a piece, of forty.
+const TEMPLATE_BYTES_MAX: usize = 64 << 10;
 
 /// Of two that begin alike, the longer comes first.
 const TIME_FIELDS: &[&str] = &[
@@ -24,11 +27,11 @@ pub enum Piece<'a> {
     Quoted(char),
 }
 
-pub fn of_time(template: &str) -> Vec<Piece<'_>> {
+pub fn of_time(template: &str) -> SqlResult<Vec<Piece<'_>>> {
     pieces(template, TIME_FIELDS)
 }
 
-pub fn of_number(template: &str) -> Vec<Piece<'_>> {
+pub fn of_number(template: &str) -> SqlResult<Vec<Piece<'_>>> {
     pieces(template, NUMBER_FIELDS)
 }
 
@@ -43,7 +46,10 @@ fn spells(field: &str, spelled: &str) -> bool {
     field == spelled || field.eq_ignore_ascii_case(spelled) && is_lower(&spelled[usize::from(may_have_capital)..])
 }
 
-fn pieces<'a>(template: &'a str, fields: &[&'static str]) -> Vec<Piece<'a>> {
+fn pieces<'a>(template: &'a str, fields: &[&'static str]) -> SqlResult<Vec<Piece<'a>>> {
+    if template.len() > TEMPLATE_BYTES_MAX {
+        return Err(SqlError::unsupported(format_args!("a template of over {TEMPLATE_BYTES_MAX} bytes")));
+    }
     let (mut pieces, mut rest, mut is_quoted) = (Vec::new(), template.chars(), false);
     loop {
         let text = rest.as_str();
@@ -58,7 +64,7 @@ fn pieces<'a>(template: &'a str, fields: &[&'static str]) -> Vec<Piece<'a>> {
             continue;
         }
         match rest.next() {
-            None => return pieces,
+            None => return Ok(pieces),
             Some('"') => is_quoted = !is_quoted,
             Some('\\') if is_quoted || text.starts_with("\\\"") => {
                 pieces.push(Piece::Quoted(rest.next().unwrap_or('\\')))

@@ -66,7 +66,7 @@ pub fn of_interval(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn write(parts: &Parts, template: &str) -> SqlResult<Value> {
     let (mut out, mut is_padded, mut follows_number) = (String::new(), true, false);
-    for piece in template::of_time(template) {
+    for piece in template::of_time(template)? {
         let (was_padded, followed_number) =
             (std::mem::replace(&mut is_padded, true), std::mem::take(&mut follows_number));
         match piece {

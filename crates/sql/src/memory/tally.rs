@@ -1,0 +1,100 @@
+//! What a statement or a session gathers bit by bit: sets, lists of keys, savepoints. Nobody knows beforehand how much.
+//!
+//! Two that waited for more, each with what it had, might wait for each other. So only one at a time may, and not for
+//! ever. Any other that finds no room drops what it has, and begins again when it is that one.
+
+use std::sync::Arc;
+
+use freshet_types::SqlResult;
+use tokio::sync::OwnedMutexGuard;
+
+use super::held::{Held, Use};
+use super::{MIDDLING_BYTES_MAX, Memory, STALL, STALLS_MAX, out_of_memory};
+
+/// A tally is counted in these steps, so an ordinary one is part of its connection's cost.
+const STEP_BYTES: usize = 16 << 10;
+/// While other statements have the memory, and so will give it back.
+const PATIENT_STALLS_MAX: u32 = 6 * STALLS_MAX;
+
+/// Dropping it gives the memory back.
+#[derive(Default)]
+pub struct Tally {
+    bytes: usize,
+    held: Option<Held>,
+    turn: Option<OwnedMutexGuard<()>>,
+    has_given_way: bool,
+    gatherer: Option<Arc<()>>,
+}
+
+impl Tally {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Returns false, and counts nothing, if there is no room.
+    pub fn try_add(&mut self, bytes: usize, memory: &Memory) -> bool {
+        let total = self.bytes.saturating_add(bytes);
+        let lacking = in_steps(total) - self.held.as_ref().map_or(0, Held::bytes);
+        if lacking > 0 {
+            let purpose = if total <= MIDDLING_BYTES_MAX { Use::Statement } else { Use::Gathered };
+            let Some(more) = memory.share.hold(lacking, purpose) else { return false };
+            match &mut self.held {
+                Some(held) => held.absorb(more),
+                none => *none = Some(more),
+            }
+        }
+        self.bytes = total;
+        true
+    }
+
+    /// May wait. The caller asks [`Tally::begins_again`] when it has finished, or failed.
+    pub async fn add(&mut self, bytes: usize, memory: &Memory) -> SqlResult<()> {
+        if self.gatherer.is_none() && self.bytes + bytes > MIDDLING_BYTES_MAX {
+            self.gatherer = Some(memory.gatherers.clone());
+        }
+        if self.try_add(bytes, memory) || Box::pin(self.wait_to_add(bytes, memory)).await {
+            return Ok(());
+        }
+        Err(out_of_memory("for the values or keys that this statement gathers", "Split it into ranges of its key"))
+    }
+
+    async fn wait_to_add(&mut self, bytes: usize, memory: &Memory) -> bool {
+        if self.bytes + bytes > memory.share.bytes_max(Use::Gathered) {
+            return false;
+        }
+        self.turn = self.turn.take().or_else(|| memory.growing.clone().try_lock_owned().ok());
+        self.has_given_way = self.turn.is_none();
+        let has_company = |ours: bool| Arc::strong_count(&memory.gatherers) > 1 + usize::from(ours);
+        for stalls in 0..PATIENT_STALLS_MAX {
+            if self.has_given_way || stalls >= STALLS_MAX && !has_company(self.gatherer.is_some()) {
+                // The last of the others may only just have ended.
+                return !self.has_given_way && self.try_add(bytes, memory);
+            }
+            tokio::time::sleep(STALL).await;
+            if self.try_add(bytes, memory) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Ends its turn. But if it failed only because another had that, it is emptied, and waits for one.
+    pub async fn begins_again(&mut self, memory: &Memory) -> bool {
+        self.turn = None;
+        let has_given_way = self.has_given_way;
+        if has_given_way {
+            *self = Tally::default();
+            self.turn = Some(memory.growing.clone().lock_owned().await);
+        }
+        has_given_way
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        self.bytes = self.bytes.min(bytes);
+        self.held.iter_mut().for_each(|held| held.shrink_to(in_steps(self.bytes)));
+    }
+}
+
+fn in_steps(bytes: usize) -> usize {
+    bytes - bytes % STEP_BYTES
+}
