@@ -3,7 +3,7 @@
 use freshet_types::Lsn;
 
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Tap, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Tap, assert_mentions, freshet, output_of, sql, wait_for};
 
 /// The copy is held up in the middle of the table until the migration is over.
 #[tokio::test]
@@ -85,4 +85,30 @@ async fn a_copy_that_meets_a_locked_index_lets_go_of_the_table() {
     sql(&migration, "ALTER TABLE orders ADD paid bool; COMMIT").await;
     trio.assert_returns("orders").await;
     assert!(!trio.decoder.log().contains("deadlock"));
+}
+
+/// Each of the copy's queries has to queue for the lock.
+#[tokio::test]
+async fn a_wide_row_is_copied_from_a_table_that_its_writers_lock_in_turn() {
+    let rows = "INSERT INTO orders VALUES (1, 'narrow'), (2, repeat('x', 3000000)), (3, 'narrow')";
+    let trio = Trio::start(&format!("{ORDERS} {rows}")).await;
+    let lock = "BEGIN; LOCK TABLE orders; SELECT pg_sleep(0.2); COMMIT";
+    let writer = async || {
+        let client = trio.postgres.connect().await;
+        loop {
+            sql(&client, lock).await;
+        }
+    };
+    let copy = async {
+        trio.wait_on_source("EXISTS (SELECT FROM pg_locks WHERE relation = 'orders'::regclass AND NOT granted)").await;
+        let mut recopy = freshet();
+        recopy.args(["source", "recopy", "orders", &trio.decoder.http_address]);
+        tokio::task::spawn_blocking(move || output_of(&mut recopy)).await.unwrap();
+        wait_for("the copy", async || (trio.copies_of("orders") > 0).then_some(())).await;
+    };
+    tokio::select! {
+        _ = async { tokio::join!(writer(), writer(), writer()) } => {}
+        () = copy => {}
+    }
+    trio.assert_returns("orders").await;
 }

@@ -12,7 +12,7 @@
 //! A reader waits long for a lock only beside a [`Lookout`].
 //!
 //! It must not stop reading to wait for memory. So it drops a wide row as that arrives, unless it has the
-//! [turn](WIDE_TURN) for those, and asks again once it has.
+//! [turn](WIDE_TURN) for those or finds it free, and asks again once it has. It waits for no lock with the turn.
 
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
@@ -73,6 +73,8 @@ struct Answer {
     has_met_lock: bool,
     /// It was cut short at a wide row, for lack of the turn.
     has_met_wide_row: bool,
+    /// If the reader lacked it, and it was free when a wide row came.
+    wide_turn: Option<SemaphorePermit<'static>>,
     failure: Option<Failure>,
     /// Made for its first row, since a copy of thousands of tables could not keep one for each.
     codec: Option<Codec>,
@@ -128,6 +130,7 @@ impl<'a> Reader<'a> {
                 Ok(answer) => answer,
                 Err(failure) => return Ok(Err(failure)),
             };
+            let wide_turn = wide_turn.or(answer.wide_turn.take());
             for changes in answer.changes.drain(..).filter(|changes| !changes.is_empty()) {
                 let run = Run::pack(&changes)?;
                 drop(changes);
@@ -235,7 +238,9 @@ impl Answer {
     fn wants(&mut self, row_bytes: usize, has_wide_turn: bool) -> bool {
         self.is_cut_short |= self.bytes >= KEPT_BYTES_MAX;
         if !self.is_cut_short && row_bytes > WIDE_ROW_BYTES && !has_wide_turn {
-            (self.is_cut_short, self.has_met_wide_row) = (true, true);
+            self.wide_turn = WIDE_TURN.try_acquire().ok();
+            self.has_met_wide_row = self.wide_turn.is_none();
+            self.is_cut_short = self.has_met_wide_row;
         }
         !self.is_cut_short && self.failure.is_none()
     }
