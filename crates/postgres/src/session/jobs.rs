@@ -24,7 +24,7 @@ struct Seen {
 }
 
 impl Jobs {
-    /// Call this at least once for each frame that fills.
+    /// Call this at least once for each frame that fills, and whenever something has been spilled.
     pub(super) async fn look(&self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
         let old = translator.take_old_jobs();
         if !old.is_empty() {

@@ -163,9 +163,11 @@ impl Streaming<'_> {
 
     async fn send_if_full(&mut self) -> Result<()> {
         let Streaming { session, translator, outlet, .. } = self;
-        session.status.budget.spill.check()?;
-        if translator.log.is_frame_full() {
+        let (has_spilled, is_full) = (session.status.budget.spill.check()?, translator.log.is_frame_full());
+        if has_spilled || is_full {
             session.status.jobs.look(translator, &mut outlet.sql).await?;
+        }
+        if is_full {
             outlet.send(&mut translator.log).await?;
         }
         Ok(())

@@ -38,6 +38,7 @@ struct Space {
     /// Starts and lengths. None touches another, or the end.
     holes: BTreeMap<u64, u64>,
     puts: u64,
+    puts_checked: u64,
     failure: Option<Interruption>,
 }
 
@@ -55,9 +56,12 @@ impl Spill {
         Spill(Some(Arc::new(SpillFile { env: env.clone(), path, key, space: Mutex::default() })))
     }
 
-    /// Fails if something could not be written since the last call.
-    pub fn check(&self) -> Result<()> {
-        self.0.as_ref().and_then(|owner| owner.space.lock().failure.take()).map_or(Ok(()), Err)
+    /// Whether anything has been put since the last call. Fails if some of that could not be written.
+    pub fn check(&self) -> Result<bool> {
+        let Some(mut space) = self.0.as_ref().map(|owner| owner.space.lock()) else { return Ok(false) };
+        let puts = space.puts;
+        let has_put = std::mem::replace(&mut space.puts_checked, puts) != puts;
+        space.failure.take().map_or(Ok(has_put), Err)
     }
 
     pub(super) fn put(&self, mut bytes: Vec<u8>) -> Spilled {
@@ -198,7 +202,7 @@ mod tests {
 
             machine.set_disk_capacity(Some(0));
             assert_eq!(spill.put(contents(3)).read(), Ok(contents(3)));
-            assert!(spill.check().is_err() && spill.check().is_ok());
+            assert!(spill.check().is_err() && spill.check() == Ok(false));
         });
     }
 }

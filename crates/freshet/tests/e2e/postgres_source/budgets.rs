@@ -1,11 +1,13 @@
 //! Behind PostgreSQL too, a node keeps to `--memory`, whatever shape the tables and the jobs have.
 
+use std::path::PathBuf;
+
 use rand::RngCore;
 use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, WAL, assert_fits, follow, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, Shows, expect_failure, sql, take_turn};
+use crate::harness::{Node, Postgres, Shows, expect_failure, sql, take_turn, wait_for};
 
 fn with_memory(read: [&'static str; 2], memory: &'static str) -> Vec<&'static str> {
     [read, ["--memory", memory]].concat()
@@ -137,6 +139,42 @@ async fn jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back() {
         let all = "SELECT id, md5(body) FROM documents ORDER BY id";
         assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&jobs[0], all).await);
     }
+}
+
+/// If they have filled the disk, rolling them back must help. What the last job spills keeps the file from shrinking.
+#[tokio::test]
+async fn jobs_that_have_been_rolled_back_are_not_spilled_again() {
+    let _turn = take_turn().await;
+    let (mut trio, mut jobs) = with_open_jobs(60, &with_memory(WAL, "64MB")).await;
+    trio.decoder.kill();
+    let insert = |bytes: usize| {
+        let value = format!("string_agg(md5(g::text), '') FROM generate_series(1, {bytes} / 32) g");
+        format!("INSERT INTO documents (body) SELECT {value};")
+    };
+    let last = jobs.pop().unwrap();
+    for job in &jobs {
+        sql(job, &insert(400_000).repeat(2)).await;
+    }
+    sql(&last, &insert(3_000_000)).await;
+    for job in &jobs {
+        sql(job, "ROLLBACK").await;
+    }
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+
+    let spill_bytes = wait_for("the last job to be spilled", async || {
+        let files = std::fs::read_dir(format!("/proc/{}/fd", trio.decoder.pid().as_raw_nonzero())).unwrap();
+        let is_spill = |path: &PathBuf| path.read_link().is_ok_and(|file| file.ends_with("spill (deleted)"));
+        let spill = files.flatten().map(|file| file.path()).find(is_spill)?;
+        Some(spill.metadata().ok()?.len()).filter(|&bytes| bytes > 2_000_000)
+    });
+    let spill_bytes = spill_bytes.await;
+    assert!(spill_bytes < 10_000_000, "it has spilled {spill_bytes} bytes");
+
+    sql(&last, "COMMIT").await;
+    trio.catch_up(&trio.replica).await;
+    let all = "SELECT id, md5(body) FROM documents ORDER BY id";
+    assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&last, all).await);
 }
 
 /// PostgreSQL logs the long values of a thousand such rows before any of the rows.

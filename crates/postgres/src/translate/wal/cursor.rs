@@ -142,8 +142,7 @@ impl Cursor {
                 return Ok(Stop::Room);
             }
             if self.open.has_due() {
-                let budget = translator.budget.clone();
-                self.open.stream(&budget, |xid, open| stream(xid, open, &mut self.readers, translator))?;
+                self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
                 continue;
             }
             if let Some(commit) = &mut self.committing {

@@ -206,20 +206,25 @@ impl OpenTransactions {
     /// `translate` takes changes from the buffer of a transaction that is due, and says whether that is empty.
     pub fn stream(
         &mut self,
-        budget: &Budget,
-        translate: impl FnOnce(SourceXid, &mut Open) -> Result<bool>,
+        translator: &mut Translator,
+        translate: impl FnOnce(SourceXid, &mut Open, &mut Translator) -> Result<bool>,
     ) -> Result<()> {
         let xid = *self.due.last().expect("one is due");
         let open = self.by_xid.get_mut(&xid).expect("only an open transaction is streamed");
         open.is_streamed = true;
         let before_bytes = open.chunks.memory_bytes();
-        if translate(xid, open)? {
+        if translate(xid, open, translator)? {
             self.due.pop();
         }
         let grown_bytes = open.chunks.memory_bytes().saturating_sub(before_bytes);
         let weights = self.by_xid.iter().map(|(&xid, open)| (open.chunks.memory_bytes(), xid));
-        for xid in self.chunk_scales.heaviest(grown_bytes, budget.share_bytes, weights) {
-            self.by_xid.get_mut(&xid).expect("it was weighed").chunks.spill(&budget.spill);
+        let heaviest = self.chunk_scales.heaviest(grown_bytes, translator.budget.share_bytes, weights);
+        if !heaviest.is_empty() {
+            let passed_over = self.by_xid.iter_mut().filter(|(xid, _)| translator.is_passed_over(**xid));
+            passed_over.for_each(|(_, open)| open.chunks.clear());
+        }
+        for xid in heaviest {
+            self.by_xid.get_mut(&xid).expect("it was weighed").chunks.spill(&translator.budget.spill);
         }
         Ok(())
     }
