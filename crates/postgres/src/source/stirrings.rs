@@ -50,7 +50,7 @@ pub(super) type Entries = (u64, u64, u64, Option<u64>);
 #[derive(Default)]
 pub(super) struct Stirrings {
     last_search: Option<Sign>,
-    /// `None` before the first reading.
+    /// `None` before the first reading, and after one whose two scans differed.
     entries: Option<u64>,
     /// No transaction with this id or a later one had begun when there was last a new entry.
     suspects_end: u64,
@@ -90,7 +90,9 @@ impl Stirrings {
     /// The same for [`COUNT`], with the snapshots of the last reading and of this one.
     pub fn note_count(&mut self, entries: Entries, last: &SourceSnapshot, this: &SourceSnapshot) -> Option<Sign> {
         let (met, left, next, oldest_on_standby) = entries;
-        let is_news = self.entries.replace(left) != Some(met);
+        // An entry may come between the two scans, and the second may drop what the first could not.
+        let steady = (met == left).then_some(left);
+        let is_news = replace(&mut self.entries, steady) != Some(met) || steady.is_none();
         if is_news {
             self.suspects_end = next;
         }
@@ -98,5 +100,36 @@ impl Stirrings {
         let may_have_suspects = oldest_on_standby.is_some_and(|oldest| oldest < self.suspects_end);
         let may_have_ended = replace(&mut self.may_have_suspects, may_have_suspects);
         (is_news || may_have_ended || !last.sees_all_of(&of_suspects)).then_some(Sign::Clear)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether each reading is a sign. Transaction 10 begins during the second, and has ended by the fifth.
+    fn signs(counts: [(u64, u64); 6]) -> Vec<bool> {
+        let snapshot = |reading| SourceSnapshot { next: if reading < 4 { 10 } else { 11 }, running: Vec::new() };
+        let mut stirrings = Stirrings::default();
+        let note = |(reading, (met, left)): (u32, _)| {
+            let entries = (met, left, if reading < 1 { 10 } else { 11 }, None);
+            stirrings.note_count(entries, &snapshot(reading.saturating_sub(1)), &snapshot(reading)).is_some()
+        };
+        (0..).zip(counts).map(note).collect()
+    }
+
+    #[test]
+    fn a_transaction_that_makes_no_entry_is_no_sign() {
+        assert_eq!(signs([(5, 5); 6])[1..], [false; 5]);
+    }
+
+    #[test]
+    fn an_entry_that_comes_between_the_two_scans_is_a_sign_when_its_transaction_ends() {
+        assert_eq!(signs([(5, 5), (5, 6), (6, 6), (6, 6), (6, 6), (6, 6)])[3..], [false, true, false]);
+    }
+
+    #[test]
+    fn a_new_entry_does_not_pass_for_one_that_only_the_second_scan_dropped() {
+        assert!(signs([(7, 6), (6, 6), (6, 6), (6, 6), (6, 6), (6, 6)])[4]);
     }
 }
