@@ -15,6 +15,18 @@ pub trait Pooled: Eq + Hash + Sized + 'static {
     fn pool() -> &'static Pool<Self>;
 }
 
+macro_rules! pooled {
+    ($($ty:ty),*) => {$(
+        impl $crate::intern::Pooled for $ty {
+            fn pool() -> &'static $crate::intern::Pool<$ty> {
+                static POOL: $crate::intern::Pool<$ty> = std::sync::LazyLock::new(Default::default);
+                &POOL
+            }
+        }
+    )*};
+}
+pub(crate) use pooled;
+
 /// Equal values have one address, so comparing two costs nothing.
 pub struct Interned<T: 'static>(&'static T);
 

@@ -4,12 +4,12 @@
 //! but for the few rules that ask how a value was [`Declared`].
 
 use std::cell::Cell;
-use std::sync::LazyLock;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::intern::{Interned, Pool, Pooled};
+use crate::intern::{Interned, pooled};
+use crate::labels::Labels;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {
@@ -109,7 +109,7 @@ pub struct TypeName {
 pub struct EnumType {
     pub name: TypeName,
     /// Each label behind its oid, in the enum's order.
-    pub labels: Vec<(u32, String)>,
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -167,17 +167,6 @@ fn element_type<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Interned<T
     let element = Interned::deserialize(deserializer);
     IS_IN_ARRAY.set(false);
     element
-}
-
-macro_rules! pooled {
-    ($($ty:ty),*) => {$(
-        impl Pooled for $ty {
-            fn pool() -> &'static Pool<$ty> {
-                static POOL: Pool<$ty> = LazyLock::new(Default::default);
-                &POOL
-            }
-        }
-    )*};
 }
 
 pooled!(Type, TypeName, EnumType, OpaqueType);

@@ -123,7 +123,7 @@ impl TableSchema {
         const COLUMN_BYTES: usize = 512;
         const LABEL_BYTES: usize = 6;
         let column_bytes = |column: &Attribute| {
-            let labels = enum_of(column.ty()).into_iter().flat_map(|it| &it.labels);
+            let labels = enum_of(column.ty()).into_iter().flat_map(|it| it.labels.iter());
             let missing = column.missing.as_ref().map_or(0, |text| text.len().min(MISSING_BYTES_MAX));
             COLUMN_BYTES + missing + labels.map(|(_, label)| LABEL_BYTES + label.len()).sum::<usize>()
         };

@@ -457,7 +457,7 @@ fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
 }
 
 fn labels(schema: &TableSchema) -> BTreeSet<&'static (Oid, String)> {
-    schema.columns.iter().filter_map(|column| enum_of(column.ty())).flat_map(|it| &it.labels).collect()
+    schema.columns.iter().filter_map(|column| enum_of(column.ty())).flat_map(|it| it.labels.iter()).collect()
 }
 
 pub(super) fn table_mut(log: &mut Sequencer, oid: Oid) -> &mut Replicated {

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use freshet_types::{Declared, EnumType, Interned, OpaqueType, Times, Type, TypeName};
 use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
 use freshet_value::typing::{array_type, element_type};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
@@ -72,7 +73,7 @@ pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
         (Kind::Domain, &[base]) => column_type(base, it.modifier, within),
         (Kind::Array, &[element]) if let Ok(array) = array_type(column_type(element, -1, within)) => array,
         (Kind::Enum, _) => {
-            let intern = || Interned::new(EnumType { name: it.name.clone(), labels: it.labels.clone() });
+            let intern = || Interned::new(EnumType { name: it.name.clone(), labels: it.labels[..].into() });
             Type::Enum(*it.as_enum.0.get_or_init(intern))
         }
         (Kind::Citext, _) => Type::Citext(Interned::new(it.name.clone())),
@@ -120,11 +121,10 @@ pub fn enum_of(ty: Type) -> Option<&'static EnumType> {
 /// A type for reading rows that were written at some time near that of `ty`. An enum also takes the labels that it has
 /// in `others`, since a row is sent with the name that its label had then.
 pub fn with_labels_of(ty: Type, others: impl Iterator<Item = Type>) -> Type {
-    let Some(mut all) = enum_of(ty).cloned() else { return ty };
-    for other in others.filter_map(enum_of).filter(|other| other.name.oid == all.name.oid).collect::<Vec<_>>() {
-        let lacking: Vec<_> = other.labels.iter().filter(|label| !all.labels.contains(label)).cloned().collect();
-        all.labels.extend(lacking);
-    }
-    let all = Type::Enum(Interned::new(all));
+    let Some(own) = enum_of(ty) else { return ty };
+    let versions = [own].into_iter().chain(others.filter_map(enum_of).filter(|other| other.name.oid == own.name.oid));
+    let mut seen = FxHashSet::default();
+    let labels: Vec<_> = versions.flat_map(|it| it.labels.iter()).filter(|&label| seen.insert(label)).cloned().collect();
+    let all = Type::Enum(Interned::new(EnumType { name: own.name.clone(), labels: labels.into() }));
     if element_type(ty).is_some() { Type::array_of(all) } else { all }
 }

@@ -227,8 +227,8 @@ fn key_numbers(index: &Relation) -> Vec<String> {
 }
 
 fn labels(ty: Type) -> impl Iterator<Item = (Type, u32, &'static (u32, String))> {
-    let labels = if let Enum(it) = ty { &it.get().labels[..] } else { &[] };
-    labels.iter().zip(1..).map(move |(label, place)| (ty, place, label))
+    let labels = if let Enum(it) = ty { Some(it.get().labels.iter()) } else { None };
+    labels.into_iter().flatten().zip(1..).map(move |(label, place)| (ty, place, label))
 }
 
 /// The collation is the database's unless it is named.

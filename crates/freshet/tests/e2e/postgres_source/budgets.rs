@@ -269,8 +269,5 @@ async fn a_replica_fits_while_a_large_enum_gains_labels() {
             wait_for_answer(&trio.replica, &format!("SELECT count(*) FROM sales WHERE id = {n}"), "1").await;
         }
     };
-    expect_failure("every-new-label-keeps-a-copy-of-its-enum", Shows::Sometimes, async {
-        assert_fits(&trio.replica, sell_new_products).await;
-    })
-    .await;
+    assert_fits(&trio.replica, sell_new_products).await;
 }
