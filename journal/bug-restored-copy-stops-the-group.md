@@ -10,4 +10,5 @@
 - **Test:** `a_replica_of_a_restored_copy_stops_no_voter_of_a_group_that_is_running` and `but_voters_that_all_start_together_take_its_word` in
   `tools/sim/tests/sim/old_groups.rs`.
 - **Cost:** voters that are all put back to before a restore are stopped only by a follower that calls at their start. For that reason a stray replica still stops
-  voters that all start together, and a lone one.
+  a lone voter, and a majority that starts while there is no leader, even if one voter has kept running. They go on only with `--trust-disk`:
+  see `so_does_a_majority_that_starts_with_no_leader_until_it_is_told_to_trust_its_disks`.

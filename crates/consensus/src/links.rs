@@ -95,6 +95,9 @@ impl Links {
                 Err(Broken::Local(fault)) => self.driver.finish(End::Failed(fault)),
                 Err(broken) => tracing::debug!(%address, %broken, "the link to a voter has ended"),
             }
+            if let (voter, Lane::Entries) = to {
+                self.driver.drive(|state| state.machine.note_unreached(voter));
+            }
             sleep(self.env.jittered(REDIAL_PAUSE)).await;
         }
     }

@@ -66,6 +66,10 @@ enum Command {
     /// A leader's word to take over stays on its way until `deliver_late`, whatever is cut by then.
     DelayHandOvers,
     DeliverLate,
+    /// The voter's entries are held up for good, while all else gets through.
+    HoldEntries(String),
+    /// The same, and its connections for them keep breaking.
+    LoseEntries(String),
     /// A request of the first voter's for the second's vote, in this term, arrives whatever is cut. The answer is lost.
     AskForVote(String, String, u64),
     Status,
@@ -173,6 +177,8 @@ struct World {
     nodes: BTreeMap<String, Node>,
     listed: Vec<String>,
     cut: BTreeSet<String>,
+    /// Whose entries do not arrive, and whether it is told.
+    without_entries: Option<(String, bool)>,
     /// From whom, and to whom.
     delayed: Option<Vec<(VoterId, String, RaftMessage)>>,
 }
@@ -272,6 +278,14 @@ impl World {
                     let found = self.nodes.iter().find(|(other, node)| is_it(node) && self.is_linked(&name, other));
                     let Some(other) = found.map(|(other, _)| other.clone()) else { continue };
                     let kind = message.clone().into_raft(from, to).unwrap().msg_type;
+                    if let Some((_, is_told)) = self.without_entries.clone().filter(|(it, _)| *it == name)
+                        && kind == MessageType::MsgAppend
+                    {
+                        if is_told {
+                            self.node(&name).machine.as_mut().unwrap().note_unreached(to);
+                        }
+                        continue;
+                    }
                     if let Some(delayed) = self.delayed.as_mut().filter(|_| kind == MessageType::MsgTimeoutNow) {
                         delayed.push((from, other, message));
                         continue;
@@ -361,6 +375,8 @@ impl goldenscript::Runner for World {
             Command::Add(name) => output = self.change(Change::Add(name.clone())),
             Command::Remove(name) => output = self.change(Change::Remove(name.clone())),
             Command::Lead(name) => output = self.change(Change::Lead(name.clone())),
+            Command::HoldEntries(name) => self.without_entries = Some((name.clone(), false)),
+            Command::LoseEntries(name) => self.without_entries = Some((name.clone(), true)),
             Command::DelayHandOvers => self.delayed = Some(Vec::new()),
             Command::DeliverLate => {
                 for (from, to, message) in self.delayed.take().unwrap() {

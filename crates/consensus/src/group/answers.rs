@@ -7,11 +7,12 @@ use futures::future::join_all;
 
 use super::{Group, Stage};
 use crate::links::Links;
-use crate::message::{self, Call, Change, Outcome, Report};
+use crate::message::{self, Call, Change, Disk, Outcome, Report};
 use crate::starts::Start;
 
 const UNLISTED: &str = "the --voters of the only voter does not name it; restart that one with a --voters that does, and \
      keep it so, or on a disk from before now it would lead alone";
+const STOPPED: &str = "it has stopped, since its disk is behind; start it again on an empty directory";
 
 impl Group {
     /// For a [`Request::Group`](freshet_net::peer::Request::Group).
@@ -84,6 +85,7 @@ impl Group {
             own.conflict_with(theirs).or(alias)
         });
         let why = match conflict {
+            _ if matches!(report.disk, Disk::Behind) => STOPPED.into(),
             Some(why) => why,
             // A learner that is asked has a list of its own, which is no reason to refuse.
             None if members.sole_voter() == own.me && !self.lists(address, &report).await => UNLISTED.into(),

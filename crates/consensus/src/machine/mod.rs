@@ -11,7 +11,7 @@
 mod changes;
 mod reads;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +63,15 @@ struct Contact {
     has_room: bool,
 }
 
+/// For how long a leader has had entries that do not commit.
+#[derive(Default)]
+struct Stall {
+    committed: u64,
+    ticks: usize,
+    /// Those whose connection for entries has failed meanwhile.
+    unreached: BTreeSet<VoterId>,
+}
+
 pub struct Machine {
     raft: RawNode<Storage>,
     pub me: VoterId,
@@ -88,6 +97,7 @@ pub struct Machine {
     abstains_until: u64,
     /// The last term in which it has told another voter to take over.
     handed_over_in: Option<u64>,
+    stall: Stall,
 
     unwritten: Vec<Entry>,
     writing: Option<Writing>,
@@ -148,6 +158,7 @@ impl Machine {
             election_ticks: ELECTION_TICKS,
             abstains_until: if has_had_leader { LEASE_TICKS.max(others_lease_ticks) } else { 0 },
             handed_over_in: None,
+            stall: Stall::default(),
             unwritten: Vec::new(),
             writing: None,
             last_batch: 0,
@@ -220,6 +231,11 @@ impl Machine {
         if self.is_leader() && is_failing && !self.is_sole_voter() {
             self.step_down();
         }
+        if self.count_stall() > WRITE_TICKS_MAX && !self.do_entries_reach_a_quorum() {
+            self.step_down();
+            // Its log is the longest, so it would often be elected again.
+            self.abstains_until = self.ticks + 2 * ELECTION_TICKS as u64;
+        }
         if self.raft.raft.election_elapsed == 0 {
             let is_behind = self.committed().lsn - self.applied > REPLAY_BACKLOG_BYTES;
             let drawn = self.settings.random.next_u64() as usize % (ELECTION_TICKS / 2);
@@ -236,6 +252,28 @@ impl Machine {
             self.reads.ask_again();
         }
         self.advance();
+    }
+
+    /// The connection on which we send entries to the voter has broken, or could not be made.
+    pub fn note_unreached(&mut self, voter: VoterId) {
+        self.stall.unreached.insert(voter);
+    }
+
+    fn count_stall(&mut self) -> usize {
+        let (committed, last) = (self.raft.raft.raft_log.committed, self.raft.raft.raft_log.last_index());
+        let is_stalled = self.is_leader() && committed < last && committed == self.stall.committed;
+        match is_stalled {
+            true => self.stall.ticks += 1,
+            false => self.stall = Stall { committed, ..Stall::default() },
+        }
+        self.stall.ticks
+    }
+
+    /// Heartbeats say nothing of this, since they travel apart. Nor does a stall alone: a wide row may take any time on a thin
+    /// link. A voter whose disk is full stops reading, and would under any leader.
+    fn do_entries_reach_a_quorum(&self) -> bool {
+        let is_reached = |id| !self.stall.unreached.contains(&id) || self.contact(id).is_some_and(|it| !it.has_room);
+        self.members.voters().filter(|voter| is_reached(voter.id)).count() >= self.members.quorum()
     }
 
     /// Its disk is full, or does not answer.

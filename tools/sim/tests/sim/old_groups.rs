@@ -6,7 +6,7 @@ use freshet_consensus::admin;
 use freshet_env::sim::{DiskImage, World};
 use freshet_primary::{PrimaryOptions, Voter, restore};
 use freshet_replica::Replica;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::group::{Group, VOTERS};
 use crate::nodes::{
@@ -125,7 +125,7 @@ async fn stray_from_a_rehearsal(world: &World) -> Replica {
 
 #[test]
 fn a_replica_of_a_restored_copy_stops_no_voter_of_a_group_that_is_running() {
-    for seed in 0..5 {
+    for (seed, outage_ms) in (0..5).map(|seed| (seed, 900)).chain((0..4).map(|seed| (seed, 225 * seed))) {
         World::run(seed, async |world| {
             let mut group = Group::start(&world).await;
             group.commit(1).await;
@@ -135,7 +135,7 @@ fn a_replica_of_a_restored_copy_stops_no_voter_of_a_group_that_is_running() {
 
             let [leader, ..] = group.roles().await;
             world.machine(leader).kill();
-            sleep(Duration::from_millis(225 * seed)).await;
+            sleep(Duration::from_millis(outage_ms)).await;
             group.restart(leader);
             group.until_whole().await;
             group.commit(2).await;
@@ -155,6 +155,25 @@ fn but_voters_that_all_start_together_take_its_word() {
         VOTERS.into_iter().for_each(|host| group.restart(host));
         never("one leads", || VOTERS.iter().any(|host| group.leads(host))).await;
         assert!(group.voters.values().all(has_stopped));
+    });
+}
+
+/// The one that has kept running can elect nobody alone.
+#[test]
+fn so_does_a_majority_that_starts_with_no_leader_until_it_is_told_to_trust_its_disks() {
+    World::run(0, async |world| {
+        let mut group = Group::start(&world).await;
+        group.commit(1).await;
+        let _stray = stray_from_a_rehearsal(&world).await;
+        sleep(Duration::from_secs(2)).await;
+        let [leader, other, _] = group.roles().await;
+        [leader, other].into_iter().for_each(|host| group.restart(host));
+        eventually("both stop", || has_stopped(&group.voters[leader]) && has_stopped(&group.voters[other])).await;
+        for host in [leader, other] {
+            group.restart_with(host, PrimaryOptions { trust_disk: true, ..voter_options(&VOTERS) });
+        }
+        group.commit(2).await;
+        group.replicas_show(&[1, 2]).await;
     });
 }
 
@@ -232,4 +251,26 @@ fn so_do_they_once_their_old_fellow_is_of_the_present_group_again() {
             never("a present one stops", || newcomers.iter().chain([&group.voters["v1"]]).any(has_stopped)).await;
         });
     }
+}
+
+#[test]
+fn adding_a_voter_that_has_stopped_for_good_is_refused_and_says_what_to_do() {
+    World::run(0, async |world| {
+        let mut group = Group::start(&world).await;
+        DECODERS.iter().for_each(|host| world.machine(host).kill());
+        let newcomers = revive_old_members(&mut group).await;
+        group.until_whole().await;
+        sleep(Duration::from_secs(1)).await;
+        world.heal_all();
+        eventually("all stop", || group.voters.values().all(has_stopped)).await;
+        eventually("the present ones go on", || newcomers.iter().all(|it| it.status().ready)).await;
+
+        let (operator, via) = (world.machine("operator").env(), addresses(&["v4", "v5"]));
+        let add =
+            async || timeout(Duration::from_secs(60), admin::add(&operator, &via, "v2:1")).await.expect("it ends");
+        assert!(add().await.unwrap_err().to_string().contains("on an empty directory"));
+        world.machine("v2").wipe();
+        group.restart_with("v2", PrimaryOptions { init: false, ..voter_options(&["v2", "v4", "v5"]) });
+        add().await.unwrap();
+    });
 }
