@@ -15,4 +15,4 @@
   the fix all three stayed full.
 - **Cost:** One round trip for each large transaction in a session's backlog. The other open transactions are read again. A
   full standby whose partner is silent discards its open spools, and must fill itself again if that returns and commits one.
-  A rollback to a savepoint [still frees nothing](bug-rollback-to-a-savepoint-leaves-a-node-full.md).
+  A rollback to a savepoint was [another bug](bug-rollback-to-a-savepoint-leaves-a-node-full.md).

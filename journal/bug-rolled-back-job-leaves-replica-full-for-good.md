@@ -14,7 +14,7 @@
   `a_decoder_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back`, both in
   `crates/freshet/tests/e2e/poor_machines.rs`.
 - **Cost:** While it is full and has open transactions, a follower receives the log and throws it away, a replica from
-  each of its upstreams. It still shows no commit until there is room. A rollback to a savepoint frees nothing.
+  each of its upstreams. It still shows no commit until there is room. A rollback to a savepoint was [another bug](bug-rollback-to-a-savepoint-leaves-a-node-full.md).
 - **Attack:** Failovers, a decoder's restart and cascades, behind voters and PostgreSQL, lost no commit. But a replica stayed full
   if its upstream no longer had the abort, if it was in mid-copy, or if not even a checkpoint fitted. The first two are mended, each with a test
   there that failed before. If the only upstream that goes back far enough is down just then, the first costs a base backup.

@@ -111,7 +111,7 @@ impl Decoding<'_> {
             biased;
             () = shell.env.room.wait() => Ok(()),
             () = voters.superseded(index) => Ok(()),
-            Err(broken) = look_ahead(stream, &voters.addresses[index], request) => Err(broken),
+            Err(broken) = look_ahead(stream, &voters.addresses[index], self.sorter.position(), request) => Err(broken),
         }
     }
 

@@ -69,6 +69,8 @@ impl ReorderBuffer {
         self.memory_bytes -= buffered.contents.memory_bytes;
         let mut cuts_earlier_chunks = false;
         match &mut located.record {
+            // There is no room for a copy. It leaves at once, and is written before the next frame is read.
+            Record::Changes { run, .. } if run.packed.len() as u64 / 2 > self.limits.budget_bytes => {}
             // A run shares its frame's memory, and would keep all of it alive, uncounted.
             Record::Changes { run, .. } => run.packed = Bytes::copy_from_slice(&run.packed),
             Record::Cut { from, .. } => {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use freshet_env::{Env, Priority, Task, WorkerPool};
 use freshet_stream::{Spool, Stream};
-use freshet_types::{Fault, FrameBuilder, Located, Lsn, Progress, Xid};
+use freshet_types::{Fault, Located, Lsn, Progress, Xid};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -56,8 +56,10 @@ impl Sealers {
         (Sealers { pool, stream: stream.clone(), memory, memory_bytes, has_failed, unsealed }, workers)
     }
 
-    /// Waits only if the queues have used up their memory.
+    /// Waits only if the queues have used up their memory. Records that are far larger than all of it are written on return, so
+    /// that no more are read meanwhile.
     pub async fn seal(&self, evicted: Evicted) -> Result<(), Fault> {
+        let is_oversized = evicted.memory_bytes > 2 * u64::from(self.memory_bytes);
         let cost = evicted.memory_bytes.min(self.memory_bytes.into()) as u32;
         let permit = self.memory.clone().acquire_many_owned(cost).await.expect("the semaphore is never closed");
         let (xid, unsealed) = (evicted.xid, self.unsealed.clone());
@@ -68,9 +70,14 @@ impl Sealers {
                 seal(stream, &spool, &evicted.records)?;
             }
             unsealed.0.lock().remove(&evicted.first);
+            drop(evicted);
             Ok(())
         };
-        self.submit(xid, job).await
+        self.submit(xid, job).await?;
+        if is_oversized {
+            drop(self.memory.acquire().await);
+        }
+        Ok(())
     }
 
     /// The answer comes once the spool is whole, matches the primary's checksum, and is as durable as it must be.
@@ -116,11 +123,7 @@ impl Sealers {
 }
 
 fn seal(stream: &Stream, spool: &Spool, records: &[Located]) -> Result<(), Fault> {
-    // After a restart, the log is read again from before what some spools hold.
-    let held = spool.progress().through;
-    let mut chunk = FrameBuilder::new(held);
-    records.iter().filter(|located| located.start >= held).for_each(|located| chunk.place(located));
-    stream.append_chunk(spool, chunk.finish())?;
+    stream.append_records(spool, records)?;
     if spool.unsynced_bytes() > UNSYNCED_BYTES_MAX {
         stream.sync_spool(spool)?;
     }

@@ -127,7 +127,8 @@ impl Shell {
     }
 
     pub fn stream_options(&self) -> StreamOptions {
-        StreamOptions { retain_bytes: self.options.retain_bytes, log: self.options.log }
+        let DecoderOptions { retain_bytes, memory_bytes, log, .. } = self.options;
+        StreamOptions { retain_bytes, memory_bytes, log }
     }
 
     /// For a follower.

@@ -51,7 +51,11 @@ impl DataDirectory {
             env: env.clone(),
             data: options.data.clone(),
             store: StoreOptions { memory_bytes, segment_bytes, engine: options.engine },
-            stream: StreamOptions { retain_bytes: options.retain_bytes, log: options.log },
+            stream: StreamOptions {
+                retain_bytes: options.retain_bytes,
+                memory_bytes: options.memory_bytes,
+                log: options.log,
+            },
         }
     }
 

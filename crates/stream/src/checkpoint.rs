@@ -128,7 +128,7 @@ impl Stream {
         let needs = Needs { own: positions.needed, followers, log_start: self.0.log.start() };
         let mut table = self.spool_table();
         let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, table.finished_bytes());
-        table.retain(cap, &needs);
+        table.retain(cap, self.0.options.memory_bytes, &needs);
         let committed = table.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(table.open.values().map(|spool| (spool.clone(), None))).collect();
         let discarded = std::mem::take(&mut table.discarded);

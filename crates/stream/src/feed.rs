@@ -83,7 +83,8 @@ impl Feed {
     }
 
     /// A chunk that is more urgent than the last of those that the reader has begun, which are of these spools.
-    pub fn chunk_before(&mut self, begun: &[&Spool]) -> Result<Option<Due>, Broken> {
+    /// One of over `bytes_max` waits for its turn.
+    pub fn chunk_before(&mut self, begun: &[&Spool], bytes_max: u64) -> Result<Option<Due>, Broken> {
         let (stream, current) = (self.stream.clone(), begun.last().expect("a chunk has been begun"));
         let (table, is_begun) = (stream.spool_table(), |spool: &Spool| begun.iter().any(|it| it.xid() == spool.xid()));
         for committed in table.committed_after(self.holdings.whole) {
@@ -91,14 +92,14 @@ impl Feed {
             if is_begun(&committed.spool) {
                 return Ok(None);
             }
-            if let Some(due) = self.take(&committed.spool)? {
+            if let Some(due) = self.take_within(&committed.spool, bytes_max)? {
                 return Ok(Some(due));
             }
         }
         for spool in table.open.values().rev().take(INTERRUPTERS_MAX) {
             if !is_begun(spool)
                 && spool.stored_bytes() < current.stored_bytes() / INTERRUPTED_SIZE_MIN
-                && let Some(due) = self.take(spool)?
+                && let Some(due) = self.take_within(spool, bytes_max)?
             {
                 return Ok(Some(due));
             }
@@ -133,9 +134,14 @@ impl Feed {
     }
 
     fn take(&mut self, spool: &Arc<Spool>) -> Result<Option<Due>, Broken> {
+        self.take_within(spool, u64::MAX)
+    }
+
+    fn take_within(&mut self, spool: &Arc<Spool>, bytes_max: u64) -> Result<Option<Due>, Broken> {
         let Some(held) = self.held(spool) else { return Ok(None) };
         let too_old = |_| Broken::TooOld(format!("it does not hold the start of transaction {}", spool.xid()));
-        let Some(chunk) = spool.chunk_after(held).map_err(too_old)? else { return Ok(None) };
+        let next = spool.chunk_after(held).map_err(too_old)?;
+        let Some(chunk) = next.filter(|chunk| chunk.stored_bytes() <= bytes_max) else { return Ok(None) };
         self.holdings.held.insert(spool.xid(), chunk.progress.through);
         Ok(Some(Due { spool: spool.clone(), chunk, held }))
     }

@@ -132,7 +132,7 @@ mod tests {
     fn a_checkpoint_with_an_impossible_commit_is_damaged() {
         World::run(1, async |world| {
             let (env, dir, xid) = (world.machine("replica").env(), Path::new("/stream"), Xid(Lsn::FIRST));
-            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let at =
                 RecoveryPoint { unfinished: vec![(xid, Progress::none(xid))], ..RecoveryPoint::at(Lsn::FIRST + 1) };
             Stream::create(&env, dir, options, DatabaseId(1), &at).unwrap();
@@ -147,7 +147,7 @@ mod tests {
     fn a_spool_that_is_ahead_of_the_commit_log_does_not_outlast_a_restart() {
         World::run(1, async |world| {
             let (env, dir, xid) = (world.machine("decoder").env(), Path::new("/stream"), Xid(Lsn::FIRST + 5));
-            let options = StreamOptions { retain_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let stream = Stream::create(&env, dir, options, DatabaseId(1), &RecoveryPoint::at(Lsn::FIRST)).unwrap();
             stream.spool(xid).unwrap();
             stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();

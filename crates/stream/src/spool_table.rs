@@ -19,6 +19,12 @@ use crate::Spool;
 const GRACE: Duration = Duration::from_secs(60);
 /// The least that a spool counts for against the cap, which bounds their number.
 const SPOOL_BYTES_MIN: u64 = 64 << 10;
+/// What a spool takes of the memory beside its index, with its part of a checkpoint.
+const SPOOL_MEMORY_BYTES: u64 = 1 << 10;
+/// Finished spools have this part of the node's memory,
+const MEMORY_SHARE: u64 = 16;
+/// or this much. Only a simulation's budget is small enough for that.
+const MEMORY_BYTES_MIN: u64 = 4_000_000;
 
 pub(crate) struct SpoolTable {
     /// The end of the commit log.
@@ -50,6 +56,10 @@ impl Committed {
 
     fn charge(&self) -> u64 {
         self.spool.stored_bytes().max(SPOOL_BYTES_MIN)
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        SPOOL_MEMORY_BYTES + self.spool.index_bytes()
     }
 }
 
@@ -128,17 +138,21 @@ impl SpoolTable {
         self.committed.iter().map(Committed::charge).sum()
     }
 
-    /// Drops the oldest finished spools, and then the oldest part of the next, down to `cap` bytes.
-    pub fn retain(&mut self, cap: u64, needs: &Needs) {
-        let mut bytes = self.finished_bytes();
+    /// Drops the oldest finished spools, and then the oldest part of the next, down to `cap` bytes and to their share of the
+    /// node's memory. A follower that is behind by more spools than twice that share could list is not waited for.
+    pub fn retain(&mut self, cap: u64, node_memory_bytes: u64, needs: &Needs) {
+        let memory_cap = (node_memory_bytes / MEMORY_SHARE).max(MEMORY_BYTES_MIN);
+        let (mut bytes, mut memory) =
+            (self.finished_bytes(), self.committed.iter().map(Committed::memory_bytes).sum::<u64>());
         while let Some(oldest) = self.committed.front() {
-            let awaited = oldest.at > needs.followers && oldest.since.elapsed() < GRACE;
-            let useless = oldest.at <= needs.log_start;
-            if oldest.at > needs.own || awaited || !oldest.is_whole() || (bytes <= cap && !useless) {
+            let is_crowded = self.committed.len() as u64 * SPOOL_MEMORY_BYTES > 2 * memory_cap;
+            let awaited = oldest.at > needs.followers && oldest.since.elapsed() < GRACE && !is_crowded;
+            let must_go = oldest.at <= needs.log_start || memory > memory_cap;
+            if oldest.at > needs.own || awaited || !oldest.is_whole() || (bytes <= cap && !must_go) {
                 return;
             }
-            bytes -= oldest.charge();
-            if !useless && bytes + SPOOL_BYTES_MIN <= cap {
+            (bytes, memory) = (bytes - oldest.charge(), memory - oldest.memory_bytes());
+            if !must_go && bytes + SPOOL_BYTES_MIN <= cap {
                 return oldest.spool.trim_to(cap - bytes);
             }
             self.floor = self.floor.max(oldest.at);

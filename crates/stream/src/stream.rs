@@ -20,6 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use crate::spool::Appended;
 use crate::spool_table::SpoolTable;
 use crate::{Spool, Traces};
 
@@ -27,6 +28,8 @@ use crate::{Spool, Traces};
 pub struct StreamOptions {
     /// Half for the commit log, half for finished spools.
     pub retain_bytes: u64,
+    /// The whole node's. Finished spools are kept only while their entries fit a share of it.
+    pub memory_bytes: u64,
     /// Spools use the same size of segment.
     pub log: LogOptions,
 }
@@ -208,12 +211,20 @@ impl Stream {
 
     /// Adds whatever part of the chunk is new, and offers it to readers at once.
     pub fn append_chunk(&self, spool: &Spool, frame: Frame) -> Result<(), Fault> {
+        self.append_to_spool(|| self.0.env.room.check().and_then(|()| spool.append(frame)))
+    }
+
+    /// The same, for records that are to make one chunk. After a restart a log is read again, so some may not be new.
+    pub fn append_records(&self, spool: &Spool, records: &[Located]) -> Result<(), Fault> {
+        self.append_to_spool(|| self.0.env.room.check().and_then(|()| spool.append_records(records)))
+    }
+
+    pub(crate) fn append_to_spool(&self, append: impl FnOnce() -> Result<Appended, Fault>) -> Result<(), Fault> {
         if *self.0.failed.borrow() {
             return Err(Fault::Stopping);
         }
-        self.0.env.room.check()?;
         let began = Instant::now();
-        let appended = spool.append(frame)?;
+        let appended = append()?;
         if appended.made_sync_due {
             self.0.checkpoint_due.notify_one();
         }

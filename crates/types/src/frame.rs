@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Cursor, put_varint};
-use crate::{Located, Lsn, Malformed, Record};
+use crate::{Located, Lsn, Malformed, Record, Run};
 
 /// The most that a frame's payload may hold, compressed or not.
 pub const FRAME_BYTES_MAX: usize = 32 << 20;
@@ -130,6 +130,23 @@ impl FrameBuilder {
     pub fn finish(self) -> Frame {
         let end = self.end;
         self.finish_at(end)
+    }
+
+    /// The payload of the frame that ends with this record, in two parts. A run of over `copied_max` bytes is the second.
+    pub fn finish_in_two(mut self, last: &Located, copied_max: usize) -> (Vec<u8>, Bytes) {
+        let mut tail = Bytes::new();
+        match &last.record {
+            Record::Changes { xid, run } if run.packed.len() > copied_max => {
+                // A run's bytes are last in its record, behind their count.
+                self.put(last.start, &Record::Changes { xid: *xid, run: Run { packed: Bytes::new(), ..*run } });
+                assert_eq!(self.payload.pop(), Some(0), "an empty run ends in its count");
+                put_varint(&mut self.payload, run.packed.len() as u64);
+                tail = run.packed.clone();
+            }
+            _ => self.place(last),
+        }
+        assert!(self.payload.len() + tail.len() <= FRAME_BYTES_MAX, "writers close a frame long before its limit");
+        (self.payload, tail)
     }
 
     /// For a frame that is neither written nor sent as it is, and so may have any size.

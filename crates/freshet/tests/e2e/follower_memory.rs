@@ -137,24 +137,43 @@ async fn retained_spools_fit_a_decoder() {
             decoder.catch_up_with(&primary).await;
         }
     };
-    expect_failure("retained-spools-exceed-decoder-memory", Shows::Sometimes, watch.during(work)).await;
+    watch.during(work).await;
+}
+
+async fn write_the_widest_rows(primary: &Node, rows: i32) {
+    let (job, mut file) = (primary.connect().await, vec![0_u8; 15_000_000]);
+    rand::fill(&mut file[..]);
+    sql(&job, "CREATE TABLE t (id int PRIMARY KEY, file bytea)").await;
+    sql(&job, "BEGIN").await;
+    for id in 0..rows {
+        job.execute("INSERT INTO t VALUES ($1, $2)", &[&id, &file]).await.unwrap();
+    }
+    sql(&job, "COMMIT").await;
 }
 
 #[tokio::test]
-async fn the_widest_rows_fit_a_decoder_and_a_replica() {
+async fn the_widest_rows_fit_a_decoder_with_several_followers() {
     let _turn = take_turn().await;
-    let pair = Pair::start(Budgets { primary: &[], decoder: &LEAST_DECODER, replica: LEAST_REPLICA }, &[]).await;
-    pair.write("CREATE TABLE t (id int PRIMARY KEY, file bytea)").await;
-    let (decoder, replica) = (pair.decoder.watch_memory().await, pair.replica.watch_memory().await);
-    let (job, mut file) = (pair.primary.connect().await, vec![0_u8; 15_000_000]);
-    rand::fill(&mut file[..]);
+    let primary = Node::primary(&[]).await;
+    let decoder = Node::decoder(&primary, &LEAST_DECODER).await;
+    let replicas = join_all((0..3).map(async |_| Node::replica(&[&decoder], &[]).await)).await;
     let work = async {
-        sql(&job, "BEGIN").await;
-        for id in 0..8 {
-            job.execute("INSERT INTO t VALUES ($1, $2)", &[&id, &file]).await.unwrap();
-        }
-        sql(&job, "COMMIT").await;
+        write_the_widest_rows(&primary, 8).await;
+        join_all(replicas.iter().map(|replica| replica.catch_up_with(&primary))).await;
+    };
+    decoder.watch_memory().await.during(work).await;
+    let file = "SELECT md5(file) FROM t WHERE id = 7";
+    assert_eq!(sql(&replicas[2].connect().await, file).await, sql(&primary.connect().await, file).await);
+}
+
+#[tokio::test]
+async fn the_widest_rows_fit_a_replica() {
+    let _turn = take_turn().await;
+    let pair = Pair::start(Budgets { primary: &[], decoder: &[], replica: LEAST_REPLICA }, &[]).await;
+    let watch = pair.replica.watch_memory().await;
+    let work = async {
+        write_the_widest_rows(&pair.primary, 16).await;
         pair.replica.catch_up_with(&pair.primary).await;
     };
-    expect_failure("wide-rows-exceed-follower-memory", Shows::Sometimes, decoder.during(replica.during(work))).await;
+    expect_failure("wide-rows-exceed-follower-memory", Shows::Sometimes, watch.during(work)).await;
 }

@@ -168,6 +168,40 @@ async fn a_decoder_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
     assert_eq!([decoder.status().await.totals.refills, replica.status().await.totals.refills], [0, 0]);
 }
 
+/// The job has rows on both sides of the savepoint, and is still open when another commit must show.
+async fn roll_back_what_fills(primary: &Node, follower: &Node, replica: &Node) {
+    let (job, other) = (primary.connect().await, primary.connect().await);
+    let load = |rows| format!("INSERT INTO big SELECT {} FROM generate_series(1, {rows})", noise());
+    sql(&job, "CREATE TABLE big (body text)").await;
+    sql(&job, &format!("BEGIN; {}; SAVEPOINT s; {}", load(3000), load(120_000))).await;
+    follower.wait_until("is full", is_full).await;
+    sql(&job, &format!("ROLLBACK TO s; {}", load(2000))).await;
+    sql(&other, "INSERT INTO big VALUES ('small')").await;
+    replica.catch_up_with(primary).await;
+    sql(&job, "COMMIT").await;
+    replica.catch_up_with(primary).await;
+    let rows = "SELECT count(*), min(body), max(body) FROM big";
+    assert_eq!(sql(&replica.connect().await, rows).await, sql(&other, rows).await);
+    assert_eq!(follower.status().await.totals.refills, 0);
+}
+
+#[tokio::test]
+async fn a_full_replica_goes_on_after_a_rollback_to_a_savepoint() {
+    let _turn = take_turn().await;
+    let pair = Pair::start(Budgets::default(), &[(Setting::DiskBytes, 64 << 20)]).await;
+    roll_back_what_fills(&pair.primary, &pair.replica, &pair.replica).await;
+}
+
+#[tokio::test]
+async fn a_full_decoder_goes_on_after_a_rollback_to_a_savepoint() {
+    let _turn = take_turn().await;
+    let primary = Node::primary(&[]).await;
+    let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
+    let _machine = Machine::under(&mut decoder, &[(Setting::DiskBytes, 48 << 20)]);
+    decoder.restart().await;
+    roll_back_what_fills(&primary, &decoder, &Node::replica(&[&decoder], &[]).await).await;
+}
+
 /// A replica that stages nothing, behind one that keeps little, and an open job that has filled its disk.
 struct Filled {
     pair: Pair,

@@ -10,10 +10,10 @@
 use std::io::Cursor;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use freshet_env::Connection;
 use freshet_types::frame::FRAME_BYTES_MAX;
-use freshet_types::{Lsn, WIRE_VERSION, crc32c};
+use freshet_types::{Frame, Lsn, WIRE_VERSION, crc32c};
 use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -114,9 +114,17 @@ impl Receiver {
             if let Some(message) = self.buffered()? {
                 return Ok(message);
             }
+            let lacking = lacking(&self.buffer);
+            // One size for all large messages, so that each gets the pages of the last. Those never written cost nothing.
+            if lacking > BUFFER_BYTES_KEPT && lacking + READ_BYTES > self.buffer.capacity() - self.buffer.len() {
+                let arrived =
+                    std::mem::replace(&mut self.buffer, BytesMut::with_capacity(BODY_BYTES_MAX + 2 * READ_BYTES));
+                self.buffer.extend_from_slice(&arrived);
+            }
             self.buffer.reserve(READ_BYTES);
             let deadline = *self.waiting_since.get_or_insert_with(Instant::now) + patience;
-            let read = timeout_at(deadline, self.socket.read_buf(&mut self.buffer));
+            let mut room = (&mut self.buffer).limit(lacking + READ_BYTES);
+            let read = timeout_at(deadline, self.socket.read_buf(&mut room));
             transferred(read.await.ok(), "the peer has gone silent")?;
             self.waiting_since = None;
         }
@@ -132,11 +140,15 @@ impl Receiver {
 
     /// The next message, if it has arrived already.
     pub fn buffered(&mut self) -> Result<Option<Message>, Broken> {
-        let Some((message, length)) = decode(&self.buffer).map_err(Broken::Peer)? else { return Ok(None) };
-        self.buffer.advance(length);
-        if length > BUFFER_BYTES_KEPT {
-            self.buffer = BytesMut::from(&self.buffer[..]);
+        let Some(body) = first_body(&self.buffer).map_err(Broken::Peer)? else { return Ok(None) };
+        let length = HEADER_BYTES + body.len();
+        let message = if length > BUFFER_BYTES_KEPT {
+            let rest = BytesMut::from(&self.buffer[length..]);
+            decode_large(std::mem::replace(&mut self.buffer, rest).freeze().slice(HEADER_BYTES..length))
+        } else {
+            decode(body).inspect(|_| self.buffer.advance(length))
         }
+        .map_err(Broken::Peer)?;
         match message {
             Message::Refused(Refusal::TooOld(why)) => Err(Broken::TooOld(why)),
             Message::Refused(Refusal::Forked) => Err(Broken::Forked),
@@ -175,8 +187,14 @@ fn encode(message: &Message, out: &mut Vec<u8>) {
     header[12..].copy_from_slice(&of_header.to_le_bytes());
 }
 
-/// The first message and its length, or `None` if more bytes are needed.
-fn decode(bytes: &[u8]) -> Result<Option<(Message, usize)>, String> {
+/// How much is still to come of a message whose header [`first_body`] has passed.
+fn lacking(bytes: &[u8]) -> usize {
+    let Some(header) = bytes.first_chunk::<HEADER_BYTES>() else { return 0 };
+    HEADER_BYTES + (&header[4..]).get_u32_le() as usize - bytes.len()
+}
+
+/// That of the first message, or `None` if more bytes are needed.
+fn first_body(bytes: &[u8]) -> Result<Option<&[u8]>, String> {
     const DAMAGED: &str = "a message failed its checksum; if this repeats, check the network between the nodes";
     if bytes.first() == Some(&TLS_ALERT) {
         return Err("the peer speaks only TLS; pass the cluster's --credentials".into());
@@ -200,9 +218,23 @@ fn decode(bytes: &[u8]) -> Result<Option<(Message, usize)>, String> {
     if word(8) != crc32c(&[body]) {
         return Err(DAMAGED.into());
     }
-    let message =
-        postcard::from_bytes(body).map_err(|_| "the peer sent an unknown message; run the same release on both")?;
-    Ok(Some((message, HEADER_BYTES + length)))
+    Ok(Some(body))
+}
+
+fn decode(body: &[u8]) -> Result<Message, String> {
+    postcard::from_bytes(body).map_err(|_| "the peer sent an unknown message; run the same release on both".into())
+}
+
+/// A frame keeps the memory that it came in, so that a wide row is there only once.
+fn decode_large(body: Bytes) -> Result<Message, String> {
+    let empty = Message::Frame(Frame { start: Lsn::ZERO, end: Lsn::ZERO, payload: Bytes::new() });
+    let frame_tag = postcard::to_stdvec(&empty).expect("a message is plain data")[0];
+    match postcard::from_bytes::<(u8, Lsn, Lsn, &[u8])>(&body) {
+        Ok((tag, start, end, payload)) if tag == frame_tag => {
+            Ok(Message::Frame(Frame { start, end, payload: body.slice_ref(payload) }))
+        }
+        _ => decode(&body),
+    }
 }
 
 #[cfg(test)]
@@ -218,8 +250,17 @@ mod tests {
     #[test]
     fn a_message_is_decoded_only_once_it_is_whole() {
         let bytes = encoded();
-        assert!((0..bytes.len()).all(|length| matches!(decode(&bytes[..length]), Ok(None))));
-        assert!(matches!(decode(&bytes), Ok(Some((Message::Position(Lsn(77)), length))) if length == bytes.len()));
+        assert!((0..bytes.len()).all(|length| matches!(first_body(&bytes[..length]), Ok(None))));
+        let body = first_body(&bytes).unwrap().unwrap();
+        assert!(matches!(decode(body), Ok(Message::Position(Lsn(77)))) && HEADER_BYTES + body.len() == bytes.len());
+    }
+
+    #[test]
+    fn a_large_frame_is_not_copied() {
+        let frame = Frame { start: Lsn(300), end: Lsn(1 << 40), payload: vec![7; 1000].into() };
+        let body = Bytes::from(postcard::to_stdvec(&Message::Frame(frame.clone())).unwrap());
+        let Ok(Message::Frame(decoded)) = decode_large(body.clone()) else { panic!("it is a frame") };
+        assert!(decoded == frame && body.as_ptr_range().contains(&decoded.payload.as_ptr()));
     }
 
     #[test]
@@ -232,7 +273,7 @@ mod tests {
                 2..4 => "protocol version",
                 _ => "checksum",
             };
-            assert!(decode(&bytes).unwrap_err().contains(expected), "bit {bit}");
+            assert!(first_body(&bytes).unwrap_err().contains(expected), "bit {bit}");
         }
     }
 }

@@ -2,20 +2,34 @@
 //!
 //! If its partner is going on, it [looks ahead](look_ahead) in that one's log. Otherwise the next session will abort all
 //! that is open here, and the source will send it again. So those spools may go at any time, but that would only fill the disk
-//! again: they go once the source says that one of their transactions has aborted.
+//! again: they go once the source says that one of their transactions has aborted, or has rolled back its last rows.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, Request};
 use freshet_stream::Stream;
-use freshet_stream::lanes::look_ahead;
+use freshet_stream::lanes::{look_ahead, look_for_cuts};
+use freshet_types::Lsn;
 use tokio::time::sleep;
 
 use super::Node;
 
 impl Node {
     pub(super) async fn make_room(&self, stream: &Stream) -> Infallible {
+        tokio::join!(self.heed_aborts(stream), self.heed_cuts(stream)).0
+    }
+
+    async fn heed_cuts(&self, stream: &Stream) -> Infallible {
+        loop {
+            if let Some(partner) = self.ask_partner().await.filter(|it| it.is_active) {
+                let _ = look_for_cuts(stream, &partner.address).await;
+            }
+            sleep(FULL_DISK_PAUSE).await;
+        }
+    }
+
+    async fn heed_aborts(&self, stream: &Stream) -> Infallible {
         loop {
             if stream.has_open_spools() && self.should_discard(stream).await {
                 stream.discard_open_spools();
@@ -28,7 +42,10 @@ impl Node {
         match self.ask_partner().await.filter(|it| it.is_active || it.received > Some(stream.received())) {
             Some(partner) => {
                 let request = |after, tip| Request::Commits { after, tip, follower: String::new() };
-                matches!(look_ahead(stream, &partner.address, request).await, Err(Broken::TooOld(_) | Broken::Forked))
+                matches!(
+                    look_ahead(stream, &partner.address, Lsn::MAX, request).await,
+                    Err(Broken::TooOld(_) | Broken::Forked)
+                )
             }
             // Only a session can find out whose they are.
             None if !self.are_spools_ours.load(Relaxed) => true,

@@ -1,5 +1,5 @@
 //! Which of the source's transactions may have spools here. A decoder whose disk is full runs no session, and asks the source
-//! about these instead.
+//! about these instead, and about the subtransactions that wrote their last rows: a rollback to a savepoint voids those first.
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -14,13 +14,29 @@ use crate::{Result, Source};
 const ENDED_KEPT: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct Jobs(Mutex<Seen>);
+pub(crate) struct Jobs {
+    whole: Mutex<Seen>,
+    writers: Mutex<Seen>,
+}
 
 #[derive(Default)]
 struct Seen {
     looks: u64,
-    /// Each with the last look at which it was open.
-    jobs: FxHashMap<SourceXid, u64>,
+    /// Each with the last look at which it was seen.
+    xids: FxHashMap<SourceXid, u64>,
+}
+
+impl Seen {
+    fn note(&mut self, present: Vec<SourceXid>) {
+        let Seen { looks, xids } = self;
+        *looks += 1;
+        xids.extend(present.iter().map(|&xid| (xid, *looks)));
+        if xids.len() > present.len() + 2 * ENDED_KEPT {
+            let mut ends: Vec<u64> = xids.values().copied().filter(|last| last < looks).collect();
+            ends.sort_unstable();
+            xids.retain(|_, last| *last >= ends[ends.len() - ENDED_KEPT]);
+        }
+    }
 }
 
 impl Jobs {
@@ -33,27 +49,29 @@ impl Jobs {
                 translator.pass_over(xid);
             }
         }
-        let Seen { looks, jobs } = &mut *self.0.lock();
-        *looks += 1;
-        jobs.extend(translator.jobs().map(|xid| (xid, *looks)));
-        if jobs.len() > translator.jobs().count() + 2 * ENDED_KEPT {
-            let mut ends: Vec<u64> = jobs.values().copied().filter(|last| last < looks).collect();
-            ends.sort_unstable();
-            jobs.retain(|_, last| *last >= ends[ends.len() - ENDED_KEPT]);
+        let old = translator.take_old_writers();
+        if !old.is_empty() {
+            for writer in xact_status::aborted_among(sql, &old).await? {
+                let aborted = xact_status::aborted_among(sql, &translator.subtransactions_near(writer)).await?;
+                translator.pass_over_savepoint(writer, aborted)?;
+            }
         }
+        self.whole.lock().note(translator.jobs().collect());
+        self.writers.lock().note(translator.last_writers().collect());
         Ok(())
     }
 
     /// Whether any has aborted, other than those that earlier calls found.
     pub async fn has_any_aborted(&self, source: &Source) -> Result<bool> {
-        let jobs: Vec<_> = self.0.lock().jobs.keys().copied().collect();
-        if jobs.is_empty() {
+        let lists = [&self.whole, &self.writers];
+        let xids = lists.map(|seen| Vec::from_iter(seen.lock().xids.keys().copied())).concat();
+        if xids.is_empty() {
             return Ok(false);
         }
         let mut sql = Connection::for_sql(&choose_host(source).await?.server).await?;
-        let aborted = xact_status::aborted_among(&mut sql, &jobs).await?;
+        let aborted = xact_status::aborted_among(&mut sql, &xids).await?;
         sql.close().await;
-        self.0.lock().jobs.retain(|xid, _| !aborted.contains(xid));
+        lists.into_iter().for_each(|seen| seen.lock().xids.retain(|xid, _| !aborted.contains(xid)));
         Ok(!aborted.is_empty())
     }
 }

@@ -3,15 +3,30 @@
 //!
 //! A sender begins each again from its start, even one that has long been rolled back. So the source is asked about those
 //! that are older than the session, and the rows of one that has aborted are passed over.
+//!
+//! The same goes for savepoints in the physical WAL, where a rollback comes only after all the rows that it voids.
 
 use super::Translator;
 use super::pgoutput::SourceXid;
 use super::transaction::{Fate, Transaction};
+use crate::Result;
+
+/// A savepoint may have any number of children. This many ids after one that has aborted are asked about before they are met.
+const ASKED_AHEAD: SourceXid = 8 << 10;
 
 impl Translator {
     /// Those that may have spools.
     pub fn jobs(&self) -> impl Iterator<Item = SourceXid> {
-        self.streamed().filter(|it| it.is_large()).map(|it| it.id)
+        self.each_job().map(|it| it.id)
+    }
+
+    /// Of each job, the subtransaction that wrote last, if that is not the job itself.
+    pub fn last_writers(&self) -> impl Iterator<Item = SourceXid> {
+        self.each_job().filter(|it| it.writer() != it.id).map(Transaction::writer)
+    }
+
+    fn each_job(&self) -> impl Iterator<Item = &Transaction> {
+        self.streamed().filter(|it| it.is_large())
     }
 
     fn streamed(&self) -> impl Iterator<Item = &Transaction> {
@@ -39,6 +54,36 @@ impl Translator {
         job.fate = Fate::Aborted;
         so_far.abort(&mut self.log);
         self.races.end(xid);
+    }
+
+    /// The [last writers](Translator::last_writers) that may have aborted before the session began. Each is given once. A
+    /// sender's rows need none of this, since each new writer of those is asked about.
+    pub fn take_old_writers(&mut self) -> Vec<SourceXid> {
+        let is_old =
+            |writer| self.log.catalog().choices.reads_wal && self.first_snapshot.iter().any(|it| it.has_ended(writer));
+        let jobs =
+            self.each_job().filter(|it| it.writer() != it.id && it.writer() != it.asked_writer && is_old(it.writer()));
+        let old: Vec<_> = jobs.map(|it| (it.id, it.writer())).collect();
+        old.iter().for_each(|&(xid, writer)| self.job_mut(xid).asked_writer = writer);
+        old.into_iter().map(|(_, writer)| writer).collect()
+    }
+
+    /// Those that may have been rolled back along with one of the last writers, and that one.
+    pub fn subtransactions_near(&self, writer: SourceXid) -> Vec<SourceXid> {
+        let earlier = self.each_job().filter(|it| it.writer() == writer).flat_map(Transaction::subtransactions);
+        earlier.chain((0..ASKED_AHEAD).map(|ahead| writer.wrapping_add(ahead))).collect()
+    }
+
+    /// The source says that these have aborted, of [those near](Translator::subtransactions_near) `writer`.
+    pub fn pass_over_savepoint(&mut self, writer: SourceXid, mut aborted: Vec<SourceXid>) -> Result<()> {
+        let Translator { current, streams, log, races, .. } = self;
+        let mut open = current.iter_mut().map(|(transaction, _)| transaction).chain(streams.values_mut());
+        let job = open.find(|it| it.writer() == writer).expect("it has written last");
+        aborted.sort_unstable();
+        job.wake()?;
+        job.cut_aborted(|subxid| Some(aborted.binary_search(&subxid).is_ok()), log, races)?;
+        job.passed_over = aborted;
+        Ok(())
     }
 
     fn job_mut(&mut self, xid: SourceXid) -> &mut Transaction {

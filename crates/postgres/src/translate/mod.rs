@@ -383,7 +383,7 @@ impl Translator {
         let run_bytes = self.run_bytes();
         let Translator { log, tables, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
-        if transaction.fate == Fate::Aborted {
+        if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
             return;
         }
         transaction.make_room(run_bytes, &self.budget.spill, log, races);

@@ -32,6 +32,8 @@ use crate::Result;
 
 /// Of subtransactions, in one question to the source.
 pub(super) const ASKED_MAX: usize = 16 << 10;
+/// A transaction that ends in a wide row is large too. Each follower's commit lane would hold all of a small one.
+const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Whether each subtransaction had aborted, at some moment after the messages in hand were sent.
 pub type XactStatuses = FxHashMap<SourceXid, bool>;
@@ -63,6 +65,10 @@ pub(super) struct Transaction {
     pub type_uses: FxHashMap<(Oid, TypeUse), Lsn>,
     held: Vec<Held>,
     pub fate: Fate,
+    /// The last subtransaction that the source was asked about, ahead of the physical WAL.
+    pub asked_writer: SourceXid,
+    /// Those near it that had aborted, sorted. Their rows are still to come, and are not translated.
+    pub passed_over: Vec<SourceXid>,
 }
 
 /// What the source has said of a transaction, ahead of the stream.
@@ -111,6 +117,8 @@ impl Transaction {
             type_uses,
             held,
             fate,
+            asked_writer: id,
+            passed_over: Vec::new(),
         }
     }
 
@@ -333,6 +341,9 @@ impl Transaction {
     }
 
     pub fn commit(mut self, log: &mut Sequencer, races: &mut Races) {
+        if self.pending.len() > SMALL_BYTES_MAX {
+            self.place(log, races);
+        }
         match self.xid {
             Some(xid) => {
                 if !self.pending.is_empty() {

@@ -124,7 +124,8 @@ pub fn with_labels_of(ty: Type, others: impl Iterator<Item = Type>) -> Type {
     let Some(own) = enum_of(ty) else { return ty };
     let versions = [own].into_iter().chain(others.filter_map(enum_of).filter(|other| other.name.oid == own.name.oid));
     let mut seen = FxHashSet::default();
-    let labels: Vec<_> = versions.flat_map(|it| it.labels.iter()).filter(|&label| seen.insert(label)).cloned().collect();
+    let labels: Vec<_> =
+        versions.flat_map(|it| it.labels.iter()).filter(|&label| seen.insert(label)).cloned().collect();
     let all = Type::Enum(Interned::new(EnumType { name: own.name.clone(), labels: labels.into() }));
     if element_type(ty).is_some() { Type::array_of(all) } else { all }
 }

@@ -21,7 +21,7 @@ use freshet_store::Store;
 use freshet_stream::{Due, Feed, FeedScope, Stream};
 use freshet_types::{Fault, Lsn, Progress, Record, Xid};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
 use self::backlog::{Backlog, Batch, Spooled};
@@ -35,6 +35,10 @@ const STAGERS: u64 = 4;
 const SLACK: u64 = 2;
 /// Once a commit is waiting, slower reports for a while are better than stale ones.
 const SLACK_AT_COMMIT: u64 = 3;
+/// A chunk is in memory several times over while it is staged. One that is larger than this part of the budget,
+const WIDE_SHARE: u64 = 64;
+/// and than any that ordinary rows make, is staged by itself, and only one at a time.
+const WIDE_BYTES_MIN: u64 = 2_000_000;
 
 pub(crate) struct Staging {
     node: Arc<Node>,
@@ -42,6 +46,7 @@ pub(crate) struct Staging {
     feed: Mutex<Feed>,
     backlog: Mutex<Backlog<Due>>,
     weights: Mutex<Weights>,
+    wide_turn: Semaphore,
     /// Changes whenever a batch is finished, and so a mark may have moved.
     finished: watch::Sender<()>,
 }
@@ -60,6 +65,7 @@ impl Staging {
             feed: Mutex::new(Feed::new(stream, holdings, scope)),
             backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), STAGERS)),
             weights: Mutex::default(),
+            wide_turn: Semaphore::new(1),
             finished: Default::default(),
         });
         let stager = |_| {
@@ -123,27 +129,54 @@ impl Staging {
     async fn stage(&self, &Batch { xid, ref chunks, .. }: &Batch<Due>) -> Result<(), Fault> {
         let weight_max = self.node.options.batch_bytes() * 5 / 4;
         let (mut runs, mut weight) = (Vec::<(Lsn, Bytes)>::new(), Weight::default());
-        for Due { spool, chunk, held } in chunks {
-            // A chunk that has gone meanwhile was cut or aborted, and the record that says so is to come.
-            let Some(frame) = (if spool.has_cut(chunk) { None } else { spool.read(chunk)? }) else { continue };
-            if !runs.is_empty() && weight.ordinary_bytes() >= weight_max {
+        for due in chunks {
+            let is_wide = due.chunk.change_bytes > (self.node.options.memory_bytes / WIDE_SHARE).max(WIDE_BYTES_MIN);
+            if !runs.is_empty() && (is_wide || weight.ordinary_bytes() >= weight_max) {
                 self.seal(xid, take(&mut runs), take(&mut weight))?;
                 self.admit().await;
             }
-            self.store.begin(xid)?;
-            for located in frame.records()?.iter().filter(|located| located.start >= *held) {
-                match &located.record {
-                    Record::Changes { run, .. } => {
-                        let changes = run.unpack()?;
-                        weight.add(&changes)?;
-                        runs.push((located.start, changes.into()));
-                    }
-                    Record::Cut { from, .. } => self.store.cut(xid, *from..located.end())?,
-                    _ => unreachable!("a spool takes only runs and cuts"),
-                }
+            match is_wide {
+                true => self.stage_wide(due).await?,
+                false => self.unpack(due, &mut runs, &mut weight)?,
             }
         }
         self.seal(xid, runs, weight)
+    }
+
+    /// The store allows for memtables of their ordinary size, so one that a row has stretched is flushed within the turn.
+    async fn stage_wide(&self, due: &Due) -> Result<(), Fault> {
+        let _turn = self.wide_turn.acquire().await;
+        self.admit().await;
+        let (mut runs, mut weight) = (Vec::new(), Weight::default());
+        self.unpack(due, &mut runs, &mut weight)?;
+        self.seal(due.spool.xid(), runs, weight)?;
+        match weight.ordinary_bytes() > self.store.status().memtable_bytes {
+            true => self.store.flush().or_else(Fault::unless_full_disk),
+            false => Ok(()),
+        }
+    }
+
+    fn unpack(
+        &self,
+        Due { spool, chunk, held }: &Due,
+        runs: &mut Vec<(Lsn, Bytes)>,
+        weight: &mut Weight,
+    ) -> Result<(), Fault> {
+        // A chunk that has gone meanwhile was cut or aborted, and the record that says so is to come.
+        let Some(frame) = (if spool.has_cut(chunk) { None } else { spool.read(chunk)? }) else { return Ok(()) };
+        self.store.begin(spool.xid())?;
+        for located in frame.records()?.iter().filter(|located| located.start >= *held) {
+            match &located.record {
+                Record::Changes { run, .. } => {
+                    let changes = run.unpack()?;
+                    weight.add(&changes)?;
+                    runs.push((located.start, changes.into()));
+                }
+                Record::Cut { from, .. } => self.store.cut(spool.xid(), *from..located.end())?,
+                _ => unreachable!("a spool takes only runs and cuts"),
+            }
+        }
+        Ok(())
     }
 
     fn seal(&self, xid: Xid, runs: Vec<(Lsn, Bytes)>, weight: Weight) -> Result<(), Fault> {

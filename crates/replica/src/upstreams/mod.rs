@@ -17,8 +17,8 @@ use freshet_net::peer;
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
-use freshet_stream::lanes::{Consumer, Follower, look_ahead};
-use freshet_types::{Comparison, DatabaseId, Fault, Tip};
+use freshet_stream::lanes::{Consumer, Follower, look_ahead, look_for_cuts};
+use freshet_types::{Comparison, DatabaseId, Fault, Lsn, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -56,7 +56,7 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
     let request = |after, tip| Request::Commits { after, tip, follower: node.address() };
     let (addresses, may_serve) = (&node.options.upstreams, &Mutex::new(vec![true; node.options.upstreams.len()]));
     let look = async |index: usize| {
-        while let Err(broken) = look_ahead(stream, &addresses[index], request).await {
+        while let Err(broken) = look_ahead(stream, &addresses[index], Lsn::MAX, request).await {
             may_serve.lock()[index] = false;
             if matches!(broken, Broken::TooOld(_)) && !may_serve.lock().contains(&true) {
                 return stream.discard_open_spools();
@@ -65,9 +65,14 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
             may_serve.lock()[index] = true;
         }
     };
+    let look_in_spools = async |address: &String| loop {
+        let _ = look_for_cuts(stream, address).await;
+        sleep(node.env.jittered(FULL_DISK_PAUSE)).await;
+    };
     tokio::select! {
         biased;
         () = node.env.room.wait() => {}
+        _ = join_all(addresses.iter().map(look_in_spools)) => unreachable!("there is an upstream"),
         _ = join_all((0..addresses.len()).map(look)) => node.env.room.wait().await,
     }
 }

@@ -2,19 +2,30 @@
 //! its upstream's log, keeps none of that, and discards the spool of each open transaction that it sees abort.
 //!
 //! The spool table then takes the transaction to have ended, so the rest of its chunks are never written either.
+//!
+//! It heeds rollbacks to savepoints too, which a decoder finds in the log and others on the bulk lane. A cut voids all that lies
+//! between a spool's end and itself, so it can be appended at once. That takes a few bytes of the reserve.
 
 use std::collections::BTreeSet;
 
-use freshet_net::peer::{Broken, Link, Request, dial};
+use freshet_net::peer::{Broken, Holdings, Link, Message, Request, STALE_AFTER, dial};
 use freshet_types::{Fault, Located, Lsn, Record, Tip, Xid};
-use tracing::info;
+use tracing::{debug, info};
 
+use super::pieces::Joiner;
 use super::{keep_listening, receive_frames};
 use crate::Stream;
 
-/// Reads until each transaction that is open here has ended. `request` asks for the log after a position.
-pub async fn look_ahead(stream: &Stream, address: &str, request: impl Fn(Lsn, Tip) -> Request) -> Result<(), Broken> {
-    let (mut position, mut open) = stream.open_here();
+/// Reads until each transaction that is open here has ended. `request` asks for the log after a position, which is the end
+/// of the commit log, or `spooled` if the spools may lack a cut before that.
+pub async fn look_ahead(
+    stream: &Stream,
+    address: &str,
+    spooled: Lsn,
+    request: impl Fn(Lsn, Tip) -> Request,
+) -> Result<(), Broken> {
+    let (received, mut open) = stream.open_here();
+    let mut position = received.min(spooled);
     if open.is_empty() {
         return Ok(());
     }
@@ -24,6 +35,7 @@ pub async fn look_ahead(stream: &Stream, address: &str, request: impl Fn(Lsn, Ti
         while !open.is_empty() {
             for frame in receive_frames(&mut receiver, position, drop).await? {
                 for located in frame.records().map_err(Fault::from)? {
+                    stream.cut_ahead(&located)?;
                     for xid in take_aborted(&mut open, &located) {
                         info!(%xid, "discarding the spool of a transaction that has aborted, to make room");
                         stream.spool_table().abort(xid);
@@ -41,7 +53,50 @@ pub async fn look_ahead(stream: &Stream, address: &str, request: impl Fn(Lsn, Ti
     }
 }
 
+/// Reads on in the upstream's spools of the transactions that are unfinished here, until the link breaks.
+pub async fn look_for_cuts(stream: &Stream, address: &str) -> Result<(), Broken> {
+    let holdings = Holdings { known: Lsn::MAX, ..stream.holdings() };
+    if holdings.held.is_empty() {
+        return Ok(());
+    }
+    let request = Request::Spools { holdings, tip: stream.tip() };
+    let (mut link, _) = dial(&stream.0.env, address, Some(stream.database()), request).await?;
+    let mut pieces = Joiner::default();
+    loop {
+        match link.receiver.receive(2 * STALE_AFTER).await? {
+            Message::Interruption => pieces.on_interruption()?,
+            Message::Piece(piece) => {
+                pieces.on_piece(&piece)?;
+                link.sender.send(&Message::Receipt).await?;
+            }
+            Message::Chunk { frame, .. } => {
+                let frame = pieces.on_chunk(frame);
+                if frame.end > Lsn::ZERO {
+                    frame.records().map_err(Fault::from)?.iter().try_for_each(|located| stream.cut_ahead(located))?;
+                }
+                link.sender.send(&Message::Receipt).await?;
+            }
+            Message::Ping => link.sender.send(&Message::Ping).await?,
+            other => return Err(Broken::unexpected(&other)),
+        }
+    }
+}
+
 impl Stream {
+    /// If the record is a cut that voids some of what a spool holds, appends it there.
+    fn cut_ahead(&self, located: &Located) -> Result<(), Fault> {
+        let Record::Cut { xid, from, .. } = located.record else { return Ok(()) };
+        let Some(spool) = self.spool_table().unfinished(xid.0).find(|spool| spool.xid() == xid).cloned() else {
+            return Ok(());
+        };
+        let held = spool.progress().through;
+        if held <= from || located.start < held {
+            return Ok(());
+        }
+        debug!(%xid, "cutting a spool at a savepoint that has been rolled back, to make room");
+        self.append_to_spool(|| spool.append_records(std::slice::from_ref(located))).or_else(Fault::unless_full_disk)
+    }
+
     pub fn has_open_spools(&self) -> bool {
         !self.open_here().1.is_empty()
     }

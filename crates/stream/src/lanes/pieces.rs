@@ -5,23 +5,49 @@
 //! Piece  Piece  Interruption  Piece  Chunk  Piece  Chunk
 //! a      a                    b      b      a      a
 //! ```
+//!
+//! The sender reads a chunk from its file a part at a time. If it is cut or aborted meanwhile, its last message is a frame that
+//! ends at position zero, and so adds nothing to any spool.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freshet_net::peer::{Broken, Message};
-use freshet_types::Frame;
 use freshet_types::frame::FRAME_BYTES_MAX;
+use freshet_types::{Frame, Lsn};
 
+use crate::spool::Reading;
 use crate::{Due, Feed, Spool};
 
 /// How many chunks may be under way: a huge transaction's, a modest one's, and one that has committed.
 const BEGUN_MAX: usize = 3;
+/// The follower holds them all, so only one may be larger than this.
+const NARROW_BYTES_MAX: u64 = 2 << 20;
 
 /// The sender's side.
 pub(super) struct Splitter {
     feed: Feed,
-    /// What is left of each chunk that is under way. The last one's pieces come next.
-    begun: Vec<(Arc<Spool>, Frame)>,
+    /// The last one's pieces come next.
+    begun: Vec<Begun>,
+}
+
+struct Begun {
+    spool: Arc<Spool>,
+    reading: Reading,
+    /// What has been read and not sent. `None` once the chunk has turned out to be gone.
+    part: Option<Bytes>,
+}
+
+impl Begun {
+    fn read_on(&mut self) -> Result<(), Broken> {
+        if self.part.as_ref().is_some_and(Bytes::is_empty) {
+            self.part = self.spool.read_on(&mut self.reading)?;
+        }
+        match self.part.is_none() && self.spool.commit().is_some() && !self.spool.has_cut(&self.reading.chunk) {
+            true => Err(Broken::TooOld(format!("it no longer holds the start of transaction {}", self.spool.xid()))),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Splitter {
@@ -32,28 +58,35 @@ impl Splitter {
     /// Chooses the chunk that the next piece is of. Returns what the follower must first be told of that, if anything.
     pub fn choose(&mut self) -> Result<Option<Message>, Broken> {
         while self.begun.len() < BEGUN_MAX {
-            let begun = Vec::from_iter(self.begun.iter().map(|(spool, _)| &**spool));
-            let due = if begun.is_empty() { self.feed.next_chunk() } else { self.feed.chunk_before(&begun) };
+            let begun = Vec::from_iter(self.begun.iter().map(|it| &*it.spool));
+            let has_wide = self.begun.iter().any(|it| it.reading.chunk.stored_bytes() > NARROW_BYTES_MAX);
+            let bytes_max = if has_wide { NARROW_BYTES_MAX } else { u64::MAX };
+            let due = if begun.is_empty() { self.feed.next_chunk() } else { self.feed.chunk_before(&begun, bytes_max) };
             let Some(Due { spool, chunk, .. }) = due? else { break };
-            if let Some(frame) = spool.read(&chunk)? {
-                self.begun.push((spool, frame));
+            let mut next = Begun { spool, reading: Reading::new(chunk), part: Some(Bytes::new()) };
+            next.read_on()?;
+            if next.part.is_some() {
+                self.begun.push(next);
                 return Ok((self.begun.len() > 1).then_some(Message::Interruption));
             }
         }
-        Ok(None)
+        self.begun.last_mut().map_or(Ok(()), Begun::read_on).map(|()| None)
     }
 
     /// Whether the chosen chunk's transaction has committed, so that later commits wait for it.
     pub fn is_awaited(&self) -> bool {
-        self.begun.last().is_some_and(|(spool, _)| !self.feed.is_open(spool))
+        self.begun.last().is_some_and(|it| !self.feed.is_open(&it.spool))
     }
 
-    /// `None` if no chunk is chosen.
+    /// `None` if no chunk is chosen. Call [`Splitter::choose`] before each.
     pub fn next_piece(&mut self, bytes: usize) -> Option<Message> {
-        match self.begun.last_mut()? {
-            (_, frame) if frame.payload.len() > bytes => Some(Message::Piece(frame.payload.split_to(bytes))),
-            _ => self.begun.pop().map(|(spool, frame)| Message::Chunk { xid: spool.xid(), frame }),
+        let Begun { reading, part, .. } = self.begun.last_mut()?;
+        if let Some(part) = part.as_mut().filter(|part| part.len() > bytes || !reading.is_done()) {
+            return Some(Message::Piece(part.split_to(bytes.min(part.len()))));
         }
+        let Begun { spool, reading, part } = self.begun.pop()?;
+        let void = Frame { start: Lsn::ZERO, end: Lsn::ZERO, payload: Bytes::new() };
+        Some(Message::Chunk { xid: spool.xid(), frame: part.map_or(void, |part| reading.frame(part)) })
     }
 }
 
@@ -68,6 +101,10 @@ impl Joiner {
     pub fn on_piece(&mut self, piece: &[u8]) -> Result<(), Broken> {
         if self.pieces.len() + piece.len() > FRAME_BYTES_MAX {
             return Err(Broken::Peer("it sent a chunk that is too long".into()));
+        }
+        // Pages that are never written cost nothing, whereas each buffer that is outgrown stays resident for a while.
+        if self.pieces.len() as u64 > NARROW_BYTES_MAX {
+            self.pieces.reserve_exact(FRAME_BYTES_MAX - self.pieces.len());
         }
         self.pieces.extend_from_slice(piece);
         Ok(())
@@ -98,10 +135,10 @@ mod tests {
 
     use freshet_env::sim::World;
     use freshet_log::LogOptions;
-    use freshet_types::{Checksum, DatabaseId, FrameBuilder, Located, Lsn, Record, RecoveryPoint, Run, Xid};
+    use freshet_types::{Checksum, DatabaseId, FrameBuilder, Located, Record, RecoveryPoint, Run, Xid};
 
     use super::*;
-    use crate::{FeedScope, Stream, StreamOptions};
+    use crate::{FeedScope, RestartPositions, Stream, StreamOptions};
 
     /// Adds a chunk of this many bytes, whose one run is at this position.
     fn add_chunk(stream: &Stream, xid: Xid, at: u64, bytes: usize) -> Frame {
@@ -118,7 +155,8 @@ mod tests {
     fn a_modest_transactions_chunk_overtakes_a_huge_ones_and_both_arrive_whole() {
         World::run(1, async |world| {
             let (env, start) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST));
-            let options = StreamOptions { retain_bytes: 1 << 20, log: LogOptions { segment_bytes: 1 << 20 } };
+            let options =
+                StreamOptions { retain_bytes: 1 << 20, memory_bytes: 0, log: LogOptions { segment_bytes: 1 << 20 } };
             let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &start).unwrap();
             let mut splitter = Splitter::new(Feed::new(&stream, (&start).into(), FeedScope::All));
             let (mut joiner, mut arrived) = (Joiner::default(), Vec::new());
@@ -140,6 +178,23 @@ mod tests {
             let (overtaking, last) = (add_chunk(&stream, modest, 20, 3000), add_chunk(&stream, as_huge, 30, 50_000));
             carry(200);
             assert_eq!(arrived, [overtaking, first, last]);
+        });
+    }
+
+    #[test]
+    fn a_chunk_that_is_aborted_while_it_is_under_way_ends_in_a_frame_that_adds_nothing() {
+        World::run(1, async |world| {
+            let (env, start, xid) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST), Xid(Lsn::FIRST));
+            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 4000 } };
+            let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &start).unwrap();
+            let mut splitter = Splitter::new(Feed::new(&stream, (&start).into(), FeedScope::All));
+            let mut next = || splitter.choose().map(|_| splitter.next_piece(5000)).unwrap();
+            add_chunk(&stream, xid, 10, 50_000);
+            assert!(matches!(next(), Some(Message::Piece(piece)) if piece.len() == 1000));
+            stream.spool_table().abort(xid);
+            stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();
+            assert!(matches!(next(), Some(Message::Chunk { frame: Frame { end: Lsn::ZERO, .. }, .. })));
+            assert!(next().is_none());
         });
     }
 }

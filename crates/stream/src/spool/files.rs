@@ -12,18 +12,41 @@
 //! ```
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, Bytes};
 use freshet_env::Env;
 use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::wire::Cursor;
-use freshet_types::{Fault, Frame, Lsn, Malformed, Xid, crc32c};
+use freshet_types::{Fault, Frame, Lsn, Malformed, RunningCrc, Xid, crc32c};
 
 use super::index::{Chunk, Hole, Place};
 
 const HEADER_BYTES: usize = 24;
 const ABORTED: &str = "aborted";
+
+/// A chunk that is being read in parts.
+pub(crate) struct Reading {
+    pub chunk: Chunk,
+    /// Of its stored bytes.
+    done: usize,
+    sum: RunningCrc,
+}
+
+impl Reading {
+    pub fn new(chunk: Chunk) -> Reading {
+        Reading { chunk, done: 0, sum: RunningCrc::default() }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.done as u64 == self.chunk.stored_bytes()
+    }
+
+    pub fn frame(&self, payload: Bytes) -> Frame {
+        Frame { start: self.chunk.start, end: self.chunk.progress.through, payload }
+    }
+}
 
 pub(super) struct Files {
     env: Env,
@@ -54,26 +77,56 @@ impl Files {
         self.dir.join(format!("{}.{segment}", self.xid))
     }
 
-    pub fn write(&self, segment: u32, offset: u64, frame: &Frame) -> Result<Place, Fault> {
-        let length = (frame.payload.len() as u32).to_le_bytes();
-        let (start, end) = (frame.start.0.to_le_bytes(), frame.end.0.to_le_bytes());
-        let checksum = crc32c(&[&length, &start, &end, &frame.payload]);
-        let stored = [&checksum.to_le_bytes()[..], &length, &start, &end, &frame.payload].concat();
+    /// The payload is `head`, which is copied, and then `tail`, which is not.
+    pub fn write(
+        &self,
+        segment: u32,
+        offset: u64,
+        positions: Range<Lsn>,
+        head: &[u8],
+        tail: &[u8],
+    ) -> Result<Place, Fault> {
+        let length = ((head.len() + tail.len()) as u32).to_le_bytes();
+        let (start, end) = (positions.start.0.to_le_bytes(), positions.end.0.to_le_bytes());
+        let checksum = crc32c(&[&length, &start, &end, head, tail]);
+        let first = [&checksum.to_le_bytes()[..], &length, &start, &end, head].concat();
         let path = self.segment_path(segment);
         let file = if offset == 0 { self.env.disk.create(&path) } else { self.env.disk.open(&path) };
-        file.and_then(|file| file.write_at(offset, &stored)).map_err(disk_or_missing(&path))?;
-        Ok(Place { segment, offset, length: stored.len() as u32, checksum })
+        let file = file.map_err(disk_or_missing(&path))?;
+        file.write_at(offset, &first).map_err(disk_or_missing(&path))?;
+        if !tail.is_empty() {
+            file.write_at(offset + first.len() as u64, tail).map_err(disk_or_missing(&path))?;
+        }
+        Ok(Place { segment, offset, length: (first.len() + tail.len()) as u32, checksum })
     }
 
     pub fn read(&self, chunk: &Chunk) -> Result<Frame, Fault> {
         let Place { segment, offset, length, .. } = chunk.place;
         match self.read_stored(segment, offset, length as usize)? {
             Some((place, frame)) if place == chunk.place => Ok(frame),
-            _ => {
-                let cause = Malformed("a chunk is missing or fails its checksum");
-                Err(Fault::damaged(&self.segment_path(segment), offset)(cause))
-            }
+            _ => Err(self.damaged(chunk.place)),
         }
+    }
+
+    /// The next part of a chunk's payload. The last is given only if the whole has passed its checksum.
+    pub fn read_on(&self, reading: &mut Reading, bytes: usize) -> Result<Bytes, Fault> {
+        let Reading { chunk: Chunk { place, .. }, done, sum } = reading;
+        let header_bytes = if *done == 0 { HEADER_BYTES } else { 0 };
+        let length = (header_bytes + bytes).min(place.length as usize - *done);
+        let block = self.read_bytes(place.segment, place.offset + *done as u64, length)?;
+        let block = block.filter(|block| block.len() > header_bytes).ok_or_else(|| self.damaged(*place))?;
+        let (stored_sum, covered) = block.split_at(header_bytes.min(size_of::<u32>()));
+        sum.add(covered);
+        *done += length;
+        let is_last = *done == place.length as usize;
+        if !place.checksum.to_le_bytes().starts_with(stored_sum) || is_last && sum.value() != place.checksum {
+            return Err(self.damaged(*place));
+        }
+        Ok(block.slice(header_bytes..))
+    }
+
+    fn damaged(&self, Place { segment, offset, .. }: Place) -> Fault {
+        Fault::damaged(&self.segment_path(segment), offset)(Malformed("a chunk is missing or fails its checksum"))
     }
 
     /// The chunk that begins there, if it is whole.

@@ -115,6 +115,10 @@ impl Index {
         self.stored_bytes
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        (self.live.capacity() * size_of::<Chunk>()) as u64
+    }
+
     /// The first live chunk with anything after `held`.
     pub fn after(&self, held: Lsn) -> Option<Chunk> {
         self.live.get(self.live.partition_point(|chunk| chunk.progress.through <= held)).copied()
@@ -171,6 +175,9 @@ impl Index {
                 }
                 _ => holes.push(Hole { segment: place.segment, bytes: place.offset..place.end() }),
             }
+        }
+        if self.live.len() < self.live.capacity() / 4 {
+            self.live.shrink_to(2 * self.live.len());
         }
         holes
     }

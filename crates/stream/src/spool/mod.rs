@@ -14,14 +14,16 @@ mod running_sum;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::OnceLock;
 
+use bytes::Bytes;
 use files::Files;
-pub(crate) use files::{is_mark, owner};
+pub(crate) use files::{Reading, is_mark, owner};
 use freshet_env::Env;
 use freshet_net::status::TransactionStatus;
-use freshet_types::{Checksum, Fault, Frame, Located, Lsn, Malformed, Progress, Record, Xid};
+use freshet_types::{Checksum, Fault, Frame, FrameBuilder, Located, Lsn, Malformed, Progress, Record, Xid};
 pub use index::Chunk;
 use index::{Hole, Index, Place, Totals};
 use parking_lot::Mutex;
@@ -29,6 +31,12 @@ use running_sum::RunningSum;
 
 /// With this much unsynced, before compression, a spool asks for a checkpoint: a crash would cost that much again.
 const SYNC_DUE_BYTES: u64 = 16 << 20;
+/// The least and the most that is read of a chunk at a time. Between those it follows the size of segments, so that small
+/// chunks too come in parts where those are tiny.
+const PART_BYTES: (u64, u64) = (256, 512 << 10);
+const PARTS_IN_SEGMENT: u64 = 4;
+/// This much of a chunk that has arrived whole is copied, to go in one write with its header.
+const COPIED_BYTES_MAX: usize = 2 << 20;
 
 pub struct Spool {
     xid: Xid,
@@ -132,6 +140,11 @@ impl Spool {
         self.state.lock().index.stored_bytes()
     }
 
+    /// In memory.
+    pub(crate) fn index_bytes(&self) -> u64 {
+        self.state.lock().index.memory_bytes()
+    }
+
     pub fn status(&self, staged_through: Lsn) -> TransactionStatus {
         let is_partial = self.late_origin().is_some();
         let state = self.state.lock();
@@ -168,23 +181,48 @@ impl Spool {
         }
     }
 
+    /// The same for the next part of a chunk, so that the reader never holds the whole of a wide row.
+    pub(crate) fn read_on(&self, reading: &mut Reading) -> Result<Option<Bytes>, Fault> {
+        match self.files.read_on(reading, self.part_bytes()) {
+            Err(_) if !self.state.lock().index.is_live(&reading.chunk) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
     /// Adds whatever part of the chunk is new.
     pub(crate) fn append(&self, frame: Frame) -> Result<Appended, Fault> {
-        let open = self.appending.lock();
-        let (held, last) = {
-            let state = self.state.lock();
-            (state.index.progress(), state.index.last())
-        };
-        if !*open || frame.end <= held.through {
+        let (open, held) = (self.appending.lock(), self.progress().through);
+        if !*open || frame.end <= held {
             return Ok(Appended::default());
         }
+        let frame = frame.after(held)?;
+        let (head, tail) = frame.payload.split_at(frame.payload.len().min(COPIED_BYTES_MAX));
+        self.add(frame.start..frame.end, &frame.records()?, || self.write(frame.start..frame.end, head, tail))
+    }
+
+    /// Makes a chunk of those that are new. If it ends in a long run, that is written from where it is.
+    pub(crate) fn append_records(&self, records: &[Located]) -> Result<Appended, Fault> {
+        let (open, held) = (self.appending.lock(), self.progress().through);
+        let records = &records[records.partition_point(|located| located.start < held)..];
+        let Some((last, others)) = records.split_last().filter(|_| *open) else { return Ok(Appended::default()) };
+        let mut chunk = FrameBuilder::new(held);
+        others.iter().for_each(|located| chunk.place(located));
+        let (head, tail) = chunk.finish_in_two(last, self.part_bytes());
+        self.add(held..last.end(), records, || self.write(held..last.end(), &head, &tail))
+    }
+
+    fn write(&self, positions: Range<Lsn>, head: &[u8], tail: &[u8]) -> Result<Place, Fault> {
+        let last = self.state.lock().index.last();
         let (segment, offset) = match last.map(|chunk| chunk.place) {
             None => (0, 0),
             Some(place) if place.end() >= self.segment_bytes => (place.segment + 1, 0),
             Some(place) => (place.segment, place.end()),
         };
-        let frame = frame.after(held.through)?;
-        self.add(&frame, || self.files.write(segment, offset, &frame))
+        self.files.write(segment, offset, positions, head, tail)
+    }
+
+    fn part_bytes(&self) -> usize {
+        (self.segment_bytes / PARTS_IN_SEGMENT).clamp(PART_BYTES.0, PART_BYTES.1) as usize
     }
 
     /// Takes in the chunks that an earlier run wrote after its last sync, as far as they are whole and follow on.
@@ -197,7 +235,8 @@ impl Spool {
             // A run before that one may have left chunks too, of the same changes but divided differently.
             let follows_on = |(place, frame): (Place, Frame)| {
                 let held = self.progress().through;
-                held <= frame.start && frame.start < frame.end && self.add(&frame, || Ok(place)).is_ok()
+                let add = |records: Vec<Located>| self.add(frame.start..frame.end, &records, || Ok(place)).is_ok();
+                held <= frame.start && frame.start < frame.end && frame.records().is_ok_and(add)
             };
             if !self.files.find(segment, offset)?.is_some_and(follows_on)
                 && !self.files.find(segment + 1, 0)?.is_some_and(follows_on)
@@ -208,26 +247,30 @@ impl Spool {
     }
 
     /// Checks a chunk against those before it, has it stored, and enters it in the index. `appending` must be held.
-    fn add(&self, frame: &Frame, store: impl FnOnce() -> Result<Place, Fault>) -> Result<Appended, Fault> {
+    fn add(
+        &self,
+        Range { start, end }: Range<Lsn>,
+        records: &[Located],
+        store: impl FnOnce() -> Result<Place, Fault>,
+    ) -> Result<Appended, Fault> {
         let (held, last) = {
             let state = self.state.lock();
             (state.index.progress(), state.index.last())
         };
-        let records = frame.records()?;
         let totals = last.map(|chunk| chunk.totals).unwrap_or_default();
         let (cuts_from, before) = match records.first().map(|first| &first.record) {
             Some(&Record::Cut { from, checksum, .. }) if from <= held.through => {
                 (Some(from), self.sum_before(from, checksum)?)
             }
-            _ if frame.start == held.through => (None, RunningSum { checksum: held.checksum, bytes: totals.surviving }),
+            _ if start == held.through => (None, RunningSum { checksum: held.checksum, bytes: totals.surviving }),
             _ => return Err(Malformed("a chunk is missing from a spool").into()),
         };
-        let after = before.through(self.xid, &records)?;
+        let after = before.through(self.xid, records)?;
 
         let change_bytes = after.bytes - before.bytes;
         let chunk = Chunk {
-            start: frame.start,
-            progress: Progress { through: frame.end, checksum: after.checksum },
+            start,
+            progress: Progress { through: end, checksum: after.checksum },
             cuts_from,
             checksum_before: before.checksum,
             place: store()?,
@@ -238,7 +281,7 @@ impl Spool {
         assert!(chunk.start >= held.through, "chunks must not overlap");
         assert!(chunk.start == held.through || cuts_from.is_some(), "only a cut may void a gap between chunks");
         let holes = state.index.push(chunk);
-        state.holes.extend(holes.into_iter().map(|hole| (frame.end, hole)));
+        state.holes.extend(holes.into_iter().map(|hole| (end, hole)));
         state.unsynced.push(chunk);
         let was_due = state.unsynced_change_bytes >= SYNC_DUE_BYTES;
         state.unsynced_change_bytes += change_bytes;

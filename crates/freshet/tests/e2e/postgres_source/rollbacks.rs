@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use super::promises::WAL;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for, within};
+use crate::harness::{Machine, Node, Setting, sql, take_turn, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -125,6 +125,17 @@ async fn with_small_disk(flags: &[&str]) -> (Trio, Machine) {
     (Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }, machine)
 }
 
+async fn with_small_standby() -> (Trio, Node, Machine) {
+    let postgres = source_with(ORDERS).await;
+    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let both = format!("{},{}", decoder.peer_address, standby.peer_address);
+    [&mut decoder, &mut standby].into_iter().for_each(|node| node.flags.extend(["--decoders".into(), both.clone()]));
+    let machine = Machine::under(&mut standby, &[(Setting::DiskBytes, 32 << 20)]);
+    decoder.restart().await;
+    standby.restart().await;
+    (Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }, standby, machine)
+}
+
 #[tokio::test]
 async fn a_decoder_of_postgres_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
     let _turn = take_turn().await;
@@ -143,10 +154,37 @@ async fn a_decoder_that_a_job_has_filled_goes_on_once_that_is_rolled_back_to_a_s
     let job = trio.begin(&format!("SAVEPOINT s; {rows}")).await;
     trio.decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
     sql(&job, "ROLLBACK TO s; COMMIT").await;
-    expect_failure("rollback-to-a-savepoint-leaves-a-node-full", Shows::Sometimes, async {
-        within(8, "a commit after the rollback", trio.catch_up(&trio.replica)).await;
-    })
-    .await;
+    trio.catch_up(&trio.replica).await;
+}
+
+/// Each row of the savepoint is in a subtransaction of its own. The job goes on, and has rows on both sides of it.
+async fn roll_back_what_fills(trio: &Trio, decoder: &Node) {
+    let noise = ["md5(random()::text)"; 32].join(" || ");
+    let row = format!("BEGIN INSERT INTO orders VALUES (g, {noise}); EXCEPTION WHEN unique_violation THEN NULL; END;");
+    let rows = format!("DO $$ BEGIN FOR g IN 1..80000 LOOP {row} END LOOP; END $$");
+    let job = trio.begin(&format!("{} SAVEPOINT s; {rows}", many_orders(100_000))).await;
+    decoder.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+    sql(&job, &format!("ROLLBACK TO s; {}", many_orders(200_000))).await;
+    trio.catch_up(&trio.replica).await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("orders").await;
+}
+
+#[tokio::test]
+async fn a_full_decoder_of_the_wal_passes_over_a_savepoint_that_was_rolled_back_and_its_children() {
+    let _turn = take_turn().await;
+    let (trio, _machine) = with_small_disk(&WAL).await;
+    roll_back_what_fills(&trio, &trio.decoder).await;
+}
+
+#[tokio::test]
+async fn a_full_standby_decoder_is_in_sync_again_after_a_rollback_to_a_savepoint() {
+    let _turn = take_turn().await;
+    let (trio, standby, _machine) = with_small_standby().await;
+    roll_back_what_fills(&trio, &standby).await;
+    let received = trio.decoder.status().await.received;
+    standby.wait_until("has caught up", |status| status.ready && status.received >= received).await;
+    assert_eq!(standby.status().await.totals.refills, 0);
 }
 
 /// The other job commits while the decoder is full, and must not be taken for aborted.
@@ -167,14 +205,7 @@ async fn a_full_decoder_of_the_wal_that_has_been_restarted_passes_over_only_the_
 #[tokio::test]
 async fn a_standby_decoder_that_a_job_has_filled_is_in_sync_again_once_the_job_is_rolled_back() {
     let _turn = take_turn().await;
-    let postgres = source_with(ORDERS).await;
-    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
-    let both = format!("{},{}", decoder.peer_address, standby.peer_address);
-    [&mut decoder, &mut standby].into_iter().for_each(|node| node.flags.extend(["--decoders".into(), both.clone()]));
-    let _machine = Machine::under(&mut standby, &[(Setting::DiskBytes, 32 << 20)]);
-    decoder.restart().await;
-    standby.restart().await;
-    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    let (trio, standby, _machine) = with_small_standby().await;
     let job = fill(&trio, &standby).await;
     sql(&job, "ROLLBACK; INSERT INTO orders VALUES (1)").await;
     trio.assert_same("orders").await;

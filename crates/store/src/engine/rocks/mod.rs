@@ -168,6 +168,7 @@ impl Engine for Rocks {
                 None => writes.delete(key),
             }
         }
+        drop(batch);
         self.write_batch(&writes)
     }
 
