@@ -8,7 +8,7 @@ use crate::error::{check_length, mistyped};
 
 /// PostgreSQL's limit.
 pub const DIMENSIONS_MAX: usize = 6;
-/// Unpacked, so many take as much memory as the longest value. A stored array may have more, and can still be shown.
+/// Unpacked, so many take about as much memory as the longest value. A stored array may have more, and can still be shown.
 const ELEMENTS_MAX: usize = 1 << 21;
 
 pub fn check_elements(count: usize) -> SqlResult<()> {

@@ -34,7 +34,6 @@ async fn writes_whose_subqueries_fit_only_one_at_a_time_take_turns() {
     assert_eq!(sql(&client, changed).await, ["36|36|5|100000|600000"]);
 }
 
-/// It had to remember them, which it could for only so many.
 #[tokio::test]
 async fn an_upsert_knows_its_own_rows_among_more_than_a_million_out_of_order() {
     let _turn = take_turn().await;
@@ -126,16 +125,6 @@ async fn values_that_are_many_times_larger_unpacked_fit() {
         assert_right_or_refused(answer, &[length], &["54000", "0A000"]);
     }
     assert_eq!(watch.during(sql(&client, "SELECT length(array_fill(1, ARRAY[2000000])::text)")).await, ["4000001"]);
-}
-
-#[tokio::test]
-async fn reading_wide_rows_backwards_fits() {
-    let _turn = take_turn().await;
-    let table = "CREATE TABLE t (id int PRIMARY KEY, body text);
-        INSERT INTO t SELECT g, repeat('x', 2000000) FROM generate_series(1, 170) g";
-    let (primary, client) = least_primary(table).await;
-    let ids = primary.watch_memory().await.during(sql(&client, "SELECT id FROM t ORDER BY id DESC")).await;
-    assert_eq!(ids, Vec::from_iter((1..=170).rev().map(|id| id.to_string())));
 }
 
 #[tokio::test]

@@ -59,7 +59,8 @@ impl Tally {
     }
 
     async fn wait_to_add(&mut self, bytes: usize, memory: &Memory) -> bool {
-        if self.bytes + bytes > memory.share.bytes_max(Use::Gathered) {
+        // Connections have some of the share, whoever else gives theirs back.
+        if self.bytes + bytes > memory.share.bytes_max(Use::Gathered) / 32 * 31 {
             return false;
         }
         self.turn = self.turn.take().or_else(|| memory.growing.clone().try_lock_owned().ok());

@@ -1,13 +1,10 @@
 //! Rows in descending order of their keys. A view scans only forwards, so this reads the tail of a range,
 //! turns it round, and goes on with what is before it. Tails start small, for a query that wants one row.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_types::database::{KeyedRow, View};
 use freshet_types::{KeyRange, SqlResult, TableId, key};
-
-use super::rows::BATCH_BYTES_MAX;
 
 const TAIL_ROWS_MIN: usize = 8;
 const TAIL_ROWS_MAX: usize = 512;
@@ -19,13 +16,13 @@ pub struct Backwards {
     table: TableId,
     /// What is not yet read. Both this and `rows` ascend, and are taken from the end.
     ranges: Vec<KeyRange>,
-    rows: VecDeque<KeyedRow>,
+    rows: Vec<KeyedRow>,
     tail_rows: usize,
 }
 
 impl Backwards {
     pub fn new(view: Arc<dyn View>, table: TableId, ranges: Vec<KeyRange>) -> Backwards {
-        Backwards { view, table, ranges, rows: VecDeque::new(), tail_rows: TAIL_ROWS_MIN }
+        Backwards { view, table, ranges, rows: Vec::new(), tail_rows: TAIL_ROWS_MIN }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -34,11 +31,11 @@ impl Backwards {
 
     /// Lets go of a long tail, which is then read again.
     pub fn rest(&mut self) {
-        if let Some((first, last)) = self.rows.front().zip(self.rows.back())
-            && self.rows.iter().map(bytes_of).sum::<usize>() > KEPT_BYTES_MAX
+        if let Some((first, last)) = self.rows.first().zip(self.rows.last())
+            && self.rows.iter().map(|found| found.key.len() + found.row.len()).sum::<usize>() > KEPT_BYTES_MAX
         {
             self.ranges.push(KeyRange { start: first.key.clone(), end: key::successor(&last.key) });
-            (self.rows, self.tail_rows) = (VecDeque::new(), TAIL_ROWS_MIN);
+            (self.rows, self.tail_rows) = (Vec::new(), TAIL_ROWS_MIN);
         }
     }
 
@@ -48,26 +45,14 @@ impl Backwards {
             && let Some(range) = self.ranges.pop()
         {
             let tail = self.view.tail(self.table, &range, self.tail_rows)?;
-            let (mut scan, mut end, mut bytes) = (self.view.scan(self.table, &tail)?, tail.start, 0);
-            self.tail_rows = (4 * self.tail_rows).min(TAIL_ROWS_MAX);
+            let mut scan = self.view.scan(self.table, &tail)?;
             while let Some((key, row)) = scan.next()? {
-                bytes += key.len() + row.len();
-                // Of wide rows only the last are kept, and the others are read again.
-                while bytes > BATCH_BYTES_MAX
-                    && let Some(first) = self.rows.pop_front()
-                {
-                    bytes -= bytes_of(&first);
-                    end = self.rows.front().map_or(key, |next| &next.key).to_vec();
-                    self.tail_rows = self.rows.len() + 1;
-                }
-                self.rows.push_back(KeyedRow { key: key.to_vec(), row: row.to_vec() });
+                self.rows.push(KeyedRow { key: key.to_vec(), row: row.to_vec() });
             }
-            self.ranges.extend(Some(KeyRange { start: range.start, end: Some(end) }).filter(|rest| !rest.is_empty()));
+            self.ranges
+                .extend(Some(KeyRange { start: range.start, end: Some(tail.start) }).filter(|rest| !rest.is_empty()));
+            self.tail_rows = (4 * self.tail_rows).min(TAIL_ROWS_MAX);
         }
-        Ok(self.rows.pop_back())
+        Ok(self.rows.pop())
     }
-}
-
-fn bytes_of(found: &KeyedRow) -> usize {
-    found.key.len() + found.row.len()
 }

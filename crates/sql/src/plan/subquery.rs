@@ -15,7 +15,7 @@ use crate::memory::{Memory, Tally, footprint};
 use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, elements_of, identifier};
 use crate::statement::Context;
 
-/// For all the sets of a statement: about two million integers.
+/// For all the sets of a statement: over a million integers.
 const SETS_BYTES_MAX: usize = 64 << 20;
 
 /// Finds the query's columns, and the types of the parameters that it is the first to use.
