@@ -8,6 +8,7 @@
   sessions' polls look stuck, as on a busy machine they all do: another leader had 384 threads, where an idle one has 186.
 - **Fix:** 80 MB come off `--memory` for the program before the primary divides it. The pool for long statements adds at most 48 threads.
 - **Test:** `three_hundred_open_jobs_fit_a_leader` in `crates/freshet/tests/e2e/voters/crowds.rs`. It has neither the readers nor the faults, and **was never seen to fail**,
-  so the evidence is from outside.
+  so the evidence is from outside. With the fix, leaders in that seed peaked at 215 MiB, of the 244 that 256MB is. One that led for 150 s with no fault reached 196 MiB in its
+  first 15 s, and no more than 200 after. Four times the jobs were not tried.
 - **Cost:** With 256MB the store has about 50 MB and not 90, and open transactions 13 MB and not 24, so it compacts more, and jobs stream sooner. With 1GB they have a ninth less.
   More than 48 long statements beyond the processors, each stuck in one step, now hold up other long ones.
