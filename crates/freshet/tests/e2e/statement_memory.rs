@@ -44,6 +44,16 @@ async fn planning_over_views_that_each_double_a_column_fits() {
 }
 
 #[tokio::test]
+async fn a_sort_spills_under_a_large_offset_too() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, repeat(lpad((g * 7 % 300000)::text, 6, '0'), 30) FROM generate_series(1, 300000) g";
+    let pair = least_replica(table).await;
+    let page = "SELECT left(s, 6) FROM (SELECT s FROM t ORDER BY s LIMIT 2 OFFSET 299000) AS page";
+    assert_eq!(sql(&pair.replica.connect().await, page).await, ["299000", "299001"]);
+}
+
+#[tokio::test]
 async fn planning_a_long_union_fits() {
     let _turn = take_turn().await;
     let pair = least_replica("CREATE TABLE stock (units int)").await;

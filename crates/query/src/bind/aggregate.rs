@@ -77,7 +77,7 @@ impl Feed {
         let args = args.iter().map(|arg| &arg.expr);
         let exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
         let names = |wanted: &dyn Fn(&Column) -> bool| {
-            exprs.clone().any(|expr| matches!(expr.exists(|part| Ok(columns_used(part).any(wanted))), Ok(true)))
+            exprs.clone().any(|expr| matches!(expr.exists(|part| Ok(columns_used(part).iter().any(wanted))), Ok(true)))
         };
         self.window.is_none() && names(&|_| true) && !names(&|id| own.iter().any(|column| column.id == *id))
     }
@@ -177,6 +177,7 @@ impl Binder<'_> {
                 result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;
             }
             if name == "array_agg" {
+                result.collation = args[0].collation.clone();
                 result.declared = Declared::through_array([args[0].declared]);
             }
             Ok(Some(result))

@@ -58,7 +58,7 @@ impl Binder<'_> {
         let collation = collected.collation.clone();
         match ty {
             Type::Array(_) => Ok(Typed { ty, collation, ..self.apply("stacked arrays", vec![collected])? }),
-            _ => self.apply("checked array", vec![collected]),
+            _ => Ok(Typed { collation, ..self.apply("checked array", vec![collected])? }),
         }
     }
 
@@ -77,7 +77,7 @@ impl Binder<'_> {
         let plan = build(plan, |plan| plan.aggregate(Vec::<Expr>::new(), [all.defined_as(call)]))?;
         let array = Typed { expr: scalar_subquery(plan.into()), ty: all.ty, ..value };
         let array = self.finished_array(array, value.ty)?;
-        self.apply("array or empty", vec![array])
+        Ok(Typed { collation: array.collation.clone(), ..self.apply("array or empty", vec![array])? })
     }
 
     /// `percentile_cont(0.5) WITHIN GROUP (ORDER BY value)` and its kin.

@@ -175,7 +175,7 @@ impl Grouping {
             if self.ambiguous.contains(&expr) {
                 return Err(external(ambiguous_key()));
             }
-            columns_used(&expr).try_for_each(|id| self.check(id)).map_err(external)?;
+            columns_used(&expr).iter().try_for_each(|id| self.check(id)).map_err(external)?;
             Ok(Transformed::no(expr))
         });
         Ok(rewritten.explained()?.data)

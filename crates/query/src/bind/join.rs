@@ -14,6 +14,7 @@ use super::guards::{can_fail, rows_can_fail};
 use super::lateral_guards::guards_of_side;
 use super::relation::{Attribute, Relation, both, build, extend};
 use super::scope::{Clause, columns_used, visible};
+use super::set::common_collation;
 use super::set_functions::TableCall;
 use super::shared::share;
 use super::unnest::{has_subquery, is_guarding_coalesce};
@@ -104,8 +105,9 @@ impl Binder<'_> {
         let mut computed = [Vec::new(), Vec::new()];
         let guards = sides.each_ref().map(|side| guards_of_side(&on, side));
         let on = on.transform_down(|node| {
-            let uses =
-                |side: &LogicalPlan| node.exists(|part| Ok(columns_used(part).any(|id| side.schema().has_column(id))));
+            let uses = |side: &LogicalPlan| {
+                node.exists(|part| Ok(columns_used(part).iter().any(|id| side.schema().has_column(id))))
+            };
             let is_subquery = matches!(node, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
             // A CASE or a `coalesce` goes along with the subqueries that it guards.
             let is_guard = match &node {
@@ -157,7 +159,7 @@ impl Binder<'_> {
                 _ => first,
             };
             let collation = match kind {
-                JoinType::Full => ours.collation.merge(&theirs.collation)?,
+                JoinType::Full => common_collation(&ours, &theirs)?,
                 _ if shows_theirs => theirs.collation.clone(),
                 _ => ours.collation.clone(),
             };

@@ -22,6 +22,7 @@ mod limits;
 mod lower;
 mod order;
 mod places;
+mod postpone;
 mod query;
 mod relation;
 mod rows;
@@ -47,10 +48,11 @@ use freshet_sql::error::no_parameter;
 use freshet_sql::scalar;
 use freshet_sql::statement::{Context, OutputColumn, Signature};
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, Type, Value, ViewQuery};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value, ViewQuery};
 use sqlparser::ast;
 
 use self::limits::Conditions;
+use self::postpone::Postponing;
 use self::query::CommonTable;
 use self::relation::build;
 use self::scope::Scope;
@@ -84,6 +86,7 @@ struct Binder<'a> {
     unlisted_tables: usize,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
+    postponing: Postponing,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -136,12 +139,25 @@ impl<'a> Binder<'a> {
             depth,
             unlisted_tables: 0,
             has_outer_join,
+            postponing: Postponing::Allowed,
         }
     }
 
     fn statement(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
         let interrupt = self.context.interrupt.clone();
-        crate::patience::while_wanted(move || interrupt.check(), || self.report(statement))
+        let declared = self.parameter_types.clone();
+        let is_refusal = |state| [SqlState::STATEMENT_TOO_COMPLEX, SqlState::FEATURE_NOT_SUPPORTED].contains(&state);
+        crate::patience::while_wanted(
+            move || interrupt.check(),
+            || match self.report(statement) {
+                Err(error) if self.postponing == Postponing::Done && is_refusal(error.state) => {
+                    *self = Binder::new(self.view.clone(), self.context, self.parameters, declared);
+                    self.postponing = Postponing::Forbidden;
+                    self.report(statement)
+                }
+                report => report,
+            },
+        )
     }
 
     fn report(&mut self, statement: &ast::Statement) -> SqlResult<Report> {

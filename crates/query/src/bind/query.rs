@@ -17,7 +17,7 @@ use super::limits::QUERY_DEPTH;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
-use super::set::keeps_columns;
+use super::set::{common_collation, keeps_columns};
 use super::shared::{ROWS_MAX, share};
 use super::{Binder, identifier, refuse, window};
 use crate::columns::data_type;
@@ -173,7 +173,7 @@ impl Binder<'_> {
             }
         }
         for (first, next) in start.attributes.iter().zip(&step.attributes) {
-            let is_kept = first.collation.merge(&next.collation)?.weakened() == first.collation.weakened();
+            let is_kept = common_collation(first, next)?.weakened() == first.collation.weakened();
             refuse(!is_kept, "a recursive query whose terms have different collations")?;
             if distinct && let Some(collation) = self.collation_for(Purpose::Equality, &first.typed())? {
                 refuse_nondeterministic(collation, "a recursive UNION")?;

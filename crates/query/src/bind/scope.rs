@@ -1,8 +1,11 @@
 //! The names that an expression can see, innermost query last.
 
+use std::collections::HashSet;
+
 use datafusion::common::Column;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr_fn::out_ref_col;
-use datafusion::logical_expr::{Expr, SortExpr};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use freshet_sql::error::ambiguous_column;
 use freshet_sql::namespace::Reference;
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -127,17 +130,33 @@ pub fn seen_from(depth: usize, column: &Attribute) -> Typed {
 }
 
 /// The column that this one node is, or the outer columns that it uses if it is a subquery.
-pub fn columns_used(node: &Expr) -> impl Iterator<Item = &Column> {
-    let used = match node {
-        Expr::ScalarSubquery(subquery) => &subquery.outer_ref_columns[..],
-        Expr::Exists(test) => &test.subquery.outer_ref_columns,
-        Expr::SetComparison(test) => &test.subquery.outer_ref_columns,
-        _ => std::slice::from_ref(node),
-    };
-    used.iter().filter_map(|used| match used {
-        Expr::Column(id) | Expr::OuterReferenceColumn(_, id) => Some(id),
-        _ => None,
-    })
+pub fn columns_used(node: &Expr) -> Vec<Column> {
+    match node {
+        Expr::Column(id) | Expr::OuterReferenceColumn(_, id) => vec![id.clone()],
+        Expr::ScalarSubquery(subquery) => outer_columns_within(&subquery.subquery),
+        Expr::Exists(test) => outer_columns_within(&test.subquery.subquery),
+        Expr::SetComparison(test) => outer_columns_within(&test.subquery.subquery),
+        _ => Vec::new(),
+    }
+}
+
+/// DataFusion's own list leaves out what only a subquery of the subquery uses.
+fn outer_columns_within(plan: &LogicalPlan) -> Vec<Column> {
+    let (mut used, mut own) = (Vec::new(), HashSet::new());
+    let visited = plan.apply_with_subqueries(|node| {
+        own.extend(node.schema().columns());
+        node.apply_expressions(|expr| {
+            expr.apply(|part| {
+                if let Expr::OuterReferenceColumn(_, id) = part {
+                    used.push(id.clone());
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    });
+    visited.expect("listing cannot fail");
+    used.retain(|id| !own.contains(id));
+    used
 }
 
 /// What `*` stands for.

@@ -78,7 +78,11 @@ impl Binder<'_> {
         if typed.contains(&None) {
             ty = unbounded(ty);
         }
-        let collation = Derivation::of_all(typed.iter().flatten().map(|value| &value.collation))?;
+        let collation = Derivation::common(
+            typed
+                .iter()
+                .map(|value| value.as_ref().map_or((None, &Derivation::Default), |it| (Some(it.ty), &it.collation))),
+        )?;
         let declared = Declared::common(typed.iter().map(|it| it.as_ref().map_or(Declared::Base, |it| it.declared)));
         if exprs.iter().zip(&typed).any(|(expr, typed)| typed.is_none() && has_values(expr)) {
             check_literal_of(ty, declared)?;
@@ -103,7 +107,7 @@ impl Binder<'_> {
         let mut columns = || names.iter().zip(&types).map(|(name, ty)| self.attribute(name, *ty)).collect::<Vec<_>>();
         let (mut attributes, mut others) = (columns(), columns());
         for (index, (ours, theirs)) in attributes.iter_mut().zip(&mut others).enumerate() {
-            ours.collation = left.attributes[index].collation.merge(&right.attributes[index].collation)?.weakened();
+            ours.collation = common_collation(&left.attributes[index], &right.attributes[index])?.weakened();
             theirs.collation = ours.collation.clone();
             ours.declared = Declared::common([left.attributes[index].declared, right.attributes[index].declared]);
             if [&left, &right].iter().any(|side| side.attributes[index].untyped.as_deref().is_some_and(has_values)) {
@@ -186,10 +190,14 @@ fn literal_rows(rows: Vec<Vec<Expr>>) -> SqlResult<LogicalPlan> {
     LogicalPlanBuilder::values(rows).and_then(LogicalPlanBuilder::build).explained()
 }
 
+pub fn common_collation(ours: &Attribute, theirs: &Attribute) -> SqlResult<Derivation> {
+    Derivation::common([ours, theirs].map(|it| (it.untyped.is_none().then_some(it.ty), &it.collation)))
+}
+
 /// Whether their UNION has the types and collations of `left`.
 pub fn keeps_columns(left: &Relation, right: &Relation) -> bool {
     let keeps_collation = |(ours, theirs): (&Attribute, &Attribute)| {
-        ours.collation.merge(&theirs.collation).is_ok_and(|both| both.weakened() == ours.collation)
+        common_collation(ours, theirs).is_ok_and(|both| both.weakened() == ours.collation)
     };
     common_types(left, right, "UNION").is_ok_and(|types| types.into_iter().eq(left.attributes.iter().map(|it| it.ty)))
         && left.attributes.iter().zip(&right.attributes).all(keeps_collation)

@@ -7,6 +7,7 @@ use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::{Purpose, row_fields};
 use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::relation::{Attribute, Typed, build};
@@ -50,7 +51,11 @@ impl Binder<'_> {
         refuse(matches!(value, ast::Expr::Tuple(_)), "comparing a row with a subquery")?;
         let rows = self.query(query)?;
         let member = only_column(&rows.attributes)?.typed().seen_from_outside();
-        let value = self.expr_or(value, member.ty)?;
+        let is_literal = self.is_untyped(value);
+        let mut value = self.expr_or(value, member.ty)?;
+        if is_literal && member.collation == Derivation::Name {
+            value.collation = Derivation::implicit("C");
+        }
         let purpose =
             if matches!(operator, Operator::Eq | Operator::NotEq) { Purpose::Equality } else { Purpose::Order };
         let (value, member) = self.comparables(purpose, value, member)?;

@@ -43,12 +43,14 @@ struct Outer {
     rows: LogicalPlan,
     /// With a column for each subquery that has been joined so far.
     joined: LogicalPlan,
+    /// Whether there may be none to ask for the value of a subquery that stands alone.
+    may_not_ask: bool,
 }
 
 impl Outer {
     fn new(rows: LogicalPlan) -> SqlResult<Outer> {
         let rows = share(rows)?;
-        Ok(Outer { joined: rows.clone(), rows })
+        Ok(Outer { joined: rows.clone(), rows, may_not_ask: false })
     }
 
     /// Those of the guards that can be asked of `rows`, which are first given the columns of earlier subqueries if need be.
@@ -56,7 +58,7 @@ impl Outer {
         let is_at_hand = |rows: &LogicalPlan, it: &Expr| it.column_refs().iter().all(|id| rows.schema().has_column(id));
         let is_small = || count_nodes(&self.joined, |node| node.inputs().is_empty()) <= COPIED_TABLES_MAX;
         if !guards.exprs().iter().all(|it| is_at_hand(&self.rows, it)) && is_small() {
-            *self = Outer::new(self.joined.clone())?;
+            *self = Outer { may_not_ask: self.may_not_ask, ..Outer::new(self.joined.clone())? };
         }
         Ok(guards.repeatable(|it| is_at_hand(&self.rows, it)))
     }
@@ -84,7 +86,9 @@ enum Spelling {
 
 impl Binder<'_> {
     pub fn unnest(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-        let unnested = plan.transform_up(|node| self.unnest_node(node).map(Transformed::yes).map_err(external));
+        let unnested = self
+            .postpone_subqueries(plan)?
+            .transform_up(|node| self.unnest_node(node).map(Transformed::yes).map_err(external));
         Ok(unnested.explained()?.data)
     }
 
@@ -98,7 +102,8 @@ impl Binder<'_> {
                 self.filter(product, conjunction(exprs).unwrap_or(lit(true)))
             }
             (_, [rows]) => {
-                let mut outer = Outer::new((*rows).clone())?;
+                let may_not_ask = !matches!(rows, LogicalPlan::EmptyRelation(_));
+                let mut outer = Outer { may_not_ask, ..Outer::new((*rows).clone())? };
                 let exprs = exprs
                     .into_iter()
                     .map(|expr| self.replace(expr, Some(&mut outer), &Guards::default()))
@@ -251,7 +256,8 @@ impl Binder<'_> {
     fn value_of(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
         let inner = self.unnest(inner)?;
         if !is_correlated(&inner) {
-            return if guards.is_empty() || !value_can_fail(&inner) {
+            let is_asked = guards.is_empty() && !outer.is_some_and(|outer| outer.may_not_ask);
+            return if is_asked || !value_can_fail(&inner) {
                 Ok(scalar_subquery(Arc::new(share(inner)?)))
             } else {
                 self.deferred(inner)

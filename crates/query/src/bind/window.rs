@@ -335,7 +335,8 @@ impl Binder<'_> {
             };
             return Ok((alike.exprs, common));
         };
-        let value = self.expr(value)?;
+        let mut value = self.expr(value)?;
+        value.collation = Derivation::common([(Some(value.ty), &value.collation), (None, &Derivation::Default)])?;
         let default = self.expr_or(literal, value.ty)?;
         if value.declared == Declared::Base || default.expr.as_literal().is_some_and(ScalarValue::is_null) {
             return Ok((vec![value.expr.clone(), default.expr], value));

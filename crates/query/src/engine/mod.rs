@@ -7,8 +7,8 @@
 //! batches in flight, which the pool does not see, do not grow with the number of queries.
 //!
 //! Until a query has given its first row it can start again, and does so for two reasons. A hash join
-//! cannot spill, so one that runs out of memory is tried with joins that sort. And DataFusion sizes its
-//! batches in rows, so a scan that meets wide rows asks for smaller ones.
+//! cannot spill, so one that runs out of memory is tried with joins that sort, and sorts that spill. And DataFusion
+//! sizes its batches in rows, so a scan that meets wide rows asks for smaller ones.
 
 mod admission;
 mod cancel;
@@ -24,6 +24,7 @@ mod runtimes;
 mod semi_joins;
 mod slow_orders;
 mod spill_room;
+mod spilling_sorts;
 mod subquery_order;
 mod tap;
 mod unordered;
@@ -60,6 +61,7 @@ use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
 use self::spill_room::SpillRoom;
+use self::spilling_sorts::let_sorts_spill;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
 use crate::error::{Explained, panicked};
@@ -298,6 +300,7 @@ impl Query {
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical = physical
             .and_then(pass_keys_to_scans)
+            .and_then(|plan| if tuning.hash_joins { Ok(plan) } else { let_sorts_spill(plan) })
             .and_then(defer_failures)
             .and_then(sequence_subqueries)
             .and_then(charge_windows)

@@ -19,11 +19,19 @@ pub struct Tap {
     input: Arc<dyn ExecutionPlan>,
     name: &'static str,
     wrap: Wrap,
+    /// Where more is known of the rows than `input` says.
+    properties: Option<Arc<PlanProperties>>,
 }
 
 impl Tap {
     pub fn on(input: Arc<dyn ExecutionPlan>, name: &'static str, wrap: Wrap) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Tap { input, name, wrap })
+        Arc::new(Tap { input, name, wrap, properties: None })
+    }
+
+    /// For an `input` that gives the same rows as `original`, in the same order and partitions.
+    pub fn in_place_of(original: &dyn ExecutionPlan, input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+        let properties = Some(original.properties().clone());
+        Arc::new(Tap { input, name: "InPlace", wrap: |batches, _| Box::pin(batches), properties })
     }
 }
 
@@ -39,7 +47,7 @@ impl ExecutionPlan for Tap {
     }
 
     fn properties(&self) -> &Arc<PlanProperties> {
-        self.input.properties()
+        self.properties.as_ref().unwrap_or(self.input.properties())
     }
 
     fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
@@ -47,7 +55,7 @@ impl ExecutionPlan for Tap {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Tap::on(children.remove(0), self.name, self.wrap))
+        Ok(Arc::new(Tap { input: children.remove(0), properties: self.properties.clone(), ..*self }))
     }
 
     fn apply_expressions(

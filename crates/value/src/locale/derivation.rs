@@ -6,13 +6,17 @@
 use std::sync::Arc;
 
 use freshet_types::settings::CollationDefinition;
-use freshet_types::{Column, SqlError, SqlResult, SqlState};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Type};
+
+use crate::typing::element_type;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Derivation {
     /// The database's, or none if the type has none.
     #[default]
     Default,
+    /// The database's, of text that has been cast to `name`. A literal that meets this becomes a `name` too, and those have `C`.
+    Name,
     Implicit(Arc<str>),
     Conflict(Arc<str>, Arc<str>),
     Explicit(Arc<str>),
@@ -35,6 +39,8 @@ impl Derivation {
                 return Err(SqlError::new(SqlState::COLLATION_MISMATCH, message));
             }
             (Implicit(first), Implicit(second)) if first != second => Conflict(first.clone(), second.clone()),
+            (Name, _) => Default.merge(other)?,
+            (_, Name) => self.clone(),
             (Explicit(_), _) | (Conflict(..), Default | Implicit(_) | Conflict(..)) | (_, Default) => self.clone(),
             _ => other.clone(),
         })
@@ -44,6 +50,22 @@ impl Derivation {
         operands.into_iter().try_fold(Derivation::Default, |all, next| all.merge(next))
     }
 
+    /// Of values that are given one type. Of `text` and `name` that is the first's. A literal has no type yet.
+    pub fn common<'a>(values: impl IntoIterator<Item = (Option<Type>, &'a Derivation)>) -> SqlResult<Derivation> {
+        let (mut all, mut first, mut has_literal) = (Derivation::Default, None, false);
+        for (ty, derivation) in values {
+            all = all.merge(derivation)?;
+            has_literal |= ty.is_none();
+            let is_text = ty.is_some_and(|ty| element_type(ty).unwrap_or(ty) == Type::Text);
+            first = first.or((is_text || *derivation == Derivation::Name).then_some(derivation));
+        }
+        Ok(match (all, first) {
+            (Derivation::Default, Some(Derivation::Name)) if has_literal => Derivation::implicit("C"),
+            (Derivation::Default, Some(Derivation::Name)) => Derivation::Name,
+            (all, _) => all,
+        })
+    }
+
     /// As a column of a subquery has it, outside which a COLLATE clause has no special force.
     pub fn weakened(&self) -> Derivation {
         if let Derivation::Explicit(name) = self { Derivation::implicit(name) } else { self.clone() }
@@ -51,7 +73,7 @@ impl Derivation {
 
     pub fn name(&self) -> SqlResult<&str> {
         match self {
-            Derivation::Default => Ok(CollationDefinition::DEFAULT),
+            Derivation::Default | Derivation::Name => Ok(CollationDefinition::DEFAULT),
             Derivation::Implicit(name) | Derivation::Explicit(name) => Ok(name),
             Derivation::Conflict(first, second) => {
                 let message = format!("could not determine which collation to use: \"{first}\" or \"{second}\"");

@@ -417,11 +417,38 @@ async fn a_joins_condition_guards_its_subqueries() {
 
 #[tokio::test]
 async fn a_subquery_is_not_computed_for_rows_that_a_later_step_removes() {
+    let view =
+        "CREATE VIEW parts AS SELECT id, (SELECT 100 / b.units FROM shares b WHERE b.id = a.id) AS part FROM shares a";
     let queries = [
         "SELECT sum(share) FROM (SELECT units, (SELECT 100 / units) AS share FROM shares) AS a WHERE units <> 0",
         "SELECT (SELECT 100 / units) FROM shares ORDER BY id LIMIT 3",
-        "SELECT count(b.id) FROM shares a LEFT JOIN shares b ON b.id = a.id AND CASE WHEN b.units <> 0 THEN (SELECT 100 / a.units) END > 20",
         "SELECT (SELECT id FROM shares) FROM nothing",
+        "SELECT * FROM parts WHERE id = 3",
+        "SELECT * FROM parts WHERE id < 10 AND part > 20 ORDER BY id DESC",
+        "SELECT * FROM parts ORDER BY id LIMIT 3 OFFSET 2",
+        "SELECT sum(part) FROM parts JOIN shares USING (id) WHERE units <> 0",
+        "SELECT (SELECT (SELECT 100 / units)) FROM shares ORDER BY id LIMIT 3",
+    ];
+    assert_right(&answers(&format!("{SHARES}; {view}"), &queries).await);
+}
+
+#[tokio::test]
+async fn a_subquery_uses_the_columns_that_its_own_subqueries_use() {
+    let queries = [
+        "SELECT count(b.id) FROM shares a FULL JOIN shares b ON b.id = a.id AND b.units > (SELECT (SELECT a.id / 20))",
+        "SELECT (SELECT sum(a.id + (SELECT (SELECT b.units))) FROM shares b) FROM shares a WHERE id = 1",
+        "SELECT (SELECT sum((SELECT (SELECT a.units))) FROM shares b WHERE id = 1) FROM shares a",
+    ];
+    let answers = answers(SHARES, &queries).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..2]);
+}
+
+#[tokio::test]
+async fn a_subquery_is_not_computed_for_rows_that_an_outer_join_or_the_reader_of_a_with_query_removes() {
+    let queries = [
+        "SELECT count(b.id) FROM shares a LEFT JOIN shares b ON b.id = a.id AND CASE WHEN b.units <> 0 THEN (SELECT 100 / a.units) END > 20",
+        "WITH parts AS (SELECT id, (SELECT 100 / units) AS part FROM shares) SELECT part FROM parts WHERE id = 3",
     ];
     let answers = answers(SHARES, &queries).await;
     expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Always, async {

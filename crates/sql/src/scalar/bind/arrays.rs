@@ -4,6 +4,7 @@ use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
+use freshet_value::locale::Derivation;
 use freshet_value::sort_key::needs_key;
 use freshet_value::typing::{array_type, common_type, element_type};
 use sqlparser::ast::{self, AccessExpr, Subscript};
@@ -39,6 +40,7 @@ impl Binder<'_> {
     /// `ARRAY[a, b]`. Under a cast to an array type, each element is cast.
     pub(super) fn array(&mut self, elements: &[ast::Expr], cast_to: Option<Type>) -> SqlResult<Typed> {
         let elements = self.elements(elements, cast_to)?;
+        self.derive_common_collation(elements.iter().filter(|_| cast_to.is_none()))?;
         if elements.iter().any(|element| matches!(element.ty, Some(Type::Array(_)))) {
             return self.call("array of arrays", elements);
         }
@@ -84,7 +86,7 @@ impl Binder<'_> {
         }
         // A `name` is an array of its bytes, and pg_dump asks for the first.
         if let (Some(Type::Text), [Subscript::Index { index }]) = (array.ty, &subscripts[..])
-            && array.collation == freshet_value::locale::Derivation::implicit("C")
+            && array.collation == Derivation::implicit("C")
             && index.to_string() == "0"
         {
             return self.call("left", vec![array, Typed::constant(freshet_types::Value::Int(1), Type::Int4)]);
@@ -93,11 +95,12 @@ impl Binder<'_> {
             return self.slice(array, &subscripts);
         }
         let (ty, element) = array.ty.zip(array.ty.and_then(element_type)).ok_or_else(refuse)?;
-        let mut operands = vec![(array, ty)];
+        let (mut operands, whole) = (vec![(array.clone(), ty)], array);
         for subscript in subscripts {
             let Subscript::Index { index } = subscript else { return Err(refuse()) };
             operands.push((Typed::new(self.argument(index, Type::Int4, "a subscript")?, Type::Int4), Type::Int4));
         }
+        self.derive_common_collation([&whole])?;
         self.generic(Generic::Subscript, operands, element, None)
     }
 
@@ -117,6 +120,7 @@ impl Binder<'_> {
                 operands.push(Typed::new(given.unwrap_or(Expr::Constant(Value::Int(default.into()))), Type::Int4));
             }
         }
+        self.derive_common_collation(&operands[..1])?;
         self.call("slice of", operands)
     }
 

@@ -180,6 +180,7 @@ impl Binder<'_> {
     /// The result has the first argument's type, if the comparison can leave that as it is.
     fn null_if(&mut self, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
         refuse_vectors("NULLIF", &arguments[..1])?;
+        self.derive_common_collation(&arguments)?;
         // A cidr is compared as an inet, and stays one.
         let ty = comparison_type(&arguments).map(|ty| if ty == Type::Cidr { Type::Inet } else { ty })?;
         let collation = self.collation_for(Purpose::Equality, ty, &arguments)?;
@@ -260,6 +261,7 @@ impl Binder<'_> {
     fn unify(&mut self, construct: &str, values: Vec<Typed>) -> SqlResult<(Vec<Expr>, Type)> {
         refuse_vectors(construct, &values)?;
         check_literals_among(values.iter())?;
+        self.derive_common_collation(&values)?;
         let mut ty = common_type(values.iter().filter_map(|value| value.ty), construct)?;
         if values.iter().any(|value| value.ty.is_none()) {
             ty = unbounded(ty);

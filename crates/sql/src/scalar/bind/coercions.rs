@@ -3,7 +3,7 @@
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{catalog_name, parse_text, type_name};
-use freshet_value::locale::Locale;
+use freshet_value::locale::{Derivation, Locale};
 use freshet_value::typing::{array_type, element_type, unbounded};
 use sqlparser::ast;
 
@@ -35,6 +35,12 @@ impl Binder<'_> {
             return Ok(Typed::new(self.coerce(scalar, ty, Coercion::Explicit)?, ty));
         }
         super::oids::check_names_from(value.ty, data_type)?;
+        if super::oids::is_array_of_names(data_type) {
+            self.derive_collation_of_name("name");
+            if value.collation == Derivation::Name {
+                self.keep_collation_as_name(&value);
+            }
+        }
         // Cast to an array, a vector is one no longer.
         if value.is_vector() && element_type(ty).is_some() {
             return Ok(Typed::new(Expr::Coalesce(vec![self.coerce(value, ty, Coercion::Explicit)?]), ty));

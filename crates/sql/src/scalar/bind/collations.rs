@@ -82,7 +82,15 @@ impl<'a> Binder<'a> {
     }
 
     fn collation_of<'v>(&self, operands: impl IntoIterator<Item = &'v Typed>) -> SqlResult<&'a Collation> {
-        self.locale.collation(&Derivation::of_all(operands.into_iter().map(|operand| &operand.collation))?)
+        self.locale.collation(&Derivation::common(operands.into_iter().map(|it| (it.ty, &it.collation)))?)
+    }
+
+    /// For a node whose type is that which `values` have in common, and so may be `name`.
+    pub(super) fn derive_common_collation<'v>(&mut self, values: impl IntoIterator<Item = &'v Typed>) -> SqlResult<()> {
+        if self.operand_collations == Derivation::Default {
+            self.operand_collations = Derivation::common(values.into_iter().map(|it| (it.ty, &it.collation)))?;
+        }
+        Ok(())
     }
 
     /// Bytes that sort as the string does, and from which [`text_of_key`] gets it back, padding and all.

@@ -37,6 +37,10 @@ impl Binder<'_> {
         if declared != Declared::Base && arguments.iter().zip(&call.types).any(is_fitted) {
             return Err(fitted_literal());
         }
+        let is_array = |ty: &Type| element_type(*ty).is_some();
+        if is_array(&call.returns) && call.types.iter().any(is_array) {
+            self.derive_common_collation(&arguments)?;
+        }
         let pairs = arguments.into_iter().zip(&call.types);
         let arguments =
             pairs.map(|(value, &ty)| self.coerce(value, ty, Coercion::Implicit)).collect::<SqlResult<_>>()?;

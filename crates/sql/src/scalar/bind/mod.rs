@@ -204,7 +204,13 @@ impl<'a> Binder<'a> {
     fn bind_node(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         use ast::Expr::*;
         match expr {
-            Nested(inner) => self.bind(inner),
+            Nested(inner) => {
+                let value = self.bind(inner)?;
+                if value.collation == Derivation::Name {
+                    self.operand_collations = Derivation::Name;
+                }
+                Ok(value)
+            }
             _ if let Some((value, name)) = as_collate(expr) => self.collate(value, name),
             Identifier(name) => self.column(None, name),
             CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
@@ -235,8 +241,7 @@ impl<'a> Binder<'a> {
                 if oids::name_bytes_max(data_type).is_none() || elem.is_empty() {
                     return self.array(elem, element);
                 }
-                let array = self.array(elem, None)?;
-                self.explicit_cast(array, data_type)
+                self.array_of_names(elem, data_type)
             }
             Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 let value = self.bind(expr)?;

@@ -1,12 +1,12 @@
 //! The types of the system tables. A `regclass` and its kin are oids, which the catalog turns into names and back.
 //! A `name` and a `"char"` are text. Like all names in system tables they sort by their bytes, so psql works whatever the
-//! collation of the database.
+//! collation of the database. Only text that is cast to a name keeps the collation that it had.
 
 use freshet_types::{OidKind, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::oid::{OID, kind_name, kind_named, named_kind, needs_names, vector_element};
 use freshet_value::locale::Derivation;
-use freshet_value::typing::{element_type, is_string};
+use freshet_value::typing::{element_type, is_collatable, is_string};
 use sqlparser::ast::{self, DataType};
 
 use super::{Binder, Typed};
@@ -76,7 +76,30 @@ impl Binder<'_> {
             Some(ty @ (Type::Bool | Type::Inet)) => Expr::Output(Box::new(value.expr.clone()), ty),
             _ => self.coerce(value.clone(), Type::Text, Coercion::Explicit)?,
         };
-        self.call(function, vec![Typed::new(text, Type::Text)]).map(Some)
+        let name = self.call(function, vec![Typed::new(text, Type::Text)])?;
+        // A domain has a collation of its own.
+        if type_name(data_type).as_deref() == Some("name") {
+            self.keep_collation_as_name(value);
+        }
+        Ok(Some(name))
+    }
+
+    /// Of what has become a `name`. It keeps even the default collation, if it had that.
+    pub(super) fn keep_collation_as_name(&mut self, from: &Typed) {
+        if from.ty.is_some_and(is_collatable) && matches!(from.collation, Derivation::Default | Derivation::Name) {
+            self.operand_collations = Derivation::Name;
+        }
+    }
+
+    /// `ARRAY[a, b]::name[]`, and its kin, in which each element is cast by itself.
+    pub(super) fn array_of_names(&mut self, elements: &[ast::Expr], data_type: &DataType) -> SqlResult<Typed> {
+        let array = self.array(elements, None)?;
+        let from = Typed { collation: self.operand_collations.clone(), ..array };
+        let names = self.explicit_cast(from.clone(), data_type)?;
+        if is_array_of_names(data_type) && !elements.iter().any(|it| matches!(it, ast::Expr::Value(_))) {
+            self.keep_collation_as_name(&from);
+        }
+        Ok(names)
     }
 
     /// An array that has been cast to one of names or of `"char"`, as if that were text. It is refused where the two differ.
@@ -88,6 +111,11 @@ impl Binder<'_> {
     /// `None` unless the function takes or gives what the table of functions cannot say.
     pub(super) fn catalog_call(&mut self, name: &str, arguments: &[Typed]) -> SqlResult<Option<Typed>> {
         let element = match (name, arguments) {
+            ("name", [text]) => {
+                let value = self.call(name, arguments.to_vec())?;
+                self.keep_collation_as_name(text);
+                return Ok(Some(value));
+            }
             ("current_schemas" | "acldefault", _) => Type::Text,
             ("partition ancestors", _) => Type::Oid(OidKind::Class),
             ("format_type", [ty, modifier]) => {
@@ -187,6 +215,11 @@ pub(super) fn name_bytes_max(data_type: &DataType) -> Option<i64> {
         "char" => Some(1),
         _ => None,
     }
+}
+
+pub(super) fn is_array_of_names(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _))
+        if type_name(element).as_deref() == Some("name"))
 }
 
 /// Only strings are sure to make the same names as they make text.

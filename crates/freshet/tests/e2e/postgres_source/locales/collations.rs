@@ -2,8 +2,10 @@
 
 use std::process::Command;
 
+use freshet_net::status::Role;
+
 use super::Shop;
-use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, connect, freshet, output_of, sql, take_turn, wait_for};
 
 const WORDS: &str = include_str!("words.sql");
 const QUERIES: &str = include_str!("collated-queries.sql");
@@ -121,7 +123,27 @@ async fn text_that_is_cast_to_a_name_keeps_the_databases_collation() {
     let shop = Shop::start(Postgres::start_at_least(17, LOGICAL).await, ENGLISH, schema, &[]).await;
     let queries = "SELECT min(word::name::text) FROM words
         SELECT id FROM words ORDER BY word::name
-        SELECT min(word || id::name::text), min(word::information_schema.sql_identifier::text) FROM words";
-    let sessions = shop.sessions().await;
-    expect_failure("cast-to-name-takes-the-c-collation", Shows::Always, sessions.assert_same(queries)).await;
+        SELECT min(word || id::name::text), min(word::information_schema.sql_identifier::text) FROM words
+        SELECT word::name < 'B', word::name < 'B'::text, word::name::text < 'B', (word::name) BETWEEN 'B' AND 'b' FROM words ORDER BY id
+        SELECT x < 'B', 'B' > ANY (SELECT x), x < ANY ('{B}') FROM (SELECT id, word::name AS x FROM words) AS named ORDER BY id
+        SELECT min(coalesce(word::name, 'c')), min(coalesce(word, word::name, 'c')), min(CASE WHEN id > 0 THEN word::name END) FROM words
+        SELECT min((ARRAY[word]::name[])[1]), min(('{a,B}'::name[])[id]), (array_agg(word::name ORDER BY id))[1] < 'B' FROM words
+        SELECT (ARRAY(SELECT word::name))[1] < 'B', name(word) < 'B'::text FROM words ORDER BY id
+        SELECT word::name FROM words UNION SELECT 'c' ORDER BY 1";
+    shop.sessions().await.assert_same(queries).await;
+}
+
+#[tokio::test]
+async fn a_sort_under_a_collation_spills() {
+    let _turn = take_turn().await;
+    let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
+        INSERT INTO words SELECT g, md5(g::text) FROM generate_series(1, 300000) g";
+    let mut shop = Shop::start(Postgres::start_with(LOGICAL).await, ENGLISH, schema, &[]).await;
+    shop.replica = Node::new(Role::Replica, &["--upstream", &shop.decoder.peer_address, "--query-memory", "32MB"]);
+    shop.replica.start();
+    wait_for("the rows", async || {
+        connect(&shop.replica.url()).await.ok()?.simple_query("SELECT id FROM words LIMIT 1").await.ok()
+    })
+    .await;
+    shop.sessions().await.assert_same("SELECT * FROM words ORDER BY word OFFSET 299990").await;
 }
