@@ -8,8 +8,7 @@
   (`source/history.rs`).
 - **Fix:** The [last commit is looked for in the WAL](bug-promotion-hides-a-restore.md) first. If that is gone, a slot that is past a missing
   landmark proves nothing.
-- **What is still trusted:** With that WAL gone, a slot between the last commit and the next landmark cannot be told from one that was
-  restored with its server.
+  Nor does [one that is before that landmark](bug-slot-moved-a-little-hides-a-restore.md).
 - **Test:** `nor_does_a_slot_that_somebody_has_moved_on` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`. Without the fix the
   replica had the lost row.
 - **Cost:** none known

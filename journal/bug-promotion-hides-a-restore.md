@@ -8,13 +8,11 @@
   number. While commits flowed, no landmark was left that could have spoken against it.
 - **Fix:** After a restart or a failover, the decoder reads its last commit's record from the physical WAL (`source/last_commit.rs`). That
   takes no slot, and settles it either way. For when that WAL is gone, a landmark is left every ten seconds while commits flow.
-  The new schedule of `make upheaval` then showed the bug again, with a restore of under ten seconds and the WAL recycled. So there the timeline
-  now counts only for a decoder that was streaming within the last minute. For another, it takes the slot, or the rows are disowned.
-- **What is still trusted:** The timeline of a server that has the last landmark, if it sends no physical WAL at all, or if the decoder was
-  away for under a minute. To doubt those would stop replicas at clean failovers.
+  The new schedule of `make upheaval` then showed the bug again, with a restore of under ten seconds and the WAL recycled. So the timeline
+  [no longer counts at all](bug-timeline-hides-a-restore.md).
 - **Test:** `a_promotion_does_not_hide_a_restore_before_it` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`. Without the fix
-  the lost row went on showing. `a_promotion_under_a_running_decoder_needs_no_wal_for_proof` holds the other side.
+  the lost row went on showing.
 - **Cost:** One more connection, for a moment, after a restart or a failover under load. It is sent raw WAL, also with `pgoutput`, and keeps none.
   A busy source gives 21 transaction ids and one flush to a landmark every ten seconds, and the stream waits for that flush.
-  If a decoder is stopped while commits flow, and returns after a clean failover to find neither the slot nor that WAL, replicas now refuse
+  [Some failovers](bug-failover-that-leaves-no-proof-stops-replicas.md) now have replicas refuse
   during the copy, where they used to answer.

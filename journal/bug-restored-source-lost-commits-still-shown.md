@@ -8,7 +8,7 @@
   are not disowned.
 - **Fix:** A history is trusted only on proof. The stream carries one record of whose rows these are (`translate/lineage.rs`, and the
   timeline in the source position), and one function holds every connection against it (`source/history.rs`). With no slot, the proof is
-  that the server has not restarted, that its timeline left ours late enough, or a *landmark* after the last commit: twenty transactions of
+  that the server has not restarted, or a *landmark* after the last commit: twenty transactions of
   our own that commit or roll back at random, whose fates `pg_xact_status` remembers. With no proof the rows are disowned, as if they were
   lost.
 - **Test:** `lost_commits_are_withdrawn_though_the_restored_source_has_no_slot` in

@@ -72,8 +72,8 @@ pub struct Seen {
     was_turned_away: AtomicBool,
     /// Those of the catalog's former servers that have no slot of ours any more.
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
-    /// When the source last answered a session that streamed.
-    streamed_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
+    /// For each host, the last commit that it has shown us while none was the primary, and when it had started.
+    sightings: parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String)>>,
 }
 
 impl Seen {

@@ -62,6 +62,10 @@ impl Node {
     /// the slot if that comes to hold too much.
     pub(super) fn has_forgotten(&self, files: &Files, traces: &Traces, is_told: bool) -> Result<bool, Fault> {
         let remembers = match files.is_usable() {
+            // No slot says whether the disk is old.
+            true if traces.confirmed.is_none() => {
+                traces.could_be_of([&files.catalog.1.choices, &self.source.choices()])
+            }
             true => !files.lacks_the_end(traces.confirmed),
             false => files.last_protections()?.is_some(),
         };

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use freshet_net::status::CopyProgress;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, Restart};
+use futures::FutureExt;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
@@ -42,6 +43,12 @@ pub(super) async fn copy(
     let tables = preflight::check_tables(&mut sql, source, is_first).await?;
     let settings = outlet.meanwhile(log, settings.look(&mut sql, source)).await??;
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
+    if is_first && source.choices().digest().is_some() {
+        // A start that finds the publication, and no stream on its disk, must take that disk for a new one.
+        outlet.send(log).await?;
+        let mut durable = session.durable.clone();
+        outlet.meanwhile(log, durable.wait_for(|it| it.timeline == slot.timeline).map(drop)).await?;
+    }
     outlet.meanwhile(log, publication::create(&mut sql, source, &tables)).await??;
     let publication = publication::oid(&mut sql, source).await?;
     drop(sql);

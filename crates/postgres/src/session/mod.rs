@@ -41,7 +41,7 @@ use crate::source::prober::{Probe, SlotStatus};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{self, Slot};
 use crate::source::traces::{self, Traces};
-use crate::source::{Connection, claim, hosts, in_time, preflight, prober, standby_slots, walsender};
+use crate::source::{Connection, claim, hosts, in_time, last_commit, preflight, prober, standby_slots, walsender};
 use crate::translate::lineage::{Lineage, Loss};
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
@@ -210,7 +210,11 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     has_partner: bool,
     wait_for_node: impl FnOnce(Traces) -> F,
 ) -> Result<Infallible> {
-    let source = hosts::choose_host(source).await?;
+    let chosen = hosts::choose_host(source).await;
+    if chosen.is_err() {
+        last_commit::look_on_standbys(source, shown.position.last_commit).await;
+    }
+    let source = chosen?;
     *status.host.lock() = Some(source.server.to_string());
     let connected = connect(source.clone()).await;
     if let (Err(Interruption::Setup(_)), Some(_)) = (&connected, &shown.lineage)

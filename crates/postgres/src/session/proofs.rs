@@ -1,16 +1,18 @@
 //! A session leaves [proofs](crate::source::history) for one that may find no slot.
+//!
+//! Invariant: a landmark follows the last commit before the slot may let go of the file of the WAL that has it.
 
 use std::time::Duration;
 
 use freshet_types::Lsn;
 use tokio::time::Instant;
 
-use crate::source::{Connection, landmark};
+use crate::source::{Connection, landmark, wal};
 use crate::translate::Sequencer;
 use crate::translate::lineage::Landmark;
 use crate::{Result, Source};
 
-/// While commits flow, a landmark is overtaken at once. It can then show only that a server has gone back.
+/// While commits flow, a landmark is overtaken at once. It then serves a stream that lags, or shows that a server has gone back.
 const PAUSE_IN_COMMITS: Duration = Duration::from_secs(1);
 const LANDMARK_PERIOD_MIN: Duration = Duration::from_secs(10);
 
@@ -32,21 +34,26 @@ pub(super) struct Proofs {
     next_landmark_at: Instant,
     /// When a landmark last followed every commit.
     covered_at: Instant,
-    /// The stream has yet to pass it.
+    /// It says nothing of our commits until the slot has agreed.
     coming: Option<Landmark>,
+    segment_bytes: u64,
+    /// The end of the last commit for which one was asked. A standby gives none.
+    asked_for: Lsn,
 }
 
 impl Proofs {
-    pub fn new(source: &Source, log: &Sequencer) -> Proofs {
+    pub async fn start(source: &Source, log: &Sequencer, sql: &mut Connection) -> Result<Proofs> {
         let (now, position) = (Instant::now(), log.source_position());
         let unproved = source.server.pin().map(|start| (start.to_owned(), position.passed));
-        Proofs {
+        Ok(Proofs {
             unproved,
             last_commit: (position.last_commit.end, now),
             next_landmark_at: now,
             covered_at: now,
             coming: None,
-        }
+            segment_bytes: wal::segment_bytes(sql).await?,
+            asked_for: Lsn::ZERO,
+        })
     }
 
     pub async fn tend(&mut self, log: &mut Sequencer, sql: &mut Connection) -> Result<()> {
@@ -62,11 +69,7 @@ impl Proofs {
                 lineage.spare_landmark = None;
             }
         }
-        if let Some(passed) = self.coming.take_if(|coming| coming.lsn <= position.passed)
-            && let Some(lineage) = log.lineage_mut()
-        {
-            lineage.spare_landmark = Some(passed).filter(|passed| passed.lsn > lineage.landmark.lsn);
-        }
+        self.keep_coming(log);
         let end = position.last_commit.end;
         if self.last_commit.0 != end {
             self.last_commit = (end, now);
@@ -78,10 +81,21 @@ impl Proofs {
         }
         let wanted_at = (self.last_commit.1 + PAUSE_IN_COMMITS).min(self.covered_at + LANDMARK_PERIOD_MIN);
         let due = self.next_landmark_at.max(wanted_at);
-        if !is_covered && self.coming.is_none() && now >= due {
+        let segment = |lsn: Lsn| lsn.0 / self.segment_bytes;
+        let is_urgent = segment(position.needed_from()) > segment(position.last_commit.start) && self.asked_for != end;
+        if !is_covered && self.coming.is_none() && (now >= due || is_urgent) {
             self.coming = Some(landmark::leave(sql).await?).filter(|landmark| !landmark.fates.is_empty());
-            self.next_landmark_at = now + LANDMARK_PERIOD_MIN;
+            (self.next_landmark_at, self.asked_for) = (now + LANDMARK_PERIOD_MIN, end);
+            self.keep_coming(log);
         }
         Ok(())
+    }
+
+    fn keep_coming(&mut self, log: &mut Sequencer) {
+        if let Some(left) = self.coming.take_if(|_| self.unproved.is_none())
+            && let Some(lineage) = log.lineage_mut()
+        {
+            lineage.spare_landmark = Some(left).filter(|left| left.lsn > lineage.landmark.lsn);
+        }
     }
 }

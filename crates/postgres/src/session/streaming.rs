@@ -53,7 +53,7 @@ impl Streaming<'_> {
         mut mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
         let (mut awaited, mut waiting_mirror) = (None::<Probe>, None);
-        let mut proofs = Proofs::new(&self.session.source, &self.translator.log);
+        let mut proofs = Proofs::start(&self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let input = async {
@@ -115,9 +115,6 @@ impl Streaming<'_> {
                 translator.log.catalog_mut().mirror_pages.extend(index.stored);
                 translator.tables.commit_mirror(&mut translator.log, index.mirror, index.after);
                 let _ = index.committed.send(());
-            }
-            if let Some(held_at) = session.status.slot.held_at() {
-                *session.source.seen.streamed_at.lock() = Some(held_at);
             }
             proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();

@@ -9,14 +9,11 @@
 //! |---|---|
 //! | the server has not restarted | a reconnect, or the loss of the slot |
 //! | a landmark follows the last commit | anything, if the commits had paused |
-//! | its WAL has the [last commit](super::last_commit) | anything, until that WAL is recycled |
-//! | its timeline left ours later than all that we have passed | a failover |
-//! | the slot is past the last commit, or sends that again | a restart |
+//! | its WAL, or its standby's, has the [last commit](super::last_commit) | anything, until that WAL is recycled |
+//! | the slot sends the last commit again, or is past it | a restart, or a failover that keeps the slot |
 //!
-//! The last two can be misled, by a restore before the failover, or by somebody who moves the slot. So they count only
-//! if neither the WAL nor a landmark speaks against them, and the timeline not for a decoder that comes too late for that WAL.
-
-use std::time::Duration;
+//! A later timeline proves nothing, since it may have begun after a restore. And anybody can move a slot, so one that is
+//! past the last commit counts only where neither a landmark nor the WAL could have been had.
 
 use freshet_types::{Lsn, SourcePosition};
 
@@ -25,9 +22,6 @@ use super::slot::Slot;
 use super::{Connection, in_time, landmark, last_commit, wal};
 use crate::translate::lineage::{Landmark, Lineage, Loss};
 use crate::{Interruption, Result};
-
-/// For a restore, new work, a failover and a checkpoint, all out of the sight of a decoder that keeps calling.
-const UNSEEN_RESTORE_TIME_MIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -62,25 +56,28 @@ pub(crate) async fn judge(
     if let Some(verdict) = found.verdict(lineage, position) {
         return Ok(verdict);
     }
-    let (commit, spare) = (position.last_commit, lineage.spare_landmark.as_ref());
-    let sighting = last_commit::look_for(slot, commit).await?;
+    let commit = position.last_commit;
+    let mut sighting = last_commit::look_for(slot, commit).await?;
+    if sighting == Sighting::Recycled
+        && slot.timeline != position.timeline
+        && last_commit::is_on_a_standby(slot, commit).await?
+    {
+        sighting = Sighting::Found;
+    }
     match sighting {
         Sighting::Replaced => return Ok(Verdict::Broken(Loss::Commits)),
         Sighting::Found if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
         _ => {}
     }
-    // The histories part before this.
-    let missing = spare.map(|it| it.lsn).filter(|&lsn| found.spare_landmark == Some(false) && lsn <= position.passed);
-    let is_recent = commit.end > spare.unwrap_or(&lineage.landmark).lsn;
-    let is_late = sighting == Sighting::Recycled && is_recent && !slot.has_streamed_within(UNSEEN_RESTORE_TIME_MIN);
-    if slot.timeline != position.timeline && missing.is_none() && !is_late {
-        return Ok(Verdict::Continues);
-    }
+    // Where it can, a session leaves a landmark before its slot lets go of the last commit's WAL.
+    let is_primary = in_time(slot.connection.ask("SELECT to_json(NOT pg_is_in_recovery())")).await?;
+    let lacks_a_landmark = found.spare_landmark == Some(false)
+        || sighting == Sighting::Recycled && is_primary && found.spare_landmark.or(found.landmark).is_some();
     // A slot is restored with its server, so it stands in WAL that both histories share. The physical WAL has a commit
     // for all that a landmark stands for.
     let covers_catalog = found.landmark.is_some() || slot.reads_wal();
     let is_proof = |confirmed| {
-        missing.is_none_or(|missing| confirmed < missing) && (covers_catalog || confirmed >= lineage.landmark.lsn)
+        (confirmed < commit.end || !lacks_a_landmark) && (covers_catalog || confirmed >= lineage.landmark.lsn)
     };
     match in_time(slot.check_reaches(position.needed_from())).await {
         Ok(confirmed) if is_slot_read && is_proof(confirmed) => Ok(Verdict::ContinuesIfTheSlotAgrees),

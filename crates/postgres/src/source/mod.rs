@@ -16,7 +16,7 @@ pub(crate) mod history;
 pub(crate) mod hosts;
 pub(crate) mod landmark;
 mod large_objects;
-mod last_commit;
+pub(crate) mod last_commit;
 pub(crate) mod leftovers;
 pub(crate) mod mirror;
 pub(crate) mod new_slot;

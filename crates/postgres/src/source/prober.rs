@@ -62,10 +62,6 @@ impl SlotStatus {
         self.held_at.lock().is_some_and(|at| at > instant)
     }
 
-    pub fn held_at(&self) -> Option<Instant> {
-        *self.held_at.lock()
-    }
-
     pub fn note_lost(&self) {
         *self.held_at.lock() = None;
     }
@@ -85,7 +81,7 @@ pub(crate) async fn run(
     if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
         claim::stand_for(&mut sql, source, holder).await?;
     }
-    let segment_bytes = sql.ask(&format!("SELECT to_json({})", wal::SEGMENT_BYTES)).await?;
+    let segment_bytes = wal::segment_bytes(&mut sql).await?;
     let query = format!(
         "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
                                  CASE WHEN active_pid = {holder} THEN true

@@ -23,6 +23,7 @@ use tracing::{debug, warn};
 use super::catalog::sql_name;
 use super::wire::Refusal;
 use super::{Connection, event_triggers, publication_names};
+use crate::translate::choices::Choices;
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::{Obstacle, TableSchema};
 use crate::{Interruption, Result, Source};
@@ -45,8 +46,8 @@ const HAS_IDENTITY: &str = "(relreplident = 'f' AND NOT EXISTS (
     SELECT FROM pg_index WHERE indrelid = oid AND (indisreplident OR indisprimary AND (relreplident = 'd' OR relkind = 'p'))))";
 
 /// It [goes on](super::traces) to say whether anything is kept off the replicas.
-pub(super) fn comment(source: &Source) -> String {
-    match source.choices().digest() {
+pub(super) fn comment(choices: &Choices) -> String {
+    match choices.digest() {
         Some(digest) => format!("{COMMENT} Some data is kept off the replicas ({digest:016x})."),
         None => COMMENT.into(),
     }
@@ -60,7 +61,7 @@ pub(super) fn comment_in_sql() -> String {
 /// As a literal. It names the server, since an upgrade carries both slot and publication to another.
 async fn whole_comment(sql: &mut Connection, source: &Source) -> Result<String> {
     let system: i64 = sql.ask("SELECT system_identifier FROM pg_control_system()").await?;
-    Ok(escape_literal(&format!("{}{SERVER}{}", comment(source), system as u64)))
+    Ok(escape_literal(&format!("{}{SERVER}{}", comment(&source.choices()), system as u64)))
 }
 
 /// The system identifier of the server on which a decoder last had our publications, if they agree on one.

@@ -39,7 +39,7 @@ pub(crate) struct SlotStart {
 /// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
 /// guard does not cover a copy, during which the slot is idle.
 pub(crate) struct Slot<'a> {
-    source: &'a Source,
+    pub(super) source: &'a Source,
     pub connection: Connection,
     pub database: DatabaseId,
     pub timeline: u32,
@@ -89,11 +89,6 @@ impl<'a> Slot<'a> {
         }
     }
 
-    /// Whether this process has streamed from some server of the source within that time.
-    pub fn has_streamed_within(&self, time: Duration) -> bool {
-        self.source.seen.streamed_at.lock().is_some_and(|at| at.elapsed() < time)
-    }
-
     pub fn reads_wal(&self) -> bool {
         self.source.reads_wal()
     }
@@ -133,9 +128,14 @@ impl<'a> Slot<'a> {
     /// Drops the slots of either front end on every host, and the publication, as far as they [are ours](ownership).
     /// Returns what there was to drop.
     pub async fn clear(&mut self, witness: Witness) -> Result<Vec<String>> {
+        self.clear_with(witness, Some(FrontEnd::Wal)).await
+    }
+
+    /// With `None`, this host keeps its physical slot.
+    pub(super) async fn clear_with(&mut self, witness: Witness, physical: Option<FrontEnd>) -> Result<Vec<String>> {
         let has_logical = ownership::is_ours(&mut self.connection, self.source, witness).await?;
         let mut dropped = Vec::new();
-        for front_end in has_logical.then_some(FrontEnd::Pgoutput).into_iter().chain([FrontEnd::Wal]) {
+        for front_end in has_logical.then_some(FrontEnd::Pgoutput).into_iter().chain(physical) {
             let drop_slot = format!(
                 "SELECT slot_name, pg_drop_replication_slot(slot_name) FROM pg_replication_slots
                  WHERE {} AND database IS NOT DISTINCT FROM {}",

@@ -7,6 +7,7 @@
 use freshet_types::Lsn;
 
 use super::{Connection, claim, hosts, in_time, ownership, publication, slot_names};
+use crate::translate::choices::Choices;
 use crate::{FrontEnd, Result, Source};
 
 pub(crate) struct Traces {
@@ -16,9 +17,19 @@ pub(crate) struct Traces {
     pub has_nameless_slot: bool,
     /// Something has been kept off the replicas, and our own flags may not cover it.
     pub keeps_more_off: bool,
+    has_selective_slot: bool,
+    /// Of our publications.
+    comments: Vec<String>,
 }
 
 impl Traces {
+    /// Whether a decoder with one of these could have left them all.
+    pub fn could_be_of(&self, choices: [&Choices; 2]) -> bool {
+        let known = choices.map(publication::comment);
+        self.comments.iter().all(|comment| comment == publication::COMMENT || known.contains(comment))
+            && (!self.has_selective_slot || choices.iter().any(|it| it.digest().is_some()))
+    }
+
     pub async fn find(sql: &mut Connection, source: &Source, confirmed: Option<Lsn>) -> Result<Traces> {
         let query = format!(
             "SELECT json_build_array(
@@ -34,17 +45,25 @@ impl Traces {
         // A column stays off under its own later names and its table's, which no flag shows.
         let names_columns = !source.excluded_columns.is_empty();
         let says_more = |comment: &String| {
-            comment != publication::COMMENT && (names_columns || *comment != publication::comment(source))
+            comment != publication::COMMENT && (names_columns || *comment != publication::comment(&source.choices()))
         };
         let keeps_more_off = has_selective || comments.iter().any(says_more);
-        Ok(Traces { confirmed, has_nameless_slot: has_logical && comments.is_empty(), keeps_more_off })
+        let has_nameless_slot = has_logical && comments.is_empty();
+        Ok(Traces { confirmed, has_nameless_slot, keeps_more_off, has_selective_slot: has_selective, comments })
     }
 }
 
-/// Stands in for the traces that have gone with our slot: a physical one that keeps no WAL. The next copy drops it.
+/// Stands in for the traces that go with our slot: a physical one that keeps no WAL. The next copy drops it. It takes the
+/// place of any other physical slot of ours in one message, which the source completes even if we are killed.
 pub(super) async fn leave_one(sql: &mut Connection, source: &Source) -> Result<()> {
-    let name = slot_names::physical_in_sql(source, true);
-    in_time(sql.execute(&format!("SELECT pg_create_physical_replication_slot({name}, false)"))).await.map(drop)
+    let replace = format!(
+        "SELECT pg_create_physical_replication_slot({}, false)
+         FROM (SELECT count(pg_drop_replication_slot(slot_name)) AS dropped FROM pg_replication_slots WHERE {}) AS former
+         WHERE dropped >= 0",
+        slot_names::physical_in_sql(source, true),
+        slot_names::is_named_in_sql(source, FrontEnd::Wal)
+    );
+    in_time(sql.execute(&replace)).await.map(drop)
 }
 
 /// Gives a physical slot the name that our flags call for, once those have been held against the earlier ones.

@@ -43,6 +43,10 @@ pub(crate) async fn flushed(sql: &mut Connection) -> Result<Lsn> {
     Ok(sql.ask::<String>(&format!("SELECT to_json({FLUSHED})")).await?.parse()?)
 }
 
+pub(crate) async fn segment_bytes(sql: &mut Connection) -> Result<u64> {
+    sql.ask(&format!("SELECT to_json({SEGMENT_BYTES})")).await
+}
+
 pub(crate) async fn format(sql: &mut Connection) -> Result<WalFormat> {
     let query = "SELECT json_build_array(current_setting('server_version_num')::int / 10000,
                                          pg_size_bytes(current_setting('wal_segment_size')), oid::int8)

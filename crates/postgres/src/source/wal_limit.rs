@@ -8,7 +8,7 @@ use super::ownership::Witness;
 use super::slot::{self, Slot};
 use super::traces::{self, Traces};
 use super::{Connection, hosts, in_time, publication, slot_names, wal};
-use crate::{Interruption, Result, Source};
+use crate::{FrontEnd, Interruption, Result, Source};
 
 /// Ends a session whose slot holds too much, so that the slot can be dropped.
 pub(super) fn check(source: &Source, retained_bytes: u64) -> Result<()> {
@@ -33,9 +33,12 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
         && (slot.database == database || was_carried(&mut slot.connection, &source, database).await?)
     {
         let traces = Traces::find(&mut slot.connection, &source, None).await?;
-        slot.clear(witness).await?;
         // Or a decoder that waits to hear what has been kept off would take its next start for a first one.
+        let has_trace = traces.keeps_more_off && traces::leave_one(&mut slot.connection, &source).await.is_ok();
+        slot.clear_with(witness, (!has_trace).then_some(FrontEnd::Wal)).await?;
+        // No slot may have been free before.
         if traces.keeps_more_off
+            && !has_trace
             && let Err(why) = traces::leave_one(&mut slot.connection, &source).await
         {
             warn!("the source no longer shows that something is kept off the replicas: {why}");

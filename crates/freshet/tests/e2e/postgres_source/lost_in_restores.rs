@@ -6,10 +6,10 @@ use std::path::Path;
 use freshet_net::status::Role;
 use tokio_postgres::Client;
 
-use super::failover::follow;
-use super::promises::drop_slots;
+use super::failover::{follow, hosts, servers};
+use super::promises::{drop_slots, wait_for_log};
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
-use super::{ORDERS, Trio, many_orders, source_with};
+use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, wait_for, within};
 
 const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
@@ -142,11 +142,7 @@ async fn a_promotion_does_not_hide_a_restore_before_it() {
             tokio::select! { () = wait_for_a_landmark_after(&trio, xid) => {}, _ = flow => {} }
         }
         stop_the_decoder_just_after(&mut trio, LOST).await;
-        put_back(&mut trio, &backup).await;
-        trio.run(&many_orders(100)).await;
-        trio.postgres.install("standby.signal", b"");
-        trio.postgres.restart().await;
-        trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+        restore_and_promote(&mut trio, &backup).await;
         if is_wal_gone {
             drop_slots(&trio.postgres).await;
             recycle_wal(&trio).await;
@@ -157,7 +153,89 @@ async fn a_promotion_does_not_hide_a_restore_before_it() {
     }
 }
 
-/// The decoder is paused only until the checkpoints are over.
+async fn restore_and_promote(trio: &mut Trio, backup: &Path) {
+    put_back(trio, backup).await;
+    trio.run(&many_orders(100)).await;
+    trio.postgres.install("standby.signal", b"");
+    trio.postgres.restart().await;
+    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+}
+
+#[tokio::test]
+async fn not_even_from_a_decoder_that_was_streaming_a_moment_ago() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.pause();
+    restore_and_promote(&mut trio, &backup).await;
+    drop_slots(&trio.postgres).await;
+    recycle_wal(&trio).await;
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.resume();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn nor_on_a_server_with_no_second_sender_for_its_wal() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    stop_the_decoder_just_after(&mut trio, LOST).await;
+    restore_and_promote(&mut trio, &backup).await;
+    drop_slots(&trio.postgres).await;
+    trio.postgres.restart_with("max_wal_senders=1").await;
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn after_a_switchover_the_old_primary_has_the_wal_for_proof() {
+    let (primary, mut other) = servers(14).await;
+    let decoder = decoder_at(&hosts(&primary, &other), &[]);
+    let mut trio = follow(primary, decoder).await;
+    stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    other.wait_until_streamed_from(&trio.postgres).await;
+    trio.postgres.stop().await;
+    trio.promote(&mut other).await;
+    drop_slots(&trio.postgres).await;
+    other.follow(&trio.postgres).await;
+    let oldest = "(SELECT min(right(name, 16)) FROM pg_ls_waldir() WHERE length(name) = 24)";
+    let current = &trio.run("SELECT right(pg_walfile_name(pg_current_wal_lsn()), 16)").await[0];
+    wait_for("the WAL to be recycled", async || {
+        recycle_wal(&trio).await;
+        trio.run(&format!("SELECT WHERE {oldest} > '{current}'")).await.pop()
+    })
+    .await;
+
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.start();
+    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+/// The old primary does not return, and the decoder is too slow for the new one's first checkpoints.
+#[tokio::test]
+async fn under_a_running_decoder_the_standby_shows_it_before_it_is_promoted() {
+    let (primary, mut other) = servers(14).await;
+    let decoder = decoder_at(&hosts(&primary, &other), &[]);
+    let mut trio = follow(primary, decoder).await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    trio.postgres.stop().await;
+    wait_for_log(&trio.decoder, &format!("{} has the last commit", other.address)).await;
+    trio.decoder.pause();
+    trio.promote(&mut other).await;
+    drop_slots(&trio.postgres).await;
+    recycle_wal(&trio).await;
+
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.resume();
+    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+/// The decoder is paused only until the checkpoints are over. On a slow machine it leaves a landmark first.
 #[tokio::test]
 async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     let mut trio = Trio::start(ORDERS).await;
@@ -173,7 +251,8 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.resume();
     trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
-    assert_goes_on_answering(&trio).await;
+    expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::Sometimes, assert_goes_on_answering(&trio))
+        .await;
 }
 
 #[tokio::test]
@@ -219,6 +298,68 @@ async fn nor_does_a_slot_that_somebody_has_moved_on() {
     }
     trio.decoder.restart().await;
     trio.assert_returns("orders").await;
+}
+
+/// The stream goes four files of the WAL past the commit at once, and the decoder is stopped.
+async fn stop_the_decoder_far_past(trio: &mut Trio, commit: &str) {
+    let switches = "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal();".repeat(4);
+    stop_the_decoder_just_after(trio, &format!("BEGIN; {commit}; COMMIT; {switches}")).await;
+}
+
+/// After a restore, to two files past the place of the lost commit, which then goes.
+async fn move_the_slot_on(trio: &Trio) {
+    let advance = "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots";
+    trio.run("INSERT INTO orders VALUES (2, 'in its place')").await;
+    recycle_wal(trio).await;
+    for _ in 0..4 {
+        trio.run("SELECT pg_logical_emit_message(true, 'test', '')").await;
+        trio.run(advance).await;
+        trio.run("CHECKPOINT").await;
+    }
+    for _ in 0..2 {
+        recycle_wal(trio).await;
+    }
+}
+
+#[tokio::test]
+async fn nor_one_that_is_moved_to_before_the_next_landmark() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    stop_the_decoder_far_past(&mut trio, LOST).await;
+    put_back(&mut trio, &backup).await;
+    move_the_slot_on(&trio).await;
+    trio.decoder.restart().await;
+    assert_eq!(trio.read("SELECT note FROM orders").await, ["in its place"]);
+}
+
+#[tokio::test]
+async fn a_landmark_is_left_before_the_slot_lets_go_of_the_last_commit() {
+    let mut trio = Trio::start(ORDERS).await;
+    stop_the_decoder_far_past(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    drop_slots(&trio.postgres).await;
+    recycle_wal(&trio).await;
+    trio.postgres.restart().await;
+    let _job = begin_a_copy_behind_a_job(&mut trio).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+/// The slot is moved to just past the lost commit. On a slow machine a landmark follows that.
+#[tokio::test]
+async fn nor_does_a_moved_slot_hide_a_restore_where_the_wal_cannot_be_read() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let other_work = "SELECT pg_logical_emit_message(true, 'test', repeat(' ', 2000000))";
+    stop_the_decoder_just_after(&mut trio, &format!("BEGIN; {LOST}; COMMIT; {other_work}")).await;
+    put_back(&mut trio, &backup).await;
+    trio.run("INSERT INTO orders VALUES (2, 'in its place')").await;
+    trio.run("SELECT pg_logical_emit_message(true, 'test', repeat(' ', 1000000))").await;
+    trio.postgres.restart_with("max_wal_senders=1").await;
+    trio.run("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots").await;
+    trio.run(other_work).await;
+    trio.decoder.restart().await;
+    let notes = trio.read("SELECT note FROM orders").await;
+    let is_right = async { assert_eq!(notes, ["in its place"]) };
+    expect_failure("moved-slot-hides-a-restore-with-no-wal-to-read", Shows::Sometimes, is_right).await;
 }
 
 /// Only a landmark rolls back.

@@ -4,10 +4,11 @@ use std::fs;
 
 use freshet_net::status::{Duty, NodeStatus};
 
-use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
+use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log, wait_for_row};
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::cluster::Site;
+use crate::harness::link::{Link, State};
 use crate::harness::{Node, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 
 const USERS: &str = "
@@ -267,6 +268,67 @@ async fn nor_does_the_cap_on_wal_end_that_wait() {
         output_of(freshet().args(["source", "remove", "--source", &trio.postgres.url()]));
         assert!(trio.run("SELECT FROM pg_replication_slots").await.is_empty());
     }
+}
+
+/// A host that never answers keeps the decoder between the steps of the cap.
+#[tokio::test]
+async fn nor_does_a_crash_in_the_middle_of_that() {
+    let postgres = source_with(USERS).await;
+    let silent = Link::to(&postgres.address).await;
+    silent.set(State::Reset);
+    let hosts = format!("{},{}", postgres.address, silent.address);
+    let mut decoder = decoder_at(&hosts, &[WAL[0], WAL[1], "--max-source-wal=20MB", SECRETS[1]]);
+    decoder.restart().await;
+    decoder.wipe();
+    decoder.flags.pop();
+    let source = postgres.connect().await;
+    for _ in 0..3 {
+        sql(&source, "SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal()").await;
+    }
+    silent.set(State::Cut);
+    decoder.start();
+    let is_dropped = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE restart_lsn IS NOT NULL)";
+    wait_for_row(&source, is_dropped).await;
+    decoder.kill();
+    silent.set(State::Reset);
+    decoder.start();
+    complaint_of(&decoder, "source remove").await;
+}
+
+#[tokio::test]
+async fn an_old_disk_that_finds_no_slot_and_no_replica_does_not_trust_its_flags() {
+    let mut trio = Trio::start_with(&USERS.replace("hunter", "open"), &PGOUTPUT).await;
+    let (old_disk, forgetful) = (snapshot_disk(&mut trio.decoder), trio.decoder.flags.clone());
+    trio.decoder.flags.push(SECRETS[1].into());
+    trio.decoder.restart().await;
+    trio.wait_on_source("obj_description(oid, 'pg_publication') ~ 'kept off' FROM pg_publication").await;
+    trio.run("INSERT INTO audit VALUES (2, 'hunter-2')").await;
+    trio.decoder.kill();
+    trio.replica.wipe();
+    drop_slots(&trio.postgres).await;
+    trio.decoder.flags = forgetful;
+    put_back(&mut trio.decoder, old_disk);
+    trio.decoder.start();
+    complaint_of(&trio.decoder, "source remove").await;
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn a_first_start_that_is_killed_as_it_makes_its_publication_needs_nobody() {
+    let tables: String = (0..20).map(|table| format!("CREATE TABLE t{table} (id int PRIMARY KEY);")).collect();
+    let postgres = source_with(&format!("{USERS} {tables}")).await;
+    let source = postgres.connect().await;
+    let mut decoder = decoder_at(&postgres.address, &[PGOUTPUT[0], PGOUTPUT[1], SECRETS[0]]);
+    decoder.start();
+    sql(
+        &source,
+        "DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_publication) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$",
+    )
+    .await;
+    decoder.kill();
+    decoder.start();
+    let has_complained = |it: &NodeStatus| it.cause.iter().any(|cause| cause.contains("source remove"));
+    assert!(decoder.wait_until("is ready", |it| it.ready || has_complained(it)).await.ready);
 }
 
 #[tokio::test]

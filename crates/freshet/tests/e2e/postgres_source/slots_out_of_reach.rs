@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 use super::promises::{PGOUTPUT, allow_for, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, output_of, sql, wait_for, within};
+use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for, within};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
@@ -60,6 +60,22 @@ async fn so_does_one_that_an_upgrade_has_carried_to_another_server_but_not_anoth
     pass_the_cap(&source).await;
     address.move_to(&strangers.postgres.address);
     assert!(!allow_for(4, wait_for_row(&source, HAS_NO_SLOT)).await);
+}
+
+#[tokio::test]
+async fn so_does_a_carried_slot_beside_a_given_publication() {
+    let schema = format!("{ORDERS} CREATE PUBLICATION reports FOR ALL TABLES");
+    let (old, upgraded) = (source_with(&schema).await, source_with(&schema).await);
+    let address = Link::to(&old.address).await;
+    let mut decoder = decoder_at(&address.address, &[&CAPPED[..], &["--publication", "reports"]].concat());
+    decoder.restart().await;
+    let source = upgraded.connect().await;
+    sql(&source, "SELECT pg_create_logical_replication_slot('freshet', 'pgoutput')").await;
+    pass_the_cap(&source).await;
+    address.move_to(&upgraded.address);
+    wait_for_log(&decoder, "it is not the database").await;
+    let capped = within(4, "the slot to go", wait_for_row(&source, HAS_NO_SLOT));
+    expect_failure("upgrade-carries-a-nameless-slot-past-the-cap", Shows::Always, capped).await;
 }
 
 #[tokio::test]

@@ -197,7 +197,7 @@ impl Cluster<'_> {
         let are_all = |kinds: &[Upheaval]| upheavals.iter().all(|upheaval| kinds.contains(upheaval));
         if are_all(&[Reconnect, Restart, LossOfSlot, Switchover]) {
             assert_eq!(losses, 0, "nothing was lost");
-            let is_unprovable = !has_kept_wal && (upheavals.len() > 1 || upheavals == [Switchover]);
+            let is_unprovable = !has_kept_wal && upheavals.len() > 1;
             assert!(doubts == 0 || is_unprovable, "the replicas should have gone on answering");
         }
         if are_all(&[Reconnect, Restart]) {
