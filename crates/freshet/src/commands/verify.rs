@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value = "60s")]
     wait: humantime::Duration,
 
-    /// Succeed even if some tables are set aside or being copied. They are still named
+    /// Succeed even if some tables are set aside, being copied or unreadable. They are still named
     #[arg(long)]
     allow_skipped: bool,
 

@@ -1,5 +1,6 @@
 //! One node that is being asked what it holds. The other end is [`freshet_stream::verify`].
 
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -18,6 +19,16 @@ pub struct CheckedNode {
     pub earliest: Lsn,
     /// As of the commit that it shows.
     pub tables: Vec<Table>,
+}
+
+/// Why a decoder cannot read a table, although that is streaming. It can still be asked about the others.
+#[derive(Debug)]
+pub struct Unreadable(pub String);
+
+impl fmt::Display for Unreadable {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
 }
 
 impl CheckedNode {
@@ -60,6 +71,9 @@ impl CheckedNode {
         let [start, end] = [&span.start, &span.end].map(|border| border.as_ref().map(|border| border.key.clone()));
         match self.ask(Message::Sum(Sum { table, start: start.unwrap_or_default(), end, rows_max })).await? {
             Message::Summed(summed) => Ok(summed),
+            Message::Tables(unfit) if unfit.len() == 1 => {
+                bail!(Unreadable(unfit[0].state.reason().unwrap_or_default().to_owned()))
+            }
             other => bail!(Broken::unexpected(&other)),
         }
     }

@@ -15,7 +15,7 @@ mod report;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use checked_node::CheckedNode;
+use checked_node::{CheckedNode, Unreadable};
 use freshet_env::Env;
 use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::peer::{Border, Summed};
@@ -152,7 +152,10 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
             continue;
         }
         replicas.iter_mut().for_each(|replica| replica.divisions_left = divisions);
-        tables.push(compare(&mut primary, &mut replicas, &table).await?);
+        match compare(&mut primary, &mut replicas, &table).await {
+            Ok(compared) => tables.push(compared),
+            Err(error) => skipped.push(SkippedTable::unreadable(&table, error.downcast::<Unreadable>()?.0)),
+        }
     }
     let replicas = replicas.into_iter().map(|it| it.report).collect();
     Ok(Report { commit: at.to_string(), tables, skipped, replicas, is_behind_postgres: reads_postgres(source) })

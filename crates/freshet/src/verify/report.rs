@@ -22,7 +22,7 @@ pub struct Report {
     pub is_behind_postgres: bool,
 }
 
-/// One that is not streaming, so that replicas do not claim to have its rows.
+/// One that is not streaming, so that replicas do not claim to have its rows, or one with a row that they cannot read.
 #[derive(Serialize)]
 pub struct SkippedTable {
     name: String,
@@ -33,6 +33,10 @@ pub struct SkippedTable {
 impl SkippedTable {
     pub(super) fn new(Table { name, state, .. }: &Table) -> SkippedTable {
         SkippedTable { name: name.clone(), state: state.name(), reason: state.reason().map(str::to_owned) }
+    }
+
+    pub(super) fn unreadable(table: &Table, reason: String) -> SkippedTable {
+        SkippedTable { name: table.name.clone(), state: "unreadable", reason: Some(reason) }
     }
 }
 

@@ -4,12 +4,13 @@
 //! It cannot show a commit of the asker's choosing. Only the snapshot of a new slot is known to be a prefix of the
 //! WAL, so it makes one, and answers `VerifyAt` with the position that matches, and then the tables.
 //!
-//! And it sums each table whole, since the source does not sort keys as we do.
+//! And it sums each table whole, since the source does not sort keys as we do. If updates have grown one of its rows
+//! beyond what a replica reads, the answer is not a sum but that table alone, with the state that a copy would give it.
 
-use freshet_net::peer::{Broken, Link, Message, Summed};
+use freshet_net::peer::{Broken, Link, Message};
 use freshet_stream::verify::{PATIENCE, add_row};
 use freshet_types::change::positioned;
-use freshet_types::{Lsn, Table, Type};
+use freshet_types::{Lsn, Table, TableState, Type};
 
 use super::Node;
 use crate::source::Connection;
@@ -41,8 +42,8 @@ impl Node {
                 Message::Sum(asked) if asked.table < tables.len() => &tables[asked.table],
                 other => return Err(Broken::unexpected(&other)),
             };
-            let summed = unless_hung_up(link, self.sum(&snapshot, &catalog, table)).await?;
-            link.sender.send(&Message::Summed(summed)).await?;
+            let answer = unless_hung_up(link, self.sum(&snapshot, &catalog, table)).await?;
+            link.sender.send(&answer).await?;
         }
     }
 
@@ -65,7 +66,7 @@ impl Node {
         SlotSnapshot { snapshot, source, .. }: &SlotSnapshot,
         catalog: &Catalog,
         table: &Table,
-    ) -> Result<Summed> {
+    ) -> Result<Message> {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
         let targets = with_rows.clone().map(|it| Target::new(it.id, it.schema.clone())).collect();
         let mut copier = Copier::start(&self.shell.env, source, snapshot, targets, READERS);
@@ -76,7 +77,12 @@ impl Node {
                 Copied::Rows(run) => positioned(Lsn::ZERO, &run.unpack()?).try_for_each(|change| {
                     change.and_then(|(_, change)| add_row(&mut summed, table, (change.key, change.row), &mut scratch))
                 })?,
-                Copied::Failed(_, Failure::Altered(reason) | Failure::Unfit(Obstacle { reason, .. })) => {
+                Copied::Failed(_, Failure::Unfit(Obstacle { reason, remedy })) => {
+                    let mut table = table.clone();
+                    table.state = TableState::SetAside { reason, remedy };
+                    return Ok(Message::Tables(vec![table]));
+                }
+                Copied::Failed(_, Failure::Altered(reason)) => {
                     return Err(Interruption::Reconnect(format!("cannot read table {}: {reason}", table.name)));
                 }
                 Copied::Done => break,
@@ -85,7 +91,7 @@ impl Node {
         for it in with_rows {
             check_types(source, &it.schema).await?;
         }
-        Ok(summed)
+        Ok(Message::Summed(summed))
     }
 }
 

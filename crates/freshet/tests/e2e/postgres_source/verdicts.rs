@@ -28,6 +28,28 @@ async fn verify_names_a_table_that_it_could_not_compare() {
     assert_eq!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["skipped"][0]["name"], "orders");
 }
 
+#[tokio::test]
+async fn verify_compares_the_other_tables_beside_a_row_that_has_grown_too_large() {
+    let grown = "CREATE TABLE grown (id int PRIMARY KEY, a text, b text); INSERT INTO grown VALUES (1)";
+    let trio = Trio::start_with(&format!("{grown}; {ORDERS} INSERT INTO orders VALUES (1)"), &PGOUTPUT).await;
+    trio.catch_up(&trio.replica).await;
+    for column in ["a", "b"] {
+        trio.run(&format!("UPDATE grown SET {column} = repeat('x', 9000000)")).await;
+    }
+    let verify = async |flags: &[&str]| verify_nodes([&trio.decoder, &trio.replica], flags).await;
+    let (passed, report) = verify(&[]).await;
+    assert_mentions(
+        &report,
+        &["grown was skipped: unreadable, because one row takes", "orders", "agrees in the other"],
+    );
+    assert!(!passed, "{report}");
+    assert!(verify(&["--allow-skipped"]).await.0);
+
+    trio.run("UPDATE grown SET a = NULL").await;
+    let (passed, report) = verify(&[]).await;
+    assert!(passed, "{report}");
+}
+
 /// Replicas never show a `regclass`, so no answer of theirs is wrong.
 #[tokio::test]
 async fn verify_finds_no_fault_when_the_table_that_a_regclass_names_is_renamed() {
