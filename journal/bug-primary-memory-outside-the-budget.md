@@ -12,7 +12,7 @@
     One statement at a time waits for more; others drop what they have, and begin again. A list of keys that does not fit becomes the range that it spans.
   - An upsert asks its transaction whether it has written a key, so it remembers none, and takes any number of rows in any order.
   - A lock weighs its key. A file's index counts towards its size, and no part of it is pinned below the first level.
-  - A voter frees blocks of 5 MB at once. After a value that outweighs a memtable, bulk writers wait up to 5 s for flushes and compactions, and a follower stages one such run at a time.
+  - A voter frees blocks of 5 MB at once ([now of 2 MB](bug-freed-wide-rows-stay-in-every-arena.md)). After a value that outweighs a memtable, bulk writers wait up to 5 s for flushes and compactions, and a follower stages one such run at a time.
 - **Test:** `writes_with_large_subqueries_fit_a_primary` in `crates/freshet/tests/e2e/statement_memory.rs`, and those in `session_memory.rs` beside it. All failed without the fix.
 - **Cost:** With 256MB, sets of over about 720,000 integers get `53200`, and so do savepoints beyond 36 MB. An upsert out of key order looks each conflicting row up once more.
   Rows of over 5 MB are written more slowly, since their pages are fetched anew each time: of 7 MB, two or three times. Where the store is small they also wait for it, on replicas too.

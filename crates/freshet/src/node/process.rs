@@ -5,7 +5,7 @@ use std::{hint, panic, process, thread};
 use tikv_jemalloc_ctl::background_thread;
 
 /// From this size on, by `.cargo/config.toml`, the allocator serves blocks from an arena of their own.
-const HUGE_BYTES: usize = 5 << 20;
+const HUGE_BYTES: usize = 2 << 20;
 
 /// A panic on one of these costs a client its connection or its query, and nothing more.
 const EXPENDABLE_THREADS: [&str; 2] = ["session", "report"];
