@@ -13,5 +13,5 @@
   The first form of the fix copied values until it reached the limit, and the former test once passed its budget by 3%.
 - **Peak:** 216 MiB for a row of 450 MB, and 288 for one of 1,800 MB, of 768 MB. The query added nothing to either.
 - **Cost:** A row of several long values is walked twice. A row a little over 16 MB, which used to be read, is refused, and so is any scan that meets it. Its table is not
-  set aside, so `freshet status` does not name it. The first readers of a row that has grown wide from ordinary versions have
-  reserved nothing for it, and each holds up to twice 16 MB.
+  set aside, so `freshet status` does not name it. A dropped column's value counts until the row is next updated.
+  [Its first readers](bug-first-readers-of-a-grown-row.md) and [`verify`](bug-verify-stops-at-a-grown-row.md) needed fixes of their own.

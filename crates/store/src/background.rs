@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
 use freshet_types::Fault;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::engine::Engine;
 use crate::shared::{Shared, TaskAccess};
@@ -68,8 +68,12 @@ async fn keep_flushing(access: TaskAccess) -> Result<(), Fault> {
 }
 
 async fn keep_vacuuming(access: TaskAccess, permit: Arc<tokio::sync::Semaphore>) -> Result<(), Fault> {
+    let call = access.with(|shared| Ok(shared.metadata.lock().vacuum_call.clone()))?;
     loop {
-        sleep(access.with(|shared| Ok(shared.engine.vacuum_pause()))?).await;
+        if timeout(access.with(|shared| Ok(shared.engine.vacuum_pause()))?, call.notified()).await.is_ok() {
+            // A transaction is retired only once no crash can undo its end.
+            access.with(|shared| shared.flush().or_else(Fault::unless_full_disk))?;
+        }
         let _permit = permit.acquire().await;
         vacuum::vacuum(&access).await?;
     }

@@ -53,7 +53,7 @@ pub fn whole_row(shared: &Shared, versions: &mut VersionCursor, lsn: Lsn) -> Res
         versions.cursor.seek(target.bytes());
         assembled = assemble(&mut versions, lsn, true)?;
     }
-    // Only now is it known to be wide, so that later readers wait for memory. This one can do without that being noted.
+    // Its writers could only guess its weight, which later readers wait for. This one can do without that being noted.
     let note_wide = |bytes| {
         let (table, key) = (layout::table_of(target.prefix()), &target.prefix()[TABLE_BYTES..]);
         table.inspect(|&table| _ = shared.metadata_writer().note_wide(table, key, bytes));

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use freshet_types::{Fault, History, KeyRange, Lsn, Progress, RecoveryPoint, TableId, Xid};
 use parking_lot::MutexGuard;
+use tokio::sync::Notify;
 
 use crate::engine::{Batch, Engine};
 use crate::estimate::GarbageEstimate;
@@ -27,6 +28,8 @@ use crate::visibility::Visibility;
 const ENTRY_BYTES: usize = 1024;
 const ESTIMATE_BYTES: usize = 256;
 const CUT_BYTES: usize = 64;
+/// Each time that transactions have ended whose entries take this much, the vacuum is called at once.
+const ENDED_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Metadata {
@@ -34,6 +37,9 @@ pub struct Metadata {
     pub waiting_bytes_max: Option<u64>,
     /// They took more, when that was last looked at.
     pub is_crowded: bool,
+    /// What the entries take of those that have ended since the vacuum was last called.
+    pub ended_bytes: u64,
+    pub vacuum_call: Arc<Notify>,
     pub staged_below: Lsn,
     pub history: History,
     pub announced: Lsn,
@@ -86,7 +92,18 @@ impl<'a> MetadataWriter<'a> {
         self.engine.write(Key::Status(xid).set(&status))?;
         self.summary(xid);
         self.change_transactions(|transactions| transactions.entry(xid).status = status);
+        if status != TransactionStatus::Open {
+            self.note_end(xid);
+        }
         Ok(())
+    }
+
+    fn note_end(&mut self, xid: Xid) {
+        self.metadata.ended_bytes += entry_bytes(&self.transactions.entries[&xid], &self.metadata.summaries[&xid]);
+        if self.metadata.ended_bytes >= ENDED_BYTES_MAX {
+            self.metadata.ended_bytes = 0;
+            self.metadata.vacuum_call.notify_one();
+        }
     }
 
     pub fn begin(&mut self, xid: Xid) -> Result<(), Fault> {
@@ -254,10 +271,7 @@ impl<'a> MetadataWriter<'a> {
     fn note_crowding(&mut self, bounds: &Bounds) {
         let waiting =
             self.transactions(bounds).filter(|(xid, it, _, is_settled)| !is_settled && only_waits(*xid, it, bounds));
-        let bytes = waiting.map(|(_, transaction, summary, _)| {
-            let estimates = summary.estimates.values().map(|estimate| ESTIMATE_BYTES + estimate.key_bytes());
-            (ENTRY_BYTES + CUT_BYTES * transaction.cuts.len() + estimates.sum::<usize>()) as u64
-        });
+        let bytes = waiting.map(|(_, transaction, summary, _)| entry_bytes(transaction, summary));
         self.metadata.is_crowded = self.metadata.waiting_bytes_max.is_some_and(|max| bytes.sum::<u64>() > max);
     }
 
@@ -394,6 +408,11 @@ impl<'a> MetadataWriter<'a> {
         }
         Ok(retiring.into_iter().chain(std::mem::take(&mut self.metadata.left_over)).collect())
     }
+}
+
+fn entry_bytes(transaction: &Transaction, summary: &WriteSummary) -> u64 {
+    let estimates = summary.estimates.values().map(|estimate| ESTIMATE_BYTES + estimate.key_bytes());
+    (ENTRY_BYTES + CUT_BYTES * transaction.cuts.len() + estimates.sum::<usize>()) as u64
 }
 
 /// Whether it has committed for good, with no write in flight, and no snapshot was taken while it was open.

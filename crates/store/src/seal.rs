@@ -13,7 +13,7 @@ use crate::cuts::CutLookup;
 use crate::estimate::add_to_estimate;
 use crate::layout::{COPIED_POSITION, Origin};
 use crate::segments::{Edit, fits_in_segment};
-use crate::writer::VersionWriter;
+use crate::writer::{VersionWriter, note_if_wide};
 
 /// Less of one table than this part of a segment is not worth a file.
 const SMALLEST_SHARE: u64 = 64;
@@ -34,6 +34,7 @@ impl Store {
             }
             add_to_estimate(&mut estimates, &change, xid.0);
             if manifest.segment_bytes > 0 && fits_in_segment(table, op, row) {
+                note_if_wide(shared, &change)?;
                 let position = if op == Op::Copied { COPIED_POSITION } else { position };
                 let head = Head { key, position, origin: Origin::Staged(xid), op };
                 tables.entry(table).or_default().push(Version { head, row });

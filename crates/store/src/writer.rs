@@ -2,6 +2,7 @@
 
 use std::mem::replace;
 
+use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::partial::PartialRow;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, Fault, Lsn, Malformed, Op};
@@ -36,9 +37,7 @@ impl VersionWriter<'_> {
         if change.table == SYSTEM {
             return Err(Malformed("a change names a reserved table").into());
         }
-        if change.row.len() > ORDINARY_ROW_BYTES_MAX {
-            self.shared.metadata_writer().note_wide(change.table, change.key, change.row.len())?;
-        }
+        note_if_wide(self.shared, change)?;
         if self.batch.bytes() >= BATCH_BYTES {
             replace(self, VersionWriter::new(self.shared, BATCH_BYTES)).finish()?;
         }
@@ -69,4 +68,21 @@ impl VersionWriter<'_> {
         let mut batches = [self.batch, self.moves].into_iter().filter(|batch| !batch.is_empty());
         batches.try_for_each(|batch| self.shared.engine.write(batch))
     }
+}
+
+/// Comes before the change is written, so that the row's very first reader waits for memory.
+///
+/// Writes are blind, so each value that an update leaves unchanged is taken to weigh what the update does. The `n`th value
+/// to be set leaves `n - 1` unchanged. So in whatever order they are written, a row of `n` long values is at most
+/// `1 + 1/2 + ... + 1/n` times the highest guess. Whoever [reads](crate::combine) it notes what it really weighs.
+#[inline]
+pub fn note_if_wide(shared: &Shared, &Change { op, table, key, row }: &Change) -> Result<(), Fault> {
+    let row_bytes = match op {
+        Op::Partial | Op::Moved => {
+            let unchanged = PartialRow::decode(op, row).unwrap_or_default().unchanged.len();
+            (row.len() * (1 + unchanged)).min(ROW_BYTES_MAX)
+        }
+        _ => row.len(),
+    };
+    if row_bytes > ORDINARY_ROW_BYTES_MAX { shared.metadata_writer().note_wide(table, key, row_bytes) } else { Ok(()) }
 }

@@ -76,12 +76,18 @@ impl RowAssembler {
         if !self.lacking.iter().any(is_supplied) {
             return Ok(());
         }
-        let (mut fields, values) = (fields_of(&self.row)?, fields_of(earlier.row)?);
+        let (mut lengths, values) =
+            (Vec::from_iter(fields_of(&self.row)?.iter().map(|it| it.len())), fields_of(earlier.row)?);
+        // In place, since a copy for each of many versions would leave the allocator with many times the row.
         for place in self.lacking.extract_if(.., |place| is_supplied(place)) {
-            let (field, value) = fields.get_mut(place).zip(values.get(place)).ok_or(NO_SUCH_COLUMN)?;
-            *field = value;
+            let (&length, value) = lengths.get(place).zip(values.get(place)).ok_or(NO_SUCH_COLUMN)?;
+            let (start, end) = (lengths[..place].iter().sum::<usize>(), self.row.len());
+            self.row.resize(end + value.len(), 0);
+            self.row.copy_within(start + length..end, start + value.len());
+            self.row[start..][..value.len()].copy_from_slice(value);
+            self.row.truncate(end + value.len() - length);
+            lengths[place] = value.len();
         }
-        self.row = fields.concat();
         Ok(())
     }
 

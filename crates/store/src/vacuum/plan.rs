@@ -164,6 +164,13 @@ fn run_bytes(pieces: &[Arc<Piece>]) -> BTreeMap<Run, u64> {
     runs
 }
 
+/// The small pieces, if there are many. Those of a run of several have been merged already, and are as large as they can be.
+pub fn pieces_to_join(mut pieces: Vec<Arc<Piece>>, segment_bytes: u64) -> Option<Vec<Arc<Piece>>> {
+    let runs = run_bytes(&pieces);
+    pieces.retain(|piece| piece.bytes() < segment_bytes / SMALL_SHARE && runs[&piece.run] == piece.bytes());
+    (pieces.len() >= 2 * SMALL_IN_A_ROW).then_some(pieces)
+}
+
 /// If more than `depth_max` runs overlap somewhere, the pieces of the smallest of them, of at most `runs_max` runs.
 /// The largest run is never among them. All are in the order of their first keys.
 pub fn pieces_to_merge(pieces: &[Arc<Piece>], depth_max: usize, runs_max: usize) -> Option<Vec<Arc<Piece>>> {

@@ -75,6 +75,9 @@ impl Tending<'_> {
         self.access.with(|shared| self.drop_aborted(shared))?;
         for group in Vec::from_iter(self.groups()?.into_keys()) {
             self.merge_to_depth(group, self.depth_max).await?;
+            if let Some(xid) = group {
+                self.join_small(xid).await?;
+            }
         }
         let may_fold = !is_being_copied && self.trim().await?;
         let ranges = if may_fold { self.access.with(|shared| self.ranges_to_fold(shared))? } else { Vec::new() };
@@ -194,6 +197,13 @@ impl Tending<'_> {
             self.rewrite(self.merging(group, inputs)).await?;
         }
         Ok(())
+    }
+
+    /// Each segment takes memory however small it is, and a job that is slow, or writes many tables, seals small ones.
+    async fn join_small(&self, xid: Xid) -> Result<(), Fault> {
+        let segment_bytes = self.access.with(|shared| Ok(shared.engine.manifest.segment_bytes))?;
+        let Some(inputs) = plan::pieces_to_join(self.group(Some(xid))?, segment_bytes) else { return Ok(()) };
+        self.rewrite(self.merging(Some(xid), inputs)).await
     }
 
     fn merging(&self, group: Option<Xid>, inputs: Vec<Arc<Piece>>) -> Rewrite {

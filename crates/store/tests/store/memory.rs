@@ -1,10 +1,12 @@
 //! However little memory a store has, and whatever shape its jobs have, it shows the same rows.
 
+use std::time::Duration;
+
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::database::View;
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
-use freshet_types::{Change, KeyRange, Op, SqlState};
+use freshet_types::{Change, KeyRange, Op, SqlState, TableId};
 use rand::prelude::*;
 
 use crate::history::{History, ORDERS, insert, rows, update};
@@ -171,5 +173,63 @@ fn a_row_that_has_grown_too_large_is_refused_and_can_be_moved_and_shortened_agai
         assert!(get(&history, 2).unwrap() == Some(row(&[1, 2])));
         assert_eq!(history.versions(ORDERS), 1 + 3, "the move has let go of the old key");
         assert!(rig::scan(&history.store.snapshot(), ORDERS, &KeyRange::default())[0] == (key(2), row(&[1, 2])));
+    });
+}
+
+#[test]
+fn a_row_that_grows_in_ordinary_steps_is_known_to_be_wide_before_anyone_reads_it() {
+    const COLUMNS: usize = 8;
+    let step = |number, place: usize, value_bytes: usize| {
+        let (mut row, mut bytes, mut changes) = (Vec::new(), Vec::new(), Vec::new());
+        (0..place).for_each(|_| Field::Null.encode(&mut row));
+        Field::Text(&vec![b'x'; value_bytes]).encode(&mut row);
+        let op = PartialRow { old_key: None, unchanged: (0..place).collect(), row: &row }.encode(&mut bytes);
+        Change { op, table: ORDERS, key: &key(number), row: &bytes }.encode(&mut changes);
+        changes
+    };
+    on_both_engines(async |rig| {
+        let mut history = History::new(rig.with_segments(SEGMENT_BYTES).create());
+        let xid = history.begin();
+        for place in 0..COLUMNS {
+            history.small([step(1, place, 100_000), step(3, place, 10_000)].concat());
+            history.seal(xid, step(2, place, 100_000));
+        }
+        let noted = [1, 2, 3].map(|number| history.store.wide_rows().map_or(0, |it| it.at(ORDERS, &key(number))));
+        assert!(noted[0] >= COLUMNS * 100_000 && noted[1] >= COLUMNS * 100_000 && noted[2] == 0, "{noted:?}");
+    });
+}
+
+#[test]
+fn the_small_segments_of_an_open_job_are_joined() {
+    on_both_engines(async |rig| {
+        let (rig, row) = (rig.with_segments(SEGMENT_BYTES), "x".repeat(200));
+        let mut history = History::new(rig.create());
+        let xid = history.begin();
+        let parts = Vec::from_iter((0..200).map(|number| history.seal(xid, insert(number..number + 1, &row))));
+        history.collect().await;
+        let files = rig.env().disk.list(&rig.path("store")).unwrap();
+        let segments = files.iter().filter(|name| name.starts_with("segment-")).count();
+        assert!((1..20).contains(&segments), "{segments} segments");
+        history.cut(xid, parts[150]);
+        history.commit(xid);
+        assert_eq!(history.rows(), vec![row; 150]);
+    });
+}
+
+#[test]
+fn heavy_entries_do_not_pile_up_while_the_vacuum_rests() {
+    rig::simulated(1, async |rig| {
+        let mut history = History::new(rig.create());
+        for number in 0..200 {
+            let (xid, mut changes) = (history.begin(), Vec::new());
+            for table in (0..100).map(|table| TableId(ORDERS.0 + table)) {
+                Change { op: Op::Insert, table, key: &[number; 2000], row: b"row" }.encode(&mut changes);
+            }
+            history.stage(xid, changes);
+            history.commit(xid);
+            // A simulated vacuum takes up to 20 ms over each transaction, and rests for up to 60 of these.
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            assert!(history.store.status().transactions <= 20);
+        }
     });
 }

@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
+use futures::future::join_all;
 use rand::RngCore;
 use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, WAL, assert_fits, follow, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{Node, Postgres, Shows, expect_failure, rows_or_refusal, sql, take_turn, wait_for};
 
 fn with_memory(read: [&'static str; 2], memory: &'static str) -> Vec<&'static str> {
     [read, ["--memory", memory]].concat()
@@ -44,6 +45,24 @@ async fn a_replica_fits_beside_a_row_that_grows_a_column_at_a_time() {
     }
     let _answer = trio.replica.connect().await.simple_query("SELECT id FROM t WHERE id = 1").await;
     assert_fits(&trio.replica, async {}).await;
+}
+
+#[tokio::test]
+async fn a_replica_fits_the_first_readers_of_a_row_that_has_grown_wide_in_small_steps() {
+    let _turn = take_turn().await;
+    let columns: String = (0..24).map(|n| format!(", c{n} text")).collect();
+    let trio =
+        with_small_replica(&format!("CREATE TABLE t (id int PRIMARY KEY {columns}); INSERT INTO t VALUES (1)")).await;
+    trio.catch_up(&trio.replica).await;
+    for n in 0..24 {
+        trio.run(&format!("UPDATE t SET c{n} = repeat('x', 250000)")).await;
+    }
+    trio.catch_up(&trio.replica).await;
+    let readers = join_all((0..40).map(|_| trio.replica.connect())).await;
+    let reads = readers.iter().map(async |reader| {
+        assert_eq!(rows_or_refusal(reader, "SELECT length(c3) FROM t WHERE id = 1").await.unwrap(), ["250000"]);
+    });
+    trio.replica.watch_memory().await.during(join_all(reads)).await;
 }
 
 #[tokio::test]
