@@ -69,7 +69,8 @@ impl Node {
     ) -> Result<Message> {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
         let targets = with_rows.clone().map(|it| Target::new(it.id, it.schema.clone())).collect();
-        let mut copier = Copier::start(&self.shell.env, source, snapshot, targets, READERS);
+        let share_bytes = self.status.budget.share_bytes;
+        let mut copier = Copier::start(&self.shell.env, source, snapshot, targets, READERS, share_bytes);
         let (mut summed, mut scratch) = Default::default();
         loop {
             match copier.next().await? {

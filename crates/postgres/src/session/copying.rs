@@ -110,7 +110,7 @@ async fn copy_tables(
     let readable = tables.values().filter(|table| table.rows == Rows::Current && table.schema.file.is_some());
     let targets = readable.map(|table| Target::new(table.id, table.schema.clone())).collect();
 
-    let mut copier = Copier::start(env, source, &snapshot, targets, READERS);
+    let mut copier = Copier::start(env, source, &snapshot, targets, READERS, status.budget.share_bytes);
     let (xid, mut progress) = (log.begin(), CopyProgress { copied_bytes: 0, total_bytes: 0 });
     loop {
         *status.phase.lock() = Phase::Copying(progress);

@@ -213,7 +213,8 @@ impl<'a> TableCopies<'a> {
             return false;
         };
         let schema = translator.log.catalog().tables[&oid].schema.clone();
-        let copier = Copier::start(self.env, self.source, &name, vec![Target::new(id, schema)], READERS);
+        let (targets, share_bytes) = (vec![Target::new(id, schema)], translator.budget.share_bytes);
+        let copier = Copier::start(self.env, self.source, &name, targets, READERS, share_bytes);
         let stage = Stage::Reading { copier, snapshot_holder };
         self.waiting.remove(&oid);
         self.running.insert(oid, Running { id, began: Instant::now(), is_large, stage });

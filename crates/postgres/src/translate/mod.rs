@@ -102,7 +102,7 @@ pub struct Translator {
     current: Option<(Transaction, bool)>,
     /// The other streamed ones.
     streams: FxHashMap<SourceXid, Transaction>,
-    budget: Budget,
+    pub budget: Budget,
     scales: Scales,
     races: Races,
     statuses: XactStatuses,

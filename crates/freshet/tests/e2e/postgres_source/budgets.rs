@@ -276,6 +276,29 @@ async fn a_decoder_fits_as_it_copies_rows_of_15_mb() {
 }
 
 #[tokio::test]
+async fn a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb() {
+    let _turn = take_turn().await;
+    let (postgres, mut file) = (source_with("").await, vec![0; 1_000_000]);
+    rand::rng().fill_bytes(&mut file);
+    let source = postgres.connect().await;
+    for n in 0..4 {
+        sql(&source, &format!("CREATE TABLE files{n} (id int PRIMARY KEY, body bytea)")).await;
+        source.execute(&format!("INSERT INTO files{n} SELECT generate_series(1, 20), $1"), &[&file]).await.unwrap();
+    }
+    let mut decoder = decoder_at(&postgres.address, &with_memory(PGOUTPUT, "64MB"));
+    decoder.start();
+    decoder.wait_until("has copied", |status| status.totals.base_backups == 1).await;
+    let fits = assert_fits(&decoder, async {});
+    expect_failure("copying-wide-rows-exceeds-least-memory", Shows::Sometimes, fits).await;
+
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    for n in 0..4 {
+        let all = format!("SELECT count(*), sum(id), sum(length(body)) FROM files{n}");
+        assert_eq!(sql(&trio.catch_up(&trio.replica).await, &all).await, ["20|210|20000000"]);
+    }
+}
+
+#[tokio::test]
 async fn a_replica_fits_while_a_large_enum_gains_labels() {
     let _turn = take_turn().await;
     let labels: Vec<_> = (0..10_000).map(|n| format!("'product-{n:05}-{}'", "x".repeat(45))).collect();

@@ -66,6 +66,8 @@ struct Piece {
 struct Work {
     source: Source,
     snapshot: String,
+    /// Of `--memory`.
+    share_bytes: usize,
     pieces: Mutex<VecDeque<Piece>>,
     copied: mpsc::Sender<Result<Copied>>,
 }
@@ -122,9 +124,17 @@ pub(crate) async fn export_snapshot(sql: &mut Connection) -> Result<(CopySnapsho
 }
 
 impl Copier {
-    pub fn start(env: &Env, source: &Source, snapshot: &str, targets: Vec<Target>, readers_max: usize) -> Copier {
+    pub fn start(
+        env: &Env,
+        source: &Source,
+        snapshot: &str,
+        targets: Vec<Target>,
+        readers_max: usize,
+        share_bytes: usize,
+    ) -> Copier {
         let (sender, copied) = mpsc::channel(RUNS_QUEUED_MAX);
-        let work = Work { source: source.clone(), snapshot: snapshot.into(), pieces: Mutex::default(), copied: sender };
+        let (source, snapshot) = (source.clone(), snapshot.into());
+        let work = Work { source, snapshot, share_bytes, pieces: Mutex::default(), copied: sender };
         let (spawner, work) = (env.clone(), Arc::new(work));
         let _task = env.spawn("copy", Priority::Bulk, async move {
             let outcome = copy(&spawner, &work, targets, readers_max).await;

@@ -30,11 +30,12 @@ use crate::translate::{Codec, Layout, RUN_BYTES, Scratch};
 use crate::{Interruption, Result};
 
 /// What a query should return. Its number of rows follows from those of the last.
-const ANSWER_BYTES: usize = 512 << 10;
+const ANSWER_BYTES_MAX: usize = 512 << 10;
 const ROWS_FIRST: usize = 16;
 /// If rows suddenly grow wide, those beyond this much are dropped, and asked for again.
-const KEPT_BYTES_MAX: usize = 4 * ANSWER_BYTES;
-const WIDE_ROW_BYTES: usize = KEPT_BYTES_MAX;
+const KEPT_BYTES_MAX: usize = 4 * ANSWER_BYTES_MAX;
+/// A row is wide if a share of `--memory` would not hold this many.
+const NARROW_ROWS_IN_SHARE: usize = 8;
 /// Ends a query that is slower than expected. One for a single row has no limit, so that each row is read at last.
 const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
 /// With the table locked, we must not wait for one of its indexes. Nor for the table, without a lookout.
@@ -71,6 +72,7 @@ struct Answer {
     changes: Vec<Vec<u8>>,
     is_cut_short: bool,
     has_met_lock: bool,
+    has_wide_row: bool,
     /// It was cut short at a wide row, for lack of the turn.
     has_met_wide_row: bool,
     /// If the reader lacked it, and it was free when a wide row came.
@@ -140,13 +142,13 @@ impl<'a> Reader<'a> {
                 drop(self.work.copied.reserve_many(RUNS_QUEUED_MAX).await);
             }
             drop(wide_turn);
-            if answer.has_met_wide_row || answer.bytes > WIDE_ROW_BYTES && answer.rows == limit {
+            if answer.has_met_wide_row || answer.has_wide_row && answer.rows == limit {
                 self.wide_turn = WIDE_TURN.acquire().await.ok();
             }
             if answer.rows < limit && !answer.is_cut_short {
                 return Ok(Ok(()));
             }
-            let fitting = answer.rows * ANSWER_BYTES / answer.bytes.max(1);
+            let fitting = answer.rows * ANSWER_BYTES_MAX.min(self.work.share_bytes / 2) / answer.bytes.max(1);
             let most = if answer.is_cut_short { limit / 2 } else { limit * 4 };
             self.limit = (
                 target.schema.oid,
@@ -202,8 +204,8 @@ impl<'a> Reader<'a> {
             currency::hold_for(table)
         );
         let mut answer = Answer::default();
-        let has_turn = self.wide_turn.is_some();
-        let wants = |answer: &mut Answer, bytes| answer.wants(bytes, has_turn);
+        let (share_bytes, has_turn) = (self.work.share_bytes, self.wide_turn.is_some());
+        let wants = |answer: &mut Answer, bytes| answer.wants(bytes, share_bytes, has_turn);
         let take = |answer: &mut Answer, tag, body: &[u8]| answer.take(target, tag, body, &mut self.scratch);
         let refusal = self.sql.attempt_choosing(&statements, &mut answer, wants, take).await;
         let refusal = match refusal {
@@ -235,9 +237,11 @@ impl<'a> Reader<'a> {
 }
 
 impl Answer {
-    fn wants(&mut self, row_bytes: usize, has_wide_turn: bool) -> bool {
-        self.is_cut_short |= self.bytes >= KEPT_BYTES_MAX;
-        if !self.is_cut_short && row_bytes > WIDE_ROW_BYTES && !has_wide_turn {
+    fn wants(&mut self, row_bytes: usize, share_bytes: usize, has_wide_turn: bool) -> bool {
+        self.is_cut_short |= self.bytes >= KEPT_BYTES_MAX.min(share_bytes);
+        let is_wide = !self.is_cut_short && row_bytes > share_bytes / NARROW_ROWS_IN_SHARE;
+        self.has_wide_row |= is_wide;
+        if is_wide && !has_wide_turn && self.wide_turn.is_none() {
             self.wide_turn = WIDE_TURN.try_acquire().ok();
             self.has_met_wide_row = self.wide_turn.is_none();
             self.is_cut_short = self.has_met_wide_row;
