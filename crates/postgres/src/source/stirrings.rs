@@ -1,12 +1,13 @@
 //! Tells whether an object may have been made and dropped between two readings. It leaves no row that we could see, but
-//! any session may count its own work, and two traces show there.
+//! any session may count its own work, and three traces show there.
 //!
 //! - A session remembers a relation, a function or an operator that it has looked for in vain, and forgets that whenever
 //!   it is told of a change to any of that kind. So we look for three that do not exist, and count whether that took a
 //!   search. As with [parents](super::parents), word of a change may have reached the reading before, so it counts for two.
-//! - A cast, a collation, a schema, or anything in a schema that is not temporary leaves an entry in an index, until a scan
-//!   has found it dead. A logical slot puts that off until we have read again. So we count the entries, and again once that
-//!   scan has been. One is made before its transaction commits, so after a new entry, the end of each transaction that was
+//! - A cast or a collation leaves an entry in an index, until a scan has found it dead. A logical slot puts that off until
+//!   we have read again. So it is a sign whenever a scan meets more entries than rows.
+//! - So does a schema, or anything in one that is not temporary, but dead ones are common. So we count the entries, and again once
+//!   our scan has been. One is made before its transaction commits, so after a new entry, the end of each transaction that was
 //!   open counts. A standby does not list those, so there every reading counts until the last of them has ended.
 //!
 //! Word of a relation alone is a [faint](Sign::Faint) sign, since `ANALYZE`, `VACUUM`, `TRUNCATE` and temporary tables send it
@@ -28,24 +29,21 @@ const OF_RELATIONS: &str = "pg_stat_get_xact_numscans('pg_class_tblspc_relfileno
 const OF_ROUTINES: &str = "pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)
     + pg_stat_get_xact_numscans('pg_operator_oprname_l_r_n_index'::regclass)";
 
-const INDEXES: [&str; 5] = [
-    "pg_cast_oid_index",
-    "pg_collation_oid_index",
-    "pg_type_typname_nsp_index",
-    "pg_depend_reference_index",
-    "pg_namespace_oid_index",
-];
+const RARE_INDEXES: [&str; 2] = ["pg_cast_oid_index", "pg_collation_oid_index"];
+const RARE_SCAN: &str =
+    "(SELECT count(*) FROM pg_cast WHERE oid >= 16384) + (SELECT count(*) FROM pg_collation WHERE oid >= 16384)";
+
+const INDEXES: [&str; 3] = ["pg_type_typname_nsp_index", "pg_depend_reference_index", "pg_namespace_oid_index"];
 /// Of those indexes. Nothing depends on `pg_catalog`, so its types are counted apart.
-const SCAN: &str = "(SELECT count(*) FROM pg_cast WHERE oid >= 16384)
-    + (SELECT count(*) FROM pg_collation WHERE oid >= 16384)
-    + (SELECT count(*) FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace)
+const SCAN: &str = "(SELECT count(*) FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace)
     + (SELECT sum((SELECT count(*) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = schema.oid))::int8
        FROM pg_namespace AS schema WHERE oid >= 'pg_catalog'::regnamespace AND nspname !~ '^pg_(toast_)?temp')";
 
 /// Whether there was one for the relation, and one for the function or the operator.
 pub(super) type Searches = (bool, bool);
-/// How many the first scan met, how many the second, the id of the next transaction, and on a standby that of the oldest.
-pub(super) type Entries = (u64, u64, u64, Option<u64>);
+/// Whether a cast or a collation has one and no row. Of the others, how many the first scan met and how many the second. Then
+/// the id of the next transaction, and on a standby that of the oldest.
+pub(super) type Entries = (bool, u64, u64, u64, Option<u64>);
 
 #[derive(Default)]
 pub(super) struct Stirrings {
@@ -60,7 +58,8 @@ pub(super) struct Stirrings {
 
 impl Stirrings {
     pub async fn start(sql: &mut Connection) -> Result<Stirrings> {
-        let met = INDEXES.map(|index| format!("pg_stat_get_xact_tuples_returned('{index}'::regclass)")).join(" + ");
+        let met_in = |index| format!("pg_stat_get_xact_tuples_returned('{index}'::regclass)");
+        let (met, rare_met) = (INDEXES.map(met_in).join(" + "), RARE_INDEXES.map(met_in).join(" + "));
         // The elements of an array are computed in order.
         let prepare = format!(
             "SET enable_indexscan = on;
@@ -71,11 +70,12 @@ impl Stirrings {
                  num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none')),
                  {OF_RELATIONS}, {OF_ROUTINES}
              ] AS counts OFFSET 0) AS looked;
-             PREPARE entries AS SELECT json_build_array(counts[3] - counts[1], counts[5] - counts[3], counts[6],
+             PREPARE entries AS SELECT json_build_array(
+                 counts[9] - counts[7] <> counts[8], counts[3] - counts[1], counts[5] - counts[3], counts[6],
                  CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot())::text::int8 END)
              FROM (SELECT ARRAY[{met}, {SCAN}, {met}, {SCAN}, {met}, (
                  SELECT later::text::int8 + age(later::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) AS later
-             )] AS counts OFFSET 0) AS counted"
+             ), {rare_met}, {RARE_SCAN}, {rare_met}] AS counts OFFSET 0) AS counted"
         );
         sql.execute(&prepare).await?;
         Ok(Stirrings::default())
@@ -89,7 +89,7 @@ impl Stirrings {
 
     /// The same for [`COUNT`], with the snapshots of the last reading and of this one.
     pub fn note_count(&mut self, entries: Entries, last: &SourceSnapshot, this: &SourceSnapshot) -> Option<Sign> {
-        let (met, left, next, oldest_on_standby) = entries;
+        let (has_rare_trace, met, left, next, oldest_on_standby) = entries;
         // An entry may come between the two scans, and the second may drop what the first could not.
         let steady = (met == left).then_some(left);
         let is_news = replace(&mut self.entries, steady) != Some(met) || steady.is_none();
@@ -99,7 +99,7 @@ impl Stirrings {
         let of_suspects = SourceSnapshot { next: this.next.min(self.suspects_end), running: this.running.clone() };
         let may_have_suspects = oldest_on_standby.is_some_and(|oldest| oldest < self.suspects_end);
         let may_have_ended = replace(&mut self.may_have_suspects, may_have_suspects);
-        (is_news || may_have_ended || !last.sees_all_of(&of_suspects)).then_some(Sign::Clear)
+        (has_rare_trace || is_news || may_have_ended || !last.sees_all_of(&of_suspects)).then_some(Sign::Clear)
     }
 }
 
@@ -112,7 +112,7 @@ mod tests {
         let snapshot = |reading| SourceSnapshot { next: if reading < 4 { 10 } else { 11 }, running: Vec::new() };
         let mut stirrings = Stirrings::default();
         let note = |(reading, (met, left)): (u32, _)| {
-            let entries = (met, left, if reading < 1 { 10 } else { 11 }, None);
+            let entries = (false, met, left, if reading < 1 { 10 } else { 11 }, None);
             stirrings.note_count(entries, &snapshot(reading.saturating_sub(1)), &snapshot(reading)).is_some()
         };
         (0..).zip(counts).map(note).collect()

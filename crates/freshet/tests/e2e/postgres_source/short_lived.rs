@@ -109,6 +109,30 @@ async fn a_cast_whose_transaction_was_open_during_a_reading_of_a_standby_is_not_
     }
 }
 
+/// The dictionaries make each count long, and the commits make the readings many.
+async fn answers_beside_long_counts(life: Life<'_>) -> BTreeSet<String> {
+    let _turn = take_turn().await;
+    let dictionaries = "DO $$ BEGIN FOR n IN 1..20000 LOOP
+        EXECUTE format('CREATE TEXT SEARCH DICTIONARY public.d%s (TEMPLATE = simple)', n); END LOOP; END $$";
+    let trio = Trio::start_with(&format!("{SCHEMA} {dictionaries}"), &["--read", "pgoutput"]).await;
+    let other = trio.postgres.connect().await;
+    let commits = async {
+        loop {
+            sql(&other, "UPDATE public.rates SET id = id").await;
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! {
+        seen = answers_of(&trio, life) => seen,
+        never = commits => never,
+    }
+}
+
+#[tokio::test]
+async fn a_cast_that_is_made_in_the_middle_of_a_count_is_not_passed_by() {
+    assert_real(&answers_beside_long_counts(CAST).await);
+}
+
 #[tokio::test]
 async fn a_cast_that_lives_for_a_moment_is_found_in_the_wal() {
     assert_real(&answers_beside(&["--read", "wal"], CAST).await);
