@@ -54,6 +54,18 @@ async fn a_sort_spills_under_a_large_offset_too() {
 }
 
 #[tokio::test]
+async fn a_long_first_value_of_a_large_window_fits() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, 'y' FROM generate_series(1, 40000) g; INSERT INTO t VALUES (0, repeat('x', 10000))";
+    let pair = least_replica(table).await;
+    let frame = "ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
+    let query = format!("SELECT count(x) FROM (SELECT first_value(s) OVER ({frame}) x FROM t) y");
+    let fits = assert_fits(&pair.replica, &query, "40001");
+    expect_failure("first-value-is-copied-outside-the-budget", Shows::Sometimes, fits).await;
+}
+
+#[tokio::test]
 async fn planning_a_long_union_fits() {
     let _turn = take_turn().await;
     let pair = least_replica("CREATE TABLE stock (units int)").await;
