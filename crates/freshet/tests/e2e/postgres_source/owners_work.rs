@@ -139,6 +139,18 @@ async fn a_dump_of_one_followed_database_can_be_restored_into_another() {
     staging.assert_returns("orders").await;
 }
 
+#[tokio::test]
+async fn a_restore_can_add_its_tables_to_the_publication_after_a_decoders_first_start() {
+    let production = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let dump = output_of(Command::new("pg_dump").args([&production.postgres.url(), "--schema-only"]));
+    let statement = |start: &str| dump.lines().rfind(|line| line.starts_with(start)).unwrap();
+    let restored_so_far =
+        format!("{ORDERS} {} {}", statement("CREATE PUBLICATION"), statement("COMMENT ON PUBLICATION"));
+    let staging = Trio::start_with(&restored_so_far, &PGOUTPUT).await;
+    let added = staging.postgres.connect().await.batch_execute(statement("ALTER PUBLICATION")).await;
+    expect_failure("first-start-drops-a-restored-publication", Shows::Always, async { added.unwrap() }).await;
+}
+
 const LOG_DDL: &str = "
     CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
         AS 'BEGIN INSERT INTO ddl_log (tag) VALUES (lower(tg_tag::varchar)); END';

@@ -133,6 +133,50 @@ async fn a_cast_that_is_made_in_the_middle_of_a_count_is_not_passed_by() {
     assert_real(&answers_beside_long_counts(CAST).await);
 }
 
+/// A savepoint leaves a dead entry, which another session's scan clears just before the type makes one. The pause only
+/// keeps all that between two readings.
+#[tokio::test]
+async fn a_type_that_takes_the_place_of_a_dead_index_entry_is_not_passed_by() {
+    let _turn = take_turn().await;
+    let schema = format!(
+        "{SCHEMA} CREATE SCHEMA other; CREATE TYPE public.mood AS ENUM ('a', 'b'); ALTER TABLE phase ADD mood public.mood"
+    );
+    let trio = Trio::start_with(&schema, &["--read", "pgoutput"]).await;
+    let scan = "SET enable_seqscan = off; SET enable_bitmapscan = off;
+        SELECT count(*) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'other'::regnamespace";
+    let life = "BEGIN; CREATE TYPE early.mood AS ENUM ('b', 'a'); UPDATE phase SET n = 1; COMMIT;
+        BEGIN; DROP TYPE early.mood; UPDATE phase SET n = 0;
+        INSERT INTO filler SELECT g, repeat('x', 1900) FROM generate_series(1, 150) g; DELETE FROM filler; COMMIT";
+    let query = "SELECT n, CASE WHEN 'a'::mood < 'b'::mood THEN 1 ELSE 2 END FROM phase";
+    let (source, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    let mut seen = BTreeSet::from_iter(sql(&reader, query).await);
+    let live = async {
+        for _ in 0..40 {
+            let other = trio.begin("SAVEPOINT made; CREATE TYPE other.mood AS ENUM ('a')").await;
+            sql(&source, "UPDATE phase SET n = 0").await;
+            sleep(Duration::from_millis(300)).await;
+            trio.decoder.pause();
+            sleep(Duration::from_millis(50)).await;
+            sql(&other, "ROLLBACK TO made").await;
+            sql(&source, scan).await;
+            sql(&source, life).await;
+            trio.decoder.resume();
+            trio.catch_up(&trio.replica).await;
+            sql(&other, "COMMIT").await;
+        }
+    };
+    let read = async {
+        while !seen.contains("1|1") {
+            seen.extend(try_sql(&reader, query).await.unwrap_or_default());
+        }
+    };
+    tokio::select! {
+        () = live => {}
+        () = read => {}
+    }
+    expect_failure("type-hides-in-the-count-of-entries", Shows::Sometimes, async { assert_real(&seen) }).await;
+}
+
 #[tokio::test]
 async fn a_cast_that_lives_for_a_moment_is_found_in_the_wal() {
     assert_real(&answers_beside(&["--read", "wal"], CAST).await);
