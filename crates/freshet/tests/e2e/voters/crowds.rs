@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use super::orders::execute;
-use crate::harness::{Group, sql, take_turn};
+use crate::harness::{Group, Node, Shows, expect_failure, sql, take_turn};
 
 const JOBS: usize = 300;
 const STEPS: usize = 4;
@@ -36,4 +36,26 @@ async fn three_hundred_open_jobs_fit_a_leader() {
     };
     let watch = leader.watch_memory().await;
     watch.during(jobs).await;
+}
+
+/// Any of them may be refused.
+#[tokio::test]
+async fn twelve_hundred_jobs_that_write_at_once_fit_a_primary() {
+    let _turn = take_turn().await;
+    let primary = Node::primary(&["--memory", "256MB"]).await;
+    sql(&primary.connect().await, "CREATE TABLE work (id int PRIMARY KEY, body text)").await;
+    let mut clients = Vec::new();
+    for _ in 0..4 * JOBS {
+        clients.push(primary.connect().await);
+    }
+    let jobs = join_all(clients.iter().enumerate().map(async |(job, client)| {
+        let rows = (0..300).map(|row| format!("({}, '{}')", row * 4 * JOBS + job, "x".repeat(280)));
+        let insert = format!("BEGIN; INSERT INTO work VALUES {}", Vec::from_iter(rows).join(", "));
+        client.batch_execute(&insert).await.is_ok()
+    }));
+    let watch = primary.watch_memory().await;
+    expect_failure("a-thousand-jobs-take-a-leader-over-its-budget", Shows::Sometimes, async {
+        watch.during(jobs).await;
+    })
+    .await;
 }
