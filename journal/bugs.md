@@ -37,6 +37,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](bug-held-rows-push-out-the-keys-of-a-copy.md)
 - Fixed: [A slot that somebody had moved on hid a restore, for good](bug-moved-slot-hides-a-restore.md)
 - Fixed: [Voters that were all put back to one snapshot took writes, though their followers were ahead](bug-voters-on-one-snapshot-take-writes.md)
+- **Open:** [A slot that is moved by hand can hide a restore, where there is neither a landmark nor WAL to read](bug-moved-slot-hides-a-restore-with-no-wal-to-read.md)
+- Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](bug-slot-moved-a-little-hides-a-restore.md)
 
 ## Wrong answers
 
@@ -96,7 +98,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [After a restore, `\d` failed on every new table, and a driver found no columns in it](bug-oid-outgrows-32-bits.md)
 - Fixed: [A select list could not begin with a column named `top`](bug-top-is-taken-for-a-keyword.md)
 - Fixed: [A cast to an array of `name` or `"char"` was one to `text[]`](bug-array-of-names-is-not-cut.md)
-- **Open:** [Text that was cast to `name` was sorted by its bytes](bug-cast-to-name-takes-the-c-collation.md)
+- Fixed: [Text that was cast to `name` was sorted by its bytes](bug-cast-to-name-takes-the-c-collation.md)
 - Fixed: [`COMMIT AND CHAIN` gave an error for a commit that had taken effect](bug-commit-and-chain-denies-a-commit.md)
 - Fixed: [A stored column with `AT TIME ZONE` is computed without its writer's `timezone_abbreviations`](bug-generated-column-with-a-writers-abbreviation.md)
 - Fixed: [A join's condition did not guard its subqueries](bug-join-condition-guards-no-subquery.md)
@@ -107,9 +109,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A promotion hid a restore that came before it](bug-promotion-hides-a-restore.md)
 - Fixed: [A restored server that allowed no sender left lost commits showing](bug-server-with-no-sender-hides-a-restore.md)
 - Fixed: [A `FOR UPDATE` portal that locks step by step tested each row twice](bug-stepping-portal-tests-rows-twice.md)
-- **Open:** [A subquery failed for a row that a later step drops](bug-subquery-fails-for-a-row-that-is-dropped.md)
+- **Open:** [A subquery fails for a row that a later step drops](bug-subquery-fails-for-a-row-that-is-dropped.md)
 - Fixed: [`voters remove` of a voter's other name succeeded, and removed nothing](bug-voters-remove-by-another-name.md)
 - Fixed: [`WAIT FOR LSN` could succeed on a replica of another restore of the same history](bug-wait-for-lsn-between-two-restores.md)
+- Fixed: [A short-lived cast could leave the count of index entries as it was](bug-cast-hides-in-the-count-of-entries.md)
+- Fixed: [A short-lived cast was missed if it was made just as the decoder counted](bug-cast-made-between-two-scans.md)
+- Fixed: [An outer column that only a subquery's subquery used was overlooked](bug-column-in-a-subquery-of-a-subquery-is-missed.md)
+- Fixed: [A table that existed got `42P01`, just after its namesake was dropped](bug-namesake-called-missing.md)
+- Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](bug-short-lived-cast-unseen-on-a-standby.md)
+- Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](bug-timeline-hides-a-restore.md)
+- Fixed: [A write tested a wide row twice if it had to wait for it](bug-waited-for-wide-row-is-tested-twice.md)
 
 ## Security
 
@@ -131,6 +140,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A decoder on a new disk sent an excluded column that had been renamed](bug-new-disk-sends-a-renamed-column.md)
 - Fixed: [A select list was computed for rows that a view hides, and its error quoted them](bug-projection-sees-dropped-rows.md)
 - Fixed: [The cap on WAL wiped out the sign that something had been kept off the replicas](bug-wal-cap-wipes-the-trace-of-a-protection.md)
+- Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](bug-crash-in-the-cap-wipes-the-trace-of-a-protection.md)
+- Fixed: [A decoder on an old disk sent what had since been kept off, if its slot was lost and no replica answered](bug-old-disk-with-no-slot-forgets-protections.md)
 
 ## Harm to the source
 
@@ -151,8 +162,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [With `pgoutput`, the slot of a renamed database kept WAL without a cap](bug-logical-slot-of-a-renamed-database-has-no-cap.md)
 - Fixed: [With the optional triggers, every `ALTER TABLE` failed in a session with `standard_conforming_strings = off`](bug-optional-triggers-fail-every-alter-table.md)
 - Fixed: [A decoder that was paused as it began a copy kept its locks on system catalogs](bug-paused-decoder-locks-catalogs-in-a-copy.md)
-- **Open:** [A restore without `--clean` fails on the publication of a decoder that is already there](bug-restore-meets-our-publication.md)
+- Fixed: [A restore without `--clean` failed on the publication of a decoder that was already there](bug-restore-meets-our-publication.md)
 - Fixed: [A slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-our-slot-past-the-cap.md)
+- **Open:** [With `--publication`, a slot that `pg_upgrade` has carried to a new server keeps WAL without a cap](bug-upgrade-carries-a-nameless-slot-past-the-cap.md)
 
 ## Crashes and hangs
 
@@ -211,18 +223,27 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A node that was started over its quota halted, where a running one waits for room](bug-start-over-a-quota-halts.md)
 - Fixed: [`CREATE TABLE IF NOT EXISTS` could wait for a job on a table that had only just been made](bug-create-waits-for-a-job-on-a-new-table.md)
 - Fixed: [On a replica, a flushed `REPEATABLE READ` portal got `40001` where it could have waited](bug-flushed-portal-does-not-wait-for-its-table.md)
-- **Open:** [Behind dozens of tables with a huge enum, a second decoder can never stand by](bug-large-catalog-stops-the-standby-decoder.md)
+- Fixed: [Behind dozens of tables with a huge enum, a second decoder could never stand by](bug-large-catalog-stops-the-standby-decoder.md)
 - Fixed: [`voters add` blamed the only voter's list, which was right](bug-learner-refuses-a-newcomer.md)
 - Fixed: [A query with more than 128 joins in a chain never ended](bug-long-chain-of-joins-never-ends.md)
 - Fixed: [Replicas stopped answering if the source lost the slot and restarted, though it had lost no commit](bug-lost-slot-and-a-restart-stop-replicas.md)
 - Fixed: [`status` did not say what the mirror lacked, nor that it failed](bug-mirror-trouble-has-no-reason.md)
-- **Open:** [A decoder that is paused before it streams keeps the slot from its standby](bug-paused-decoder-keeps-the-slot-in-a-copy.md)
+- Fixed: [A decoder that was paused before it streamed kept the slot from its standby](bug-paused-decoder-keeps-the-slot-in-a-copy.md)
 - Fixed: [`pg_restore --clean --no-comments` into the source stopped the decoder](bug-restore-without-comments-stops-the-decoder.md)
 - Fixed: [A replica of a restored copy stopped the group that the copy was taken from](bug-restored-copy-stops-the-group.md)
 - Fixed: [A voter that had asked the wrong voters stopped for good, though its group had lost nothing](bug-returning-voter-stops-for-good.md)
-- **Open:** [A job that fills a node's disk within a savepoint stops it, even once that is rolled back and the rest has committed](bug-rollback-to-a-savepoint-leaves-a-node-full.md)
-- **Open:** [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](bug-waiters-with-wide-values-block-reads.md)
+- Fixed: [A job that filled a node's disk within a savepoint stopped it, even once that was rolled back and the rest had committed](bug-rollback-to-a-savepoint-leaves-a-node-full.md)
+- Fixed: [Writes that wait for a lock with a wide value in hand can hold up all reads of wide rows](bug-waiters-with-wide-values-block-reads.md)
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](bug-waiting-input-takes-the-reserve.md)
+- Fixed: [`voters add` of a voter that had stopped for good waited for ever](bug-adding-a-stopped-voter-waits-for-ever.md)
+- Fixed: [A failed sync of the WAL's `synced` file halted the node only a moment later](bug-failed-sync-beside-the-wal-halts-late.md)
+- **Open:** [A failover that loses nothing stops replicas during the copy, if it leaves no proof of that](bug-failover-that-leaves-no-proof-stops-replicas.md)
+- Fixed: [The copy of all tables never began beside overlapping transactions that roll back savepoints](bug-first-copy-starves-beside-savepoints.md)
+- Fixed: [A leader whose entries reached nobody went on leading, and no write ever committed](bug-leader-that-cannot-send-entries-stays.md)
+- Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](bug-rolled-back-jobs-fill-the-disk-again.md)
+- Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](bug-switchover-with-no-decoder-stops-replicas.md)
+- Fixed: [One row that has grown beyond 16 MB keeps `verify` from comparing any table](bug-verify-stops-at-a-grown-row.md)
+- Fixed: [A wide row is never copied from a table whose lock is always wanted](bug-wide-row-of-a-busy-table-is-never-copied.md)
 
 ## Memory and delay
 
@@ -237,19 +258,29 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [Many partitions of many columns take the decoder beyond `--memory`](bug-many-columns-overrun-decoder-memory.md)
 - Fixed: [Copying rows of 15 MB takes the decoder beyond `--memory`](bug-wide-rows-overrun-decoder-memory.md)
 - Fixed: [Behind PostgreSQL, the decoder's buffers ignore `--memory`](bug-postgres-decoder-exceeds-least-memory.md)
-- **Open:** [Each retained spool costs a kilobyte of memory that nothing counts](bug-retained-spools-exceed-decoder-memory.md)
-- **Open:** [Wide rows take decoders and replicas over their memory](bug-wide-rows-exceed-follower-memory.md)
-- **Open:** [Each new label keeps a copy of its whole enum, for ever](bug-every-new-label-keeps-a-copy-of-its-enum.md)
+- Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](bug-retained-spools-exceed-decoder-memory.md)
+- **Open:** [Wide rows take replicas, and decoders of PostgreSQL, over their least budgets](bug-wide-rows-exceed-follower-memory.md)
+- Fixed: [Each new label kept a copy of its whole enum, for ever](bug-every-new-label-keeps-a-copy-of-its-enum.md)
 - Fixed: [Planning takes gigabytes outside any budget](bug-planning-takes-all-memory.md)
-- **Open:** [One read-only session takes memory without bound](bug-one-session-exceeds-memory.md)
-- **Open:** [A primary goes far over `--memory` with a few ordinary sessions](bug-primary-memory-outside-the-budget.md)
+- Fixed: [One read-only session takes memory without bound](bug-one-session-exceeds-memory.md)
+- Fixed: [A primary goes far over `--memory` with a few ordinary sessions](bug-primary-memory-outside-the-budget.md)
 - Fixed: [With `--read wal`, open jobs with long values make their table refuse queries](bug-wal-open-jobs-with-long-values.md)
 - Fixed: [With `--read wal`, another database's commit that waits for a standby holds up all of ours](bug-wal-other-database-holds-commits-up.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](bug-reconnect-makes-small-commits-wait.md)
 - **Open:** [A long default made PostgreSQL's sender fail, so that jobs were not streamed](bug-long-default-ends-streaming.md)
-- **Open:** [With 300 open jobs, two leaders held 292 and 286 MB of `--memory 256MB`](bug-many-jobs-take-a-leader-over-its-budget.md)
-- **Open:** [With `pgoutput`, migrations that never pause can hold replicas back until they end](bug-endless-migrations-hold-replicas-back.md)
-- **Open:** [Hundreds of bulk writes that wait for a lock take a primary over `--memory`](bug-lock-waiters-keep-their-batches.md)
+- Fixed: [With 300 open jobs, two leaders held 292 and 286 MB of `--memory 256MB`](bug-many-jobs-take-a-leader-over-its-budget.md)
+- Fixed: [With `pgoutput`, migrations that never paused held replicas back until they ended](bug-endless-migrations-hold-replicas-back.md)
+- Fixed: [Hundreds of bulk writes that wait for a lock take a primary over `--memory`](bug-lock-waiters-keep-their-batches.md)
 - Fixed: [Statements that waited for a lock kept wide rows that no budget counted](bug-lock-waiters-keep-wide-rows.md)
 - **Open:** [One open snapshot makes a primary's memory grow with every large transaction](bug-long-report-pins-primary-memory.md)
 - Fixed: [Replicas showed nothing new while temporary tables were being made](bug-temporary-tables-stop-replicas.md)
+- **Open:** [With 1,200 jobs at work, a leader held 426 MiB of `--memory 256MB`](bug-a-thousand-jobs-take-a-leader-over-its-budget.md)
+- **Open:** [Copying rows of 1 MB takes the decoder beyond the least `--memory`](bug-copying-wide-rows-exceeds-least-memory.md)
+- Fixed: [Large transactions that write many tables take a replica over its budget between two vacuums](bug-ended-transactions-pile-up-between-vacuums.md)
+- Fixed: [The first readers of a row that has grown in small steps take a replica far over its budget](bug-first-readers-of-a-grown-row.md)
+- **Open:** [A window's `first_value` is copied for each row, outside the budget](bug-first-value-is-copied-outside-the-budget.md)
+- Fixed: [Wide rows that have been freed take up much of a small replica's budget](bug-freed-wide-rows-stay-in-every-arena.md)
+- **Open:** [With `pgoutput`, endless migrations that write rows and are always overtaken hold replicas back](bug-overtaken-migrations-hold-replicas-back.md)
+- Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](bug-small-segments-of-an-open-job.md)
+- Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](bug-some-sorts-do-not-spill.md)
+- Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](bug-wide-rows-exceed-decoder-memory.md)
