@@ -73,6 +73,11 @@ impl Node {
                 Ok(kept_off) => kept_off,
                 Err(why) => return Ok(Verdict::WouldExpose(why)),
             };
+            if !files.is_usable() && (traces.confirmed.is_some() || files.last_protections()?.is_some()) {
+                info!(
+                    "all tables will be copied, because this decoder has lost its stream and no partner has given it one"
+                );
+            }
             self.store_session(files, must_copy(files), witness, kept_off, resume).await.map(|()| Verdict::GoOn)
         };
         let replaced = async {

@@ -226,6 +226,7 @@ impl Node {
             return Ok(files);
         }
         self.released.send_replace(Released::default());
+        *self.slot_seen_ahead.lock() = None;
         self.is_opening.store(false, Relaxed);
         loop {
             if let Some(partner) = self.ask_partner().await.filter(|partner| partner.received.is_some()) {

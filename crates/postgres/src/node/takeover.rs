@@ -35,8 +35,8 @@ pub(super) enum Verdict {
     GoOn,
     /// Our stream is empty, and the partner's is not.
     BeginFromPartner,
-    /// The slot or a replica is past our stream, and the partner is silent. It may be well, and cut off only from us, so the slot is
-    /// left for it to take.
+    /// The slot or a replica is past our stream, or that has been emptied, and the partner is silent. It may be well, and cut off
+    /// only from us, so the slot is left for it to take.
     MakeWay,
     /// The stream keeps something off the replicas that our settings would send. This says what.
     WouldExpose(String),
@@ -52,7 +52,10 @@ impl Node {
         confirmed: Option<Lsn>,
         was_partner_silent: bool,
     ) -> Result<Verdict, Fault> {
-        let is_first_start = confirmed.is_none() && !files.is_usable();
+        // A slot that is gone does not make this a first start. If we began anew, the partner's stream would have to go,
+        // and every replica's store with it.
+        let is_emptied = !files.is_usable() && files.last_protections()?.is_some();
+        let is_first_start = confirmed.is_none() && !files.is_usable() && !is_emptied;
         if is_first_start || (self.decoders.is_empty() && !files.is_behind(confirmed)) {
             return Ok(Verdict::GoOn);
         }
@@ -68,7 +71,8 @@ impl Node {
             }
             let furthest = if files.is_usable() { self.fetch_from_replicas(files).await? } else { Lsn::ZERO };
             let is_partner_away = !self.decoders.is_empty() && partner.is_none();
-            match (files.lacks_the_end(confirmed) || furthest > files.stream.received(), is_partner_away) {
+            let is_lacking = files.lacks_the_end(confirmed) || furthest > files.stream.received();
+            match (is_lacking || is_emptied && is_partner_away, is_partner_away) {
                 (false, false) => return Ok(Verdict::GoOn),
                 (true, true) if self.unread_for(confirmed) < PARTNER_PATIENCE => return Ok(Verdict::MakeWay),
                 _ if have_all_called => return Ok(Verdict::GoOn),

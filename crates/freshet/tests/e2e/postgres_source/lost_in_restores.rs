@@ -56,6 +56,31 @@ async fn begin_a_copy_behind_a_job(trio: &mut Trio) -> Client {
 }
 
 #[tokio::test]
+async fn a_replica_that_must_fill_itself_from_a_new_stream_shows_no_lost_commit() {
+    let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let far = Node::replica(&[&trio.replica], &[]).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.assert_same_on(&far, "orders").await;
+    trio.restore(&backup).await;
+    // So the new stream begins beyond the old one's end. Else the replicas would be overruled at once.
+    recycle_wal(&trio).await;
+    recycle_wal(&trio).await;
+    trio.decoder.wipe();
+    let _job = begin_a_copy_behind_a_job(&mut trio).await;
+    trio.replica.wait_until("follows the new stream", |status| status.totals.base_backups == 2).await;
+    far.wait_until("hears of that", |status| status.totals.refills > 0).await;
+
+    let answer = async |replica: &Node| {
+        let client = connect(&replica.url()).await.ok()?;
+        client.query("SELECT FROM orders", &[]).await.ok().map(|rows| rows.len())
+    };
+    assert_eq!(answer(&trio.replica).await, None, "its store is empty, so it must refuse");
+    let refuses = async { assert_eq!(answer(&far).await, None, "the source has lost that order") };
+    expect_failure("outdated-store-shows-lost-commits-for-seconds", Shows::Sometimes, refuses).await;
+}
+
+#[tokio::test]
 async fn replicas_go_on_answering_if_only_the_slot_is_lost_even_across_a_restart() {
     for is_restarted in [false, true] {
         let mut trio = Trio::start(ORDERS).await;

@@ -122,6 +122,45 @@ pub(super) fn put_back(node: &mut Node, snapshot: PathBuf) {
 }
 
 #[tokio::test]
+async fn an_emptied_decoder_that_finds_no_slot_waits_for_its_partners_stream() {
+    let Pair { mut trio, mut standby, links: _links, load } = Pair::start().await;
+    load.stop().await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    let far = Node::replica(&[&trio.replica], &[]).await;
+    trio.assert_same_on(&far, "orders").await;
+
+    // As a refill leaves it.
+    standby.kill();
+    fs::remove_dir_all(standby.data.join("stream")).unwrap();
+    trio.decoder.kill();
+    let source = trio.postgres.connect().await;
+    let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE NOT temporary";
+    wait_for("the slot to go", async || source.batch_execute(drop).await.ok()).await;
+    let job = trio.begin("INSERT INTO orders VALUES (2, 'keeps the copy waiting')").await;
+
+    let says = async |node: &Node, what| node.status().await.cause.is_some_and(|cause| cause.contains(what));
+    standby.start();
+    wait_for("the emptied decoder to decide", async || {
+        (standby.log().contains("looking for the rest") || says(&standby, "a copy must wait").await).then_some(())
+    })
+    .await;
+    trio.decoder.start();
+    wait_for("one decoder to stand by for the other", async || {
+        let duties = [trio.decoder.status().await.duty, standby.status().await.duty];
+        (duties.contains(&Some(Duty::Active)) && duties.contains(&Some(Duty::Standby))).then_some(())
+    })
+    .await;
+    let released = trio.decoder.status().await.position.max(standby.status().await.position);
+    for replica in [&trio.replica, &far] {
+        let status = replica.wait_until("follows", |status| status.position >= released).await;
+        assert_eq!(status.totals.base_backups, 1, "the stream was begun anew");
+        assert_eq!(sql(&replica.connect().await, "SELECT note FROM orders").await, ["kept"]);
+    }
+    sql(&job, "COMMIT").await;
+    trio.assert_same_on(&far, "orders").await;
+}
+
+#[tokio::test]
 async fn the_standby_takes_over_in_mid_job_from_a_decoder_that_is_killed_paused_or_cut_off() {
     let mut pair = Pair::start().await;
     let job = pair.trio.begin(&format!("{} SAVEPOINT a; {}", many_orders(0), many_orders(50_000))).await;
