@@ -82,7 +82,8 @@ impl Binder<'_> {
             let value = binder.call(name, operands)?;
             // The arrays of text that `regexp_matches` gives are held as bytes.
             if value.ty.is_some_and(is_collatable) || name == "matches of" {
-                collation = Derivation::of_all(&given)?;
+                // The elements of an array of names are still names.
+                collation = if name == "elements of" { given[0].clone() } else { Derivation::of_all(&given)? };
             }
             declared = value.declared;
             binder.settle(value)

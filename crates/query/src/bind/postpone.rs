@@ -17,7 +17,7 @@ use super::domain::is_correlated;
 use super::guards::can_fail;
 use super::relation::{build, filtered};
 use super::scope::columns_used;
-use super::shared::{ROWS_MAX, count_nodes, is_volatile};
+use super::shared::{ROWS_MAX, count_nodes, is_volatile, reads_work_table};
 use crate::error::{Explained, external};
 
 /// Each subquery above a join has a copy of that.
@@ -113,7 +113,8 @@ fn moved_above_join(node: &LogicalPlan, join: &Join) -> SqlResult<Option<Logical
     let (left, right) = (side(&join.left, Left)?, side(&join.right, Right)?);
     let late = [left.late, right.late].concat();
     let tables = || count_nodes(node, |node| node.inputs().is_empty());
-    if late.is_empty() || late.len() * tables() > COPIED_TABLES_MAX || is_correlated(node) || is_volatile(node) {
+    let can_copy = || !is_correlated(node) && !is_volatile(node) && !reads_work_table(node);
+    if late.is_empty() || late.len() * tables() > COPIED_TABLES_MAX || !can_copy() {
         return Ok(None);
     }
     let rows = node.with_new_exprs(on, vec![left.rows, right.rows]).explained()?;

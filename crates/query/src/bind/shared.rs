@@ -158,7 +158,7 @@ fn varies(node: &LogicalPlan) -> bool {
 }
 
 /// Whether it reads the last step of a recursive query that it is only a part of.
-fn reads_work_table(plan: &LogicalPlan) -> bool {
+pub fn reads_work_table(plan: &LogicalPlan) -> bool {
     let is_work_table = |node: &LogicalPlan| {
         matches!(node, LogicalPlan::TableScan(scan)
             if source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<CteWorkTable>().is_some()))

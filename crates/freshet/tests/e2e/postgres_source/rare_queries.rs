@@ -433,6 +433,18 @@ async fn a_subquery_is_not_computed_for_rows_that_a_later_step_removes() {
 }
 
 #[tokio::test]
+async fn a_recursion_joins_a_view_that_has_a_subquery() {
+    let view = "CREATE VIEW notes AS SELECT id, (SELECT note FROM shares b WHERE b.id = a.units) AS note FROM shares a";
+    let queries = [
+        "WITH RECURSIVE r (n, note) AS (SELECT 1, '' UNION ALL SELECT n + 1, notes.note FROM r JOIN notes ON id = n)
+            SELECT * FROM r ORDER BY n",
+        "WITH RECURSIVE r (n, note) AS (SELECT 1, '' UNION SELECT n + 1, notes.note FROM notes, r WHERE id = n AND n < 5)
+            SELECT * FROM r ORDER BY n",
+    ];
+    assert_right(&answers(&format!("{SHARES}; {view}"), &queries).await);
+}
+
+#[tokio::test]
 async fn a_subquery_uses_the_columns_that_its_own_subqueries_use() {
     let queries = [
         "SELECT count(b.id) FROM shares a FULL JOIN shares b ON b.id = a.id AND b.units > (SELECT (SELECT a.id / 20))",

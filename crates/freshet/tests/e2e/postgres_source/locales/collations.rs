@@ -5,7 +5,9 @@ use std::process::Command;
 use freshet_net::status::Role;
 
 use super::Shop;
-use crate::harness::{Node, Postgres, assert_mentions, connect, freshet, output_of, sql, take_turn, wait_for};
+use crate::harness::{
+    Node, Postgres, Shows, assert_mentions, connect, expect_failure, freshet, output_of, sql, take_turn, wait_for,
+};
 
 const WORDS: &str = include_str!("words.sql");
 const QUERIES: &str = include_str!("collated-queries.sql");
@@ -134,10 +136,16 @@ async fn text_that_is_cast_to_a_name_keeps_the_databases_collation() {
 }
 
 #[tokio::test]
-async fn a_sort_under_a_collation_spills() {
-    let _turn = take_turn().await;
-    let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
-        INSERT INTO words SELECT g, md5(g::text) FROM generate_series(1, 300000) g";
+async fn the_elements_of_an_array_of_names_are_names() {
+    let schema =
+        "CREATE TABLE words (id int PRIMARY KEY, word text); INSERT INTO words VALUES (1, 'a'), (2, 'B'), (3, 'b')";
+    let shop = Shop::start(Postgres::start_at_least(17, LOGICAL).await, ENGLISH, schema, &[]).await;
+    let queries = "SELECT (SELECT unnest(ARRAY[word::name])) < 'B' FROM words ORDER BY id
+        SELECT x < 'B', x < 'B'::text FROM words, unnest(ARRAY[word::name]) AS x ORDER BY x";
+    shop.sessions().await.assert_same(queries).await;
+}
+
+async fn shop_with_little_query_memory(schema: &str) -> Shop {
     let mut shop = Shop::start(Postgres::start_with(LOGICAL).await, ENGLISH, schema, &[]).await;
     shop.replica = Node::new(Role::Replica, &["--upstream", &shop.decoder.peer_address, "--query-memory", "32MB"]);
     shop.replica.start();
@@ -145,5 +153,25 @@ async fn a_sort_under_a_collation_spills() {
         connect(&shop.replica.url()).await.ok()?.simple_query("SELECT id FROM words LIMIT 1").await.ok()
     })
     .await;
+    shop
+}
+
+#[tokio::test]
+async fn a_sort_under_a_collation_spills() {
+    let _turn = take_turn().await;
+    let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
+        INSERT INTO words SELECT g, md5(g::text) FROM generate_series(1, 300000) g";
+    let shop = shop_with_little_query_memory(schema).await;
     shop.sessions().await.assert_same("SELECT * FROM words ORDER BY word OFFSET 299990").await;
+}
+
+#[tokio::test]
+async fn a_sort_of_longer_text_by_two_keys_spills() {
+    let _turn = take_turn().await;
+    let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
+        INSERT INTO words SELECT g, repeat(md5(g::text), 4) FROM generate_series(1, 250000) g";
+    let shop = shop_with_little_query_memory(schema).await;
+    let sessions = shop.sessions().await;
+    let sorts = sessions.assert_same("SELECT * FROM words ORDER BY word, id OFFSET 249990");
+    expect_failure("sort-of-long-text-runs-out-of-memory", Shows::Sometimes, sorts).await;
 }
