@@ -173,7 +173,9 @@ impl Binder<'_> {
             )?;
             scalar::check_overloads(&call.name, args.iter().map(|arg| Some(arg.ty)), &binder.context.locale)?;
             let mut result = binder.aggregate(&name, &args, feed)?;
-            if is_collatable(result.ty) {
+            if matches!(&*name, "min" | "max") && matches!(result.ty, Type::Array(_)) {
+                result.collation = args[0].collation.clone();
+            } else if is_collatable(result.ty) {
                 result.collation = Derivation::of_all(args.iter().map(|arg| &arg.collation))?;
             }
             if name == "array_agg" {

@@ -9,7 +9,7 @@ use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use freshet_value::sort_key::needs_key;
-use freshet_value::typing::{is_collatable, unbounded};
+use freshet_value::typing::{element_type, is_collatable, unbounded};
 use sqlparser::ast;
 
 use super::Binder;
@@ -78,12 +78,11 @@ impl Binder<'_> {
                     .map(|argument| binder.bind(argument).and_then(|it| binder.vector_as_array(it)))
                     .collect::<SqlResult<Vec<_>>>()?,
             );
-            let given: Vec<_> = operands.iter().map(|operand| operand.collation.clone()).collect();
+            let given: Vec<_> = operands.iter().map(|operand| (operand.ty, operand.collation.clone())).collect();
             let value = binder.call(name, operands)?;
             // The arrays of text that `regexp_matches` gives are held as bytes.
             if value.ty.is_some_and(is_collatable) || name == "matches of" {
-                // The elements of an array of names are still names.
-                collation = if name == "elements of" { given[0].clone() } else { Derivation::of_all(&given)? };
+                collation = collation_of_call(name, &given, value.ty)?;
             }
             declared = value.declared;
             binder.settle(value)
@@ -274,4 +273,17 @@ fn operand(index: usize, ty: Type) -> scalar::Typed {
 /// No text holds this, and it sorts before all that one can hold.
 fn separator() -> scalar::Expr {
     scalar::Expr::Constant(Value::Text("\0".to_owned()))
+}
+
+/// Most functions make text of a `name`. These others give one.
+fn collation_of_call(name: &str, given: &[(Option<Type>, Derivation)], returns: Option<Type>) -> SqlResult<Derivation> {
+    let is_array = |ty: Option<Type>| ty.and_then(element_type).is_some();
+    match (name, given) {
+        ("elements of" | "ordered mode" | "ordered percentile_disc", [(_, values), ..]) => Ok(values.clone()),
+        ("name", [(Some(_), Derivation::Default | Derivation::Name)]) => Ok(Derivation::Name),
+        _ if is_array(returns) && given.iter().any(|(ty, _)| is_array(*ty)) => {
+            Derivation::common(given.iter().map(|(ty, collation)| (*ty, collation)))
+        }
+        _ => Derivation::of_all(given.iter().map(|(_, collation)| collation)),
+    }
 }

@@ -136,12 +136,15 @@ async fn text_that_is_cast_to_a_name_keeps_the_databases_collation() {
 }
 
 #[tokio::test]
-async fn the_elements_of_an_array_of_names_are_names() {
+async fn names_stay_names_through_unnest_aggregates_and_functions_in_from() {
     let schema =
         "CREATE TABLE words (id int PRIMARY KEY, word text); INSERT INTO words VALUES (1, 'a'), (2, 'B'), (3, 'b')";
     let shop = Shop::start(Postgres::start_at_least(17, LOGICAL).await, ENGLISH, schema, &[]).await;
     let queries = "SELECT (SELECT unnest(ARRAY[word::name])) < 'B' FROM words ORDER BY id
-        SELECT x < 'B', x < 'B'::text FROM words, unnest(ARRAY[word::name]) AS x ORDER BY x";
+        SELECT x < 'B', x < 'B'::text FROM words, unnest(ARRAY[word::name]) AS x ORDER BY x
+        SELECT mode() WITHIN GROUP (ORDER BY word::name) < 'B', (min(ARRAY[word::name]))[1] < 'B' FROM words WHERE id = 1
+        SELECT percentile_disc(0) WITHIN GROUP (ORDER BY word::name) < 'B' FROM words
+        SELECT x < 'B', y[1] < 'B'::text FROM words, name(word) AS x, array_remove(ARRAY[word::name], NULL) AS y ORDER BY id";
     shop.sessions().await.assert_same(queries).await;
 }
 
