@@ -119,6 +119,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Behind a standby, a cast whose transaction was open during a reading could come and go unseen](bug-short-lived-cast-unseen-on-a-standby.md)
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](bug-timeline-hides-a-restore.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](bug-waited-for-wide-row-is-tested-twice.md)
+- Fixed: [A `name` was compared as text after `unnest` and some aggregates](bug-name-becomes-text-in-unnest.md)
+- **Open:** [After a restore and the loss of the decoder's stream, a replica shows lost commits for some seconds more](bug-outdated-store-shows-lost-commits-for-seconds.md)
+- Fixed: [A recursion that joined a view with a subquery was refused](bug-recursion-that-joins-a-subquery-is-refused.md)
+- **Open:** [With `pgoutput`, a short-lived type is missed if a dead index entry goes as its own comes](bug-type-hides-in-the-count-of-entries.md)
 
 ## Security
 
@@ -165,6 +169,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A restore without `--clean` failed on the publication of a decoder that was already there](bug-restore-meets-our-publication.md)
 - Fixed: [A slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-our-slot-past-the-cap.md)
 - **Open:** [With `--publication`, a slot that `pg_upgrade` has carried to a new server keeps WAL without a cap](bug-upgrade-carries-a-nameless-slot-past-the-cap.md)
+- **Open:** [A decoder's first start drops the publication that a restore is filling](bug-first-start-drops-a-restored-publication.md)
 
 ## Crashes and hangs
 
@@ -244,6 +249,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A clean switchover stopped replicas if the decoder came after a checkpoint](bug-switchover-with-no-decoder-stops-replicas.md)
 - Fixed: [One row that has grown beyond 16 MB keeps `verify` from comparing any table](bug-verify-stops-at-a-grown-row.md)
 - Fixed: [A wide row is never copied from a table whose lock is always wanted](bug-wide-row-of-a-busy-table-is-never-copied.md)
+- Fixed: [An emptied decoder that finds no slot begins a new stream, and every node gives up its own](bug-emptied-decoder-without-a-slot-begins-anew.md)
 
 ## Memory and delay
 
@@ -284,3 +290,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](bug-small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](bug-some-sorts-do-not-spill.md)
 - Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](bug-wide-rows-exceed-decoder-memory.md)
+- **Open:** [A large sort by long text can fail where it ought to spill](bug-sort-of-long-text-runs-out-of-memory.md)
