@@ -76,3 +76,29 @@ They run beside the old ones, with the requests and faults behind known bugs. Ea
 | B8, G13, G14, G20, G22 to G30; P24, P26 to P29 | not checked |
 
 These runs never fork the primary's log, spoil two voters' disks at once, or stop a clock. They cannot see a state that no reader met. The scripts for single bugs were not run here.
+
+## Checked again at `1368177e`
+
+Another outsider repeated all twenty runs on an optimised build of `1368177e`, with the same scripts, loads and limits, and new seeds. Five went at a time, at a load of about 70 to 230.
+**No acknowledged commit was lost. One promise was seen broken, P5, and one of its causes was not known before.** Later commits were not checked, and two of them change queries and one takeovers.
+
+| Seeds | As | Faults | Commits | Verdict |
+|---|---|---|---|---|
+| 7201 to 7206 | 7101 to 7106 | 198 | 162,102 | kept |
+| 7207, 7209 | 7107, 7109 | 70 | 21,677 | kept |
+| 7208, 7210 | 7108, 7110 | 76 | 20,616 | **P5**, **P5** |
+| 7211 to 7214 | 7111 to 7114 | 119 | 50,006 | kept |
+| 7215, 7216 | 7115, 7116 | 33 | 52,032 | kept |
+| 7217, 7218, 7220 | 7137, 7138, 7140 | 82 | 36,224 | kept |
+| 7219 | 7139 | 26 | 12,572 | **P5** |
+
+- **P5.** After two lossy failovers and a restore, 189 snapshots showed lost commits. Until a decoder has connected, that is [the open bug](bug-documented-lost-commits-after-restore.md).
+  The scripts count only from a fault's end, so runs that they call kept have such answers too.
+- **P5, new: lost commits still show while a decoder that has connected waits for silent peers.** In those three runs, replicas answered with them for 1.1, 2.5 and 1.3 s after a decoder
+  had logged in to the source. In two the other replica was paused, and in the third both decoders had just been killed. The smallest story has two decoders, and a restore while one of two replicas is paused.
+  The other showed the lost row for 1.1 s after the login, with both front ends, and for at most 0.06 s with nobody paused. The likely cause is that a session holds its stream against the source
+  only after `catch_up` in `crates/postgres/src/node/takeover.rs`, which waits a second for a silent peer, and 1.5 s after a start. The scripts take this for the open bug, so earlier checks may have met it too.
+
+B7, G8, G19, P6, P13, P14, P22 and P25, which were broken above, were kept. So were the smallest stories of [the starving copy](bug-first-copy-starves-beside-savepoints.md) and
+[the namesake](bug-namesake-called-missing.md), with both front ends. Every other verdict is the same, and the same promises were not checked. G12 was put to the test once, and P23 twice.
+Behind PostgreSQL the worst lag with no fault was 0.91 s, the slowest recovery 14.8 s, and the longest wait for a lock 0.29 s.
