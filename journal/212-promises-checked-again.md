@@ -94,7 +94,7 @@ Another outsider repeated all twenty runs on an optimised build of `1368177e`, w
 
 - **P5.** After two lossy failovers and a restore, 189 snapshots showed lost commits. Until a decoder has connected, that is [the open bug](bug-documented-lost-commits-after-restore.md).
   The scripts count only from a fault's end, so runs that they call kept have such answers too.
-- **P5, new: lost commits still show while a decoder that has connected waits for silent peers.** In those three runs, replicas answered with them for 1.1, 2.5 and 1.3 s after a decoder
+- **P5, new: lost commits still show while a decoder that has connected [waits for silent peers](bug-withdrawal-waits-for-silent-peers.md).** In those three runs, replicas answered with them for 1.1, 2.5 and 1.3 s after a decoder
   had logged in to the source. In two the other replica was paused, and in the third both decoders had just been killed. The smallest story has two decoders, and a restore while one of two replicas is paused.
   The other showed the lost row for 1.1 s after the login, with both front ends, and for at most 0.06 s with nobody paused. The likely cause is that a session holds its stream against the source
   only after `catch_up` in `crates/postgres/src/node/takeover.rs`, which waits a second for a silent peer, and 1.5 s after a start. The scripts take this for the open bug, so earlier checks may have met it too.
@@ -102,3 +102,5 @@ Another outsider repeated all twenty runs on an optimised build of `1368177e`, w
 B7, G8, G19, P6, P13, P14, P22 and P25, which were broken above, were kept. So were the smallest stories of [the starving copy](bug-first-copy-starves-beside-savepoints.md) and
 [the namesake](bug-namesake-called-missing.md), with both front ends. Every other verdict is the same, and the same promises were not checked. G12 was put to the test once, and P23 twice.
 Behind PostgreSQL the worst lag with no fault was 0.91 s, the slowest recovery 14.8 s, and the longest wait for a lock 0.29 s.
+
+On the same build, the 211 outside scripts that had each shown a bug at `f6fbb40` were run once: 200 were kept, and 11 broken. All of those are of bugs that are still open.

@@ -123,6 +123,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [After a restore and the loss of the decoder's stream, a replica shows lost commits for some seconds more](bug-outdated-store-shows-lost-commits-for-seconds.md)
 - Fixed: [A recursion that joined a view with a subquery was refused](bug-recursion-that-joins-a-subquery-is-refused.md)
 - **Open:** [With `pgoutput`, a short-lived type is missed if a dead index entry goes as its own comes](bug-type-hides-in-the-count-of-entries.md)
+- **Open:** [With two decoders, lost commits still show while the one that has connected waits for silent peers](bug-withdrawal-waits-for-silent-peers.md)
 
 ## Security
 

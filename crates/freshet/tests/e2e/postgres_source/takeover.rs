@@ -4,6 +4,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use freshet_net::status::{Duty, Role};
 use rand::rngs::StdRng;
@@ -13,7 +14,7 @@ use super::load::{ACCOUNTS, Load};
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, assert_mentions, connect, output_of, sql, wait_for};
+use crate::harness::{Node, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for};
 
 /// A decoder's own links, to the source and to its partner.
 struct Links {
@@ -334,4 +335,38 @@ async fn a_cluster_with_two_decoders_says_which_stands_by() {
     }
     wait_for("a standby", async || output_of(&mut site.freshet("status")).contains("  standby ").then_some(())).await;
     assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees", "r2 agrees"]);
+}
+
+#[tokio::test]
+async fn a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost() {
+    let postgres = source_with(ORDERS).await;
+    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let both = format!("{},{}", decoder.peer_address, standby.peer_address);
+    for node in [&mut decoder, &mut standby] {
+        node.flags.extend(["--decoders".into(), both.clone()]);
+        node.start();
+    }
+    let replica = Node::replica(&[&decoder, &standby], &[]).await;
+    let silent = Node::replica(&[&decoder, &standby], &[]).await;
+    let mut trio = Trio { replica, decoder, postgres };
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
+    trio.catch_up(&silent).await;
+    let reader = trio.catch_up(&trio.replica).await;
+
+    trio.postgres.crash();
+    silent.pause();
+    fs::remove_dir_all(&trio.postgres.data).unwrap();
+    fs::rename(backup, &trio.postgres.data).unwrap();
+    trio.postgres.restart().await;
+    trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender')").await;
+    let hides_it = async || {
+        let shown = reader.query("SELECT FROM orders", &[]).await;
+        shown.ok().is_none_or(|rows| rows.is_empty()).then_some(())
+    };
+    // With no silent peer it takes a tenth of this.
+    let soon =
+        async { tokio::time::timeout(Duration::from_millis(500), wait_for("the withdrawal", hides_it)).await.unwrap() };
+    expect_failure("withdrawal-waits-for-silent-peers", Shows::Sometimes, soon).await;
+    wait_for("the withdrawal", hides_it).await;
 }
