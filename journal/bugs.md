@@ -251,6 +251,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [One row that has grown beyond 16 MB keeps `verify` from comparing any table](bug-verify-stops-at-a-grown-row.md)
 - Fixed: [A wide row is never copied from a table whose lock is always wanted](bug-wide-row-of-a-busy-table-is-never-copied.md)
 - Fixed: [An emptied decoder that finds no slot begins a new stream, and every node gives up its own](bug-emptied-decoder-without-a-slot-begins-anew.md)
+- **Open:** [A standby that takes the slot from a decoder paused in its first copy may then wait for that decoder](bug-takeover-of-a-first-copy-may-wait.md)
 
 ## Memory and delay
 
@@ -292,3 +293,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](bug-some-sorts-do-not-spill.md)
 - Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](bug-wide-rows-exceed-decoder-memory.md)
 - **Open:** [A large sort by long text can fail where it ought to spill](bug-sort-of-long-text-runs-out-of-memory.md)
+- **Open:** [Hundreds of bulk inserts that wait for one row can still take a primary over `--memory`](bug-many-waiting-inserts-pass-the-budget.md)

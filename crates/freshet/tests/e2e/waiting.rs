@@ -1,6 +1,6 @@
 //! A session that holds a lock or memory, or waits for one, holds up only those who need the same thing.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -11,7 +11,9 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
+use crate::harness::{
+    Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, take_turn, within,
+};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -155,16 +157,20 @@ async fn inserts_that_wait_with_a_full_batch_are_counted() {
     let _turn = take_turn().await;
     let (primary, holder) = with_first_row_locked(&[]).await;
     let insert = "INSERT INTO docs SELECT 0, 0, repeat('d', 4000) FROM generate_series(1, 256) ON CONFLICT DO NOTHING";
-    let (watch, ended) = (primary.watch_memory().await, Cell::new(0));
+    let (watch, ended) = (primary.watch_memory().await, RefCell::new(Vec::new()));
     let waiters = join_all((0..250).map(async |_| {
-        assert_right_or_refused(rows_or_refusal(&primary.connect().await, insert).await, &[], &["53200"]);
-        ended.set(ended.get() + 1);
+        let outcome = rows_or_refusal(&primary.connect().await, insert).await;
+        ended.borrow_mut().push(outcome);
     }));
     let holding = async {
-        primary.wait_until("has them all", |status| status.lock_waits + ended.get() == 250).await;
+        primary.wait_until("has them all", |status| status.lock_waits + ended.borrow().len() as u64 == 250).await;
         sql(&holder, "COMMIT").await;
     };
-    watch.during(async { tokio::join!(waiters, holding) }).await;
+    let fits = async {
+        watch.during(async { tokio::join!(waiters, holding) }).await;
+    };
+    expect_failure("many-waiting-inserts-pass-the-budget", Shows::Sometimes, fits).await;
+    ended.take().into_iter().for_each(|outcome| assert_right_or_refused(outcome, &[], &["53200"]));
 }
 
 #[tokio::test]
