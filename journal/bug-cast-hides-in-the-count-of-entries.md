@@ -9,4 +9,4 @@
 - **Fix:** For casts and collations no counts are compared across readings. It is a sign whenever a scan meets more entries than rows (`source/stirrings.rs`).
 - **Test:** `a_cast_that_is_made_in_the_middle_of_a_count_is_not_passed_by` in `crates/freshet/tests/e2e/postgres_source/short_lived.rs` shows the first way on a server. None shows the second.
 - **Cost:** After a cast or a collation is dropped, replicas move from one reading to the next until its entry is cleared. That takes about half a minute, or until
-  older transactions have ended. Behind a standby it takes a `VACUUM` of that catalog. A type's trace is still a count that [a dead entry can offset](bug-type-hides-in-the-count-of-entries.md).
+  older transactions have ended. Behind a standby it takes a `VACUUM` of that catalog. [Types were mended later](bug-type-hides-in-the-count-of-entries.md).

@@ -192,6 +192,6 @@ fn kept_off_rows(kept_off: &KeptOff) -> String {
 }
 
 /// They name the placeholders, and what takes those places may have line breaks.
-fn without_comments(query: &str) -> String {
+pub(super) fn without_comments(query: &str) -> String {
     query.lines().filter(|line| !line.trim_start().starts_with("--")).collect::<Vec<_>>().join("\n")
 }

@@ -140,8 +140,7 @@ impl<'a> CatalogPoller<'a> {
     }
 
     async fn poll(mut self) -> Result<Infallible> {
-        let opening = self.opening("BEGIN ISOLATION LEVEL REPEATABLE READ");
-        let statements = format!("{opening}; EXECUTE fingerprint; COMMIT; {}; {}", parents::PROBE, stirrings::SEARCH);
+        let closing = format!("EXECUTE fingerprint; COMMIT; {}; {}", parents::PROBE, stirrings::SEARCH);
         let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
         self.sql.execute(&format!("PREPARE glance AS SELECT {glance}")).await?;
         let mut read_at = Instant::now();
@@ -153,6 +152,7 @@ impl<'a> CatalogPoller<'a> {
             if self.source.reads_wal() && !has_changed && began - read_at < GLANCES_MAX {
                 self.glance().await?;
             } else {
+                let statements = format!("{}; {closing}", self.opening("BEGIN ISOLATION LEVEL REPEATABLE READ"));
                 let (flushed, after, entries, (fingerprint, snapshot), probed, searches): (
                     String,
                     _,
@@ -183,7 +183,7 @@ impl<'a> CatalogPoller<'a> {
     /// Takes the snapshot of a transaction that begins so, between two looks at the WAL.
     fn opening(&self, begin: &str) -> String {
         let flushed = wal::releasable(self.source);
-        format!("BEGIN; SELECT to_json({flushed}); COMMIT; {begin}; EXECUTE wal_after; {}", stirrings::COUNT)
+        format!("BEGIN; SELECT to_json({flushed}); COMMIT; {begin}; EXECUTE wal_after; {}", self.stirrings.count())
     }
 
     fn has_told_of_large_objects(&self) -> bool {

@@ -174,7 +174,7 @@ async fn a_type_that_takes_the_place_of_a_dead_index_entry_is_not_passed_by() {
         () = live => {}
         () = read => {}
     }
-    expect_failure("type-hides-in-the-count-of-entries", Shows::Sometimes, async { assert_real(&seen) }).await;
+    assert_real(&seen);
 }
 
 #[tokio::test]
