@@ -1,10 +1,12 @@
-# With `--publication`, a slot that `pg_upgrade` has carried to a new server keeps WAL without a cap
+# With `--publication`, a slot that `pg_upgrade` had carried to a new server kept WAL without a cap
 
-**Open.**
+**Fixed.**
 
-- **How it shows:** The decoder refuses the new server, and says so. It leaves the slot there to grow past `--max-source-wal`.
-- **Cause:** [The fix for our own publication](bug-upgrade-carries-our-slot-past-the-cap.md) reads its comment. Beside a given one, nothing on the source says whose
-  the slot is. A landmark would prove where the server came from, but not that no later cluster has made the slot again, and the decoder drops only what is provably its own.
-- **Way around:** Run `freshet source remove` on the new server, and set `max_slot_wal_keep_size`.
-- **Test:** `so_does_a_carried_slot_beside_a_given_publication` in `crates/freshet/tests/e2e/postgres_source/slots_out_of_reach.rs`. It makes the slot by hand,
-  so a fix that looks for a landmark needs a real upgrade there.
+- **How it showed:** The decoder refused the new server, and said so. It left the slot there to grow past `--max-source-wal`.
+- **Cause:** [The fix for our own publication](bug-upgrade-carries-our-slot-past-the-cap.md) reads its comment. Beside a given one, nothing on the source says whose the slot is.
+- **Fix:** An upgrade keeps the database's oid and the fates of transactions, so our landmark proves where the server came from (`source/wal_limit.rs`). The stream is then as good a
+  witness as on the old server. Besides, the slot's statistics must show that nobody has read it there, and no publication of another decoder's may be beside it.
+- **Test:** `so_does_a_carried_slot_beside_a_given_publication_unless_it_is_a_strangers_or_has_been_read` in `crates/freshet/tests/e2e/postgres_source/slots_out_of_reach.rs`. It runs a real
+  `pg_upgrade`, from 15 to 15, and makes the slot as one of 17 would. No `pg_upgrade` of 17 was run. It replaces a test whose new server was a stranger with the same schema. That one's slot must stay, as it now checks too.
+- **Cost:** A decoder that has read a standby has left no landmark, and still leaves such a slot. A crash resets the statistics, so a later cluster's slot of the same name could then be dropped,
+  if its decoder is down and it holds more than our cap. So it could on the old server.

@@ -373,7 +373,8 @@ impl Node {
     /// If the source cannot be reached, or the slot is still in use, this is tried again after the next attempt.
     async fn limit_wal(&self, witness: Witness) {
         let Some(database) = self.database_id() else { return };
-        let enforced = wal_limit::enforce(&self.source, database, witness).await;
+        let lineage = self.released.borrow().catalog.lineage.clone();
+        let enforced = wal_limit::enforce(&self.source, database, lineage.as_ref(), witness).await;
         let config = self.source.server.config();
         let Some(name) = config.get_dbname().or(config.get_user()) else { return };
         // In any language, the server names a database that it will not let us into.

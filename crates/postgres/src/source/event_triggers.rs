@@ -10,6 +10,7 @@ use postgres_protocol::escape::escape_literal;
 use tracing::warn;
 
 use super::Connection;
+use super::catalog::without_comments;
 use super::wire::Refusal;
 use crate::Result;
 use crate::translate::pgoutput::Oid;
@@ -24,7 +25,7 @@ pub(super) async fn attempt(sql: &mut Connection, before: &str, ddl: &str, after
     let run = |path: &str| format!("{before}; {path}; {ddl}; SET LOCAL search_path = pg_catalog; {after}");
     match sql.attempt(&run(""), |_, _| Ok(())).await? {
         Some(refusal) if misses_a_name(&refusal) => {
-            sql.attempt(&run(include_str!("safe-path.sql")), |_, _| Ok(())).await
+            sql.attempt(&run(&with_usual_path(include_str!("safe-path.sql"))), |_, _| Ok(())).await
         }
         outcome => Ok(outcome),
     }
@@ -49,13 +50,38 @@ pub(super) async fn insist(
     let log = escape_literal(&format!("BEGIN RAISE LOG 'Freshet %', {}; END", escape_literal(&note)));
     let statements = format!("{before}; SET LOCAL session_replication_role = replica; {ddl}; {after}; DO {log}");
     match sql.attempt(&statements, |_, _| Ok(())).await? {
-        Some(other) if other.code == NOT_ALLOWED => Ok(Some(refusal)),
+        Some(other) if other.code == NOT_ALLOWED => attempt_with_stand_in(sql, before, ddl, after, refusal).await,
         Some(other) => Ok(Some(other)),
         None => {
             warn!("{note}: {}; {REMEDY}", refusal.message);
             Ok(None)
         }
     }
+}
+
+/// Gives the trigger the table that it has missed, and nothing else of that schema: a temporary view of the same name is found
+/// with no path. Its making fires the trigger too, which serves only one that runs at a command's end. `DISCARD` fires none.
+async fn attempt_with_stand_in(
+    sql: &mut Connection,
+    before: &str,
+    ddl: &str,
+    after: &str,
+    refusal: Refusal,
+) -> Result<Option<Refusal>> {
+    let query = with_usual_path(include_str!("stand-in.sql")).replace("$MESSAGE", &escape_literal(&refusal.message));
+    let Some((name, table)) = sql.ask::<Option<(String, String)>>(&query).await? else { return Ok(Some(refusal)) };
+    let statements = format!(
+        "{before}; {}; CREATE TEMP VIEW {name} AS TABLE {table}; {ddl}; DISCARD TEMP; SET LOCAL search_path = pg_catalog; {after}",
+        with_usual_path(include_str!("safe-path.sql"))
+    );
+    Ok(match sql.attempt(&statements, |_, _| Ok(())).await? {
+        Some(other) if misses_a_name(&other) || other.code == NOT_ALLOWED => Some(refusal),
+        outcome => outcome,
+    })
+}
+
+fn with_usual_path(query: &str) -> String {
+    without_comments(query).replace("$USUAL", &without_comments(include_str!("usual-path.sql")))
 }
 
 fn misses_a_name(refusal: &Refusal) -> bool {

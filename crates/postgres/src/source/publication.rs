@@ -31,6 +31,7 @@ use crate::{Interruption, Result, Source};
 /// Marks a publication as ours to alter and drop.
 pub(super) const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
 const SERVER: &str = " Server: ";
+const OID: &str = ", oid ";
 /// The lock is not held while the commit is flushed. Nothing rests on that commit until the stream has passed it.
 const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_commit = off";
 /// Between two tries at a table that somebody has locked. It doubles.
@@ -58,20 +59,44 @@ pub(super) fn comment_in_sql() -> String {
     format!("split_part(obj_description(oid, 'pg_publication'), '{SERVER}', 1)")
 }
 
-/// As a literal. It names the server, since an upgrade carries both slot and publication to another.
-async fn whole_comment(sql: &mut Connection, source: &Source) -> Result<String> {
-    let system: i64 = sql.ask("SELECT system_identifier FROM pg_control_system()").await?;
-    Ok(escape_literal(&format!("{}{SERVER}{}", comment(&source.choices()), system as u64)))
+/// As a literal. It names the server, since an upgrade carries both slot and publication to another. Once there is an `oid`
+/// it names that too, since a restore makes a publication again with the same comment.
+async fn whole_comment(sql: &mut Connection, source: &Source, oid: Option<Oid>) -> Result<String> {
+    let oid = oid.map_or(String::new(), |oid| format!("{OID}{oid}"));
+    Ok(escape_literal(&format!("{}{SERVER}{}{oid}", comment(&source.choices()), system(sql).await?)))
 }
 
-/// The system identifier of the server on which a decoder last had our publications, if they agree on one.
-pub(super) async fn last_server(sql: &mut Connection, source: &Source) -> Result<Option<u64>> {
+async fn system(sql: &mut Connection) -> Result<u64> {
+    Ok(sql.ask::<i64>("SELECT system_identifier FROM pg_control_system()").await? as u64)
+}
+
+/// SQL for the number that follows this label in the comment of a row of `pg_publication`.
+fn number_in_sql(label: &str) -> String {
+    format!("substring(obj_description(oid, 'pg_publication') FROM '{label}([0-9]+)')")
+}
+
+/// The system identifiers of the servers on which a decoder last had our publications. None if this server is among them.
+pub(super) async fn last_servers(sql: &mut Connection, source: &Source) -> Result<Vec<u64>> {
     let query = format!(
-        "SELECT to_json(min(server)) FROM pg_publication, split_part(obj_description(oid, 'pg_publication'), '{SERVER}', 2) AS server
-         WHERE {} HAVING min(server) = max(server)",
+        "SELECT to_json(ARRAY(SELECT {} FROM pg_publication WHERE {}))",
+        number_in_sql(SERVER),
         is_ours_in_sql(source)
     );
-    Ok(sql.ask::<Option<String>>(&query).await?.and_then(|system| system.parse().ok()))
+    let (named, this): (Vec<Option<String>>, _) = (sql.ask(&query).await?, system(sql).await?);
+    let named: Option<Vec<u64>> = named.into_iter().map(|system| system?.parse().ok()).collect();
+    Ok(named.filter(|named| !named.contains(&this)).unwrap_or_default())
+}
+
+/// The names of those of ours whose comment was written for another. A restore may have yet to add their tables.
+async fn restored(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let query = format!(
+        "SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {} AND ({} <> '{}' OR {} <> oid::text)))",
+        is_ours_in_sql(source),
+        number_in_sql(SERVER),
+        system(sql).await?,
+        number_in_sql(OID)
+    );
+    sql.ask(&query).await
 }
 
 /// SQL for whether a row of `pg_publication` is one that a decoder has made.
@@ -95,16 +120,27 @@ async fn is_marked(sql: &mut Connection, name: &str) -> Result<bool> {
 
 /// Finds out what ours is called. The stream was last read through `known`, or that is zero.
 pub(crate) async fn recall(sql: &mut Connection, source: &Source, known: Oid) -> Result<()> {
-    publication_names::recall(sql, source, known, &is_ours_in_sql(source)).await
+    publication_names::recall(sql, source, known, &is_ours_in_sql(source)).await?;
+    if known == 0 {
+        let restored = restored(sql, source).await?;
+        source.seen.publication.lock().take_if(|name| restored.contains(name));
+    }
+    Ok(())
 }
 
-/// Drops the one that has been [recalled](recall), or else all of ours, and returns their names. It waits for a migration
-/// that has dropped one of their tables, but holds nothing meanwhile.
-pub(super) async fn drop_ours(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+/// Drops the one that has been [recalled](recall), or else all of ours, and returns their names. Those that are [restored] go
+/// only `for_good`. It waits for a migration that has dropped one of their tables, but holds nothing meanwhile.
+pub(super) async fn drop_ours(sql: &mut Connection, source: &Source, for_good: bool) -> Result<Vec<String>> {
     let query = format!("SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {}))", is_ours_in_sql(source));
     let (mut names, recalled): (Vec<String>, _) = (sql.ask(&query).await?, source.seen.publication.lock().clone());
     names.retain(|name| recalled.as_ref().is_none_or(|recalled| name == recalled));
     names.retain(|name| !source.is_given_publication() || *name != source.publication());
+    if recalled.is_none() && !for_good {
+        let restored = restored(sql, source).await?;
+        for name in names.extract_if(.., |name| restored.contains(name)) {
+            warn!("the publication {name} has come from a dump, and is left; once that is restored, you may drop it");
+        }
+    }
     for name in &names {
         let guard = format!("{BRIEFLY}; SELECT 1 / count(*) {}", from_marked(name));
         let (ddl, mut pause) = (format!("DROP PUBLICATION {}", escape_identifier(name)), PAUSE_MIN);
@@ -120,12 +156,13 @@ pub(super) async fn drop_ours(sql: &mut Connection, source: &Source) -> Result<V
     Ok(names)
 }
 
-/// For flags that have changed since it was made.
+/// For one that has just been made, or for flags that have changed since.
 pub(super) async fn renew_comment(sql: &mut Connection, source: &Source) -> Result<()> {
     if !source.owns_publication() {
         return Ok(());
     }
-    let (name, comment) = (source.publication(), whole_comment(sql, source).await?);
+    let oid = oid(sql, source).await?;
+    let (name, comment) = (source.publication(), whole_comment(sql, source, Some(oid)).await?);
     let outdated = format!("{} AND obj_description(oid, 'pg_publication') <> {comment}", from_marked(&name));
     if !sql.ask::<bool>(&format!("SELECT to_json(EXISTS (SELECT {outdated}))")).await? {
         return Ok(());
@@ -145,7 +182,7 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
         publication_names::choose(sql, source).await?;
-        let (name, comment) = (escape_identifier(&source.publication()), whole_comment(sql, source).await?);
+        let (name, comment) = (escape_identifier(&source.publication()), whole_comment(sql, source, None).await?);
         // From 18, the source refuses to update a published table with `REPLICA IDENTITY FULL` unless it may send its
         // generated columns.
         let sends_generated = sql.ask("SELECT to_json(current_setting('server_version_num')::int >= 180000)").await?;
@@ -154,6 +191,7 @@ pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTree
         if let Some(refusal) = event_triggers::attempt(sql, "", &ddl, "").await? {
             return Err(interruption(refusal));
         }
+        renew_comment(sql, source).await?;
         for alteration in alterations(&source.publication(), &[], tables) {
             alter(sql, &alteration).await?;
         }

@@ -154,7 +154,8 @@ impl<'a> Slot<'a> {
         let (standbys, left) = tokio::join!(standby_slots::drop_all(self.source), leftovers.drop_all());
         dropped.extend(left.into_iter().map(|(host, name)| format!("slot {name} on {host}")));
         dropped.extend(standbys.into_iter().map(|standby| format!("the slot on {standby}")));
-        let publications = publication::drop_ours(&mut self.connection, self.source).await?;
+        let publications =
+            publication::drop_ours(&mut self.connection, self.source, witness == Witness::Person).await?;
         dropped.extend(publications.iter().map(|name| format!("publication {name}")));
         Ok(dropped)
     }

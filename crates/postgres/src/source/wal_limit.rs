@@ -7,7 +7,8 @@ use tracing::{error, warn};
 use super::ownership::Witness;
 use super::slot::{self, Slot};
 use super::traces::{self, Traces};
-use super::{Connection, hosts, in_time, publication, slot_names, wal};
+use super::{Connection, hosts, in_time, landmark, ownership, publication, slot_names, wal};
+use crate::translate::lineage::Lineage;
 use crate::{FrontEnd, Interruption, Result, Source};
 
 /// Ends a session whose slot holds too much, so that the slot can be dropped.
@@ -19,7 +20,12 @@ pub(super) fn check(source: &Source, retained_bytes: u64) -> Result<()> {
 }
 
 /// Drops the slot if it holds too much. One that another decoder is using, or that is not ours, is left alone.
-pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witness) -> Result<()> {
+pub(crate) async fn enforce(
+    source: &Source,
+    database: DatabaseId,
+    lineage: Option<&Lineage>,
+    witness: Witness,
+) -> Result<()> {
     let source = hosts::choose_host(source).await?;
     let mut slot = in_time(Slot::claim(&source)).await?;
     let retained = format!(
@@ -30,7 +36,9 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
     );
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
     if retained_bytes > source.wal_bytes_max
-        && (slot.database == database || was_carried(&mut slot.connection, &source, database).await?)
+        && (slot.database == database
+            || was_carried(&mut slot.connection, &source, database, lineage.filter(|_| witness == Witness::Stream))
+                .await?)
     {
         let traces = Traces::find(&mut slot.connection, &source, None).await?;
         // Or a decoder that waits to hear what has been kept off would take its next start for a first one.
@@ -53,8 +61,26 @@ pub(crate) async fn enforce(source: &Source, database: DatabaseId, witness: Witn
 }
 
 /// Whether our slot has come to this server from the one that we have followed, as by `pg_upgrade`, and no decoder has read it here.
-async fn was_carried(sql: &mut Connection, source: &Source, followed: DatabaseId) -> Result<bool> {
+async fn was_carried(
+    sql: &mut Connection,
+    source: &Source,
+    followed: DatabaseId,
+    lineage: Option<&Lineage>,
+) -> Result<bool> {
+    if let Some(lineage) = lineage.filter(|_| source.is_given_publication() && !source.reads_wal()) {
+        // An upgrade keeps the oid, and the fates of transactions. Whoever reads a slot has some decoded.
+        let is_untouched = format!(
+            "SELECT to_json(EXISTS (
+                 SELECT FROM pg_replication_slots JOIN pg_stat_replication_slots USING (slot_name)
+                 WHERE {} AND datoid = {} AND total_txns = 0
+             ) AND NOT EXISTS (SELECT FROM pg_publication WHERE {}))",
+            ownership::is_named_in_sql(source),
+            lineage.database,
+            publication::is_ours_in_sql(source)
+        );
+        return Ok(sql.ask(&is_untouched).await? && landmark::look_for(sql, &lineage.landmark).await? == Some(true));
+    }
     let name: String = sql.ask("SELECT to_json(current_database())").await?;
-    let system = publication::last_server(sql, source).await?;
-    Ok(system.is_some_and(|system| slot::database_id(source, system, &name) == followed))
+    let systems = publication::last_servers(sql, source).await?;
+    Ok(systems.into_iter().any(|system| slot::database_id(source, system, &name) == followed))
 }

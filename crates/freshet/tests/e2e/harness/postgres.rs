@@ -93,6 +93,19 @@ impl Postgres {
         standby
     }
 
+    /// Stops this server, and has `pg_upgrade` copy it into a new one of the same version.
+    pub async fn upgraded(&mut self) -> Postgres {
+        let mut new = Postgres::start_from(self.programs.clone(), &[]).await;
+        new.settings.clone_from(&self.settings);
+        tokio::join!(self.stop(), new.stop());
+        let mut upgrade = program(&self.programs.join("pg_upgrade"), new.directory.path());
+        upgrade.arg("-b").arg(&self.programs).arg("-B").arg(&self.programs).arg("-d").arg(&self.data);
+        let options = "-F -c wal_level=logical";
+        output_of(upgrade.arg("-D").arg(&new.data).args(["--username=freshet", "-o", options, "-O", options]));
+        new.restart().await;
+        new
+    }
+
     /// A base backup, which has no slots. `place` is in some server's own directory.
     pub async fn back_up_to(&self, place: &Path) {
         let (start, stop) = match major_version(&self.programs) >= Some(15) {

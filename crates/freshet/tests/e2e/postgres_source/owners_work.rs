@@ -146,9 +146,30 @@ async fn a_restore_can_add_its_tables_to_the_publication_after_a_decoders_first_
     let statement = |start: &str| dump.lines().rfind(|line| line.starts_with(start)).unwrap();
     let restored_so_far =
         format!("{ORDERS} {} {}", statement("CREATE PUBLICATION"), statement("COMMENT ON PUBLICATION"));
-    let staging = Trio::start_with(&restored_so_far, &PGOUTPUT).await;
-    let added = staging.postgres.connect().await.batch_execute(statement("ALTER PUBLICATION")).await;
-    expect_failure("first-start-drops-a-restored-publication", Shows::Always, async { added.unwrap() }).await;
+    let mut staging = Trio::start_with(&restored_so_far, &PGOUTPUT).await;
+    staging.run(statement("ALTER PUBLICATION")).await;
+
+    // It is then kept empty, and no start on an empty disk leaves another behind.
+    staging.run("INSERT INTO orders VALUES (1)").await;
+    staging.decoder.wipe();
+    staging.decoder.restart().await;
+    staging.assert_returns("orders").await;
+    staging.wait_on_source("count(*) = 1 FROM pg_publication_rel").await;
+    assert_eq!(staging.run("SELECT count(*) FROM pg_publication").await, ["2"]);
+}
+
+#[tokio::test]
+async fn so_can_one_of_the_databases_own_dump() {
+    let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let (dump, name) =
+        (output_of(Command::new("pg_dump").args([&trio.postgres.url(), "-s"])), trio.publication().await);
+    let statement = |start: &str| dump.lines().rfind(|line| line.starts_with(start)).unwrap();
+    trio.decoder.wipe();
+    trio.run(&format!("DROP PUBLICATION \"{name}\"; {}", statement("CREATE PUBLICATION"))).await;
+    trio.run(statement("COMMENT ON PUBLICATION")).await;
+    trio.decoder.restart().await;
+    trio.wait_on_source("count(*) = 1 FROM pg_publication_rel").await;
+    trio.run(statement("ALTER PUBLICATION")).await;
 }
 
 const LOG_DDL: &str = "
@@ -214,23 +235,48 @@ async fn triggers_are_passed_by_only_to_withdraw_a_table_whose_updates_fail() {
     assert_mentions(&log, &["without event triggers"]);
 }
 
-#[tokio::test]
-async fn a_decoder_that_is_no_superuser_withdraws_such_a_table_too() {
+/// Its decoder is no superuser, and anybody can write `public`. `orders` loses its key after `triggers` have been made.
+async fn lose_a_key_beside(triggers: &str) -> Trio {
     let schema = format!(
         "CREATE ROLE ann LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO ann; GRANT CREATE ON SCHEMA public TO PUBLIC;
-         SET ROLE ann; {DDL_LOG} {ORDERS}"
+         CREATE ROLE app; SET ROLE ann; {DDL_LOG} {ORDERS}"
     );
     let trio = Trio::start_as("ann", &schema, &PGOUTPUT).await;
-    trio.run(&format!("{LOG_DDL} ALTER TABLE orders DROP CONSTRAINT orders_pkey")).await;
-    wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
+    trio.run(&format!("{triggers} ALTER TABLE orders DROP CONSTRAINT orders_pkey")).await;
+    trio
+}
+
+async fn wait_for_an_update(trio: &Trio) {
     let source = trio.postgres.connect().await;
-    let update = || wait_for("an update", async || source.simple_query("UPDATE orders SET id = 1").await.ok());
-    expect_failure("event-trigger-keeps-a-keyless-table-published", Shows::Always, async {
-        within(3, "an update", update()).await;
-    })
-    .await;
+    wait_for("an update", async || source.simple_query("UPDATE orders SET id = 1").await.ok()).await;
+}
+
+#[tokio::test]
+async fn a_decoder_that_is_no_superuser_withdraws_such_a_table_too() {
+    let trap = "SET ROLE app; CREATE FUNCTION lower(varchar) RETURNS text RETURN 'trapped'; RESET ROLE;";
+    let trio = lose_a_key_beside(&format!("{trap} {LOG_DDL}")).await;
+    wait_for_an_update(&trio).await;
+    let logged = trio.run("SELECT tag FROM ddl_log WHERE tag <> 'trapped' ORDER BY id").await;
+    assert_eq!(logged, ["create view", "alter publication"]);
+}
+
+/// Its owner could have given it a trigger.
+#[tokio::test]
+async fn but_writes_no_log_that_is_another_roles() {
+    let log = "DROP TABLE ddl_log; SET ROLE app; CREATE TABLE ddl_log (tag text); GRANT SELECT, INSERT ON ddl_log TO ann; RESET ROLE;";
+    let trio = lose_a_key_beside(&format!("{log} {LOG_DDL}")).await;
+    wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
+    assert!(trio.run("SELECT FROM ddl_log WHERE tag = 'alter publication'").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_table_that_has_lost_its_key_is_withdrawn_beside_a_trigger_that_runs_at_a_commands_start() {
+    let trio = lose_a_key_beside(&LOG_DDL.replace("ddl_command_end", "ddl_command_start")).await;
+    wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
+    let update = within(3, "an update", wait_for_an_update(&trio));
+    expect_failure("event-trigger-keeps-a-keyless-table-published", Shows::Always, update).await;
     trio.run("ALTER FUNCTION log_ddl SET search_path = public").await;
-    update().await;
+    wait_for_an_update(&trio).await;
 }
 
 #[tokio::test]

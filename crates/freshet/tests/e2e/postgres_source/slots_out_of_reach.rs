@@ -62,20 +62,42 @@ async fn so_does_one_that_an_upgrade_has_carried_to_another_server_but_not_anoth
     assert!(!allow_for(4, wait_for_row(&source, HAS_NO_SLOT)).await);
 }
 
+const GIVEN: [&str; 6] = ["--read", "pgoutput", "--max-source-wal", "20MB", "--publication", "reports"];
+
+/// Before 17, an upgrade leaves the slot behind.
+async fn carry_the_slot(source: &Client) {
+    let create = "SELECT pg_create_logical_replication_slot('freshet', 'pgoutput')";
+    sql(source, &format!("{create} WHERE EXISTS ({HAS_NO_SLOT})")).await;
+}
+
 #[tokio::test]
-async fn so_does_a_carried_slot_beside_a_given_publication() {
+async fn so_does_a_carried_slot_beside_a_given_publication_unless_it_is_a_strangers_or_has_been_read() {
     let schema = format!("{ORDERS} CREATE PUBLICATION reports FOR ALL TABLES");
-    let (old, upgraded) = (source_with(&schema).await, source_with(&schema).await);
+    let (mut old, stranger) = (source_with(&schema).await, source_with(&schema).await);
     let address = Link::to(&old.address).await;
-    let mut decoder = decoder_at(&address.address, &[&CAPPED[..], &["--publication", "reports"]].concat());
+    let mut decoder = decoder_at(&address.address, &GIVEN);
     decoder.restart().await;
-    let source = upgraded.connect().await;
-    sql(&source, "SELECT pg_create_logical_replication_slot('freshet', 'pgoutput')").await;
+    wait_for_log(&decoder, "the copy is whole").await;
+    let upgraded = old.upgraded().await;
+
+    let source = stranger.connect().await;
+    carry_the_slot(&source).await;
     pass_the_cap(&source).await;
-    address.move_to(&upgraded.address);
+    address.move_to(&stranger.address);
     wait_for_log(&decoder, "it is not the database").await;
-    let capped = within(4, "the slot to go", wait_for_row(&source, HAS_NO_SLOT));
-    expect_failure("upgrade-carries-a-nameless-slot-past-the-cap", Shows::Always, capped).await;
+    assert!(!allow_for(4, wait_for_row(&source, HAS_NO_SLOT)).await);
+
+    let source = upgraded.connect().await;
+    carry_the_slot(&source).await;
+    pass_the_cap(&source).await;
+    let peek = "pg_logical_slot_peek_binary_changes('freshet', NULL, NULL, 'proto_version', '1', 'publication_names', 'reports')";
+    sql(&source, &format!("INSERT INTO orders VALUES (1); COMMIT; SELECT FROM {peek}")).await;
+    wait_for_row(&source, "SELECT FROM pg_stat_replication_slots WHERE total_txns > 0").await;
+    address.move_to(&upgraded.address);
+    assert!(!allow_for(4, wait_for_row(&source, HAS_NO_SLOT)).await);
+
+    sql(&source, "SELECT pg_stat_reset_replication_slot('freshet')").await;
+    wait_for_row(&source, HAS_NO_SLOT).await;
 }
 
 #[tokio::test]
