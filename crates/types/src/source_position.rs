@@ -35,8 +35,27 @@ pub struct Restart {
 pub struct CommitRecord {
     pub start: Lsn,
     pub end: Lsn,
-    /// By the source's clock.
+    /// By the source's clock. It is negative if it only says [by when](CommitRecord::made_by).
     pub time: u64,
+}
+
+impl CommitRecord {
+    /// pgoutput gives a commit that has a replication origin the origin's time. That is zero unless somebody has set it, and
+    /// then tells no two commits apart. But one that is made after a restore is later than ours was `sent_at`.
+    pub fn from_pgoutput(start: Lsn, end: Lsn, time: u64, sent_at: u64) -> CommitRecord {
+        CommitRecord { start, end, time: if time as i64 > 0 { time } else { sent_at.wrapping_neg() } }
+    }
+
+    /// `None` if it has a time of its own.
+    pub fn made_by(self) -> Option<u64> {
+        ((self.time as i64) < 0).then(|| self.time.wrapping_neg())
+    }
+
+    /// If neither has a time of its own, only the WAL can tell.
+    pub fn may_be(self, other: CommitRecord) -> bool {
+        let [one, other] = [self, other].map(|it| (it.start, it.end, it.made_by().is_none().then_some(it.time)));
+        one == other
+    }
 }
 
 impl SourcePosition {

@@ -76,8 +76,10 @@ pub(crate) async fn judge(
     // A slot is restored with its server, so it stands in WAL that both histories share. The physical WAL has a commit
     // for all that a landmark stands for.
     let covers_catalog = found.landmark.is_some() || slot.reads_wal();
+    let can_be_recognized = sighting == Sighting::Found || commit.made_by().is_none();
     let is_proof = |confirmed| {
-        (confirmed < commit.end || !lacks_a_landmark) && (covers_catalog || confirmed >= lineage.landmark.lsn)
+        (if confirmed < commit.end { can_be_recognized } else { !lacks_a_landmark })
+            && (covers_catalog || confirmed >= lineage.landmark.lsn)
     };
     match in_time(slot.check_reaches(position.needed_from())).await {
         Ok(confirmed) if is_slot_read && is_proof(confirmed) => Ok(Verdict::ContinuesIfTheSlotAgrees),

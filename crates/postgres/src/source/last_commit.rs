@@ -112,7 +112,10 @@ async fn read(server: &Server, commit: CommitRecord) -> Result<Sighting> {
             Err(Error::Damaged(_)) => return Ok(Sighting::Replaced),
             Err(Error::Unknown(_)) => return Ok(Sighting::Impossible),
         };
-        let is_ours = |ending: &Ending| ending.time == commit.time || ending.origin_time == Some(commit.time);
+        let is_ours = |ending: &Ending| match commit.made_by() {
+            Some(latest) => ending.origin_time.is_some() && ending.time <= latest,
+            None => ending.time == commit.time || ending.origin_time == Some(commit.time),
+        };
         return Ok(match Event::of(&record) {
             Ok(Some(Event::Commit(ending))) if record.start == commit.start && is_ours(&ending) => Sighting::Found,
             Ok(_) => Sighting::Replaced,

@@ -454,7 +454,11 @@ impl Translator {
         if let Some(awaited) = self.awaited.take() {
             self.end(xid).abort(&mut self.log);
             self.races.end(xid);
-            return if record == awaited { Ok(None) } else { Err(failover::disown_rows(&mut self.log, Loss::Commits)) };
+            return if record.may_be(awaited) {
+                Ok(None)
+            } else {
+                Err(failover::disown_rows(&mut self.log, Loss::Commits))
+            };
         }
         self.streams.get_mut(&xid).map_or(Ok(()), Transaction::wake)?;
         if streamed.is_some() && !self.approach_commit(xid, record.start) {

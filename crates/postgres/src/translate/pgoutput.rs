@@ -115,12 +115,13 @@ impl Parser {
             b'w' => reader.lsn()?,
             _ => return Err(Malformed("unknown kind of replication message")),
         };
-        Ok(match reader.skip::<16>()?.0.byte()? {
+        let sent_at = reader.skip::<8>()?.0.array().map(u64::from_be_bytes)?;
+        Ok(match reader.0.byte()? {
             b'B' => {
                 let commit_start = reader.lsn()?;
                 Message::Begin(reader.skip::<8>()?.u32()?, commit_start)
             }
-            b'C' => Message::Commit(reader.commit()?),
+            b'C' => Message::Commit(reader.commit(sent_at)?),
             b'S' => {
                 self.is_in_stream = true;
                 Message::StreamStart(reader.u32()?)
@@ -129,7 +130,7 @@ impl Parser {
                 self.is_in_stream = false;
                 Message::StreamStop
             }
-            b'c' => Message::StreamCommit(reader.u32()?, reader.commit()?),
+            b'c' => Message::StreamCommit(reader.u32()?, reader.commit(sent_at)?),
             b'A' => Message::StreamAbort(reader.u32()?, reader.u32()?),
             b'Y' | b'O' | b'M' => Message::Remark,
             tag => {
@@ -155,9 +156,9 @@ pub fn data_row(bytes: &[u8]) -> Result<Row<'_>, Malformed> {
 struct Reader<'a>(Cursor<'a>);
 
 impl<'a> Reader<'a> {
-    fn commit(&mut self) -> Result<CommitRecord, Malformed> {
+    fn commit(&mut self, sent_at: u64) -> Result<CommitRecord, Malformed> {
         let _flags = self.0.byte()?;
-        Ok(CommitRecord { start: self.lsn()?, end: self.lsn()?, time: self.0.array().map(u64::from_be_bytes)? })
+        Ok(CommitRecord::from_pgoutput(self.lsn()?, self.lsn()?, self.0.array().map(u64::from_be_bytes)?, sent_at))
     }
 
     fn description(&mut self) -> Result<Description, Malformed> {

@@ -295,6 +295,50 @@ async fn nor_does_a_server_that_allows_no_sender() {
     trio.assert_returns("orders").await;
 }
 
+/// As an application marks its writes. pgoutput then gives their commits no time.
+async fn commit_with_an_origin_in_a_new_file(trio: &Trio, statement: &str) {
+    let source = trio.postgres.connect().await;
+    sql(&source, "SELECT pg_replication_origin_session_setup('app')").await;
+    sql(&source, "CHECKPOINT; SELECT pg_switch_wal()").await;
+    sql(&source, statement).await;
+    sql(&source, "SELECT pg_replication_origin_session_reset()").await;
+}
+
+#[tokio::test]
+async fn a_commit_that_has_no_time_is_not_taken_for_another_in_its_place() {
+    for has_second_sender in [true, false] {
+        let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+        trio.run("SELECT pg_replication_origin_create('app')").await;
+        let backup = trio.back_up().await;
+        trio.decoder.kill();
+        commit_with_an_origin_in_a_new_file(&trio, LOST).await;
+        trio.decoder.start();
+        trio.restore(&backup).await;
+        commit_with_an_origin_in_a_new_file(&trio, "INSERT INTO orders VALUES (2, 'kept')").await;
+        trio.run(&many_orders(100)).await;
+        if !has_second_sender {
+            trio.postgres.restart_with("max_wal_senders=1").await;
+        }
+        trio.decoder.restart().await;
+        trio.assert_returns("orders").await;
+    }
+}
+
+#[tokio::test]
+async fn yet_it_is_known_again_after_a_restart() {
+    let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.run("SELECT pg_replication_origin_create('app')").await;
+    commit_with_an_origin_in_a_new_file(&trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    trio.postgres.crash();
+    trio.postgres.restart().await;
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (2, 'later')").await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.decoder.status().await.totals.base_backups, 0, "all tables were copied again");
+}
+
 async fn put_back(trio: &mut Trio, backup: &Path) {
     trio.postgres.crash();
     fs::remove_dir_all(&trio.postgres.data).unwrap();
