@@ -10,7 +10,7 @@
   [packed](../crates/freshet/build.rs), which took 6 to 10 MB off an idle decoder after the table below was measured. A binary that is built with glibc 2.36 or later then needs that.
 - **Test:** `a_decoder_fits_its_least_budget_with_many_open_jobs` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`, which reached 97 MB of 64.
 - **Cost:** With a small budget, runs are shorter and fewer frames share a sync. While jobs' keys are spilled, which with the default takes over 500 jobs, a commit
-  that deletes reads them back. [Rows of 15 MB](bug-wide-rows-exceed-follower-memory.md) and [large catalogs](bug-many-columns-overrun-decoder-memory.md) are other bugs.
+  that deletes reads them back. [Rows of 15 MB](bug-wide-rows-exceed-postgres-decoder-memory.md) and [large catalogs](bug-many-columns-overrun-decoder-memory.md) are other bugs.
 
 | Open jobs of ordinary rows; peak in MiB under `--memory 64MB` | 75 | 300 |
 |---|---|---|

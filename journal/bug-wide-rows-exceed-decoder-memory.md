@@ -11,7 +11,7 @@
   that no commit lane holds a wide row.
 - **Test:** `the_widest_rows_fit_a_decoder_with_several_followers` in `crates/freshet/tests/e2e/follower_memory.rs`.
 - **Cost:** With a `--memory` of under about 120MB, commits wait while such a row is written to its spool. A chunk of over 2 MB does
-  not interrupt another such on the bulk lane. [Replicas, and decoders of PostgreSQL](bug-wide-rows-exceed-follower-memory.md), still need more than their least budgets.
+  not interrupt another such on the bulk lane. [Replicas](bug-wide-rows-exceed-follower-memory.md) and [decoders of PostgreSQL](bug-wide-rows-exceed-postgres-decoder-memory.md) are other bugs.
 
 | Rows of 16.7 MB in two jobs; peak in MiB under `--memory 64MB`, which is 61 | 8 | 32 |
 |---|---|---|

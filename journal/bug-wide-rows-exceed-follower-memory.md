@@ -1,26 +1,25 @@
-# Wide rows take replicas, and decoders of PostgreSQL, over their least budgets
+# Wide rows took a replica over its least budget
 
-**Open.**
+**Fixed.** [A decoder of PostgreSQL](bug-wide-rows-exceed-postgres-decoder-memory.md) has a file of its own.
 
 - **How it showed:** After one transaction of eight rows of 15 MB, a replica had held 220 MB of 160.
-  [A decoder of voters](bug-wide-rows-exceed-decoder-memory.md) did the like, and is mended.
-- **Cause:** A row is one block of RocksDB's. A compaction holds a block of each file that it reads, and two more of the one that
-  it writes, while a stager holds three copies of the next row. A decoder of PostgreSQL holds the row as text, translated and packed:
-  167 MiB for two jobs with rows of 15 MB.
-- **What was tried:** Wide chunks are now staged one at a time, and a memtable that one has stretched is flushed before the next. That
-  is enough for rows of 5 MB. RocksDB's blob files, which keep such values out of compactions, gave 138 MiB for 16 rows of 15 MB but 183 for 64
-  of 16.7 MB, and 155 even with an allocator that gives everything back at once. They were left out, since the scrub and the sizes that
-  the vacuum goes by would not cover them.
-- **What a fix needs:** Store a wide value in pieces.
-- **Test:** `the_widest_rows_fit_a_replica` in `crates/freshet/tests/e2e/follower_memory.rs`, which is expected to fail.
-- **Cost:** A chunk of over a sixty-fourth of `--memory` is staged by one stager at a time, and may cost a flush.
+  [A decoder of voters](bug-wide-rows-exceed-decoder-memory.md) did the like.
+- **Cause:** A row was one block of RocksDB's. A compaction holds a block of each file that it reads, and two more of the one that
+  it writes, while a stager held three copies of the next row. The allocator kept freed copies for half a second.
+- **Fix:** The engine stores a value of over 260 kB [in pieces](../crates/store/src/engine/rocks/pieces.rs) of 64 kB, and its cursors put them
+  together. So flushes and compactions hold no wide row. What is left is one copy on the bulk lane, two in the one stager that has the turn, and one in the
+  vacuum's cursor. Replicas and decoders now free blocks of 2 MB at once, as voters do.
+- **What was tried:** Staging wide chunks one at a time was enough only for rows of 5 MB. RocksDB's blob files gave up to 183 MiB, and neither the scrub
+  nor the sizes that the vacuum goes by would cover them.
+- **Test:** `the_widest_rows_fit_a_replica` in `crates/freshet/tests/e2e/follower_memory.rs`. In `crates/store/src/engine/tests.rs`, three tests hold wide values
+  to the engine's promises: for every kind of cursor, amid compactions and crashes, and for giving their room back.
+- **Cost:** Format 6 has a new kind of entry, on voters too; no sample has so wide a row. Each step of a cursor looks at its entry once more, which was not timed. A wide row is
+  written no faster than memtables are flushed, but bulk writers no longer wait for compactions after it. Pieces that a crash has left without their head stay until
+  they are next compacted. The pages of blocks of 2 MB are fetched anew each time.
 
 | A replica's peak in MiB, under 128MB and 32MB, which is 152 | Before | Now |
 |---|---|---|
-| 32 rows of 5 MB | 169 | 121 to 138 |
-| 32 rows of 8 MB | 221 | 206 |
-| 16 rows of 15 MB | 251 | 199 to 251 |
-| 8 rows of 16.7 MB | 225 | 239 to 264 |
-| 32 rows of 16.7 MB | 260 | 225 to 321 |
-
-The peaks follow the timing of compactions, and each figure from before is of one run.
+| 8 rows of 16.7 MB | 134 to 264 | 101 |
+| 32 rows of 16.7 MB | 166 to 321 | 100 |
+| 32 rows of 5 MB | 121 to 138 | 76 |
+| 160 rows of 1 MB | 91 | 81 |

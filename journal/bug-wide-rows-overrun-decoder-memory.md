@@ -8,7 +8,7 @@
   Buffers are given back.
 - **Test:** `a_decoder_fits_as_it_copies_rows_of_15_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`.
 - **Cost:** Such rows are copied one at a time, and one that follows narrow rows is sent twice if the turn is taken. One of 15 MB still does not fit
-  [the least budget](bug-wide-rows-exceed-follower-memory.md).
+  [the least budget](bug-wide-rows-exceed-postgres-decoder-memory.md).
 
 | Tables with four rows of 15 MB; peak in MiB under `--memory 256MB` | 1 | 4 | 16 |
 |---|---|---|---|

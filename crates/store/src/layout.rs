@@ -21,6 +21,9 @@ const STAGED: u8 = 0x80;
 /// Holds the store's own rows, which are not versions.
 pub const SYSTEM: TableId = TableId(0);
 
+/// Freshet's own tables come before this one. In some, one key may begin with another.
+pub const FIRST_TABLE: TableId = TableId(16);
+
 /// Where an [`Op::Copied`] is stored: beneath every position in any log.
 pub const COPIED_POSITION: Lsn = Lsn(1);
 

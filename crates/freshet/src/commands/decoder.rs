@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_net::status::Role;
 
-use crate::node::{Node, NodeArgs, at_least, peer_address};
+use crate::node::{Node, NodeArgs, at_least, peer_address, process};
 use crate::postgres::{self, PostgresArgs};
 
 const EXAMPLES: &str = "\
@@ -56,6 +56,7 @@ fn source_address(text: &str) -> Result<String, &'static str> {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    process::free_huge_blocks_at_once();
     let source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
     ensure!(source.is_some() || args.decoders.is_empty(), "--decoders is for a PostgreSQL source; leave it out");
     ensure!(args.decoders.len() <= 2, "a slot has at most two decoders; name two in --decoders");

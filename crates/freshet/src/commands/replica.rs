@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use freshet_replica::{Apply, Replica, ReplicaOptions};
 
 use crate::machine;
-use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address};
+use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address, process};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -52,6 +52,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    process::free_huge_blocks_at_once();
     let query_memory = args.query_memory.unwrap_or_else(|| machine::query_memory(1));
     let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;

@@ -8,8 +8,7 @@ use futures::future::join_all;
 use futures::{SinkExt, StreamExt, stream};
 
 use crate::harness::{
-    Budgets, LEAST_REPLICA, Node, Pair, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
-    take_turn,
+    Budgets, LEAST_REPLICA, Node, Pair, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn,
 };
 
 const LEAST_DECODER: [&str; 2] = ["--memory", "64MB"];
@@ -175,5 +174,5 @@ async fn the_widest_rows_fit_a_replica() {
         write_the_widest_rows(&pair.primary, 16).await;
         pair.replica.catch_up_with(&pair.primary).await;
     };
-    expect_failure("wide-rows-exceed-follower-memory", Shows::Sometimes, watch.during(work)).await;
+    watch.during(work).await;
 }

@@ -143,17 +143,12 @@ impl Staging {
         self.seal(xid, runs, weight)
     }
 
-    /// The store allows for memtables of their ordinary size, so one that a row has stretched is flushed within the turn.
     async fn stage_wide(&self, due: &Due) -> Result<(), Fault> {
         let _turn = self.wide_turn.acquire().await;
         self.admit().await;
         let (mut runs, mut weight) = (Vec::new(), Weight::default());
         self.unpack(due, &mut runs, &mut weight)?;
-        self.seal(due.spool.xid(), runs, weight)?;
-        match weight.ordinary_bytes() > self.store.status().memtable_bytes {
-            true => self.store.flush().or_else(Fault::unless_full_disk),
-            false => Ok(()),
-        }
+        self.seal(due.spool.xid(), runs, weight)
     }
 
     fn unpack(

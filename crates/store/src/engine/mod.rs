@@ -34,7 +34,7 @@ pub enum EngineKind {
     Simulated,
 }
 
-/// Says whether to keep an entry, given its key and value.
+/// Says whether to keep an entry, given its key and value. Of a value beyond an ordinary row it may get only that much.
 pub type Filter = Box<dyn FnMut(&[u8], &[u8]) -> bool + Send>;
 
 /// Called once a compaction's inputs are fixed.
@@ -66,7 +66,7 @@ pub enum Access<'a> {
     Row,
     /// The same, but what it reads is not kept in the cache.
     PassingRow,
-    /// The same, in the memtables only.
+    /// The same, in the memtables only. It ends at a value of which some has been flushed.
     RecentRow,
     /// The cursor ends before this key.
     Until(&'a [u8]),
@@ -82,7 +82,7 @@ pub trait Engine: Send + Sync {
     /// A cursor holds on to memtables and files, so none is kept for long.
     fn cursor(&self, access: Access) -> Box<dyn Cursor>;
 
-    /// The value that a crash would leave.
+    /// The value that a crash would leave. Only for the store's own rows.
     fn get_flushed(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault>;
 
     fn flush(&self) -> Result<(), Fault>;

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use freshet_env::sim::World;
 use freshet_types::{Lsn, TableId};
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 
 use super::*;
 use crate::layout::{self, Target};
@@ -17,11 +19,11 @@ struct Rig {
 }
 
 impl Rig {
-    /// Its compactions drop the entries whose value is `garbage`.
+    /// Its compactions drop the entries whose value begins with `garbage`.
     fn open(&self, name: &str, create: bool) -> Box<dyn Engine> {
         let dir = self.root.join(name);
         self.env.disk.create_dir(&dir).unwrap();
-        let filters: Filters = Arc::new(|| Box::new(|_, value| value != b"garbage"));
+        let filters: Filters = Arc::new(|| Box::new(|_, value| !value.starts_with(b"garbage")));
         open(
             &self.env,
             Setup {
@@ -159,4 +161,110 @@ fn a_compaction_with_no_room_hides_nothing_that_its_files_still_hold() {
         engine.compact(&layout::table_span(TABLE)).unwrap();
         assert_eq!(values(&*engine), ["garbage"]);
     });
+}
+
+const WIDE_TABLE: TableId = TableId(20);
+
+fn wide_key(row: u8, position: u64) -> Vec<u8> {
+    Target::new(WIDE_TABLE, &[row], Lsn(position)).bytes().to_vec()
+}
+
+/// It does not compress.
+fn wide_value(start: &str, bytes: usize) -> Vec<u8> {
+    let mut noise = vec![0; bytes];
+    StdRng::seed_from_u64(start.bytes().map(u64::from).sum()).fill_bytes(&mut noise);
+    start.bytes().chain(noise).take(bytes).collect()
+}
+
+fn put_wide(engine: &dyn Engine, key: &[u8], value: &[u8]) {
+    let mut batch = Batch::default();
+    batch.put(&[key], &[value]);
+    engine.write(batch).unwrap();
+}
+
+fn wide_entries(mut cursor: Box<dyn Cursor>, start: &[u8]) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut entries = Vec::new();
+    cursor.seek(start);
+    while let Some((key, value)) = cursor.entry().unwrap() {
+        entries.push((key.to_vec(), value.to_vec()));
+        cursor.step();
+    }
+    entries
+}
+
+#[test]
+fn wide_values_of_every_length_are_whole_for_every_kind_of_cursor() {
+    on_both_engines(|rig| {
+        let (engine, span) = (rig.open("tree", true), layout::table_span(WIDE_TABLE));
+        let lengths = [1, 260 << 10, (260 << 10) + 1, (260 << 10) + 12, 324 << 10, 5, (324 << 10) + 1, 2_000_000];
+        let entry = |(bytes, at): (usize, u8)| (wide_key(at / 2, 99 - u64::from(at)), wide_value("new", bytes));
+        let entries = Vec::from_iter(lengths.into_iter().zip(0..).map(entry));
+        for (key, value) in &entries {
+            put_wide(&*engine, key, &wide_value("old", 600_000));
+            put_wide(&*engine, key, value);
+        }
+        for _ in 0..2 {
+            assert!(wide_entries(engine.cursor(Access::Until(&span.end)), &span.start) == entries);
+            for (row, versions) in (0..).zip(entries.chunks(2)) {
+                assert!(wide_entries(engine.cursor(Access::Row), &wide_key(row, 100)) == versions);
+                let recent = wide_entries(engine.cursor(Access::RecentRow), &wide_key(row, 100));
+                assert!(recent.iter().all(|entry| versions.contains(entry)));
+            }
+            let mut backwards = engine.cursor(Access::Until(&span.end));
+            backwards.seek_last();
+            for (key, value) in entries.iter().rev() {
+                assert!(backwards.entry().unwrap() == Some((key, value)));
+                backwards.step_back();
+            }
+            engine.compact(&span).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_wide_value_that_is_garbage_deleted_or_replaced_gives_its_room_back() {
+    on_both_engines(|rig| {
+        let (engine, span) = (rig.open("tree", true), layout::table_span(WIDE_TABLE));
+        let old = [(1, "garbage"), (2, "deleted"), (3, "replaced")];
+        let old = old.map(|(row, start)| (wide_key(row, 9), wide_value(start, 3_000_000)));
+        old.iter().for_each(|(key, value)| put_wide(&*engine, key, value));
+        engine.flush().unwrap();
+        let (mut early, mut batch) = (engine.cursor(Access::Until(&span.end)), Batch::default());
+        batch.delete(&old[1].0);
+        batch.put(&[&old[2].0], &[b"short"]);
+        engine.write(batch).unwrap();
+        engine.flush().unwrap();
+        engine.compact(&span).unwrap();
+        assert_eq!(values_from(engine.cursor(Access::Until(&span.end)), &span.start), ["short"]);
+        assert!(engine.span_bytes(&span) < 100_000, "{} bytes are left", engine.span_bytes(&span));
+        early.seek(&old[1].0);
+        assert!(early.entry().unwrap() == Some((&old[1].0, &old[1].1)));
+    });
+}
+
+/// Each value fills several memtables, so compactions meet pieces whose head has yet to come, or has been replaced.
+#[test]
+fn wide_values_stay_whole_amid_compactions_readers_and_crashes() {
+    let root = tempfile::tempdir().unwrap();
+    let rig = Rig { env: Env::system(), kind: EngineKind::Rocks, root: root.path().to_owned() };
+    let (span, values) = (layout::table_span(WIDE_TABLE), ["a", "b", "c"].map(|start| wide_value(start, 1_500_000)));
+    let check = |engine: &dyn Engine| {
+        let entries = wide_entries(engine.cursor(Access::Bulk(&span.end)), &span.start);
+        assert!(entries.iter().all(|(_, value)| values.contains(value)));
+        entries.len()
+    };
+    for life in 0..4 {
+        let engine = rig.open("tree", life == 0);
+        assert!(life == 0 || check(&*engine) == 4);
+        let write = |turn: usize| put_wide(&*engine, &wide_key(turn as u8 % 4, 9), &values[(life + turn) % 3]);
+        #[allow(clippy::disallowed_methods, reason = "RocksDB is never simulated")]
+        std::thread::scope(|scope| {
+            let writers = [(); 2].map(|()| scope.spawn(|| (0..12).for_each(write)));
+            while !writers.iter().all(|writer| writer.is_finished()) {
+                check(&*engine);
+                engine.compact(&span).unwrap();
+            }
+        });
+        write(1);
+    }
 }

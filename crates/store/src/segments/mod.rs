@@ -42,7 +42,7 @@ pub use self::manifest::{Edit, Manifest, reserved_bytes};
 pub use self::merge::{Merge, rank};
 pub use self::set::{Piece, Run, SegmentSet};
 use crate::engine::{Access, Batch, Cursor, Engine, Usage};
-use crate::layout::{self, Span};
+use crate::layout::{self, FIRST_TABLE, Span};
 
 /// The engine, and the segments that it names.
 pub struct Layers {
@@ -57,11 +57,8 @@ pub struct Layers {
     pub folds: AtomicU64,
 }
 
-/// Freshet's own tables come before this one. In some, one key may begin with another, and a segment would then sort
-/// them otherwise than the engine does.
-const FIRST_TABLE: TableId = TableId(16);
-
-/// The engine keeps those tables, wide rows, and the versions that the vacuum rewrites in place.
+/// The engine keeps wide rows, the versions that the vacuum rewrites in place, and Freshet's own tables, which a segment
+/// would sort otherwise.
 pub fn fits_in_segment(table: TableId, op: Op, row: &[u8]) -> bool {
     let is_ordinary = matches!(op, Op::Insert | Op::Update | Op::Copied | Op::Partial | Op::Delete);
     is_ordinary && row.len() <= ORDINARY_ROW_BYTES_MAX && table >= FIRST_TABLE

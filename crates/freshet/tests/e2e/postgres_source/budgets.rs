@@ -275,6 +275,30 @@ async fn a_decoder_fits_as_it_copies_rows_of_15_mb() {
     assert_fits(&decoder, async { drop(copied.await) }).await;
 }
 
+/// Two jobs insert them, and then an update sends each twice. Returns once the replica has the same rows.
+async fn after_rows_of_15_mb(decoder_flags: &[&str]) -> Trio {
+    let table = "CREATE TABLE files (id int PRIMARY KEY, body bytea); ALTER TABLE files REPLICA IDENTITY FULL";
+    let (trio, mut file) = (Trio::start_with(table, decoder_flags).await, vec![0; 15_000_000]);
+    rand::rng().fill_bytes(&mut file);
+    let jobs = [trio.begin("").await, trio.begin("").await];
+    for (id, job) in (0..4).zip(jobs.iter().cycle()) {
+        job.execute("INSERT INTO files VALUES ($1, $2)", &[&id, &file]).await.unwrap();
+    }
+    join_all(jobs.iter().map(|job| sql(job, "COMMIT"))).await;
+    trio.run("UPDATE files SET body = body || 'more'").await;
+    let all = "SELECT id, md5(body) FROM files ORDER BY id";
+    assert_eq!(sql(&trio.catch_up(&trio.replica).await, all).await, sql(&jobs[0], all).await);
+    trio
+}
+
+#[tokio::test]
+async fn a_decoder_fits_its_least_budget_beside_rows_of_15_mb() {
+    let _turn = take_turn().await;
+    let trio = after_rows_of_15_mb(&with_memory(PGOUTPUT, "64MB")).await;
+    let fits = assert_fits(&trio.decoder, async {});
+    expect_failure("wide-rows-exceed-postgres-decoder-memory", Shows::Always, fits).await;
+}
+
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb() {
     let _turn = take_turn().await;

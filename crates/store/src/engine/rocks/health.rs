@@ -6,6 +6,7 @@
 //! and a primary could then not show commits that it has acknowledged. The memtable stays, and the
 //! store's next flush takes it along.
 
+use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -60,7 +61,7 @@ impl Health {
         Fault::disk(&self.dir)(io::ErrorKind::StorageFull.into())
     }
 
-    fn damaged(&self, error: Error) -> Fault {
+    pub fn damaged(&self, error: impl Display) -> Fault {
         let what = format!("{}: {error}", self.dir.display());
         self.damage.announce(&what);
         Fault::DamagedStore(what)

@@ -4,17 +4,18 @@ mod cursor;
 mod filter;
 mod health;
 mod pacer;
+mod pieces;
 mod tuning;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use freshet_env::{Disk, Env};
+use freshet_env::{Disk, Env, Random};
 use freshet_types::Fault;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::checkpoint::Checkpoint;
 use rust_rocksdb::{
     BottommostLevelCompaction, CompactOptions, DB, ErrorKind, FlushOptions, Range, ReadOptions, ReadTier,
@@ -24,12 +25,15 @@ use rust_rocksdb::{
 use self::filter::Factory;
 use self::health::{Events, Health, is_full};
 use self::pacer::Pacer;
-use self::tuning::{Budget, HUGE_VALUE_BYTES_MIN, SETTLING_LOOKS_MAX, UNSETTLED, bulk_limits, shares};
+use self::pieces::{Head, Heads, Id};
+use self::tuning::{Budget, CLOSED_MEMTABLES_MAX, bulk_limits, shares};
 use super::{Access, Batch, Cursor, Engine, Setup, Usage};
 use crate::layout::Span;
 
 /// The most that RocksDB adds to each key and value in a batch.
 const WRITE_OVERHEAD_BYTES: usize = 12;
+/// Of a wide value's pieces, this much is written at a time.
+const PIECES_WRITTEN_BYTES: usize = 256 << 10;
 const VACUUM_PAUSE: Duration = Duration::from_secs(10);
 const FLUSH_POLL: Duration = Duration::from_millis(1);
 /// A write stall with no flush at work for this many polls is not going to end.
@@ -47,8 +51,10 @@ pub struct Rocks {
     pacer: Arc<Pacer>,
     is_stopped: AtomicBool,
     trial_turn: Mutex<()>,
-    /// How many more times bulk writers are to wait for a huge value to settle.
-    settling_looks: AtomicU32,
+    random: Arc<dyn Random>,
+    heads: Arc<Heads>,
+    /// Shared while wide values are written, so that no span is deleted between pieces and their head.
+    wide_writes: RwLock<()>,
 }
 
 #[allow(clippy::disallowed_methods, reason = "RocksDB is never simulated, and its callers expect to block")]
@@ -63,7 +69,8 @@ impl Rocks {
         let mut options = budget.writing();
         options.create_if_missing(setup.create);
         let pacer = Arc::<Pacer>::default();
-        options.set_compaction_filter_factory(Factory(setup.filters, pacer.clone()));
+        let heads = Arc::new(Heads::new(health.clone()));
+        options.set_compaction_filter_factory(Factory(setup.filters, pacer.clone(), heads.clone()));
         options.add_event_listener(Events { health: health.clone(), flush_boundary: setup.flush_boundary });
         let mut unlogged = WriteOptions::default();
         unlogged.disable_wal(true);
@@ -78,13 +85,16 @@ impl Rocks {
             pacer,
             is_stopped: AtomicBool::new(false),
             trial_turn: Mutex::default(),
-            settling_looks: AtomicU32::new(0),
+            random: env.random.clone(),
+            heads,
+            wide_writes: RwLock::default(),
         };
 
         // Until its first unlogged write has returned, RocksDB takes the memtable to be durable.
         let mut first = Batch::default();
         first.delete(&[]);
         rocks.write(first)?;
+        rocks.heads.look_in(Some(rocks.db.clone()));
         Ok(rocks)
     }
 
@@ -97,6 +107,25 @@ impl Rocks {
                 outcome => return outcome.map_err(self.failed()),
             }
         }
+    }
+
+    /// Writes all but its head, no faster than memtables are flushed. A full disk would hold that up, so then the rest goes
+    /// into one memtable.
+    fn write_pieces(&self, key: &[u8], value: &[u8], id: Id) -> Result<(), Fault> {
+        let (mut writes, is_starved) = (WriteBatch::default(), || self.health.is_starved.load(SeqCst));
+        for (key, piece) in pieces::divide(key, value, id) {
+            if writes.size_in_bytes() >= PIECES_WRITTEN_BYTES && !is_starved() {
+                self.write_batch(&writes)?;
+                writes.clear();
+                while self.property("rocksdb.num-immutable-mem-table") >= CLOSED_MEMTABLES_MAX && !is_starved() {
+                    // An empty write fails if the flush has, for any other reason.
+                    self.check_running().and_then(|()| self.write_batch(&writes))?;
+                    pause(FLUSH_POLL);
+                }
+            }
+            writes.put(key, piece);
+        }
+        self.write_batch(&writes)
     }
 
     fn check_running(&self) -> Result<(), Fault> {
@@ -155,25 +184,38 @@ impl Rocks {
     }
 }
 
+impl Drop for Rocks {
+    fn drop(&mut self) {
+        self.heads.look_in(None);
+    }
+}
+
 impl Engine for Rocks {
     fn write(&self, mut batch: Batch) -> Result<(), Fault> {
-        let mut writes = WriteBatch::with_capacity_bytes(batch.bytes() + (batch.len() + 1) * WRITE_OVERHEAD_BYTES);
-        let huge_bytes = self.budget.memtable_bytes.max(HUGE_VALUE_BYTES_MIN) as usize;
+        let bytes = batch.bytes().min(2 * PIECES_WRITTEN_BYTES) + (batch.len() + 1) * WRITE_OVERHEAD_BYTES;
+        let (mut writes, mut wide_write, mut ids) = (WriteBatch::with_capacity_bytes(bytes), None, Vec::new());
         for (key, value) in batch.sorted() {
-            if value.is_some_and(|value| value.len() > huge_bytes) {
-                self.settling_looks.store(SETTLING_LOOKS_MAX, SeqCst);
-            }
             match value {
+                Some(value) if pieces::is_wide(key, value) => {
+                    wide_write.get_or_insert_with(|| self.wide_writes.read());
+                    let id = self.random.next_u64().to_be_bytes();
+                    ids.push(id);
+                    self.heads.expect(id);
+                    self.write_pieces(key, value, id)?;
+                    writes.put(key, Head::encode(value, id));
+                }
                 Some(value) => writes.put(key, value),
                 None => writes.delete(key),
             }
         }
         drop(batch);
-        self.write_batch(&writes)
+        self.write_batch(&writes)?;
+        ids.into_iter().for_each(|id| self.heads.note_written(id, self.db.latest_sequence_number()));
+        Ok(())
     }
 
     fn delete_span(&self, span: &Span) -> Result<(), Fault> {
-        let mut writes = WriteBatch::default();
+        let (mut writes, _alone) = (WriteBatch::default(), self.wide_writes.write());
         writes.delete_range(&span.start, &span.end);
         self.write_batch(&writes)
     }
@@ -269,10 +311,7 @@ impl Engine for Rocks {
     }
 
     fn is_behind(&self, slack: u64) -> bool {
-        let look = |left: u32| left.checked_sub(1);
-        let is_settling = self.settling_looks.fetch_update(SeqCst, SeqCst, look).is_ok();
-        is_settling && UNSETTLED.into_iter().any(|name| self.property(name) > 0)
-            || bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
+        bulk_limits(slack).into_iter().any(|(name, limit)| self.property(name) >= limit)
     }
 
     fn vacuum_pause(&self) -> Duration {

@@ -9,13 +9,16 @@ use rust_rocksdb::{
 };
 use rustix::process::{Resource, getrlimit};
 
-use crate::layout::{self, POSITION_BYTES, TABLE_BYTES};
+use super::pieces;
+use crate::layout::{POSITION_BYTES, TABLE_BYTES};
 
 const MB: u64 = 1 << 20;
 
 /// With this many in memory every writer waits. It is the one stall left on, since the alternative
 /// is to outgrow the budget, and it takes a disk that is slower than the small transactions alone.
 const MEMTABLES_MAX: u64 = 5;
+/// Bulk writers wait once this many are waiting for their flush.
+pub const CLOSED_MEMTABLES_MAX: u64 = 2;
 /// The part of the reserve that follows the rate of writing, and so does not shrink with the budget.
 const RESERVE_BYTES: u64 = 44 * MB;
 /// A scattered read that must open its file first costs several times as much. So more than this many are kept open
@@ -42,24 +45,11 @@ const WRITE_BYTES: u64 = MB / 4;
 /// Bulk writers wait while any of these is reached.
 pub fn bulk_limits(slack: u64) -> [(&'static str, u64); 3] {
     [
-        ("rocksdb.num-immutable-mem-table", 2),
+        ("rocksdb.num-immutable-mem-table", CLOSED_MEMTABLES_MAX),
         ("rocksdb.num-files-at-level0", 16 * slack),
         ("rocksdb.estimate-pending-compaction-bytes", (16 << 30) * slack),
     ]
 }
-
-/// A flush or a compaction holds a value several times over, and a compaction has one from each of its files. So after a
-/// value that outweighs a memtable, bulk writers wait until all of these are zero.
-pub const UNSETTLED: [&str; 4] = [
-    "rocksdb.num-immutable-mem-table",
-    "rocksdb.num-running-flushes",
-    "rocksdb.compaction-pending",
-    "rocksdb.num-running-compactions",
-];
-/// But for only so many looks, since small writers may never let them.
-pub const SETTLING_LOOKS_MAX: u32 = 2500;
-/// A shorter value is no more than a batch of ordinary ones.
-pub const HUGE_VALUE_BYTES_MIN: u64 = 2 * MB;
 
 /// The size of one memtable, and of the cache.
 pub fn shares(memory_bytes: u64) -> (u64, u64) {
@@ -114,7 +104,7 @@ impl Budget {
         let has_row = |key: &[u8]| key.len() >= TABLE_BYTES + POSITION_BYTES;
         let mut options = Options::default();
         options.set_block_based_table_factory(&table);
-        options.set_prefix_extractor(SliceTransform::create("freshet.row", layout::prefix_of, Some(has_row)));
+        options.set_prefix_extractor(SliceTransform::create("freshet.row", pieces::prefix_of, Some(has_row)));
         // Nearly every row is in the last level, so a filter there would take much of the cache to say little.
         options.set_optimize_filters_for_hits(true);
         options.set_max_open_files(self.open_files);
