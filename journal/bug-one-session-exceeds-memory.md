@@ -7,7 +7,7 @@
 - **Cause:** A window's results were built for a whole batch with no charge. Savepoints and open portals had no claim,
   and an array or a template was bounded only by its bytes, though it is thirty times that unpacked.
 - **Fix:** An aggregate over a window charges each long result to the pool as it is made. A savepoint is counted with the settings that it keeps.
-  A session's stopped queries, but for one, are counted at an estimate of what they have read ahead. An array is written out an element at a time, and
+  A session's stopped queries, but for one, are counted at an estimate of what they have read ahead ([now all are](bug-first-cursors-exceed-memory.md)). An array is written out an element at a time, and
   is neither built nor unpacked beyond 2,097,152 of them. A template has at most 64 KiB.
 - **Test:** `a_running_string_agg_fits` in `crates/freshet/tests/e2e/statement_memory.rs`, and `savepoints_fit_and_give_their_memory_back`, `open_cursors_fit` and
   `values_that_are_many_times_larger_unpacked_fit` in `session_memory.rs`. All passed the budget without the fix.

@@ -176,6 +176,9 @@ pub trait RowSink: Send {
     /// Waits while the client is slow. The rows leave only once `rests_on` is durable.
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()>;
 
+    /// Says whether the statement has claimed memory for the wide ones among its next rows.
+    fn wide_rows_are_claimed(&mut self, _are_claimed: bool) {}
+
     fn notice(&mut self, message: String);
 }
 

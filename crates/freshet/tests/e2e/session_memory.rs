@@ -113,6 +113,29 @@ async fn open_cursors_fit() {
 }
 
 #[tokio::test]
+async fn one_open_cursor_in_each_of_many_sessions_fits() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 10000) g";
+    for (query, least) in [("SELECT * FROM t", 16), ("SELECT id + 1, upper(s) FROM t WHERE length(s) > 1", 3)] {
+        let (primary, client) = least_primary(table).await;
+        let (watch, mut sessions) = (primary.watch_memory().await, Vec::new());
+        let open = format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 1 FROM c");
+        let refusal = loop {
+            let session = primary.connect().await;
+            match watch.during(rows_or_refusal(&session, &open)).await {
+                Ok(_) => sessions.push(session),
+                Err(refusal) => break refusal,
+            }
+        };
+        assert!(refusal.starts_with("53200") && sessions.len() >= least, "{refusal}, after {}", sessions.len());
+        // Those that are open go on, and one that has ended makes room.
+        assert_eq!(sql(&sessions[0], "FETCH ALL FROM c").await.len(), 9999);
+        sql(&client, &open).await;
+    }
+}
+
+#[tokio::test]
 async fn values_that_are_many_times_larger_unpacked_fit() {
     let _turn = take_turn().await;
     let (primary, client) = least_primary("").await;

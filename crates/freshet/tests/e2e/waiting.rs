@@ -293,8 +293,7 @@ async fn an_idle_cursor_on_wide_rows_does_not_stop_other_sessions() {
     }
 }
 
-/// Logs in, and sends only the five bytes that begin a query of 30 MB.
-async fn begin_a_long_message(node: &Node) -> TcpStream {
+async fn log_in(node: &Node) -> TcpStream {
     let (mut socket, mut startup) = (TcpStream::connect(&node.sql_address).await.unwrap(), BytesMut::new());
     frontend::startup_message([("user", "freshet"), ("database", "freshet")], &mut startup).unwrap();
     socket.write_all(&startup).await.unwrap();
@@ -302,6 +301,32 @@ async fn begin_a_long_message(node: &Node) -> TcpStream {
     while !greeting.ends_with(b"Z\0\0\0\x05I") {
         greeting.push(socket.read_u8().await.unwrap());
     }
+    socket
+}
+
+#[tokio::test]
+async fn clients_that_stop_reading_their_reports_fit() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g";
+    let (primary, _client) = least_primary(table).await;
+    let (watch, mut report) = (primary.watch_memory().await, BytesMut::new());
+    frontend::query("SELECT id + 1, upper(s) FROM t WHERE length(s) > 1", &mut report).unwrap();
+    let stall = async {
+        let mut sockets = Vec::new();
+        for _ in 0..100 {
+            let mut socket = log_in(&primary).await;
+            socket.write_all(&report).await.unwrap();
+            socket.read_u8().await.unwrap();
+            sockets.push(socket);
+        }
+    };
+    expect_failure("answers-on-their-way-are-not-counted", Shows::Always, watch.during(stall)).await;
+}
+
+/// Logs in, and sends only the five bytes that begin a query of 30 MB.
+async fn begin_a_long_message(node: &Node) -> TcpStream {
+    let mut socket = log_in(node).await;
     socket.write_all(&[&b"Q"[..], &30_000_000_u32.to_be_bytes()].concat()).await.unwrap();
     socket
 }

@@ -6,8 +6,7 @@
 //! does need the transaction: it runs to its end at once, and its rows wait in memory. But a query that
 //! locks, and first runs in a later savepoint than that of its Bind, may outlast its locks. So it takes them step by step.
 //!
-//! One stopped query is its session's running statement, and costs no more than that. Any others are counted, at an estimate
-//! of what they have read ahead.
+//! A query is counted from when it first stops, at an estimate of what it has read ahead. If there is no room, it fails.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -19,6 +18,7 @@ use freshet_sql::plan::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Outset, Plan, Tag};
 use freshet_sql::statement::{Context, RowSink};
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View};
+use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
@@ -83,10 +83,6 @@ impl Portal {
 }
 
 impl State {
-    fn is_uncounted_query(&self) -> bool {
-        matches!(self, State::Open(cursor) if !cursor.is_counted && matches!(cursor.source, Source::Running { .. }))
-    }
-
     pub fn start_once(&mut self) -> SqlResult<()> {
         match std::mem::replace(self, State::Done(None)) {
             State::Bound => Ok(()),
@@ -126,10 +122,6 @@ impl Session<'_> {
             writer.describe(statement.columns());
         }
         let sink: &mut dyn RowSink = if let Delivery::Nowhere = delivery { &mut Discard } else { &mut writer };
-        let is_another_query = limit.is_some()
-            && matches!(state, State::Bound)
-            && plan.only_reads()
-            && self.portals.values().any(|other| other.state.is_uncounted_query());
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
             let tag = loop {
@@ -142,9 +134,8 @@ impl Session<'_> {
                     }
                     let open = Cursor::open(plan.clone(), parameters.clone(), outset.take(), transaction, context);
                     let mut cursor = Box::new(Box::pin(open).await?);
-                    if is_another_query {
-                        cursor.is_counted = true;
-                        cursor.count_at_least(STOPPED_BYTES + self.settings.bytes_beyond(None), &context.memory)?;
+                    if plan.only_reads() {
+                        cursor.bytes_if_stopped = STOPPED_BYTES + self.settings.bytes_beyond(None);
                     }
                     *state = State::Open(cursor);
                 }
@@ -187,12 +178,13 @@ pub struct Cursor {
     rests_on: Lsn,
     source: Source,
     is_analytical: bool,
-    is_counted: bool,
+    /// The most that it has been taken to hold.
+    bytes_if_stopped: usize,
     tally: Tally,
 }
 
 enum Source {
-    Running { query: BoxFuture<'static, SqlResult<Tag>>, batches: mpsc::Receiver<Vec<Vec<Value>>> },
+    Running { query: BoxFuture<'static, SqlResult<Tag>>, batches: mpsc::Receiver<Batch> },
     Ended(Tag),
 }
 
@@ -205,8 +197,14 @@ impl Cursor {
         context: &Context,
     ) -> SqlResult<Cursor> {
         let is_analytical = plan.is_analytical();
-        let new =
-            |rows, tally, source, rests_on| Cursor { rows, rests_on, source, is_analytical, is_counted: false, tally };
+        let new = |rows, tally, source, rests_on| Cursor {
+            rows,
+            rests_on,
+            source,
+            is_analytical,
+            bytes_if_stopped: 0,
+            tally,
+        };
         if !plan.only_reads() {
             let mut held = Held { rows: VecDeque::new(), tally: Tally::default(), memory: &context.memory };
             let tag = plan.execute(&parameters, outset.as_ref(), transaction, context, &mut held).await?;
@@ -222,7 +220,14 @@ impl Cursor {
         context.has_cursors = true;
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
-            plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await
+            plan.execute(
+                &parameters,
+                outset.as_ref(),
+                &mut frozen,
+                &context,
+                &mut Handover { sender, has_claim: false },
+            )
+            .await
         });
         Ok(new(VecDeque::new(), Tally::default(), Source::Running { query, batches }, transaction.rests_on()))
     }
@@ -234,16 +239,18 @@ impl Cursor {
         }
     }
 
-    /// What the query is taken to hold, when it has just given `rows`. Wide ones have a claim of their own.
-    fn bytes_in_use(&self) -> usize {
-        let bytes: usize = self.rows.iter().flatten().map(footprint).sum();
-        let is_last = self.rows.len() < BATCH_ROWS_MAX && bytes < BATCH_BYTES_MAX;
+    /// Takes the query's next rows, and estimates what it holds with them.
+    fn receive(&mut self, Batch { rows, has_claim }: Batch) {
+        let sizes = rows.iter().map(|row| row.iter().map(footprint).sum::<usize>());
+        let is_last = rows.len() < BATCH_ROWS_MAX && sizes.clone().sum::<usize>() < BATCH_BYTES_MAX;
+        let bytes: usize = sizes.filter(|&size| !has_claim || size <= ORDINARY_ROW_BYTES_MAX).sum();
         let ahead = match &self.source {
-            Source::Running { .. } if self.is_analytical => SCAN_BYTES + bytes / self.rows.len().max(1) * ROWS_AHEAD,
+            Source::Running { .. } if self.is_analytical => SCAN_BYTES + bytes / rows.len().max(1) * ROWS_AHEAD,
             Source::Running { .. } if !is_last => SCAN_BYTES,
             _ => 0,
         };
-        STOPPED_BYTES + (2 * bytes + ahead).min(AHEAD_BYTES_MAX)
+        self.bytes_if_stopped = self.bytes_if_stopped.max(STOPPED_BYTES + (2 * bytes + ahead).min(AHEAD_BYTES_MAX));
+        self.rows = rows.into();
     }
 
     /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
@@ -256,18 +263,17 @@ impl Cursor {
                 Source::Ended(tag) => return Ok(Some(tag.with_rows(sent))),
                 Source::Running { query, batches } => tokio::select! {
                     biased;
-                    Some(batch) = batches.recv() => self.rows = batch.into(),
+                    Some(batch) = batches.recv() => self.receive(batch),
                     tag = query => {
-                        self.rows = batches.try_recv().unwrap_or_default().into();
+                        let last = batches.try_recv().unwrap_or_default();
                         self.source = Source::Ended(tag?);
+                        self.receive(last);
                     }
                 },
             }
-            if count == 0 && self.is_counted {
-                self.count_at_least(self.bytes_in_use(), memory)?;
-            }
             sent += count as u64;
         }
+        self.count_at_least(self.bytes_if_stopped, memory)?;
         Ok(None)
     }
 }
@@ -283,15 +289,30 @@ impl RowSink for Discard {
     fn notice(&mut self, _: String) {}
 }
 
-struct Handover(mpsc::Sender<Vec<Vec<Value>>>);
+#[derive(Default)]
+struct Batch {
+    rows: Vec<Vec<Value>>,
+    /// Its wide rows are counted already.
+    has_claim: bool,
+}
+
+struct Handover {
+    sender: mpsc::Sender<Batch>,
+    has_claim: bool,
+}
 
 #[async_trait]
 impl RowSink for Handover {
     async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
-        self.0.send(rows.to_vec()).await.expect("a cursor keeps its query and its receiver together");
+        let batch = Batch { rows: rows.to_vec(), has_claim: self.has_claim };
+        self.sender.send(batch).await.expect("a cursor keeps its query and its receiver together");
         // Lets the cursor take these rows before the query computes more.
-        self.0.reserve().await.map(drop).expect("a cursor keeps its query and its receiver together");
+        self.sender.reserve().await.map(drop).expect("a cursor keeps its query and its receiver together");
         Ok(())
+    }
+
+    fn wide_rows_are_claimed(&mut self, are_claimed: bool) {
+        self.has_claim = are_claimed;
     }
 
     fn notice(&mut self, _: String) {}

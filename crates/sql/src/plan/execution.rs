@@ -259,6 +259,7 @@ impl<'a> Execution<'a> {
     /// Waits while the client is slow, and for as long as a portal is suspended.
     pub async fn send(&mut self, rows: &[Vec<Value>], sink: &mut dyn RowSink) -> SqlResult<()> {
         self.reservation.iter().for_each(|reservation| reservation.allow_parking(true));
+        sink.wide_rows_are_claimed(self.reservation.as_ref().is_some_and(|reservation| reservation.claim().is_some()));
         sink.rows(rows, self.txn.rests_on()).await?;
         self.reservation.iter().for_each(|reservation| reservation.allow_parking(self.writes_rows));
         Ok(())
