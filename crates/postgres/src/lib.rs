@@ -150,7 +150,7 @@ pub enum Interruption {
     /// The stream cannot bring the replicas up to date. A fresh copy can.
     #[error("{0}")]
     Recopy(String),
-    /// The server has met an internal error, or a limit of its own. Connect again, and take care if it was the sender.
+    /// The server has met an error that it may well meet again. Connect again, and take care if it was the sender.
     #[error("{0}")]
     ServerBug(String),
     /// A person must change something. The message says what.

@@ -6,7 +6,8 @@
 //! fails too, only a new slot can pass the place.
 //!
 //! So it is, too, with a row of over 1 GB, and before 18 with one that was written while the publication had another
-//! name: the sender looks that up as it was then, so no person can mend it.
+//! name: the sender looks that up as it was then, so no person can mend it. The same goes for a row filter that fails.
+//! And so it is with either front end if a file of the WAL is gone, as after `pg_resetwal`. The slot does not notice that.
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

@@ -83,12 +83,13 @@ impl Backlog {
         info!(%from, "reading the open jobs again, beside new commits");
         let ((gatherer, arrived), (end, ended), task_env) =
             (Gatherer::new(status.budget.share_bytes), oneshot::channel(), env.clone());
+        let status = status.clone();
         let _task = env.spawn("backlog", Priority::Normal, async move {
             // It has no slot, so what it confirms means nothing.
             let (_, unmoving) = watch::channel(SourcePosition::default());
             let Err(interruption) =
                 walsender::run(&task_env, sender, from, gatherer, unmoving, &Default::default()).await;
-            let _ = end.send(interruption);
+            let _ = end.send(status.sender_failures.note(interruption));
             Ok(())
         });
         Backlog { messages: Vec::new().into_iter(), arrived, ended, _task }

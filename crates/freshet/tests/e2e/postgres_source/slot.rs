@@ -1,9 +1,12 @@
 //! What the decoder tells the slot, and what it does when the slot has been tampered with.
 
+use std::fs;
+
 use freshet_net::status::NodeStatus;
 
+use super::promises::{PGOUTPUT, WAL};
 use super::{ORDERS, Trio, decoder_at, many_orders};
-use crate::harness::{Node, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
 
 #[tokio::test]
 async fn a_slot_that_is_gone_or_has_been_moved_on_brings_a_fresh_copy() {
@@ -103,4 +106,61 @@ async fn while_a_commit_is_in_doubt_nothing_is_confirmed_and_the_sender_still_he
         set_standby("").await;
     });
     trio.assert_same("orders").await;
+}
+
+/// Returns the name of the file that the WAL was in, which is now four behind.
+async fn leave_the_file_of_the_wal(trio: &Trio) -> String {
+    let name = trio.run("SELECT pg_walfile_name(pg_logical_emit_message(true, 'test', ''))").await.remove(0);
+    trio.run(&"SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal();".repeat(4)).await;
+    trio.run("CHECKPOINT").await;
+    name
+}
+
+/// So it is after `pg_resetwal`, or a restore with only the WAL that recovery needs. The slot looks as good as ever.
+#[tokio::test]
+async fn a_slot_whose_wal_has_been_deleted_brings_a_fresh_copy() {
+    for front_end in [PGOUTPUT, WAL] {
+        let mut trio = Trio::start_with(ORDERS, &front_end).await;
+        let backup = trio.back_up().await;
+        trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
+        trio.restore(&backup).await;
+        trio.run("INSERT INTO orders VALUES (2, 'in its place')").await;
+        let file = leave_the_file_of_the_wal(&trio).await;
+        fs::remove_file(trio.postgres.data.join("pg_wal").join(file)).unwrap();
+        trio.decoder.start();
+        trio.assert_returns("orders").await;
+    }
+}
+
+#[tokio::test]
+async fn so_it_does_if_only_an_old_job_needs_that() {
+    let mut trio = Trio::start_with(ORDERS, &WAL).await;
+    let job = trio.begin("INSERT INTO orders VALUES (1, 'of a job')").await;
+    let file = leave_the_file_of_the_wal(&trio).await;
+    for id in 2..5 {
+        trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
+        trio.catch_up(&trio.replica).await;
+    }
+    trio.decoder.kill();
+    fs::remove_file(trio.postgres.data.join("pg_wal").join(file)).unwrap();
+    sql(&job, "COMMIT").await;
+    trio.decoder.start();
+    trio.assert_returns("orders").await;
+    assert_mentions(&trio.decoder.log(), &["its sender keeps failing"]);
+}
+
+/// The sender reads the catalog as it was, so it is of no use to take the filter away again.
+#[tokio::test]
+async fn and_if_the_sender_can_never_pass_a_row() {
+    let postgres = Postgres::start_at_least(15, &["wal_level=logical"]).await;
+    let schema = "CREATE TABLE shares (units int PRIMARY KEY); CREATE PUBLICATION reports FOR TABLE orders, shares";
+    sql(&postgres.connect().await, &format!("{ORDERS} {schema}")).await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "pgoutput", "--publication", "reports"]);
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.run("ALTER PUBLICATION reports SET TABLE orders, shares WHERE (10 / units > 1)").await;
+    trio.run("INSERT INTO shares VALUES (0)").await;
+    trio.run("ALTER PUBLICATION reports SET TABLE orders, shares; INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+    trio.assert_returns("shares").await;
 }

@@ -385,10 +385,14 @@ impl From<Refusal> for Interruption {
         // The SQLSTATE classes of a refused login, a missing database, and a missing privilege or object.
         match code.get(..2) {
             Some("28" | "3D" | "42") => Interruption::Setup(message),
-            Some("XX" | "54") => Interruption::ServerBug(message),
             // The sender would meet the same character again after a reconnect.
             _ if matches!(&*code, "22021" | "22P05") => Interruption::Recopy(message),
-            _ => Interruption::Reconnect(message),
+            // Only these pass by themselves: trouble with a connection, a transaction, resources, an object's state, an
+            // operator or a disk. A missing file does not.
+            None | Some("08" | "25" | "40" | "53" | "55" | "57" | "58" | "72") if code != "58P01" => {
+                Interruption::Reconnect(message)
+            }
+            _ => Interruption::ServerBug(message),
         }
     }
 }
