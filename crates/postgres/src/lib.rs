@@ -70,6 +70,8 @@ pub struct Seen {
     has_other_reader: AtomicBool,
     /// Another decoder had the slot when we wanted it.
     was_turned_away: AtomicBool,
+    /// When that last happened, if it was making the first copy of its stream.
+    first_copy_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     /// Those of the catalog's former servers that have no slot of ours any more.
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
     /// For each host, the last commit that it has shown us while none was the primary, and when it had started.

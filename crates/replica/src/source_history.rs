@@ -4,7 +4,8 @@
 //! obeyed. That is most likely fed by an old primary.
 //!
 //! Invariant: once a decoder has withdrawn our stream, no query is answered until a later session has caught up with the
-//! source. That one has either proved the history, or copied all tables.
+//! source. That one has either proved the history, or copied all tables. So it is too once an upstream that is in a later
+//! session cannot continue our stream: we would never hear what that session has found, and it may never have had ours.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +49,10 @@ pub(crate) fn timeline_of(store: &Store) -> Option<u32> {
     Some(SourcePosition::of(&store.snapshot()).ok()??.timeline)
 }
 
+fn is_of_a_later_session(report: &ProgressReport, tip: Tip) -> bool {
+    tip.term.is_some_and(|term| term.start < report.term_start)
+}
+
 impl SourceHistory {
     pub fn is_behind_postgres(&self) -> bool {
         self.timelines.borrow().latest > 0
@@ -69,16 +74,37 @@ impl SourceHistory {
 
     /// Fails if that upstream is to be passed over.
     pub fn hear(&self, address: &str, report: &ProgressReport, stream: &Stream) -> Result<(), Broken> {
-        if let Some(tip) = report.withdrawn.filter(|&tip| stream.compare(tip) == Comparison::Same) {
-            self.withdrawn.send_if_modified(|known| {
-                let is_news = known.is_none_or(|known| known.lsn < tip.lsn);
-                *known = if is_news { Some(tip) } else { *known };
-                is_news
-            });
+        if let Some(timeline) = report.timeline {
+            self.timelines.send_if_modified(|it| it.of_upstreams.insert(address.into(), timeline) != Some(timeline));
+            self.hear_of(timeline)?;
         }
-        let Some(timeline) = report.timeline else { return self.check_upstream(address) };
-        self.timelines.send_if_modified(|known| known.of_upstreams.insert(address.into(), timeline) != Some(timeline));
-        self.hear_of(timeline)
+        self.check_upstream(address)?;
+        if let Some(tip) = report.withdrawn.filter(|&tip| stream.compare(tip) == Comparison::Same) {
+            self.withdraw(tip);
+        }
+        Ok(())
+    }
+
+    /// The upstream that has given this report does not go back to our `tip`.
+    pub fn hear_refusal(&self, report: &ProgressReport, tip: Tip) {
+        if self.is_behind_postgres() && is_of_a_later_session(report, tip) {
+            self.withdraw(tip);
+        }
+    }
+
+    /// For a store that follows no stream any more.
+    pub fn puts_in_doubt(&self, report: &ProgressReport, tip: Tip) -> bool {
+        let is_withdrawn = report.withdrawn.is_some_and(|withdrawn| withdrawn.term == tip.term);
+        report.timeline.is_some_and(|timeline| self.hear_of(timeline).is_ok())
+            && (is_withdrawn || is_of_a_later_session(report, tip))
+    }
+
+    fn withdraw(&self, tip: Tip) {
+        self.withdrawn.send_if_modified(|known| {
+            let is_news = known.is_none_or(|known| known.lsn < tip.lsn);
+            *known = if is_news { Some(tip) } else { *known };
+            is_news
+        });
     }
 
     pub fn check_upstream(&self, address: &str) -> Result<(), Broken> {

@@ -59,7 +59,8 @@ impl Node {
             Ok(())
         });
         let storing = async move {
-            let Ok(traces) = claimed.await else { return Ok(Verdict::GoOn) };
+            let Ok(mut traces) = claimed.await else { return Ok(Verdict::GoOn) };
+            traces.confirmed.take_if(|_| self.succeeds_a_first_copy(files));
             match self.catch_up(files, traces.confirmed, was_partner_silent).await? {
                 Verdict::GoOn => {}
                 other => return Ok(other),

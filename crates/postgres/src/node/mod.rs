@@ -36,7 +36,6 @@ use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
-use freshet_stream::Stream;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -257,7 +256,7 @@ impl Node {
         // The origin of a copy that must be replaced. Either decoder may be the one to do that.
         let (mut condemned, mut measured_at) = (None, Instant::now());
         loop {
-            self.wait_for_room(&files.stream, self.witness(files)).await;
+            self.wait_for_room(files).await;
             let (partner, began) = (self.ask_partner().await, Instant::now());
             let has_begun = files.is_usable() || files.is_behind_its_catalog();
             match partner {
@@ -266,7 +265,11 @@ impl Node {
                     self.stand_by(files, address, if is_active { Lsn::MAX } else { end }).await?;
                     measured_at = Instant::now();
                 }
-                _ if files.is_behind_its_catalog() => return Ok(()),
+                _ if files.is_behind_its_catalog() => {
+                    if !self.go_on_from_replicas(files).await? {
+                        return Ok(());
+                    }
+                }
                 _ if !has_begun && let Err(why) = self.give_way_to_a_rival().await => {
                     self.endure(why, Duration::ZERO).await;
                 }
@@ -309,6 +312,9 @@ impl Node {
             ended = self.follow(files, &address, Request::Partner(request), end) => ended,
         };
         *self.followed.lock() = None;
+        if matches!(ended, Err(Broken::TooOld(_))) && files.is_usable() && self.go_on_from_replicas(files).await? {
+            return Ok(());
+        }
         self.report_break(&address, ended)?;
         sleep(RETRY_PAUSE.saturating_sub(began.elapsed())).await;
         Ok(())
@@ -350,11 +356,13 @@ impl Node {
         *self.timeline.lock()
     }
 
-    /// The source keeps its WAL for us meanwhile, so this is no time to stop measuring that.
-    async fn wait_for_room(&self, stream: &Stream, witness: Witness) {
+    /// The source keeps its WAL for us meanwhile, so this is no time to stop measuring that. Nor may a restore go unnoticed.
+    async fn wait_for_room(&self, files: &mut Files) {
+        let (stream, witness, shown) = (&files.stream, self.witness(files), files.shown());
         let measure = async {
             loop {
                 if let Ok(source) = choose_host(&self.source).await {
+                    session::judge_in_passing(&source, &self.status, &shown).await;
                     let Err(_) =
                         prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None, None).await;
                 }

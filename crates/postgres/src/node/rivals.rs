@@ -19,7 +19,7 @@ impl Node {
         if !self.source.seen.was_turned_away.swap(false, Relaxed) {
             return;
         }
-        let holder = async { claim::watch_holder(&choose_host(&self.source).await?).await };
+        let holder = async { claim::watch_holder(&choose_host(&self.source).await?, self.decoders.is_empty()).await };
         let is_rival = match holder.await {
             Ok(Some(_)) if self.decoders.is_empty() => true,
             // It cannot be a partner that has no stream.

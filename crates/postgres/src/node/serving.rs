@@ -72,11 +72,12 @@ impl Service for Node {
                 let released = *stream.watch_released().borrow();
                 link.sender.send(&Message::Tip(stream.tip_at(released))).await
             }
-            Request::Watch { .. } => {
+            Request::Watch { tip, .. } => {
                 let stream = stream()?;
                 let report = || {
-                    let (timeline, withdrawn) = (self.timeline(), *self.status.withdrawn.lock());
-                    ProgressReport { timeline, withdrawn, ..stream.progress_report() }
+                    let overruled = self.has_gone_on_without(&stream, tip).then_some(tip);
+                    let withdrawn = overruled.or(*self.status.withdrawn.lock());
+                    ProgressReport { timeline: self.timeline(), withdrawn, ..stream.progress_report() }
                 };
                 lanes::send_progress_reports(&stream, link, report).await
             }

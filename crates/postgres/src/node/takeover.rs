@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_net::peer::{self, Broken, Message, PartnerRequest, RETRY_PAUSE, Request, STALE_AFTER};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
 use super::Node;
@@ -54,7 +54,8 @@ impl Node {
     ) -> Result<Verdict, Fault> {
         // A slot that is gone does not make this a first start. If we began anew, the partner's stream would have to go,
         // and every replica's store with it.
-        let is_emptied = !files.is_usable() && files.last_protections()?.is_some();
+        let is_emptied =
+            !files.is_usable() && files.last_protections()?.is_some() && !self.succeeds_a_first_copy(files);
         let is_first_start = confirmed.is_none() && !files.is_usable() && !is_emptied;
         if is_first_start || (self.decoders.is_empty() && !files.is_behind(confirmed)) {
             return Ok(Verdict::GoOn);
@@ -81,6 +82,13 @@ impl Node {
             sleep(RETRY_PAUSE).await;
             partner = self.ask_partner().await;
         }
+    }
+
+    /// Whether the slot's last holder had given replicas no rows yet. Its stream is not worth waiting for, and its slot
+    /// has let go of nothing.
+    pub(super) fn succeeds_a_first_copy(&self, files: &Files) -> bool {
+        let seen_at = *self.source.seen.first_copy_at.lock();
+        files.catalog.1.is_before_first_copy() && seen_at.is_some_and(|at| at.elapsed() < PARTNER_PATIENCE)
     }
 
     /// Whether our own stream has come through the logical slot, or is about to.
@@ -130,6 +138,15 @@ impl Node {
             }
             sleep(pause).await;
         }
+    }
+
+    /// Before we empty a stream that the partner cannot continue. Only a partner can begin another, so if that one were lost
+    /// meanwhile, all tables would have to be copied. Returns whether the stream has grown.
+    pub(super) async fn go_on_from_replicas(&self, files: &mut Files) -> Result<bool, Fault> {
+        sleep_until(self.started_at + CALLS_WITHIN).await;
+        let before = files.stream.received();
+        self.fetch_from_replicas(files).await?;
+        Ok(files.stream.received() > before)
     }
 
     /// A replica that cannot continue our log is no reason to give that up. Returns the furthest that any holds.

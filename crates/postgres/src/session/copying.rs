@@ -19,7 +19,7 @@ use crate::source::ownership::Witness;
 use crate::source::poller::{CatalogPoller, Mailbox};
 use crate::source::settings::SettingsWatch;
 use crate::source::slot::{Slot, SlotStart};
-use crate::source::{Connection, catalog, history, landmark, new_slot, overrides, preflight, publication};
+use crate::source::{Connection, catalog, claim, history, landmark, new_slot, overrides, preflight, publication};
 use crate::translate::protections::KeptOff;
 use crate::translate::schema::TableSchema;
 use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
@@ -35,6 +35,10 @@ pub(super) async fn copy(
     outlet: &mut Outlet,
     settings: &mut SettingsWatch,
 ) -> Result<Lsn> {
+    let has_no_rows = log.catalog().is_before_first_copy();
+    if has_no_rows {
+        claim::show_first_copy(&mut slot.connection, &session.source, true).await?;
+    }
     publication::recall(&mut slot.connection, &session.source, log.catalog().publication).await?;
     // First, so that the source keeps nothing for us while we wait for a person.
     slot.clear(session.witness).await?;
@@ -74,6 +78,9 @@ pub(super) async fn copy(
         slot.clear(witness).await?;
     }
     copied?;
+    if has_no_rows {
+        claim::show_first_copy(&mut slot.connection, &session.source, false).await?;
+    }
     slot.drop_snapshot().await?;
     Ok(log.source_position().needed_from())
 }

@@ -2,7 +2,7 @@
 //! the tables unless the stream can go on from where it stands, and then streams until something interrupts it.
 //!
 //! Invariant: once a session has found that history broken, replicas are told. Its first frame disowns the rows. Where
-//! none can leave, the stream is [withdrawn](SessionStatus::withdrawn) instead.
+//! none can leave at once, the stream is [withdrawn](SessionStatus::withdrawn).
 //!
 //! It writes no files. It hands batches to the node, and hears which source position has become durable.
 
@@ -17,15 +17,19 @@ mod wal_feed;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_env::{Env, Priority};
 use freshet_net::status::CopyProgress;
 use freshet_types::{DatabaseId, Lsn, SourcePosition, Tip};
+use futures::future::maybe_done;
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::timeout;
 use tracing::warn;
 
 use crate::source::former_databases::FormerDatabases;
@@ -54,6 +58,8 @@ use wal_feed::WalFeed;
 
 /// Nearly a minute's worth.
 const PROBES_QUEUED_MAX: usize = 1024;
+/// The node answers sooner, unless it waits for a peer or has much to fetch.
+const NODE_PATIENCE: Duration = Duration::from_millis(50);
 
 /// What sessions and the rest of the node tell each other.
 #[derive(Default)]
@@ -78,6 +84,12 @@ pub(crate) struct SessionStatus {
 impl SessionStatus {
     pub fn new(budget: Budget) -> SessionStatus {
         SessionStatus { budget, ..SessionStatus::default() }
+    }
+
+    fn heed(&self, tip: Tip, verdict: Verdict) {
+        if let Verdict::Broken(loss) = verdict {
+            self.withdraw(tip, loss);
+        }
     }
 
     fn withdraw(&self, tip: Tip, loss: Loss) {
@@ -201,6 +213,15 @@ async fn claim<'a>(sql: &mut Connection, source: &'a Source) -> Result<(Slot<'a>
     Ok((slot, position_limit))
 }
 
+/// Where no session can begin: the server is unfit, or our disk is full. `source` is at the host that has been chosen.
+pub(crate) async fn judge_in_passing(source: &Source, status: &SessionStatus, shown: &Shown) {
+    if shown.lineage.is_some()
+        && let Ok(verdict) = shown.hold_against_unfit(source).await
+    {
+        status.heed(shown.tip, verdict);
+    }
+}
+
 /// `wait_for_node` is called once the slot is ours, with what the source has of earlier sessions.
 pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     env: Env,
@@ -217,10 +238,8 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     let source = chosen?;
     *status.host.lock() = Some(source.server.to_string());
     let connected = connect(source.clone()).await;
-    if let (Err(Interruption::Setup(_)), Some(_)) = (&connected, &shown.lineage)
-        && let Ok(Verdict::Broken(loss)) = shown.hold_against_unfit(&source).await
-    {
-        status.withdraw(shown.tip, loss);
+    if let Err(Interruption::Setup(_)) = connected {
+        judge_in_passing(&source, &status, &shown).await;
     }
     let (mut sql, source) = connected?;
     let (mut slot, position_limit) = claim(&mut sql, &source).await?;
@@ -236,12 +255,15 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
         in_time(slot.make_way_when_silent()).await?;
     }
     let traces = Traces::find(&mut sql, &source, slot.confirmed().await?).await?;
-    let Some(resumption) = wait_for_node(traces).await else {
-        // A partner that is further on may have the proof that we lack.
-        match shown.hold_against(&mut slot, false).await {
-            Ok(Verdict::Broken(loss)) if loss != Loss::Unproved || !has_partner => status.withdraw(shown.tip, loss),
-            _ => {}
-        }
+    let mut node = pin!(maybe_done(wait_for_node(traces)));
+    // A peer may have the proof that we lack. But replicas show nothing unproved for as long as we wait for one.
+    if timeout(NODE_PATIENCE, node.as_mut()).await.is_err() {
+        status.heed(shown.tip, shown.hold_against(&mut slot, true).await?);
+        node.as_mut().await;
+    }
+    let Some(resumption) = node.take_output().flatten() else {
+        // A partner may yet read the slot.
+        status.heed(shown.tip, shown.hold_against(&mut slot, has_partner).await.unwrap_or(Verdict::Continues));
         return Err(Interruption::Reconnect("the decoder has given up the slot".into()));
     };
     let Resumption { shown, catalog, durable, must_copy, witness, kept_off, term, deliveries } = resumption;

@@ -62,6 +62,7 @@ pub(super) async fn take(replication: &mut Connection, source: &Source) -> Resul
             None => drop(replication.execute("SELECT pg_advisory_unlock_all()").await?),
         }
     }
+    note_first_copy(replication, source).await?;
     end_if_silent(replication, source).await?;
     source.seen.was_turned_away.store(true, Relaxed);
     Err(Interruption::Reconnect(format!(
@@ -69,6 +70,25 @@ pub(super) async fn take(replication: &mut Connection, source: &Source) -> Resul
          see that --decoders reaches it",
         source.slot
     )))
+}
+
+/// A claim shows whether its stream has yet to have its first copy, by a lock that stands for no process.
+pub(crate) async fn show_first_copy(replication: &mut Connection, source: &Source, is_shown: bool) -> Result<()> {
+    let function = if is_shown { "pg_try_advisory_lock_shared" } else { "pg_advisory_unlock_shared" };
+    replication.execute(&format!("SELECT {function}({}, 0)", slots_half(source))).await.map(drop)
+}
+
+async fn note_first_copy(sql: &mut Connection, source: &Source) -> Result<()> {
+    let is_shown = format!(
+        "SELECT to_json(EXISTS (SELECT FROM pg_locks AS sign WHERE sign.pid = claim.pid AND sign.locktype = 'advisory'
+                                    AND sign.objsubid = 2 AND sign.classid = claim.classid AND sign.objid = 0))
+         {} ORDER BY backend_start LIMIT 1",
+        from_others(source)
+    );
+    if let Some(is_shown) = sql.ask::<Option<bool>>(&is_shown).await? {
+        *source.seen.first_copy_at.lock() = is_shown.then(Instant::now);
+    }
+    Ok(())
 }
 
 /// From now on, what this connection does shows that the decoder lives whose claim the process `holder` has.
@@ -109,14 +129,15 @@ async fn end_if_silent(sql: &mut Connection, source: &Source) -> Result<()> {
     in_time(sql.try_execute(&end)).await.map(drop)
 }
 
-/// `None` if nobody has the slot, or only the connection of a decoder that has ended or is silent.
-pub(crate) async fn watch_holder(source: &Source) -> Result<Option<Holder>> {
+/// `None` if nobody has the slot, or only the connection of a decoder that has ended or is silent. One that has yet to stream is
+/// watched only if it `may_stay`.
+pub(crate) async fn watch_holder(source: &Source, may_stay: bool) -> Result<Option<Holder>> {
     let mut sql = Connection::for_sql(&source.server).await?;
     // That of a rival which is just giving way is the younger.
     let look =
         format!("SELECT json_build_array(pid, reply_time) {} ORDER BY backend_start LIMIT 1", from_others(source));
     let (began, mut last) = (Instant::now(), sql.ask::<Option<(u32, Option<String>)>>(&look).await?);
-    while let Some((holder, reported_at)) = last {
+    while let Some((holder, reported_at)) = last.filter(|(_, reported_at)| may_stay || reported_at.is_some()) {
         let watched = began.elapsed();
         if watched > WATCH_MAX {
             return Ok(reported_at.is_none().then_some(Holder::Stays));
@@ -133,7 +154,7 @@ pub(crate) async fn watch_holder(source: &Source) -> Result<Option<Holder>> {
 
 /// Fails if a living decoder has the slot, so that no other cluster could start with it.
 pub async fn check_is_free(source: &Source) -> Result<()> {
-    match watch_holder(source).await? {
+    match watch_holder(source, true).await? {
         None => Ok(()),
         Some(_) => Err(Interruption::Setup(format!(
             "a decoder is using the slot {}: for another cluster, choose another name with --slot",

@@ -102,6 +102,10 @@ impl Catalog {
         self.origin.filter(|_| self.is_whole)
     }
 
+    pub fn is_before_first_copy(&self) -> bool {
+        self.lineage.is_none() && self.tables.is_empty()
+    }
+
     /// What one more version of it takes, as it is cloned and written.
     pub fn rough_bytes(&self) -> usize {
         const TABLE_BYTES: usize = 1024;

@@ -72,6 +72,11 @@ impl Choice {
         self.upstreams[index].lose();
     }
 
+    /// Of the upstream whose lanes are open.
+    pub fn current_report(&self) -> &ProgressReport {
+        &self.upstreams[self.current.expect("lanes are opened only on a switch").0].report
+    }
+
     /// Returns whether only a new base backup can help.
     pub fn on_lanes_broken(&mut self, is_refusal: bool) -> bool {
         let (index, _) = self.current.take().expect("lanes are opened only on a switch");

@@ -15,9 +15,10 @@ use std::time::Duration;
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, RETRY_PAUSE, Request};
+use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
-use freshet_stream::lanes::{Consumer, Follower, look_ahead, look_for_cuts};
+use freshet_stream::lanes::{Consumer, Follower, hear_reports, look_ahead, look_for_cuts};
 use freshet_types::{Comparison, DatabaseId, Fault, Lsn, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -69,11 +70,30 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
         let _ = look_for_cuts(stream, address).await;
         sleep(node.env.jittered(FULL_DISK_PAUSE)).await;
     };
+    let heed = async |address: &String| {
+        keep_hearing(node, address, |report| drop(node.source_history.hear(address, &report, stream))).await
+    };
     tokio::select! {
         biased;
         () = node.env.room.wait() => {}
+        _ = join_all(addresses.iter().map(heed)) => unreachable!("there is an upstream"),
         _ = join_all(addresses.iter().map(look_in_spools)) => unreachable!("there is an upstream"),
         _ = join_all((0..addresses.len()).map(look)) => node.env.room.wait().await,
+    }
+}
+
+/// For a replica that follows nobody just now, and may still be answering. Only behind PostgreSQL can a report end that.
+pub(crate) async fn keep_hearing(node: &Node, address: &str, hear: impl Fn(ProgressReport)) -> Infallible {
+    loop {
+        let database = node.database.lock().filter(|_| node.source_history.is_behind_postgres());
+        let tip = node.parts.read().answering().map(Store::tip);
+        if let Some((database, tip)) = database.zip(tip) {
+            let request = Request::Watch { follower: node.address(), tip };
+            if let Ok((link, _)) = peer::dial(&node.env, address, Some(database), request).await {
+                let Err(_) = hear_reports(link, &hear).await;
+            }
+        }
+        sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -128,7 +148,11 @@ async fn steer(
         let Lanes { commits, spools, address } = lanes.take().expect("they have just broken");
         commits.task.stop().await;
         spools.task.stop().await;
-        let is_hopeless = choice.lock().on_lanes_broken(matches!(broken, Broken::TooOld(_)));
+        let is_refusal = matches!(broken, Broken::TooOld(_));
+        if is_refusal {
+            node.source_history.hear_refusal(choice.lock().current_report(), stream.tip());
+        }
+        let is_hopeless = choice.lock().on_lanes_broken(is_refusal);
         match broken {
             Broken::Local(fault) => return Err(fault),
             Broken::TooOld(why) if is_hopeless => {

@@ -73,19 +73,7 @@ impl Follower {
     /// Passes on an upstream's progress reports.
     pub async fn watch(&self, address: &str, hear: impl Fn(ProgressReport)) -> Ended {
         let request = Request::Watch { follower: self.consumer.address(), tip: self.stream.tip() };
-        let mut link = self.dial(address, request).await?;
-        let hearing = async {
-            loop {
-                match link.receiver.receive(STALE_AFTER).await? {
-                    Message::ProgressReport(report) => hear(report),
-                    other => return Err(Broken::unexpected(&other)),
-                }
-            }
-        };
-        tokio::select! {
-            ended = hearing => ended,
-            ended = keep_listening(&mut link.sender) => ended,
-        }
+        hear_reports(self.dial(address, request).await?, hear).await
     }
 
     async fn dial(&self, address: &str, request: Request) -> Result<Link, Broken> {
@@ -135,6 +123,22 @@ pub async fn receive_frames(receiver: &mut Receiver, held: Lsn, expect: impl Fn(
         next = receiver.buffered()?;
     }
     Ok(frames)
+}
+
+/// `link` has asked for a watch.
+pub async fn hear_reports(mut link: Link, hear: impl Fn(ProgressReport)) -> Ended {
+    let hearing = async {
+        loop {
+            match link.receiver.receive(STALE_AFTER).await? {
+                Message::ProgressReport(report) => hear(report),
+                other => return Err(Broken::unexpected(&other)),
+            }
+        }
+    };
+    tokio::select! {
+        ended = hearing => ended,
+        ended = keep_listening(&mut link.sender) => ended,
+    }
 }
 
 /// The part of a log's next frame that comes after `held`.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use freshet_net::peer::{Broken, Link, Message, ProgressReport};
+use freshet_types::Lsn;
 use tokio::time::sleep;
 
 use super::listen;
@@ -15,9 +16,11 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 impl Stream {
     /// As a decoder gives it.
     pub fn progress_report(&self) -> ProgressReport {
+        let term_start = self.tip().term.map_or(Lsn::ZERO, |term| term.start);
         ProgressReport {
             commits: *self.watch_released().borrow(),
             spools: self.spool_table().spooled(),
+            term_start,
             ..ProgressReport::default()
         }
     }

@@ -10,7 +10,7 @@ use crate::harness::link::{Link, State};
 use crate::harness::{Node, Tap, assert_mentions, connect, error_of, output_of, sql, wait_for};
 
 /// So little that the stream soon no longer goes back to the copy.
-const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", "20kB"];
+pub(super) const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", "20kB"];
 
 #[tokio::test]
 async fn an_interrupted_copy_starts_over_and_writes_made_meanwhile_lie_above_it() {

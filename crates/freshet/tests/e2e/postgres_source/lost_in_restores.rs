@@ -6,6 +6,7 @@ use std::path::Path;
 use freshet_net::status::Role;
 use tokio_postgres::Client;
 
+use super::copies::FORGETFUL;
 use super::failover::{follow, hosts, servers};
 use super::promises::{drop_slots, wait_for_log};
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
@@ -76,8 +77,49 @@ async fn a_replica_that_must_fill_itself_from_a_new_stream_shows_no_lost_commit(
         client.query("SELECT FROM orders", &[]).await.ok().map(|rows| rows.len())
     };
     assert_eq!(answer(&trio.replica).await, None, "its store is empty, so it must refuse");
-    let refuses = async { assert_eq!(answer(&far).await, None, "the source has lost that order") };
-    expect_failure("outdated-store-shows-lost-commits-for-seconds", Shows::Sometimes, refuses).await;
+    assert_eq!(answer(&far).await, None, "the source has lost that order");
+}
+
+/// The frame that disowns the rows is long gone. The second upstream might yet serve it, so it takes no base backup for now.
+#[tokio::test]
+async fn nor_does_one_that_was_away_until_the_stream_had_gone_far_past_the_restore() {
+    let mut trio = Trio::start_with(ORDERS, &FORGETFUL).await;
+    let away = Node::replica(&[&trio.decoder, &Node::new(Role::Decoder, &[])], &[]).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    let reader = trio.catch_up(&away).await;
+    away.pause();
+    trio.restore(&backup).await;
+    recycle_wal(&trio).await;
+    trio.decoder.restart().await;
+    let commits = trio.decoder.data.join("stream/commits");
+    let files = || fs::read_dir(&commits).unwrap().map(|file| file.unwrap().file_name());
+    let (newest, source) = (files().max(), trio.postgres.connect().await);
+    wait_for("the decoder to forget", async || {
+        sql(&source, "BEGIN; INSERT INTO orders VALUES (2, repeat('x', 9000)); DELETE FROM orders; COMMIT").await;
+        (files().min() > newest).then_some(())
+    })
+    .await;
+
+    away.resume();
+    wait_for("a refusal", async || reader.query("SELECT FROM orders", &[]).await.err()).await;
+    assert_eq!(away.status().await.totals.refills, 0, "it showed the lost order until it gave its stream up");
+}
+
+/// A reserve that no disk can meet stands in for a full one.
+#[tokio::test]
+async fn a_decoder_with_a_full_disk_still_withdraws_lost_commits() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.restore(&backup).await;
+    trio.decoder.flags.extend(["--reserve", "1000PB"].map(String::from));
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+
+    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
 }
 
 #[tokio::test]

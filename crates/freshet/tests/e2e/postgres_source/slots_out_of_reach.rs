@@ -114,9 +114,7 @@ async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_stre
     second.start();
     first.pause();
     sql(&job, "COMMIT").await;
-    let soon = within(15, "a takeover", wait_for_log(&second, "the copy is whole"));
-    expect_failure("takeover-of-a-first-copy-may-wait", Shows::Sometimes, soon).await;
-    wait_for_log(&second, "the copy is whole").await;
+    within(15, "a takeover", wait_for_log(&second, "the copy is whole")).await;
 
     let replica = Node::replica(&[&first, &second], &[]).await;
     first.resume();
@@ -124,4 +122,23 @@ async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_stre
     let trio = Trio { replica, decoder: second, postgres };
     trio.run("INSERT INTO orders VALUES (2)").await;
     trio.assert_returns("orders").await;
+}
+
+/// The server finishes the slot by itself. It has let go of nothing, so there is no end of a stream to look for.
+#[tokio::test]
+async fn so_it_does_if_the_slot_is_made_during_the_pause() {
+    let postgres = source_with(ORDERS).await;
+    let job = postgres.connect().await;
+    sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;
+    let [mut first, mut second] = [(); 2].map(|()| Node::new(Role::Decoder, &["--source", &postgres.url()]));
+    let both = ["--decoders".to_owned(), format!("{},{}", first.peer_address, second.peer_address)];
+    first.flags.extend(both.clone());
+    second.flags.extend(both);
+    first.start();
+    wait_for_row(&postgres.connect().await, "SELECT FROM pg_replication_slots").await;
+    first.pause();
+    sql(&job, "COMMIT").await;
+    second.start();
+    wait_for_log(&second, "the copy is whole").await;
+    assert!(!second.log().contains("looking for the rest"), "it has made way for its partner");
 }

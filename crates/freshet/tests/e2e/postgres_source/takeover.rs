@@ -10,11 +10,12 @@ use freshet_net::status::{Duty, Role};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::copies::FORGETFUL;
 use super::load::{ACCOUNTS, Load};
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for};
+use crate::harness::{Node, assert_mentions, connect, output_of, sql, wait_for};
 
 /// A decoder's own links, to the source and to its partner.
 struct Links {
@@ -222,6 +223,40 @@ async fn a_standby_that_was_away_finds_the_rest_on_a_replica_changes_of_schema_i
 }
 
 #[tokio::test]
+async fn so_it_does_rather_than_empty_a_stream_that_its_partner_cannot_continue() {
+    let mut pair = Pair::start().await;
+    pair.standby.kill();
+    pair.trio.decoder.flags.extend(FORGETFUL.map(String::from));
+    pair.trio.decoder.restart().await;
+    let commits = pair.trio.decoder.data.join("stream/commits");
+    let oldest = || fs::read_dir(&commits).unwrap().map(|file| file.unwrap().file_name()).min();
+    let newest = fs::read_dir(&commits).unwrap().map(|file| file.unwrap().file_name()).max();
+    wait_for("the decoder to forget", async || (oldest() > newest).then_some(())).await;
+
+    pair.standby.start();
+    pair.standby.wait_until("stands by", |status| status.duty == Some(Duty::Standby) && status.ready).await;
+    pair.settle().await;
+    assert_eq!(pair.standby.status().await.totals.refills, 0);
+    pair.trio.decoder.wipe();
+    pair.wait_for_takeover().await;
+    pair.finish().await;
+}
+
+#[tokio::test]
+async fn and_if_its_partner_is_lost_in_the_midst_of_a_refill() {
+    let mut pair = Pair::start().await;
+    pair.standby.wipe();
+    pair.change_schema().await;
+    pair.links[1].partner.set(State::Thin(50_000));
+    pair.standby.start();
+    pair.standby.wait_until("refills", |it| it.cause.iter().any(|it| it.contains("taking the stream"))).await;
+    pair.trio.decoder.wipe();
+    pair.set_partner_links(State::Cut);
+    pair.wait_for_takeover().await;
+    pair.finish().await;
+}
+
+#[tokio::test]
 async fn a_standby_that_reaches_only_the_source_leaves_the_slot_to_the_one_that_has_the_stream() {
     let mut pair = Pair::start().await;
     pair.set_partner_links(State::Cut);
@@ -365,8 +400,5 @@ async fn a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost(
         shown.ok().is_none_or(|rows| rows.is_empty()).then_some(())
     };
     // With no silent peer it takes a tenth of this.
-    let soon =
-        async { tokio::time::timeout(Duration::from_millis(500), wait_for("the withdrawal", hides_it)).await.unwrap() };
-    expect_failure("withdrawal-waits-for-silent-peers", Shows::Sometimes, soon).await;
-    wait_for("the withdrawal", hides_it).await;
+    tokio::time::timeout(Duration::from_millis(500), wait_for("the withdrawal", hides_it)).await.unwrap();
 }
