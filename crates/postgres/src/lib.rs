@@ -74,8 +74,10 @@ pub struct Seen {
     first_copy_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     /// Those of the catalog's former servers that have no slot of ours any more.
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
-    /// For each host, the last commit that it has shown us while none was the primary, and when it had started.
-    sightings: parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String)>>,
+    /// For each host, the last commit that was looked for there before a session, when it had started, and what was found.
+    sightings:
+        parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, source::last_commit::Sighting)>>,
+    presences: source::presence::Presences,
 }
 
 impl Seen {

@@ -136,7 +136,9 @@ impl Shown {
         check_is_same(database, self.database)?;
         let latest = source.seen.note_timeline(Some(self.position.timeline));
         match timeline.filter(|&timeline| timeline >= latest).zip(self.lineage.as_ref()) {
-            Some((timeline, lineage)) => history::judge_by_sql(&mut sql, timeline, lineage, self.position).await,
+            Some((timeline, lineage)) => {
+                history::judge_by_sql(&mut sql, source, timeline, lineage, self.position).await
+            }
             None => Ok(Verdict::Continues),
         }
     }
@@ -242,6 +244,9 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
         judge_in_passing(&source, &status, &shown).await;
     }
     let (mut sql, source) = connected?;
+    if shown.lineage.as_ref().is_some_and(|lineage| Some(&*lineage.server_start) != source.server.pin()) {
+        last_commit::look_beforehand(&mut sql, &source, shown.position.last_commit).await?;
+    }
     let (mut slot, position_limit) = claim(&mut sql, &source).await?;
     check_is_same(slot.database, shown.database)?;
     let signs_of_life = has_partner.then(|| {
@@ -360,7 +365,8 @@ impl Session {
         };
         *self.status.phase.lock() = Phase::Streaming;
 
-        let (gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
+        let (mut gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
+        gatherer.presence = self.source.seen.presences.of(self.source.server.pin());
         let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
         let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());

@@ -1,11 +1,15 @@
 //! A session leaves [proofs](crate::source::history) for one that may find no slot.
 //!
-//! Invariant: a landmark follows the last commit before the slot may let go of the file of the WAL that has it.
+//! Invariant: a landmark follows the last commit before the slot may let go of the file of the WAL that has it. A standby
+//! takes none itself. Its landmarks go through its primary, if the URL has that, and nothing waits for them.
 
 use std::time::Duration;
 
+use freshet_env::{Env, Priority, Task};
+use freshet_net::sql_client::Server;
 use freshet_types::Lsn;
-use tokio::time::Instant;
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::time::{Instant, timeout};
 
 use crate::source::{Connection, landmark, wal};
 use crate::translate::Sequencer;
@@ -15,6 +19,9 @@ use crate::{Result, Source};
 /// While commits flow, a landmark is overtaken at once. It then serves a stream that lags, or shows that a server has gone back.
 const PAUSE_IN_COMMITS: Duration = Duration::from_secs(1);
 const LANDMARK_PERIOD_MIN: Duration = Duration::from_secs(10);
+/// The source forgets the fates of old transactions.
+const LANDMARK_AGE_MAX: Duration = Duration::from_secs(3600);
+const REPLAY_PATIENCE: Duration = Duration::from_secs(600);
 
 /// For a server that has proved its history. Replicas answer from the old rows until the copy is whole, by when it may have
 /// restarted, and let go of the last commit's WAL.
@@ -39,10 +46,14 @@ pub(super) struct Proofs {
     segment_bytes: u64,
     /// The end of the last commit for which one was asked. A standby gives none.
     asked_for: Lsn,
+    env: Env,
+    server: Server,
+    /// One that is on its way from a standby's primary.
+    detour: Option<(Task, oneshot::Receiver<Landmark>)>,
 }
 
 impl Proofs {
-    pub async fn start(source: &Source, log: &Sequencer, sql: &mut Connection) -> Result<Proofs> {
+    pub async fn start(env: &Env, source: &Source, log: &Sequencer, sql: &mut Connection) -> Result<Proofs> {
         let (now, position) = (Instant::now(), log.source_position());
         let unproved = source.server.pin().map(|start| (start.to_owned(), position.passed));
         Ok(Proofs {
@@ -53,6 +64,9 @@ impl Proofs {
             coming: None,
             segment_bytes: wal::segment_bytes(sql).await?,
             asked_for: Lsn::ZERO,
+            env: env.clone(),
+            server: source.server.clone(),
+            detour: None,
         })
     }
 
@@ -69,13 +83,19 @@ impl Proofs {
                 lineage.spare_landmark = None;
             }
         }
+        match self.detour.as_mut().map(|(_, arrival)| arrival.try_recv()) {
+            None | Some(Err(TryRecvError::Empty)) => {}
+            Some(arrived) => (self.detour, self.coming) = (None, arrived.ok().or(self.coming.take())),
+        }
         self.keep_coming(log);
         let end = position.last_commit.end;
         if self.last_commit.0 != end {
             self.last_commit = (end, now);
         }
         let lineage = log.catalog().lineage.as_ref();
-        let is_covered = lineage.is_none_or(|it| it.spare_landmark.as_ref().unwrap_or(&it.landmark).lsn >= end);
+        let latest = lineage.map(|it| it.spare_landmark.as_ref().unwrap_or(&it.landmark));
+        let is_old = now > self.next_landmark_at + LANDMARK_AGE_MAX;
+        let is_covered = latest.is_none_or(|it| it.lsn >= end && !it.fates.is_empty() && !is_old);
         if is_covered {
             self.covered_at = now;
         }
@@ -86,9 +106,23 @@ impl Proofs {
         if !is_covered && self.coming.is_none() && (now >= due || is_urgent) {
             self.coming = Some(landmark::leave(sql).await?).filter(|landmark| !landmark.fates.is_empty());
             (self.next_landmark_at, self.asked_for) = (now + LANDMARK_PERIOD_MIN, end);
+            if self.coming.is_none() && self.detour.is_none() && self.server.hosts().len() > 1 {
+                self.detour = Some(self.send_through_primary());
+            }
             self.keep_coming(log);
         }
         Ok(())
+    }
+
+    fn send_through_primary(&self) -> (Task, oneshot::Receiver<Landmark>) {
+        let (standby, (arrive, arrival)) = (self.server.clone(), oneshot::channel());
+        let task = self.env.spawn("landmark", Priority::Normal, async move {
+            if let Ok(Ok(Some(left))) = timeout(REPLAY_PATIENCE, landmark::leave_through_primary(&standby)).await {
+                let _ = arrive.send(left);
+            }
+            Ok(())
+        });
+        (task, arrival)
     }
 
     fn keep_coming(&mut self, log: &mut Sequencer) {

@@ -53,7 +53,8 @@ impl Streaming<'_> {
         mut mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
         let (mut awaited, mut waiting_mirror) = (None::<Probe>, None);
-        let mut proofs = Proofs::start(&self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
+        let mut proofs =
+            Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let input = async {

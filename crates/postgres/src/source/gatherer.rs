@@ -5,11 +5,13 @@
 
 use std::mem::take;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
 use super::Connection;
+use super::presence::Presence;
 use crate::Result;
 
 /// Of the messages that the translator has not taken. One read more may hold the largest row twice over.
@@ -22,12 +24,14 @@ pub(crate) struct Gatherer {
     gathered: Vec<Bytes>,
     gathered_bytes: usize,
     waiting_bytes_max: usize,
+    pub presence: Arc<Presence>,
 }
 
 impl Gatherer {
     pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
         let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
-        (Gatherer { batches, queued_bytes: 0, gathered: Vec::new(), gathered_bytes: 0, waiting_bytes_max }, arrived)
+        let (queued_bytes, gathered, gathered_bytes, presence) = Default::default();
+        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, presence }, arrived)
     }
 
     pub fn is_full(&self) -> bool {
@@ -60,6 +64,7 @@ impl Gatherer {
             }
             next = connection.buffered()?;
         }
+        self.gathered.last().inspect(|message| self.presence.note_message(message));
         Ok(ControlFlow::Continue(()))
     }
 }

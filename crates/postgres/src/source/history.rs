@@ -10,18 +10,19 @@
 //! | the server has not restarted | a reconnect, or the loss of the slot |
 //! | a landmark follows the last commit | anything, if the commits had paused |
 //! | its WAL, or its standby's, has the [last commit](super::last_commit) | anything, until that WAL is recycled |
-//! | the slot sends the last commit again, or is past it | a restart, or a failover that keeps the slot |
+//! | the last commit that it replayed is [the old primary's](super::presence) | a failover under a running decoder |
+//! | the slot sends the last commit again | a restart, or a failover that keeps the slot |
 //!
-//! A later timeline proves nothing, since it may have begun after a restore. And anybody can move a slot, so one that is
-//! past the last commit counts only where neither a landmark nor the WAL could have been had.
+//! A later timeline proves nothing, since it may have begun after a restore. Nor does the place of a slot, since anybody
+//! can move that.
 
 use freshet_types::{Lsn, SourcePosition};
 
 use super::last_commit::Sighting;
 use super::slot::Slot;
-use super::{Connection, in_time, landmark, last_commit, wal};
+use super::{Connection, in_time, landmark, last_commit, presence, wal};
 use crate::translate::lineage::{Landmark, Lineage, Loss};
-use crate::{Interruption, Result};
+use crate::{Interruption, Result, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -50,10 +51,10 @@ pub(crate) async fn judge(
     position: SourcePosition,
     is_slot_read: bool,
 ) -> Result<Verdict> {
-    let sql = &mut slot.connection;
+    let (source, sql) = (slot.source, &mut slot.connection);
     let shared_wal = in_time(shared_wal(sql, slot.timeline, position.timeline)).await?;
     let found = in_time(Findings::of(sql, lineage, shared_wal)).await?;
-    if let Some(verdict) = found.verdict(lineage, position) {
+    if let Some(verdict) = found.verdict(source, lineage, position) {
         return Ok(verdict);
     }
     let commit = position.last_commit;
@@ -69,18 +70,9 @@ pub(crate) async fn judge(
         Sighting::Found if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
         _ => {}
     }
-    // Where it can, a session leaves a landmark before its slot lets go of the last commit's WAL.
-    let is_primary = in_time(slot.connection.ask("SELECT to_json(NOT pg_is_in_recovery())")).await?;
-    let lacks_a_landmark = found.spare_landmark == Some(false)
-        || sighting == Sighting::Recycled && is_primary && found.spare_landmark.or(found.landmark).is_some();
-    // A slot is restored with its server, so it stands in WAL that both histories share. The physical WAL has a commit
-    // for all that a landmark stands for.
-    let covers_catalog = found.landmark.is_some() || slot.reads_wal();
-    let can_be_recognized = sighting == Sighting::Found || commit.made_by().is_none();
-    let is_proof = |confirmed| {
-        (if confirmed < commit.end { can_be_recognized } else { !lacks_a_landmark })
-            && (covers_catalog || confirmed >= lineage.landmark.lsn)
-    };
+    // The physical WAL has a commit for all that a landmark stands for.
+    let covers_catalog = found.landmark.is_some() || slot.reads_wal() || commit.end >= lineage.landmark.lsn;
+    let is_proof = |confirmed| covers_catalog && commit.start < commit.end && confirmed < commit.end;
     match in_time(slot.check_reaches(position.needed_from())).await {
         Ok(confirmed) if is_slot_read && is_proof(confirmed) => Ok(Verdict::ContinuesIfTheSlotAgrees),
         Ok(_) | Err(Interruption::Recopy(_)) => Ok(Verdict::Broken(Loss::Unproved)),
@@ -88,16 +80,17 @@ pub(crate) async fn judge(
     }
 }
 
-/// The same for a primary that gives us no sender. Only the first two proofs can be had there.
+/// The same for a primary that gives us no sender. Neither the WAL nor the slot can be read there.
 pub(crate) async fn judge_by_sql(
     sql: &mut Connection,
+    source: &Source,
     timeline: u32,
     lineage: &Lineage,
     position: SourcePosition,
 ) -> Result<Verdict> {
     let shared_wal = if timeline == position.timeline { wal::flushed(sql).await? } else { Lsn::MAX };
     let found = Findings::of(sql, lineage, Some(shared_wal)).await?;
-    Ok(found.verdict(lineage, position).unwrap_or(Verdict::Broken(Loss::Unproved)))
+    Ok(found.verdict(source, lineage, position).unwrap_or(Verdict::Broken(Loss::Unproved)))
 }
 
 /// What a server says when it is asked for a lineage.
@@ -107,11 +100,15 @@ struct Findings {
     shared_wal: Option<Lsn>,
     landmark: Option<bool>,
     spare_landmark: Option<bool>,
+    /// The time of the last commit that it has replayed as a standby, or zero.
+    last_replayed: u64,
 }
 
 impl Findings {
     async fn of(sql: &mut Connection, lineage: &Lineage, shared_wal: Option<Lsn>) -> Result<Findings> {
+        let last_replayed = presence::micros_in_sql("pg_last_xact_replay_timestamp()");
         Ok(Findings {
+            last_replayed: sql.ask(&format!("SELECT to_json(greatest({last_replayed}, 0))")).await?,
             database: database(sql).await?,
             server_start: sql.server_start().await?,
             shared_wal,
@@ -124,7 +121,7 @@ impl Findings {
     }
 
     /// `None` if they do not settle it.
-    fn verdict(&self, lineage: &Lineage, position: SourcePosition) -> Option<Verdict> {
+    fn verdict(&self, source: &Source, lineage: &Lineage, position: SourcePosition) -> Option<Verdict> {
         if self.database != lineage.database {
             return Some(Verdict::Broken(Loss::OtherDatabase));
         }
@@ -132,8 +129,11 @@ impl Findings {
             return Some(Verdict::Broken(Loss::Commits));
         }
         let follows = |landmark: &Landmark| landmark.lsn >= position.last_commit.end;
+        let lacks_spare = self.spare_landmark == Some(false) && !lineage.spare_landmark.as_ref().is_some_and(follows);
+        let old_primary = source.seen.presences.of(Some(&lineage.server_start));
+        let has_replayed = !lacks_spare && old_primary.has_written(self.last_replayed, position.last_commit);
         let is_proved = self.server_start == lineage.server_start
-            || self.landmark == Some(true) && follows(&lineage.landmark)
+            || self.landmark == Some(true) && (follows(&lineage.landmark) || has_replayed)
             || self.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
         is_proved.then_some(Verdict::Continues)
     }

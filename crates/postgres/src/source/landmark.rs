@@ -1,13 +1,18 @@
 //! Leaves a [`Landmark`] in the source's history, and looks for one. Neither takes a privilege, or makes an object.
 
-use freshet_types::{Lsn, Malformed};
+use std::time::Duration;
 
-use super::{Connection, array, wal};
+use freshet_net::sql_client::Server;
+use freshet_types::{Lsn, Malformed};
+use tokio::time::sleep;
+
+use super::{Connection, array, hosts, wal};
 use crate::Result;
 use crate::translate::lineage::Landmark;
 
 /// Another history has the same fates once in a million.
 const TRANSACTIONS: usize = 20;
+const REPLAY_PAUSE: Duration = Duration::from_millis(50);
 
 /// It follows every commit that any session can see, and on return it is flushed.
 pub(crate) async fn leave(sql: &mut Connection) -> Result<Landmark> {
@@ -22,6 +27,21 @@ pub(crate) async fn leave(sql: &mut Connection) -> Result<Landmark> {
     let mut numbers: Vec<u64> = sql.ask_each(&format!("{each} {flush}")).await?;
     let lsn = Lsn(numbers.pop().ok_or(Malformed("a logical message has no place"))?);
     Ok(Landmark { lsn, fates: numbers.into_iter().zip(commits).collect() })
+}
+
+/// For a standby that is the source. Returns once that has replayed it, and so has one history with that primary.
+pub(crate) async fn leave_through_primary(standby: &Server) -> Result<Option<Landmark>> {
+    let left = leave(&mut hosts::connect_to_primary(standby).await?).await?;
+    let is_there = await_on_standby(&mut Connection::for_sql(standby).await?, &left).await?;
+    Ok(is_there.then_some(left))
+}
+
+/// Whether a standby has it, once that has replayed so far.
+pub(super) async fn await_on_standby(sql: &mut Connection, left: &Landmark) -> Result<bool> {
+    while wal::flushed(sql).await? <= left.lsn {
+        sleep(REPLAY_PAUSE).await;
+    }
+    Ok(look_for(sql, left).await? == Some(true))
 }
 
 /// Whether the server's history has it. `None` if it was left on a standby, or is so old that the fates are forgotten.

@@ -10,7 +10,7 @@ use freshet_types::CommitRecord;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::info;
 
 use super::slot::Slot;
@@ -24,10 +24,9 @@ use crate::{Result, Source};
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 /// A promotion goes unnoticed meanwhile.
 const GLANCE_MAX: Duration = Duration::from_secs(2);
-const REPLAY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sighting {
+pub(crate) enum Sighting {
     /// So the server's history has all that came before it, too.
     Found,
     /// Something else is in its place.
@@ -37,16 +36,37 @@ pub(super) enum Sighting {
     Impossible,
 }
 
-/// The server's WAL must be flushed that far.
+/// The server's WAL must be flushed that far. With no second sender a session fails, and the next [looks first](look_beforehand).
 pub(super) async fn look_for(slot: &mut Slot<'_>, commit: CommitRecord) -> Result<Sighting> {
-    if slot.source.server.pin().is_some_and(|start| has_shown(slot.source, &slot.source.server, commit, start)) {
-        return Ok(Sighting::Found);
+    let (source, server) = (slot.source, &slot.source.server);
+    if let Some(sighting) = server.pin().and_then(|start| recall(source, server, commit, start)) {
+        return Ok(sighting);
     }
+    match look(&mut slot.connection, server, commit).await {
+        Err(_) if server.pin().is_none() => Ok(Sighting::Impossible),
+        looked => looked,
+    }
+}
+
+/// Before the slot is claimed, which may take the only sender that is free.
+pub(crate) async fn look_beforehand(sql: &mut Connection, source: &Source, commit: CommitRecord) -> Result<()> {
+    let server = &source.server;
+    if let Some(start) = server.pin().filter(|start| recall(source, server, commit, start).is_none())
+        && in_time(wal::flushed(sql)).await? >= commit.end
+        && let Ok(sighting) = look(sql, server, commit).await
+    {
+        source.seen.sightings.lock().insert(server.to_string(), (commit, start.into(), sighting));
+    }
+    Ok(())
+}
+
+async fn look(sql: &mut Connection, server: &Server, commit: CommitRecord) -> Result<Sighting> {
     let is_readable = "SELECT to_json(version() ~ '64-bit')";
-    if commit.start == commit.end || !in_time(slot.connection.ask::<bool>(is_readable)).await? {
+    if commit.start == commit.end || !in_time(sql.ask::<bool>(is_readable)).await? {
         return Ok(Sighting::Impossible);
     }
-    Ok(in_time(read(&slot.source.server, commit)).await.unwrap_or(Sighting::Impossible))
+    let replication = in_time(Connection::for_replication(server)).await?;
+    Ok(in_time(read_through(replication, commit)).await.unwrap_or(Sighting::Impossible))
 }
 
 /// While no host is the primary. One that archives ends its file of the WAL as it stops, so its successor's first checkpoint
@@ -55,12 +75,12 @@ pub(crate) async fn look_on_standbys(source: &Source, commit: CommitRecord) {
     let look = async |server: Server| -> Result<()> {
         let (host, mut sql) = (server.to_string(), Connection::for_sql(&server).await?);
         let start = sql.server_start().await?;
-        if !has_shown(source, &server, commit, &start)
+        if recall(source, &server, commit, &start) != Some(Sighting::Found)
             && wal::flushed(&mut sql).await? >= commit.end
             && read(&server.pinned(start.clone()), commit).await? == Sighting::Found
         {
             info!("{host} has the last commit");
-            source.seen.sightings.lock().insert(host, (commit, start));
+            source.seen.sightings.lock().insert(host, (commit, start, Sighting::Found));
         }
         Ok(())
     };
@@ -69,9 +89,9 @@ pub(crate) async fn look_on_standbys(source: &Source, commit: CommitRecord) {
     }
 }
 
-/// A server that has replayed a commit keeps it for as long as it runs.
-fn has_shown(source: &Source, server: &Server, commit: CommitRecord, start: &str) -> bool {
-    source.seen.sightings.lock().get(&server.to_string()).is_some_and(|it| it.0 == commit && it.1 == start)
+/// What a server has in a place of its WAL stays for as long as it runs.
+fn recall(source: &Source, server: &Server, commit: CommitRecord, start: &str) -> Option<Sighting> {
+    source.seen.sightings.lock().get(&server.to_string()).filter(|it| it.0 == commit && it.1 == start).map(|it| it.2)
 }
 
 /// After a switchover the old primary still has our slot, and so that WAL. If it replays a landmark that is left on the
@@ -93,14 +113,14 @@ async fn has_both(server: Server, commit: CommitRecord, left: &Landmark) -> Resu
     if !sql.ask::<bool>("SELECT to_json(pg_is_in_recovery())").await? {
         return Ok(false);
     }
-    while wal::flushed(&mut sql).await? <= left.lsn {
-        sleep(REPLAY_PAUSE).await;
-    }
-    Ok(landmark::look_for(&mut sql, left).await? == Some(true) && read(&server, commit).await? == Sighting::Found)
+    Ok(landmark::await_on_standby(&mut sql, left).await? && read(&server, commit).await? == Sighting::Found)
 }
 
 async fn read(server: &Server, commit: CommitRecord) -> Result<Sighting> {
-    let mut replication = Connection::for_replication(server).await?;
+    read_through(Connection::for_replication(server).await?, commit).await
+}
+
+async fn read_through(mut replication: Connection, commit: CommitRecord) -> Result<Sighting> {
     let (format, timeline) = (wal::format(&mut replication).await?, wal::identify(&mut replication).await?.timeline);
     let mut pages = Pages::new(format.version, format.segment_bytes, commit.start);
     let mut sender = Sender::physical(replication, "", timeline, commit.start).await?;

@@ -10,7 +10,9 @@ use super::copies::FORGETFUL;
 use super::failover::{follow, hosts, servers};
 use super::promises::{drop_slots, wait_for_log};
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
+use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::harness::link::Link;
 use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, wait_for, within};
 
 const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
@@ -92,14 +94,7 @@ async fn nor_does_one_that_was_away_until_the_stream_had_gone_far_past_the_resto
     trio.restore(&backup).await;
     recycle_wal(&trio).await;
     trio.decoder.restart().await;
-    let commits = trio.decoder.data.join("stream/commits");
-    let files = || fs::read_dir(&commits).unwrap().map(|file| file.unwrap().file_name());
-    let (newest, source) = (files().max(), trio.postgres.connect().await);
-    wait_for("the decoder to forget", async || {
-        sql(&source, "BEGIN; INSERT INTO orders VALUES (2, repeat('x', 9000)); DELETE FROM orders; COMMIT").await;
-        (files().min() > newest).then_some(())
-    })
-    .await;
+    wait_until_it_forgets(&trio).await;
 
     away.resume();
     wait_for("a refusal", async || reader.query("SELECT FROM orders", &[]).await.err()).await;
@@ -318,6 +313,61 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.resume();
     trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+/// The decoder sees nothing of the standby before it is the primary, nor of the old primary after that.
+#[tokio::test]
+async fn nor_does_a_switchover_behind_one_address_that_moves() {
+    let (primary, mut other) = servers(14).await;
+    let address = Link::to(&primary.address).await;
+    let mut trio = follow(primary, decoder_at(&address.address, &[])).await;
+    let source = trio.postgres.connect().await;
+    let flow = wait_for("no end", async || {
+        let _ = source.batch_execute("UPDATE orders SET note = note").await;
+        source.batch_execute("SELECT pg_current_xact_id()").await.err()
+    });
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    let switch = async {
+        trio.catch_up(&trio.replica).await;
+        trio.postgres.stop().await;
+    };
+    tokio::join!(flow, switch);
+    trio.promote(&mut other).await;
+    drop_slots(&trio.postgres).await;
+    wait_until_wal_is_recycled(&trio, &trio.postgres).await;
+
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    address.move_to(&trio.postgres.address);
+    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+/// All that `server` has so far. It is the source, or a standby of that.
+async fn wait_until_wal_is_recycled(trio: &Trio, server: &Postgres) {
+    let oldest = "(SELECT min(right(name, 16)) FROM pg_ls_waldir() WHERE length(name) = 24)";
+    let current = &trio.run("SELECT right(pg_walfile_name(pg_current_wal_insert_lsn()), 16)").await[0];
+    let session = server.connect().await;
+    wait_for("the WAL to be recycled", async || {
+        recycle_wal(trio).await;
+        sql(&session, "CHECKPOINT").await;
+        sql(&session, &format!("SELECT WHERE {oldest} > '{current}'")).await.pop()
+    })
+    .await;
+}
+
+/// On a slow machine it leaves a landmark first.
+#[tokio::test]
+async fn nor_does_one_while_the_decoder_is_down() {
+    let mut trio = Trio::start(ORDERS).await;
+    stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.postgres.crash();
+    trio.postgres.install("standby.signal", b"");
+    trio.postgres.restart().await;
+    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    drop_slots(&trio.postgres).await;
+    recycle_wal(&trio).await;
+    let _job = begin_a_copy_behind_a_job(&mut trio).await;
     expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::Sometimes, assert_goes_on_answering(&trio))
         .await;
 }
@@ -468,9 +518,54 @@ async fn nor_does_a_moved_slot_hide_a_restore_where_the_wal_cannot_be_read() {
     trio.run("SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots").await;
     trio.run(other_work).await;
     trio.decoder.restart().await;
-    let notes = trio.read("SELECT note FROM orders").await;
-    let is_right = async { assert_eq!(notes, ["in its place"]) };
-    expect_failure("moved-slot-hides-a-restore-with-no-wal-to-read", Shows::Sometimes, is_right).await;
+    assert_eq!(trio.read("SELECT note FROM orders").await, ["in its place"]);
+}
+
+/// The slot is past the last commit, and no landmark follows that.
+#[tokio::test]
+async fn one_sender_is_enough_to_prove_that_a_restart_was_none() {
+    let mut trio = Trio::start(ORDERS).await;
+    stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    drop_slots(&trio.postgres).await;
+    trio.postgres.restart_with("max_wal_senders=1").await;
+    let _job = begin_a_copy_behind_a_job(&mut trio).await;
+    assert_goes_on_answering(&trio).await;
+}
+
+async fn follow_a_standby(knows_primary: bool) -> (Trio, Postgres) {
+    let (primary, standby) = servers(16).await;
+    drop_slots(&standby).await;
+    let hosts = if knows_primary { hosts(&primary, &standby) } else { standby.address.clone() };
+    let url = format!("postgres://freshet@{hosts}/postgres?target_session_attrs=standby");
+    let decoder = Node::new(Role::Decoder, &[&["--source", &url, "--publication", "reports"], &PGOUTPUT[..]].concat());
+    let source = primary.connect().await;
+    let trio = tokio::select! { trio = follow(primary, decoder) => trio, () = keep_writing(&source) => unreachable!() };
+    (trio, standby)
+}
+
+/// For a decoder that cannot reach the primary.
+async fn keep_writing(source: &Client) {
+    let write = "SELECT pg_log_standby_snapshot(), pg_logical_emit_message(true, 'test', '')";
+    wait_for("no end", async || source.batch_execute(write).await.err().map(drop)).await
+}
+
+/// Such a standby is just like one that was restored with its primary, and whose slot was then moved on.
+#[tokio::test]
+async fn a_standby_that_has_recycled_the_last_commit_is_trusted_only_for_a_landmark_of_its_primarys() {
+    for knows_primary in [true, false] {
+        let (trio, mut standby) = follow_a_standby(knows_primary).await;
+        let xid = &trio.run("INSERT INTO orders VALUES (1, 'kept') RETURNING pg_current_xact_id()").await[0];
+        if knows_primary {
+            wait_for_a_landmark_after(&trio, xid).await;
+        }
+        wait_until_wal_is_recycled(&trio, &standby).await;
+        trio.catch_up(&trio.replica).await;
+        standby.stop().await;
+        standby.restart().await;
+        let source = trio.postgres.connect().await;
+        tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+        assert_eq!(trio.decoder.log().contains("nothing proves"), !knows_primary);
+    }
 }
 
 /// Only a landmark rolls back.

@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 use super::promises::{PGOUTPUT, allow_for, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Node, output_of, sql, wait_for, within};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";

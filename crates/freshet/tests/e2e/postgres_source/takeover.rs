@@ -123,6 +123,18 @@ pub(super) fn put_back(node: &mut Node, snapshot: PathBuf) {
     fs::rename(snapshot, &node.data).unwrap();
 }
 
+/// Until the decoder has nothing left of its present log.
+pub(super) async fn wait_until_it_forgets(trio: &Trio) {
+    let names = || fs::read_dir(trio.decoder.data.join("stream/commits")).unwrap().map(|file| file.unwrap().path());
+    let segments = || names().filter(|name| name.extension().is_some_and(|it| it == "log"));
+    let (newest, source) = (segments().max(), trio.postgres.connect().await);
+    wait_for("the decoder to forget", async || {
+        sql(&source, "INSERT INTO orders VALUES (-2, repeat('x', 9000)); DELETE FROM orders WHERE id = -2").await;
+        (segments().min() > newest).then_some(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn an_emptied_decoder_that_finds_no_slot_waits_for_its_partners_stream() {
     let Pair { mut trio, mut standby, links: _links, load } = Pair::start().await;
@@ -228,10 +240,7 @@ async fn so_it_does_rather_than_empty_a_stream_that_its_partner_cannot_continue(
     pair.standby.kill();
     pair.trio.decoder.flags.extend(FORGETFUL.map(String::from));
     pair.trio.decoder.restart().await;
-    let commits = pair.trio.decoder.data.join("stream/commits");
-    let oldest = || fs::read_dir(&commits).unwrap().map(|file| file.unwrap().file_name()).min();
-    let newest = fs::read_dir(&commits).unwrap().map(|file| file.unwrap().file_name()).max();
-    wait_for("the decoder to forget", async || (oldest() > newest).then_some(())).await;
+    wait_until_it_forgets(&pair.trio).await;
 
     pair.standby.start();
     pair.standby.wait_until("stands by", |status| status.duty == Some(Duty::Standby) && status.ready).await;
@@ -246,10 +255,13 @@ async fn so_it_does_rather_than_empty_a_stream_that_its_partner_cannot_continue(
 async fn and_if_its_partner_is_lost_in_the_midst_of_a_refill() {
     let mut pair = Pair::start().await;
     pair.standby.wipe();
-    pair.change_schema().await;
-    pair.links[1].partner.set(State::Thin(50_000));
+    let on_the_replica = pair.trio.replica.status().await.position;
+    let wide = "INSERT INTO orders SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 1000) g";
+    pair.trio.run(&format!("BEGIN; {wide}; DELETE FROM orders; COMMIT;").repeat(200)).await;
+    pair.trio.catch_up(&pair.trio.replica).await;
+    pair.links[1].partner.set(State::Thin(500_000));
     pair.standby.start();
-    pair.standby.wait_until("refills", |it| it.cause.iter().any(|it| it.contains("taking the stream"))).await;
+    pair.standby.wait_until("has come to the replica's log", |status| status.position >= on_the_replica).await;
     pair.trio.decoder.wipe();
     pair.set_partner_links(State::Cut);
     pair.wait_for_takeover().await;
