@@ -1,12 +1,13 @@
-# A slot that is moved by hand can hide a restore, where there is neither a landmark nor WAL to read
+# A slot that was moved by hand could hide a restore, where there was neither a landmark nor WAL to read
 
-**Open.**
+**Fixed.**
 
-- **How it shows:** The source is restored, and somebody advances our slot to between the lost commit and the end of the stream. No landmark has followed that
-  commit, and the server has no second sender for its physical WAL. The replica keeps the lost row. It must be the same if the source is a standby, which
-  takes no landmarks, and has recycled that WAL. That was not run.
-- **Cause:** There the slot is the only proof, and one that is moved looks like one that we have confirmed (`source/history.rs`).
-- **Why it stays:** Not to trust it would stop replicas, and copy all tables, at ordinary restarts of such a source. To hold the slot at the last commit
-  would keep WAL without end beside idle tables. It was [mended](bug-slot-moved-a-little-hides-a-restore.md) wherever another proof can be had.
-- **Way around:** After a restore, leave the slot alone or drop it.
-- **Test:** `nor_does_a_moved_slot_hide_a_restore_where_the_wal_cannot_be_read` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`.
+- **How it showed:** The source was restored, and somebody advanced our slot to between the lost commit and the end of the stream. No landmark had followed that
+  commit, and the server had no second sender for its physical WAL. The replica kept the lost row. A standby that had recycled that WAL was trusted in the same way.
+- **Cause:** There the place of the slot counted as proof, and one that is moved looks like one that we have confirmed.
+- **Fix:** It never counts. A slot proves something only by sending the last commit again (`source/history.rs`). Ordinary restarts get other proofs. The WAL is read before the slot is
+  claimed, so one sender is enough (`source/last_commit.rs`). A standby gets landmarks through its primary, and a landmark is renewed each hour, before the source forgets it (`session/proofs.rs`).
+- **Test:** `nor_does_a_moved_slot_hide_a_restore_where_the_wal_cannot_be_read` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`. The two after it hold the other side, and the standby.
+- **Cost:** A restart now stops replicas and copies all tables in two more cases. One is a standby whose primary is not in the URL, if it has recycled the last commit or no commit has followed the
+  last copy or migration. The other is a server whose physical WAL we cannot read at all, if no landmark follows the last commit and the slot has passed that.
+  A standby's primary gets landmarks, as a primary that is the source does.

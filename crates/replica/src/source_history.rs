@@ -92,14 +92,14 @@ impl SourceHistory {
         }
     }
 
-    /// For a store that follows no stream any more.
+    /// For a store that can take no frame. Returns whether it must stop answering.
     pub fn puts_in_doubt(&self, report: &ProgressReport, tip: Tip) -> bool {
         let is_withdrawn = report.withdrawn.is_some_and(|withdrawn| withdrawn.term == tip.term);
         report.timeline.is_some_and(|timeline| self.hear_of(timeline).is_ok())
             && (is_withdrawn || is_of_a_later_session(report, tip))
     }
 
-    fn withdraw(&self, tip: Tip) {
+    pub fn withdraw(&self, tip: Tip) {
         self.withdrawn.send_if_modified(|known| {
             let is_news = known.is_none_or(|known| known.lsn < tip.lsn);
             *known = if is_news { Some(tip) } else { *known };

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
-use crate::upstreams::{HOPS_MAX, keep_hearing};
+use crate::upstreams::{HOPS_MAX, heed_doubts};
 
 const QUESTION_PAUSE: Duration = Duration::from_secs(1);
 const UNPROVEN_MAX: Duration = Duration::from_secs(3);
@@ -24,14 +24,7 @@ const LOOK_PAUSE: Duration = Duration::from_millis(200);
 /// For as long as there is no stream that could notice a fork. The questions also show the primary what this node holds.
 pub(crate) async fn watch(node: &Node) -> Infallible {
     let asking = join_all(node.options.upstreams.iter().map(|address| keep_asking(node, address)));
-    let hear = |report| {
-        let outdated = *node.outdated.lock();
-        if outdated.is_some_and(|tip| node.source_history.puts_in_doubt(&report, tip)) {
-            node.parts.write().end_stopgap();
-        }
-    };
-    let hearing = join_all(node.options.upstreams.iter().map(|address| keep_hearing(node, address, hear)));
-    tokio::join!(asking, hearing, keep_looking(node));
+    tokio::join!(asking, heed_doubts(node), keep_looking(node));
     unreachable!("there is an upstream, and it is asked for ever")
 }
 

@@ -44,7 +44,7 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
         let reason = match ended {
             Broken::Local(fault) if fault.is_full_disk() => {
                 node.trouble.report_full_disk(&fault);
-                tokio::time::sleep(FULL_DISK_PAUSE).await;
+                let Err(_) = tokio::time::timeout(FULL_DISK_PAUSE, upstreams::heed_doubts(&node)).await;
                 continue;
             }
             Broken::Peer(_) | Broken::Forked | Broken::Overruled(_) => {

@@ -70,31 +70,37 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
         let _ = look_for_cuts(stream, address).await;
         sleep(node.env.jittered(FULL_DISK_PAUSE)).await;
     };
-    let heed = async |address: &String| {
-        keep_hearing(node, address, |report| drop(node.source_history.hear(address, &report, stream))).await
-    };
     tokio::select! {
         biased;
         () = node.env.room.wait() => {}
-        _ = join_all(addresses.iter().map(heed)) => unreachable!("there is an upstream"),
+        never = heed_doubts(node) => match never {},
         _ = join_all(addresses.iter().map(look_in_spools)) => unreachable!("there is an upstream"),
         _ = join_all((0..addresses.len()).map(look)) => node.env.room.wait().await,
     }
 }
 
-/// For a replica that follows nobody just now, and may still be answering. Only behind PostgreSQL can a report end that.
-pub(crate) async fn keep_hearing(node: &Node, address: &str, hear: impl Fn(ProgressReport)) -> Infallible {
-    loop {
-        let database = node.database.lock().filter(|_| node.source_history.is_behind_postgres());
-        let tip = node.parts.read().answering().map(Store::tip);
-        if let Some((database, tip)) = database.zip(tip) {
-            let request = Request::Watch { follower: node.address(), tip };
-            if let Ok((link, _)) = peer::dial(&node.env, address, Some(database), request).await {
-                let Err(_) = hear_reports(link, &hear).await;
-            }
+/// For a replica that can take no frame just now, and may still be answering. Only behind PostgreSQL can a report end that.
+pub(crate) async fn heed_doubts(node: &Node) -> Infallible {
+    let shown = || node.parts.read().answering().map(Store::tip).filter(|_| node.source_history.is_behind_postgres());
+    let hear = |report| {
+        let Some(tip) = shown().filter(|&tip| node.source_history.puts_in_doubt(&report, tip)) else { return };
+        // An outdated store's positions mean nothing to the next.
+        if node.parts.read().store.is_some() {
+            node.source_history.withdraw(tip);
+        }
+        node.parts.write().stop_answering();
+    };
+    let heed = async |address: &String| loop {
+        let database = *node.database.lock();
+        if let Some(request) = shown().map(|tip| Request::Watch { follower: node.address(), tip })
+            && let Ok((link, _)) = peer::dial(&node.env, address, database, request).await
+        {
+            let Err(_) = hear_reports(link, hear).await;
         }
         sleep(RETRY_PAUSE).await;
-    }
+    };
+    join_all(node.options.upstreams.iter().map(heed)).await;
+    unreachable!("there is an upstream, and it is heard for ever")
 }
 
 async fn watch(node: &Node, stream: &Stream, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {

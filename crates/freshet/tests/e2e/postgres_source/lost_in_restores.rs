@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use freshet_net::status::Role;
+use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use super::copies::FORGETFUL;
@@ -13,7 +15,7 @@ use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, wait_for, within};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, output_of, sql, take_turn, wait_for, within};
 
 const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
 
@@ -114,6 +116,26 @@ async fn a_decoder_with_a_full_disk_still_withdraws_lost_commits() {
 
     trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
     trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn a_replica_with_a_full_disk_shows_no_lost_commit() {
+    let scratch = TempDir::new().unwrap();
+    let [library, is_full] = ["no_room.so", "full"].map(|name| scratch.path().join(name).display().to_string());
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/voters/no_room.c");
+    output_of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]));
+    let mut trio = Trio::start(ORDERS).await;
+    trio.replica.variables.extend([("LD_PRELOAD", library), ("NO_ROOM", is_full.clone())]);
+    trio.replica.restart().await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.restore(&backup).await;
+
+    fs::write(&is_full, "").unwrap();
+    trio.decoder.restart().await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+    fs::remove_file(is_full).unwrap();
     trio.assert_returns("orders").await;
 }
 
