@@ -282,7 +282,7 @@ fn collation_of_call(name: &str, given: &[(Option<Type>, Derivation)], returns: 
         ("elements of" | "ordered mode" | "ordered percentile_disc", [(_, values), ..]) => Ok(values.clone()),
         ("name", [(Some(_), Derivation::Default | Derivation::Name)]) => Ok(Derivation::Name),
         _ if is_array(returns) && given.iter().any(|(ty, _)| is_array(*ty)) => {
-            Derivation::common(given.iter().map(|(ty, collation)| (*ty, collation)))
+            Derivation::after_casts(given.iter().map(|(ty, collation)| (*ty, collation)))
         }
         _ => Derivation::of_all(given.iter().map(|(_, collation)| collation)),
     }

@@ -78,7 +78,7 @@ impl Binder<'_> {
         if typed.contains(&None) {
             ty = unbounded(ty);
         }
-        let collation = Derivation::common(
+        let collation = Derivation::after_casts(
             typed
                 .iter()
                 .map(|value| value.as_ref().map_or((None, &Derivation::Default), |it| (Some(it.ty), &it.collation))),

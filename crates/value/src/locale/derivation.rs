@@ -8,7 +8,7 @@ use std::sync::Arc;
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Type};
 
-use crate::typing::element_type;
+use crate::typing::{element_type, is_collatable};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Derivation {
@@ -64,6 +64,16 @@ impl Derivation {
             (Derivation::Default, Some(Derivation::Name)) => Derivation::Name,
             (all, _) => all,
         })
+    }
+
+    /// The same, of an expression that casts them to that type. An array that is cast to one of names has `C`, as a literal does.
+    pub fn after_casts<'a>(values: impl IntoIterator<Item = (Option<Type>, &'a Derivation)>) -> SqlResult<Derivation> {
+        let values = Vec::from_iter(values);
+        let is_array_of_text = |&(ty, derivation): &(Option<Type>, &Derivation)| {
+            ty.and_then(element_type).is_some_and(is_collatable) && *derivation == Derivation::Default
+        };
+        let literal = values.iter().any(is_array_of_text).then_some((None, &Derivation::Default));
+        Derivation::common(values.into_iter().chain(literal))
     }
 
     /// As a column of a subquery has it, outside which a COLLATE clause has no special force.

@@ -88,7 +88,7 @@ impl<'a> Binder<'a> {
     /// For a node whose type is that which `values` have in common, and so may be `name`.
     pub(super) fn derive_common_collation<'v>(&mut self, values: impl IntoIterator<Item = &'v Typed>) -> SqlResult<()> {
         if self.operand_collations == Derivation::Default {
-            self.operand_collations = Derivation::common(values.into_iter().map(|it| (it.ty, &it.collation)))?;
+            self.operand_collations = Derivation::after_casts(values.into_iter().map(|it| (it.ty, &it.collation)))?;
         }
         Ok(())
     }

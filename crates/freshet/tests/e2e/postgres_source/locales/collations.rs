@@ -148,6 +148,19 @@ async fn names_stay_names_through_unnest_aggregates_and_functions_in_from() {
     shop.sessions().await.assert_same(queries).await;
 }
 
+#[tokio::test]
+async fn an_array_of_text_that_meets_names_brings_the_c_collation() {
+    let schema =
+        "CREATE TABLE words (id int PRIMARY KEY, word text); INSERT INTO words VALUES (1, 'a'), (2, 'B'), (3, 'b')";
+    let shop = Shop::start(Postgres::start_at_least(17, LOGICAL).await, ENGLISH, schema, &[]).await;
+    let queries = "SELECT id FROM words ORDER BY (ARRAY[word::name] || ARRAY[word])[1]
+        SELECT id FROM words ORDER BY (ARRAY[word] || ARRAY[word::name])[1]
+        SELECT id FROM words ORDER BY (coalesce(ARRAY[word::name], string_to_array(word, ',')))[1]
+        SELECT id FROM words ORDER BY (array_prepend(word::name, string_to_array(word, ',')))[1]
+        SELECT id FROM words ORDER BY (array_append(ARRAY[word::name], word))[1]";
+    shop.sessions().await.assert_same(queries).await;
+}
+
 async fn shop_with_little_query_memory(schema: &str) -> Shop {
     let mut shop = Shop::start(Postgres::start_with(LOGICAL).await, ENGLISH, schema, &[]).await;
     shop.replica = Node::new(Role::Replica, &["--upstream", &shop.decoder.peer_address, "--query-memory", "32MB"]);
