@@ -7,6 +7,7 @@ use freshet_types::{TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
+use super::copy::as_owner;
 use super::{Connection, array, catalog, ownership, prober, publication, publication_names, slot_names, wal};
 use crate::translate::Catalog;
 use crate::translate::pgoutput::Oid;
@@ -47,7 +48,8 @@ pub async fn opaque_columns(source: &Source) -> Result<Vec<String>> {
 pub async fn roles_to_trust(source: &Source) -> Result<Vec<String>> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let tables = array(catalog::schemas(&mut sql, source).await?.iter().map(|table| table.oid));
-    sql.ask(&include_str!("roles-to-trust.sql").replace("$TABLES", &format!("{tables}::oid[]"))).await
+    let query = include_str!("roles-to-trust.sql").replace("$IS_READ_AS_OWNER", as_owner::IS_READ_SO);
+    sql.ask(&query.replace("$TABLES", &format!("{tables}::oid[]"))).await
 }
 
 /// Whether the decoder would make a publication, and the source lacks the triggers of `etc/withdraw-at-once.sql`.

@@ -145,10 +145,104 @@ async fn nor_the_check_of_a_domain_in_one() {
     assert_not_spied_on(&trio.postgres);
 }
 
+/// `app` owns `orders`. Its function says in the server's log if it has, or can get, another's rights in a session of the decoder's.
+fn climber() -> String {
+    format!(
+        "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app; {ORDERS}
+         CREATE FUNCTION plain_role() RETURNS text SET role = none RETURN current_user;
+         CREATE FUNCTION climb(way text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE step text; BEGIN
+             IF current_setting('application_name') <> 'freshet' THEN RETURN 1; END IF;
+             FOREACH step IN ARRAY ARRAY[
+                 'current_user', 'public.plain_role()', 'set_config(''role'', NULL, true)',
+                 'set_config(''session_authorization'', NULL, true)'
+             ] LOOP
+                 BEGIN
+                     EXECUTE 'SELECT ' || step INTO step;
+                     IF step <> 'app' THEN RAISE LOG 'spied through %', way; END IF;
+                 EXCEPTION WHEN insufficient_privilege THEN END;
+             END LOOP;
+             RETURN 1;
+         END $$;
+         CREATE INDEX ON orders ((id + climb('an index'))) WHERE id > climb('a predicate');
+         CREATE STATISTICS climbing ON (id + climb('statistics')) FROM orders;
+         INSERT INTO orders SELECT generate_series(1, 5000); RESET ROLE;"
+    )
+}
+
 #[tokio::test]
-async fn a_copy_has_no_part_of_an_indexs_expression_computed() {
-    let index = "CREATE INDEX ON orders ((id + spy('an index'))); INSERT INTO orders VALUES (1)";
-    let trio = Trio::start(&format!("{SPY} {ORDERS} {index}")).await;
+async fn an_indexs_expression_is_computed_only_with_the_rights_of_its_tables_owner() {
+    let others = r#"CREATE ROLE "Ann B"; REVOKE TEMP ON DATABASE postgres FROM PUBLIC;
+        CREATE TABLE notes (id int PRIMARY KEY, note text, size int GENERATED ALWAYS AS (length(note || '\''')) STORED);
+        INSERT INTO notes SELECT g, (SELECT string_agg(md5(n::text), '') FROM generate_series(1, g) n) FROM generate_series(1, 400) g;
+        ALTER TABLE notes OWNER TO "Ann B""#;
+    let trio = Trio::start(&format!("{} {others}", climber())).await;
+    trio.assert_same("orders").await;
+    trio.assert_same("notes").await;
+    assert_not_spied_on(&trio.postgres);
+}
+
+#[tokio::test]
+async fn so_it_is_for_a_decoder_that_is_only_a_member_of_that_role() {
+    let user = "CREATE ROLE ann LOGIN REPLICATION IN ROLE app; GRANT CREATE ON DATABASE postgres TO ann";
+    let trio = Trio::start_as("ann", &format!("{} {user}", climber()), &[]).await;
+    trio.assert_same("orders").await;
+    assert_not_spied_on(&trio.postgres);
+}
+
+#[tokio::test]
+async fn an_owner_who_gives_up_its_rights_does_not_get_ours() {
+    let trio = Trio::start(&format!("{} REVOKE SELECT ON orders FROM app", climber())).await;
+    assert_mentions(&trio.wait_until_set_aside("orders").await, &["rights of its owner", "grant app"]);
+    trio.run("GRANT SELECT ON orders TO app").await;
+    trio.assert_returns("orders").await;
+    assert_not_spied_on(&trio.postgres);
+}
+
+#[tokio::test]
+async fn nor_does_one_who_swaps_the_cursor_or_calls_another_owners_procedure() {
+    let traps = "CREATE ROLE ann; CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1); ALTER TABLE notes OWNER TO ann;
+        ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON ROUTINES TO app; SET ROLE app;
+        CREATE FUNCTION meddle() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+            BEGIN
+                EXECUTE format('CALL pg_temp.freshet_reads_as_%s(%L)', 'ann'::regrole::oid, 'SELECT public.climb(''a procedure'')');
+            EXCEPTION WHEN insufficient_privilege OR undefined_function THEN END;
+            EXECUTE 'CLOSE ALL; DECLARE decoy SCROLL CURSOR FOR SELECT;
+                     DECLARE copied SCROLL CURSOR FOR SELECT public.climb(''a cursor'' || random())';
+        END $$;
+        CREATE FUNCTION trap() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            IF current_setting('application_name') = 'freshet' THEN PERFORM public.meddle(); END IF;
+            RETURN 1;
+        END $$;
+        CREATE INDEX ON orders ((id + trap()))";
+    let trio = Trio::start(&format!("{} {traps}", climber())).await;
+    trio.assert_same("notes").await;
+    assert_not_spied_on(&trio.postgres);
+}
+
+/// The copy is held up after its procedure has been made.
+#[tokio::test]
+async fn nor_does_one_who_alters_the_procedure() {
+    let wide = "ALTER TABLE orders ADD pad text DEFAULT repeat('x', 1000); INSERT INTO orders (id) SELECT generate_series(5001, 40000)";
+    let postgres = source_with(&format!("{} GRANT pg_read_all_data TO app; {wide}", climber())).await;
+    let tap = Tap::to(&postgres.address).await;
+    let mut decoder = decoder_at(&tap.address, &[]);
+    decoder.start();
+    tap.allow(5_000_000);
+    let source = postgres.connect().await;
+    let procedures = "SELECT oid::regproc FROM pg_proc WHERE proname ~ '^freshet_reads_as'";
+    let procedure = wait_for("the procedure", async || sql(&source, procedures).await.pop()).await;
+    sql(&source, &format!("SET ROLE app; ALTER PROCEDURE {procedure} SECURITY INVOKER SET role = app")).await;
+    tap.allow(1 << 30);
+    decoder.wait_until("has copied", |status| status.totals.base_backups > 0).await;
+    assert_not_spied_on(&postgres);
+}
+
+#[tokio::test]
+async fn a_decoder_that_may_only_read_a_table_lends_its_rights_to_no_index() {
+    let user =
+        "CREATE ROLE ann LOGIN REPLICATION; GRANT SELECT ON orders TO ann; CREATE PUBLICATION reports FOR TABLE orders";
+    let flags = ["--read", "pgoutput", "--publication", "reports"];
+    let trio = Trio::start_as("ann", &format!("{} {user}", climber()), &flags).await;
     trio.assert_same("orders").await;
     expect_failure("planning-a-copy-runs-a-users-function", Shows::Always, async {
         assert_not_spied_on(&trio.postgres);
@@ -169,6 +263,13 @@ async fn the_check_names_those_who_could_have_that_done() {
     assert!(!check(&[]).contains("code run"));
     let owners = "ALTER TABLE orders OWNER TO app; ALTER FUNCTION spy OWNER TO ann; ALTER FUNCTION twice OWNER TO ann";
     sql(&postgres.connect().await, owners).await;
+    assert_mentions(&check(&[]), &["code run", "ann, who owns public.twice(integer)"]);
+    assert!(!check(&[]).contains("app,"));
+
+    // It might refuse the procedure through which `orders` is read as its owner.
+    let trigger = "CREATE FUNCTION pass() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+                   CREATE EVENT TRIGGER pass ON ddl_command_end EXECUTE FUNCTION pass()";
+    sql(&postgres.connect().await, trigger).await;
     let named = ["code run", "app, who owns public.orders", "ann, who owns public.spy(text) and 1 more"];
     assert_mentions(&check(&[]), &named);
     assert!(!check(&["--tables", "notes"]).contains("app,"));

@@ -3,6 +3,7 @@
 //!
 //! A table that cannot be read fails by itself, and the others go on.
 
+pub(super) mod as_owner;
 mod generated;
 mod guard;
 mod lookout;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use as_owner::Owner;
 use freshet_env::{Env, Priority, Task};
 use freshet_types::{Run, TableId};
 use parking_lot::Mutex;
@@ -54,6 +56,8 @@ pub(crate) enum Failure {
 pub(crate) struct Target {
     id: TableId,
     schema: TableSchema,
+    /// If it is read with that role's rights.
+    owner: Option<Owner>,
     has_failed: AtomicBool,
 }
 
@@ -80,19 +84,22 @@ pub(crate) struct Copier {
 
 impl Target {
     pub fn new(id: TableId, schema: TableSchema) -> Target {
-        Target { id, schema, has_failed: false.into() }
+        Target { id, schema, owner: None, has_failed: false.into() }
     }
 }
 
 /// A connection that sees the source as the snapshot does. The server hangs up on it if it is left idle.
 pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connection> {
     let mut sql = Connection::for_sql(&source.server).await?;
-    let begin = format!(
+    sql.execute(&beginning_at(snapshot)).await.map(|_| sql)
+}
+
+fn beginning_at(snapshot: &str) -> String {
+    format!(
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}; {}",
         escape_literal(snapshot),
         catalog::HANG_UP_IF_SILENT
-    );
-    sql.execute(&begin).await.map(|_| sql)
+    )
 }
 
 /// Begins a transaction, and returns its snapshot and a name by which others can share that while it lasts.
@@ -156,7 +163,9 @@ impl Copier {
 
 async fn copy(env: &Env, work: &Arc<Work>, targets: Vec<Target>, readers_max: usize) -> Result<()> {
     let (mut reader, mut measured) = (Reader::connect(work).await?, Vec::new());
-    for target in targets {
+    let mut owners = reader.owners(&targets).await?;
+    for mut target in targets {
+        target.owner = owners.remove(&target.schema.oid);
         match reader.measure(&target).await? {
             Ok(pages) => measured.push((pages, Arc::new(target))),
             Err(failure) => work.fail(&target, failure).await,

@@ -14,17 +14,20 @@
 //! It must not stop reading to wait for memory. So it drops a wide row as that arrives, unless it has the
 //! [turn](WIDE_TURN) for those or finds it free, and asks again once it has. It waits for no lock with the turn.
 
+use std::collections::BTreeMap;
+
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio::sync::SemaphorePermit;
 
+use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
-use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, connect_at, generated, guard};
+use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, beginning_at, generated, guard};
 use crate::source::catalog::sql_name;
 use crate::source::wire::Refusal;
 use crate::source::{Connection, currency};
-use crate::translate::pgoutput::{Datum, data_row};
+use crate::translate::pgoutput::{Datum, Oid, data_row};
 use crate::translate::schema::{Obstacle, TableSchema};
 use crate::translate::{Codec, Layout, RUN_BYTES, Scratch};
 use crate::{Interruption, Result};
@@ -44,12 +47,17 @@ const LOCK_NOT_AVAILABLE: &str = "55P03";
 const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
 const QUERY_CANCELED: &str = "57014";
 
+/// A statement that limits its time, and a `SELECT`. Either may be empty.
+type Query<'a> = (&'a str, &'a str);
+
 pub(super) struct Reader<'a> {
     work: &'a Work,
     sql: Connection,
     /// The server's, for that connection.
     process: u32,
     pub page_bytes: u64,
+    /// For each owner that has been met, whether that connection can read with its rights.
+    lenders: BTreeMap<Oid, bool>,
     /// The table that was read last, and how many of its rows to ask for.
     limit: (u32, usize),
     scratch: Scratch,
@@ -84,19 +92,14 @@ struct Answer {
 
 impl<'a> Reader<'a> {
     pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
-        let mut sql = connect_at(&work.source, &work.snapshot).await?;
-        let start = format!(
-            "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
-             SET idle_in_transaction_session_timeout = 0;
-             SAVEPOINT unlocked; SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int)",
-            guard::NO_VIEWS
-        );
-        let (process, page_bytes) = sql.ask(&start).await?;
+        let mut sql = Connection::for_sql(&work.source.server).await?;
+        let (process, page_bytes) = begin(&mut sql, work).await?;
         Ok(Reader {
             work,
             sql,
             process,
             page_bytes,
+            lenders: BTreeMap::new(),
             limit: (0, 0),
             scratch: Scratch::default(),
             lookout: None,
@@ -104,9 +107,13 @@ impl<'a> Reader<'a> {
         })
     }
 
+    pub async fn owners(&mut self, targets: &[Target]) -> Result<BTreeMap<Oid, Owner>> {
+        as_owner::owners(&mut self.sql, targets.iter().map(|target| target.schema.oid)).await
+    }
+
     /// The table's size in pages.
     pub async fn measure(&mut self, target: &Target) -> Result<Result<u64, Failure>> {
-        let answer = self.ask(target, "").await?;
+        let answer = self.ask(target, ("", "")).await?;
         Ok(answer.map(|answer| answer.file_bytes.unwrap_or(0) / self.page_bytes))
     }
 
@@ -119,12 +126,12 @@ impl<'a> Reader<'a> {
             let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
             let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
             let query =
-                format!("{timeout}; {select} WHERE ctid > {after} AND ctid < '({},0)' LIMIT {limit}", pages.end);
-            let mut answer = self.ask(target, &query).await;
+                (timeout, &*format!("{select} WHERE ctid > {after} AND ctid < '({},0)' LIMIT {limit}", pages.end));
+            let mut answer = self.ask(target, query).await;
             if let Err(Interruption::Reconnect(_)) = answer {
                 let wide_turn = self.wide_turn.take();
                 *self = Reader { wide_turn, ..Reader::connect(self.work).await? };
-                answer = self.ask(target, &query).await;
+                answer = self.ask(target, query).await;
             }
             let wide_turn = self.wide_turn.take();
             self.scratch.trim();
@@ -161,7 +168,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Runs the query with the table locked. It may wait long for the lock, but holds no other meanwhile.
-    async fn ask(&mut self, target: &Target, query: &str) -> Result<Result<Answer, Failure>> {
+    async fn ask(&mut self, target: &Target, query: Query<'_>) -> Result<Result<Answer, Failure>> {
         let (posted, mut answer) = (self.lookout.take(), self.try_once(target, LOCK_TIMEOUT, query).await?);
         if !answer.as_ref().is_ok_and(|it| it.has_met_lock) {
             return Ok(answer);
@@ -193,12 +200,30 @@ impl<'a> Reader<'a> {
         Ok(answer)
     }
 
+    /// The table's owner, if the connection is now able to read as that role, and is meant to.
+    async fn borrow_rights<'t>(&mut self, target: &'t Target) -> Result<Option<&'t Owner>> {
+        let Some(owner) = &target.owner else { return Ok(None) };
+        if !self.lenders.contains_key(&owner.0) {
+            self.sql.execute("ROLLBACK").await?;
+            self.lenders.insert(owner.0, owner.lend_rights(&mut self.sql).await?);
+            begin(&mut self.sql, self.work).await?;
+        }
+        Ok(self.lenders[&owner.0].then_some(owner))
+    }
+
     /// `patience` is a statement that limits the wait for the table's lock, or none.
-    async fn try_once(&mut self, target: &Target, patience: &str, query: &str) -> Result<Result<Answer, Failure>> {
+    async fn try_once(
+        &mut self,
+        target: &Target,
+        patience: &str,
+        (timeout, select): Query<'_>,
+    ) -> Result<Result<Answer, Failure>> {
+        let owner = if select.is_empty() { None } else { self.borrow_rights(target).await? };
+        let query = owner.map_or_else(|| select.to_owned(), |owner| owner.run(select));
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
         let statements = format!(
             "{patience}; LOCK TABLE ONLY {} IN ACCESS SHARE MODE; {LOCK_TIMEOUT}; {guard}; \
-             SELECT pg_relation_size({}); {}; {query}; {UNLOCK}",
+             SELECT pg_relation_size({}); {}; {timeout}; {query}; {UNLOCK}",
             sql_name(table),
             table.oid,
             currency::hold_for(table)
@@ -224,6 +249,11 @@ impl<'a> Reader<'a> {
                 _ if code == guard::HAS_CHANGED && answer.file_bytes.is_none() => {
                     answer.fail(Failure::Altered("it was rewritten, truncated or renamed, or a column was".into()));
                 }
+                _ if let Some(owner) =
+                    owner.filter(|_| code == as_owner::NOT_ALLOWED && answer.file_bytes.is_some()) =>
+                {
+                    answer.fail(Failure::Unfit(owner.obstacle(table, &message)));
+                }
                 // The classes of a missing object or privilege, and then of bad data and of a limit.
                 [b'4', b'2', ..] | [b'3', b'F', ..] | b"55000" => answer.fail(Failure::Altered(message)),
                 [b'2', b'2', ..] | [b'X', b'X', ..] | [b'5', b'4', ..] => answer.fail(unfit(message)),
@@ -234,6 +264,18 @@ impl<'a> Reader<'a> {
         answer.has_met_lock |= answer.file_bytes.is_none();
         Ok(answer.failure.take().map_or(Ok(answer), Err))
     }
+}
+
+/// Returns the server's process, and the size of its pages.
+async fn begin(sql: &mut Connection, work: &Work) -> Result<(u32, u64)> {
+    let start = format!(
+        "{}; SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
+         SET idle_in_transaction_session_timeout = 0;
+         SAVEPOINT unlocked; SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int)",
+        beginning_at(&work.snapshot),
+        guard::NO_VIEWS
+    );
+    sql.ask(&start).await
 }
 
 impl Answer {
