@@ -9,6 +9,7 @@ use freshet_value::format::{array_oid, type_name, type_oid, types};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
 
+use super::wire::{HANG_UP_IF_UNREAD, SAVEPOINT};
 use super::{Connection, array, conversion};
 use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
@@ -20,17 +21,18 @@ use crate::{ColumnName, Result, Selection, Source};
 pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg_current_snapshot())::text::int8, \
      'running', ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::text::int8))";
 
-/// If we are paused or cut off, our locks on the catalog must not stay. A large catalog takes us some time to parse.
+/// If we are paused or cut off, our snapshot must not stay. A large catalog takes us some time to parse.
 pub(super) const HANG_UP_IF_SILENT: &str =
     "SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL tcp_user_timeout = '10s'";
 
-/// A transaction for readings that must agree.
+/// A transaction for readings that must agree. It [holds no lock](Connection::frees_locks) between them.
 pub(super) async fn begin(sql: &mut Connection) -> Result<()> {
+    sql.frees_locks = true;
     sql.execute(&beginning()).await.map(drop)
 }
 
 pub(super) fn beginning() -> String {
-    format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {HANG_UP_IF_SILENT}")
+    format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {HANG_UP_IF_SILENT}; {SAVEPOINT}")
 }
 
 /// The chosen tables, whether or not they can be followed.
@@ -104,7 +106,7 @@ pub(super) async fn schemas_since(
             schemas.push(*schema);
         }
     };
-    sql.ask_rows(&format!("{HANG_UP_IF_SILENT}; {query}"), take).await?;
+    sql.ask_rows(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await?;
     schemas.sort_by_key(|schema| schema.oid);
     if is_converted_apart {
         conversion::convert(sql, &mut schemas).await?;

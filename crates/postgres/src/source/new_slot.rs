@@ -149,6 +149,7 @@ async fn fingerprint(sql: &mut Connection) -> Result<Fingerprint> {
         "SELECT to_json(ARRAY(SELECT oid::int8 FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence = 'p'))";
     let tables: Vec<Oid> = sql.ask(&format!("PREPARE fingerprint AS SELECT; {all}")).await?;
     catalog::prepare_fingerprint(sql, tables.into_iter()).await?;
+    sql.frees_locks = false;
     let (fingerprint, _): (_, SourceSnapshot) = sql.ask("EXECUTE fingerprint; DEALLOCATE fingerprint; COMMIT").await?;
     Ok(fingerprint)
 }

@@ -205,6 +205,7 @@ impl<'a> CatalogPoller<'a> {
     /// `sign` is what has been found since the last reading that was delivered.
     async fn read_schemas(&mut self, sign: Option<Sign>) -> Result<()> {
         let (opening, sql, source) = (self.opening(&catalog::beginning()), &mut self.sql, self.source);
+        sql.frees_locks = true;
         let (flushed, after, entries): (String, _, _) = sql.ask_each(&opening).await?;
         if publication::oid(sql, source).await? != self.publication {
             return Err(Interruption::Recopy("the publication has been dropped".into()));
@@ -213,6 +214,7 @@ impl<'a> CatalogPoller<'a> {
         let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
         let mut overrides = overrides::read(sql, source).await?;
         catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
+        sql.frees_locks = false;
         let closing = format!("EXECUTE fingerprint; COMMIT; {}", stirrings::SEARCH);
         let ((fingerprint, snapshot), searches): ((Fingerprint, _), _) =
             self.large_objects.look_after(sql, &closing).await?;

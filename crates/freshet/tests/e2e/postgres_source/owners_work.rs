@@ -66,6 +66,36 @@ async fn nor_does_a_catalog_stay_locked_by_one_that_was_paused_as_it_began_a_cop
     wait_for_log(&decoder, "the copy is whole").await;
 }
 
+/// It is let run a moment at a time, and left paused whenever it is found between two queries of a reading.
+#[tokio::test]
+async fn a_decoder_that_is_paused_within_a_reading_holds_no_lock_on_a_catalog() {
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let source = trio.postgres.connect().await;
+    let reading = "FROM pg_stat_activity WHERE application_name = 'freshet' AND state = 'idle in transaction'
+                   AND query ~ 'Digest|overloads|PREPARE fingerprint'";
+    let locks = format!(
+        "SELECT ARRAY(SELECT relation::regclass FROM pg_locks WHERE pid = pg_stat_activity.pid AND relation > 0) {reading}"
+    );
+    let held = wait_for("the decoder to be within a reading", async || {
+        sql(&source, "ALTER TABLE orders ALTER id SET DEFAULT 1").await;
+        for _ in 0..20 {
+            trio.decoder.resume();
+            sql(&source, "SELECT pg_sleep(0.002)").await;
+            trio.decoder.pause();
+            sql(&source, "SELECT pg_sleep(0.02)").await;
+            if let Some(held) = sql(&source, &locks).await.pop() {
+                return Some(held);
+            }
+        }
+        None
+    })
+    .await;
+    assert_eq!(held, "{}");
+    trio.decoder.resume();
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+}
+
 /// A constraint that waits for a lock stands in for a table that takes some seconds to load.
 #[tokio::test]
 async fn a_dump_of_the_source_can_be_restored_over_it() {

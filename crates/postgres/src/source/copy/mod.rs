@@ -22,6 +22,7 @@ use postgres_protocol::escape::escape_literal;
 use reader::Reader;
 use tokio::sync::{Semaphore, mpsc};
 
+use super::wire::SAVEPOINT;
 use super::{Connection, catalog, wal};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::{Obstacle, TableSchema};
@@ -88,10 +89,12 @@ impl Target {
     }
 }
 
-/// A connection that sees the source as the snapshot does. The server hangs up on it if it is left idle.
+/// A connection that sees the source as the snapshot does, and holds no lock between queries. The server hangs up on it if it is left idle.
 pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connection> {
     let mut sql = Connection::for_sql(&source.server).await?;
-    sql.execute(&beginning_at(snapshot)).await.map(|_| sql)
+    sql.execute(&format!("{}; {SAVEPOINT}", beginning_at(snapshot))).await?;
+    sql.frees_locks = true;
+    Ok(sql)
 }
 
 fn beginning_at(snapshot: &str) -> String {

@@ -34,12 +34,18 @@ const UTF8_PATTERN: &str = concat!(
     r"(?:[\xe1-\xec\xee\xef]|\xf0[\x90-\xbf]|\xf4[\x80-\x8f]|[\xf1-\xf3][\x80-\xbf])[\x80-\xbf])[\x80-\xbf])*$"
 );
 
+pub(super) const SAVEPOINT: &str = "SAVEPOINT unlocked";
+/// An answer that is larger than the socket's buffers keeps its locks until we have read it.
+pub(super) const HANG_UP_IF_UNREAD: &str = "SET LOCAL tcp_user_timeout = '1s'";
+
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
     input: BytesMut,
     /// How much of an oversized message has yet to arrive, and be dropped.
     unwanted_bytes: usize,
     transcoder: Option<Transcoder>,
+    /// Each message ends by rolling back to [`SAVEPOINT`], which frees its locks and keeps the snapshot.
+    pub frees_locks: bool,
 }
 
 impl Connection {
@@ -92,7 +98,7 @@ impl Connection {
     }
 
     pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {
-        Connection { socket, input: BytesMut::new(), unwanted_bytes: 0, transcoder: None }
+        Connection { socket, input: BytesMut::new(), unwanted_bytes: 0, transcoder: None, frees_locks: false }
     }
 
     /// For a connection that is about to stream. [`Transcoder`] says why.
@@ -248,7 +254,8 @@ impl Connection {
     }
 
     pub async fn send_query(&mut self, statements: &str) -> Result<()> {
-        self.send(|out| frontend::query(statements, out)).await
+        let freeing = self.frees_locks.then(|| format!("{HANG_UP_IF_UNREAD}; {statements}\n; ROLLBACK TO {SAVEPOINT}"));
+        self.send(|out| frontend::query(freeing.as_deref().unwrap_or(statements), out)).await
     }
 
     /// `None` once the server is ready for another query, or has begun to stream.
