@@ -8,9 +8,11 @@
 //! So it is, too, with a row of over 1 GB, and before 18 with one that was written while the publication had another
 //! name: the sender looks that up as it was then, so no person can mend it. The same goes for a row filter that fails.
 //! And so it is with either front end if a file of the WAL is gone, as after `pg_resetwal`. The slot does not notice that.
+//!
+//! A failure over a [long default](long_defaults) is first met with a new sender, which may well get past it.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_types::SourcePosition;
@@ -18,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::source::{Connection, wal};
+use crate::source::{Connection, long_defaults, wal};
 use crate::{Interruption, Result, Source};
 
 /// In a row. The first ends streaming, and one more may be chance.
@@ -29,18 +31,25 @@ const NEXT_XID: &str = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xm
                                     ELSE pg_current_xact_id() END";
 
 #[derive(Default)]
-pub(crate) struct SenderFailures(AtomicU32);
+pub(crate) struct SenderFailures {
+    count: AtomicU32,
+    /// The place has had its second try with streaming, and has not been passed yet.
+    has_retried: AtomicBool,
+}
 
 impl SenderFailures {
     pub fn allow_streaming(&self) -> bool {
-        self.0.load(Relaxed) == 0
+        self.count.load(Relaxed) == 0
     }
 
     /// Given how the sender ended, says how the session does.
     pub fn note(&self, ended: Interruption) -> Interruption {
         let (Interruption::ServerBug(message) | Interruption::Setup(message)) = ended else { return ended };
-        if self.0.fetch_add(1, Relaxed) + 1 >= FAILURES_MAX {
-            self.0.store(0, Relaxed);
+        if message.starts_with(long_defaults::FAILURE) && !self.has_retried.swap(true, Relaxed) {
+            return Interruption::Reconnect(message);
+        }
+        if self.count.fetch_add(1, Relaxed) + 1 >= FAILURES_MAX {
+            self.count.store(0, Relaxed);
             return Interruption::Recopy(format!("its sender keeps failing: {message}"));
         }
         warn!("the source's sender has failed, so for now it will send no open transaction: {message}");
@@ -53,7 +62,8 @@ impl SenderFailures {
         source: &Source,
         mut durable: watch::Receiver<SourcePosition>,
     ) -> Result<Infallible> {
-        if self.allow_streaming() {
+        let streams = self.allow_streaming();
+        if streams && !self.has_retried.load(Relaxed) {
             return std::future::pending().await;
         }
         let mut sql = Connection::for_sql(&source.server).await?;
@@ -64,7 +74,11 @@ impl SenderFailures {
         let end = wal::flushed(&mut sql).await?;
         drop(sql);
         let _ = durable.wait_for(|position| position.passed >= end).await;
-        self.0.store(0, Relaxed);
+        self.count.store(0, Relaxed);
+        self.has_retried.store(false, Relaxed);
+        if streams {
+            return std::future::pending().await;
+        }
         Err(Interruption::Reconnect("it has passed the place where its sender failed, and may stream again".into()))
     }
 }

@@ -18,6 +18,7 @@ pub(crate) mod landmark;
 mod large_objects;
 pub(crate) mod last_commit;
 pub(crate) mod leftovers;
+pub(crate) mod long_defaults;
 pub(crate) mod mirror;
 pub(crate) mod new_slot;
 pub(crate) mod overrides;

@@ -16,7 +16,7 @@ use super::ownership::{self, Witness};
 pub(crate) use super::slot_names::name_in_sql;
 use super::slot_names::{self, is_orphan_in_sql};
 use super::walsender::Sender;
-use super::{Connection, claim, hosts, in_time, publication, standby_slots, wal};
+use super::{Connection, claim, hosts, in_time, long_defaults, publication, standby_slots, wal};
 use crate::{FrontEnd, Interruption, Result, Source};
 
 /// Each waits for all open transactions.
@@ -220,6 +220,9 @@ impl<'a> Slot<'a> {
              (proto_version '2', streaming '{streams}', publication_names '{publication}')",
             escape_identifier(&self.source.slot)
         );
+        if streams {
+            long_defaults::load(&mut self.connection, self.source).await?;
+        }
         self.connection.take_over_conversion().await?;
         Sender::start(self.connection, [start].into()).await
     }

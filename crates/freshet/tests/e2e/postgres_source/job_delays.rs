@@ -5,7 +5,7 @@ use std::time::Instant;
 use super::failover::follow;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Postgres, Shows, expect_failure, sql, take_turn, within};
+use crate::harness::{Postgres, Shows, expect_failure, sql, take_turn, wait_for, within};
 
 /// The wait grows with the job. So it is held against the time that the job took, and the job can be small.
 #[tokio::test]
@@ -36,8 +36,7 @@ async fn a_small_commit_does_not_wait_for_an_idle_job_after_a_reconnect() {
 }
 
 /// The catalog toasts the default, and ANALYZE takes the table out of the sender's cache.
-#[tokio::test]
-async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
+async fn analyze_a_table_with_a_long_default() -> Trio {
     let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
     let source = postgres.connect().await;
     let noise = &sql(&source, "SELECT string_agg(md5(g::text), '') FROM generate_series(1, 250) g").await[0];
@@ -47,6 +46,45 @@ async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
     trio.assert_returns("t").await;
 
     trio.run("ANALYZE t").await;
+    trio
+}
+
+/// Until the slot has no more need of what has been written so far.
+async fn let_the_slot_move_on(trio: &Trio) {
+    let now = trio.run("SELECT format('restart_lsn > %L AND age(catalog_xmin) < age(%L::xid)', pg_current_wal_insert_lsn(), pg_current_xact_id())").await;
+    wait_for("the slot to move on", async || {
+        trio.run("SELECT pg_logical_emit_message(true, 'test', ''); CHECKPOINT").await;
+        trio.run(&format!("SELECT FROM pg_replication_slots WHERE {}", now[0])).await.pop()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_job_on_a_table_with_a_long_default_is_staged_if_that_was_analyzed_long_before() {
+    let trio = analyze_a_table_with_a_long_default().await;
+    let_the_slot_move_on(&trio).await;
+    let job = trio.begin("INSERT INTO t SELECT g, 'x' FROM generate_series(1, 30000) g").await;
+    trio.catch_up(&trio.replica).await;
+    trio.wait_for_staging().await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("t").await;
+}
+
+/// A sender that had loaded the table as it is now would misread the first row.
+#[tokio::test]
+async fn such_a_table_is_decoded_as_it_was_when_its_rows_were_written() {
+    let mut trio = analyze_a_table_with_a_long_default().await;
+    let_the_slot_move_on(&trio).await;
+    trio.decoder.kill();
+    trio.run("INSERT INTO t VALUES (1, 'x', 1)").await;
+    trio.run("ALTER TABLE t DROP b, ADD c text DEFAULT 'new'; INSERT INTO t VALUES (2, 'y', 'z')").await;
+    trio.decoder.restart().await;
+    trio.assert_returns("t").await;
+}
+
+#[tokio::test]
+async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
+    let trio = analyze_a_table_with_a_long_default().await;
     let _job = trio.begin("INSERT INTO t SELECT g, 'x' FROM generate_series(1, 30000) g").await;
     trio.catch_up(&trio.replica).await;
     let staged = within(3, "the job to be staged", trio.wait_for_staging());
