@@ -6,8 +6,9 @@
 //! How long a poll took decides nothing: on a busy machine any may be slow, and would only get slower in the background.
 //!
 //! A watchdog adds threads to a pool whose own are all stuck in long polls: in the background only so many, since
-//! a busy machine makes them all look stuck, and each takes memory. It also reports how long sessions queue in
-//! the foreground, which is how a primary learns that its large transactions leave too little of the processors.
+//! a busy machine makes them all look stuck, and each takes memory. One that has been in a single poll for seconds does not count
+//! among those. The watchdog also reports how long sessions queue in the foreground, which is how a primary learns that its
+//! large transactions leave too little of the processors.
 
 mod pool;
 mod queue;
@@ -104,7 +105,7 @@ impl Tasks for Scheduler {
 mod tests {
     use freshet_sql::placement::step_aside;
     use tokio::sync::oneshot;
-    use tokio::time::sleep;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
@@ -150,6 +151,20 @@ mod tests {
             has_begun.await.unwrap();
         }
         run(&env, step_aside().then(|()| sleep(Duration::from_millis(20)))).await;
+    }
+
+    #[tokio::test]
+    async fn a_session_goes_on_while_more_others_are_stuck_in_the_background_than_a_busy_machine_gets_threads() {
+        let (env, mut stuck) = (sessions(), Vec::new());
+        for _ in 0..THREADS_MIN + BACKGROUND_THREADS_ADDED_MAX + 8 {
+            let ((release, released), (begin, has_begun)) = (mpsc::channel::<()>(), oneshot::channel());
+            let work = step_aside().map(move |()| {
+                let _ = begin.send(());
+                released.recv().map_err(|_| Fault::Stopping)
+            });
+            stuck.push((release, env.spawn("session", Priority::Normal, work)));
+            timeout(Duration::from_secs(60), has_begun).await.expect("it gets a thread").unwrap();
+        }
     }
 
     #[tokio::test]

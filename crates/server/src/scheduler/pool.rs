@@ -10,6 +10,7 @@
 //! Invariant: no thread sleeps while sessions are queued or the reactor is unwatched, unless another is on its way
 //! there or is the deputy. Tokio's own pool does not promise this, and in it one long poll can hold up every socket.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -33,6 +34,8 @@ const UNWATCHED_MAX: Duration = Duration::from_millis(1);
 const IDLE_AFTER: Duration = Duration::from_millis(50);
 /// A pool none of whose threads has come for more work in this time is stuck.
 const STUCK_AFTER: Duration = Duration::from_millis(20);
+/// A poll that has lasted this long is not merely slowed by a busy machine.
+const TIED_UP_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -53,6 +56,7 @@ pub struct Pool {
     kind: Kind,
     /// It has more only while threads are stuck.
     threads_usual: usize,
+    /// Apart from those that are [tied up](TIED_UP_AFTER).
     threads_max: usize,
     reactor: Handle,
     state: Mutex<State>,
@@ -62,6 +66,8 @@ struct State {
     /// A session is here at most once, so the limit on connections bounds it.
     queue: Queue<(Runnable, Instant)>,
     threads: usize,
+    /// When each of the background's present polls began, in order.
+    polls_begun: VecDeque<Instant>,
     /// The last to have worked is the first to work again, while its caches are warm.
     asleep: Vec<Thread>,
     is_watched: bool,
@@ -76,12 +82,19 @@ struct State {
     is_closed: bool,
 }
 
+impl State {
+    fn threads_not_tied_up(&self) -> usize {
+        self.threads - self.polls_begun.partition_point(|began| began.elapsed() > TIED_UP_AFTER)
+    }
+}
+
 impl Pool {
     /// It has no threads until [`Pool::add_threads_if_needed`] is called.
     pub fn new(kind: Kind, threads_usual: usize, threads_max: usize, reactor: Handle) -> Arc<Pool> {
         let state = State {
             queue: Queue::new(),
             threads: 0,
+            polls_begun: VecDeque::new(),
             asleep: Vec::new(),
             is_watched: false,
             watcher: None,
@@ -116,8 +129,8 @@ impl Pool {
         let has_work = self.kind == Kind::Foreground || !state.queue.is_empty();
         let is_stuck =
             has_work && !state.is_watched && state.asleep.is_empty() && state.moved_at.elapsed() > STUCK_AFTER;
-        let missing =
-            self.threads_usual.saturating_sub(state.threads).max((is_stuck && state.threads < self.threads_max).into());
+        let needs_another = is_stuck && state.threads_not_tied_up() < self.threads_max;
+        let missing = self.threads_usual.saturating_sub(state.threads).max(needs_another.into());
         drop(state);
         for _ in 0..missing {
             let (pool, reactor) = (self.clone(), reactor.clone());
@@ -142,15 +155,24 @@ impl Pool {
         if self.kind == Kind::Background {
             freshet_env::lower_priority(BACKGROUND_NICENESS);
         }
-        while let Some(session) = self.next(reactor) {
+        let mut began = None;
+        while let Some(session) = self.next(reactor, &mut began) {
             // `block_on` lends it the reactor, and Tokio's budget, which ends a poll whose socket never runs dry.
             let _ = catch_unwind(AssertUnwindSafe(|| self.reactor.block_on(async { session.run() })));
         }
     }
 
-    /// `None` if this thread is to end.
-    fn next(&self, reactor: &Runtime) -> Option<Runnable> {
+    /// `None` if this thread is to end. `began` is its entry among the polls that have begun.
+    fn next(&self, reactor: &Runtime, began: &mut Option<Instant>) -> Option<Runnable> {
         let mut state = self.state.lock();
+        if let Some(began) = began.take() {
+            let place = state.polls_begun.binary_search(&began).expect("each poll is listed");
+            state.polls_begun.remove(place);
+            if state.threads > self.threads_max && state.threads_not_tied_up() > self.threads_max {
+                state.threads -= 1;
+                return None;
+            }
+        }
         loop {
             let now = Instant::now();
             state.moved_at = now;
@@ -162,6 +184,9 @@ impl Pool {
             } else if let Some((session, queued_at)) = state.queue.pop() {
                 state.waited += now.saturating_duration_since(queued_at);
                 state.polls = state.polls.saturating_add(1);
+                if self.kind == Kind::Background {
+                    state.polls_begun.push_back(*began.insert(now));
+                }
                 let needs_relief = (lacks_watcher && !state.has_deputy) || !state.queue.is_empty();
                 let relief = if needs_relief { state.asleep.pop() } else { None };
                 drop(state);

@@ -139,7 +139,7 @@ impl Session<'_> {
         sink.rows(rows, Lsn::ZERO).await
     }
 
-    fn shown_rows(&self, name: Option<&str>) -> Vec<Vec<Value>> {
+    pub(super) fn shown_rows(&self, name: Option<&str>) -> Vec<Vec<Value>> {
         let value_of = |name: &str| {
             Value::Text(match name {
                 "transaction_isolation" => self.isolation().to_owned(),

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use freshet_sql::error::syntax_error;
 use freshet_sql::plan::Tag;
 use freshet_sql::scalar::constant;
-use freshet_sql::statement::OutputColumn;
+use freshet_sql::statement::{OutputColumn, RowSink, Signature};
 use freshet_sql::syntax::{Command, Expr, Named, Wording};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Type, Value};
 
 use super::Session;
 use super::name::Name;
-use super::portal::{Delivery, Portal, no_portal};
+use super::portal::{Delivery, Held, Portal, State, no_portal};
 use super::prepared::Body;
 use super::rows::{Call, Formats, Outcome};
 
@@ -23,6 +23,11 @@ impl Session<'_> {
     }
 
     pub(super) async fn execute_named(&mut self, name: &str, arguments: &[Expr], call: Call<'_>) -> SqlResult<Outcome> {
+        let mut portal = self.bind_named(name, arguments).await?;
+        Ok(self.run_for(&mut portal, None, Delivery::To(call)).await?.expect("with no limit, it runs to its end"))
+    }
+
+    async fn bind_named(&mut self, name: &str, arguments: &[Expr]) -> SqlResult<Portal> {
         let name = Name::new(name.as_bytes());
         self.follow_labels(&name).await?;
         let statement = self.statement(&name)?.clone();
@@ -32,9 +37,35 @@ impl Session<'_> {
         }
         let parameters = arguments.iter().zip(types).map(|(argument, ty)| constant(argument, *ty, &self.context));
         let parameters = parameters.collect::<SqlResult<_>>()?;
-        let mut portal =
-            Portal::new(statement, parameters, Formats::All(Default::default()), self.last_mark, Default::default());
-        Ok(self.run_for(&mut portal, None, Delivery::To(call)).await?.expect("with no limit, it runs to its end"))
+        Ok(Portal::new(statement, parameters, Formats::All(Default::default()), self.last_mark, Default::default()))
+    }
+
+    /// Lets a command's portal stop at a row limit. An EXECUTE's becomes that of its statement. A FETCH moves its cursor by
+    /// the whole count at once, as in PostgreSQL, so its rows wait in memory.
+    pub(super) async fn open_command(&mut self, portal: &mut Portal, limit: u64) -> SqlResult<()> {
+        let (statement, memory) = (portal.statement.clone(), self.context.memory.clone());
+        let Body::Other(command, signature @ Signature { columns: Some(_), .. }) = &statement.body else {
+            return Ok(());
+        };
+        let mut held = Held::new(&memory);
+        let tag = match command {
+            Command::Execute { name, arguments } => {
+                let named = self.bind_named(name, arguments).await?;
+                check_runnable(&named, Some(signature))?;
+                (portal.statement, portal.parameters) = (named.statement, named.parameters);
+                return Ok(());
+            }
+            Command::Fetch { cursor, count, .. } if count.is_none_or(|count| count > limit) => {
+                let Outcome::Data(tag) = self.fetch(cursor, *count, Delivery::Into(&mut held, signature)).await? else {
+                    unreachable!("a FETCH counts its rows")
+                };
+                tag
+            }
+            Command::Show(None) => held.rows(&self.shown_rows(None), Lsn::ZERO).await.map(|()| Tag::plain("SHOW"))?,
+            _ => return Ok(()),
+        };
+        portal.state = State::Open(Box::new(held.into_cursor(tag, Lsn::ZERO)));
+        Ok(())
     }
 
     /// The cursor takes its snapshot now.
@@ -71,14 +102,15 @@ impl Session<'_> {
         count: Option<u64>,
         delivery: Delivery<'_>,
     ) -> SqlResult<Outcome> {
-        let name = Name::new(cursor.as_bytes());
+        let (name, command) =
+            (Name::new(cursor.as_bytes()), if let Delivery::Nowhere = delivery { "MOVE" } else { "FETCH" });
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         let rows = match self.run_for(&mut portal, count, delivery).await? {
             Some(Outcome::Data(tag)) => tag.rows(),
             _ => count.unwrap_or(0),
         };
         self.portals.insert(name, portal);
-        Ok(Outcome::Data(Tag::counted(if matches!(delivery, Delivery::Nowhere) { "MOVE" } else { "FETCH" }, rows)))
+        Ok(Outcome::Data(Tag::counted(command, rows)))
     }
 
     pub(super) fn close_cursor(&mut self, cursor: Option<&str>) -> SqlResult<&'static str> {
@@ -95,15 +127,25 @@ impl Session<'_> {
         limit: Option<u64>,
         delivery: Delivery<'_>,
     ) -> SqlResult<Option<Outcome>> {
-        if !matches!(portal.statement.body, Body::Planned(_)) {
-            return Err(SqlError::unsupported("EXECUTE or FETCH of this command"));
-        }
-        let types = |columns: &[OutputColumn]| columns.iter().map(|column| column.ty).collect::<Vec<_>>();
-        if let Delivery::To(Call::Extended { signature, .. }) = delivery
-            && signature.columns.as_deref().map(types) != portal.statement.signature().columns.as_deref().map(types)
-        {
-            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
-        }
+        let described = match delivery {
+            Delivery::To(Call::Extended { signature, .. }) | Delivery::Into(_, signature) => Some(signature),
+            _ => None,
+        };
+        check_runnable(portal, described)?;
         self.run_portal(portal, limit, delivery).await
     }
+}
+
+/// `described` is what the client has been told of the command that would run it.
+fn check_runnable(portal: &Portal, described: Option<&Signature>) -> SqlResult<()> {
+    if !matches!(portal.statement.body, Body::Planned(_)) {
+        return Err(SqlError::unsupported("EXECUTE or FETCH of this command"));
+    }
+    let types = |columns: &[OutputColumn]| columns.iter().map(|column| column.ty).collect::<Vec<_>>();
+    if let Some(signature) = described
+        && signature.columns.as_deref().map(types) != portal.statement.signature().columns.as_deref().map(types)
+    {
+        return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+    }
+    Ok(())
 }

@@ -25,7 +25,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 use super::Session;
 use super::commands::{show_columns, wait_columns};
 use super::name::Name;
-use super::portal::{Delivery, Portal, no_portal};
+use super::portal::{Delivery, Portal, State, no_portal};
 use super::prepared::{Body, Prepared};
 use super::rows::{Call, Formats, description};
 use super::settings::isolation_of;
@@ -249,10 +249,14 @@ impl Session<'_> {
         self.context.activity.begin(&portal.statement.text, self.context.statement_time);
         self.start_statement();
         self.enter(portal.statement.ends_failure())?;
+        let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
+        if let (Some(limit), Body::Other(..), State::Bound) = (limit, &portal.statement.body, &portal.state) {
+            Box::pin(self.open_command(&mut portal, limit)).await?;
+        }
         let outcome = match &portal.statement.body {
-            Body::Planned(_) => {
-                let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
-                self.run_portal(&mut portal, limit, Delivery::AsBound).await?
+            Body::Planned(_) => self.run_portal(&mut portal, limit, Delivery::AsBound).await?,
+            Body::Other(..) if matches!(portal.state, State::Open(_)) => {
+                Box::pin(self.give_held_rows(&mut portal, limit)).await?
             }
             Body::Other(command, signature) => {
                 portal.state.start_once()?;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
 use freshet_sql::plan::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Outset, Plan, Tag};
-use freshet_sql::statement::{Context, RowSink};
+use freshet_sql::statement::{Context, RowSink, Signature};
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View};
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
@@ -54,12 +54,13 @@ pub struct Portal {
 }
 
 /// Where a portal's rows go.
-#[derive(Clone, Copy)]
 pub enum Delivery<'a> {
     /// To the client, as it asked when it bound the portal.
     AsBound,
     /// To the client, as the rows of an EXECUTE or a FETCH.
     To(Call<'a>),
+    /// Kept for the client, as the rows of a FETCH that has this signature.
+    Into(&'a mut dyn RowSink, &'a Signature),
     Nowhere,
 }
 
@@ -121,7 +122,11 @@ impl Session<'_> {
             writer = RowWriter::announcing(replies, self.settings.now().wants_notices(), &self.context.locale);
             writer.describe(statement.columns());
         }
-        let sink: &mut dyn RowSink = if let Delivery::Nowhere = delivery { &mut Discard } else { &mut writer };
+        let sink: &mut dyn RowSink = match delivery {
+            Delivery::Nowhere => &mut Discard,
+            Delivery::Into(sink, _) => sink,
+            Delivery::AsBound | Delivery::To(_) => &mut writer,
+        };
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
             let tag = loop {
@@ -171,6 +176,23 @@ impl Session<'_> {
         let tag = attend(requests, replies, &context.interrupt, work).await?;
         Ok(tag.map(Outcome::Data))
     }
+
+    /// For a command that has been [opened](Session::open_command). `None` if it has stopped at the limit.
+    pub(super) async fn give_held_rows(
+        &mut self,
+        portal: &mut Portal,
+        limit: Option<u64>,
+    ) -> SqlResult<Option<Outcome>> {
+        let Portal { statement, formats, state: State::Open(cursor), .. } = portal else {
+            unreachable!("the caller has checked")
+        };
+        let (Client { requests, replies }, context) = (&mut *self.client, &self.context);
+        let substitute = statement.formats_in_place_of(formats);
+        let formats = substitute.as_ref().unwrap_or(formats);
+        let mut writer = RowWriter::described(replies, statement.columns(), formats, false, &context.locale);
+        let work = pin!(cursor.fetch(limit.unwrap_or(u64::MAX), &mut writer, &context.memory));
+        Ok(attend(requests, replies, &context.interrupt, work).await?.map(Outcome::Data))
+    }
 }
 
 pub struct Cursor {
@@ -196,19 +218,10 @@ impl Cursor {
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
-        let is_analytical = plan.is_analytical();
-        let new = |rows, tally, source, rests_on| Cursor {
-            rows,
-            rests_on,
-            source,
-            is_analytical,
-            bytes_if_stopped: 0,
-            tally,
-        };
         if !plan.only_reads() {
-            let mut held = Held { rows: VecDeque::new(), tally: Tally::default(), memory: &context.memory };
+            let mut held = Held::new(&context.memory);
             let tag = plan.execute(&parameters, outset.as_ref(), transaction, context, &mut held).await?;
-            return Ok(new(held.rows, held.tally, Source::Ended(tag), transaction.rests_on()));
+            return Ok(held.into_cursor(tag, transaction.rests_on()));
         }
         let mut frozen = Frozen(match &outset {
             Some(outset) => outset.view.clone(),
@@ -218,7 +231,7 @@ impl Cursor {
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
         context.has_cursors = true;
-        let (sender, batches) = mpsc::channel(1);
+        let ((sender, batches), is_analytical) = (mpsc::channel(1), plan.is_analytical());
         let query = Box::pin(async move {
             plan.execute(
                 &parameters,
@@ -229,7 +242,15 @@ impl Cursor {
             )
             .await
         });
-        Ok(new(VecDeque::new(), Tally::default(), Source::Running { query, batches }, transaction.rests_on()))
+        let (source, rests_on) = (Source::Running { query, batches }, transaction.rests_on());
+        Ok(Cursor {
+            rows: VecDeque::new(),
+            rests_on,
+            source,
+            is_analytical,
+            bytes_if_stopped: 0,
+            tally: Tally::default(),
+        })
     }
 
     fn count_at_least(&mut self, bytes: usize, memory: &Memory) -> SqlResult<()> {
@@ -318,10 +339,21 @@ impl RowSink for Handover {
     fn notice(&mut self, _: String) {}
 }
 
-struct Held<'a> {
+pub struct Held<'a> {
     rows: VecDeque<Vec<Value>>,
     tally: Tally,
     memory: &'a Memory,
+}
+
+impl Held<'_> {
+    pub fn new(memory: &Memory) -> Held<'_> {
+        Held { rows: VecDeque::new(), tally: Tally::default(), memory }
+    }
+
+    pub fn into_cursor(self, tag: Tag, rests_on: Lsn) -> Cursor {
+        let Held { rows, tally, .. } = self;
+        Cursor { rows, rests_on, source: Source::Ended(tag), is_analytical: false, bytes_if_stopped: 0, tally }
+    }
 }
 
 #[async_trait]
@@ -329,7 +361,10 @@ impl RowSink for Held<'_> {
     async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
         let bytes = rows.iter().flatten().map(footprint).sum::<usize>();
         if self.tally.bytes() + bytes > HELD_BYTES_MAX {
-            let message = format!("a statement that writes or locks can hold back {} MB of rows", HELD_BYTES_MAX >> 20);
+            let message = format!(
+                "a FETCH, or a statement that writes or locks, can hold back {} MB of rows",
+                HELD_BYTES_MAX >> 20
+            );
             return Err(
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Execute it with no row limit.")
             );

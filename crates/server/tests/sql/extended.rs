@@ -54,6 +54,26 @@ async fn a_row_limit_stops_a_query_early_but_never_a_write() {
 }
 
 #[tokio::test]
+async fn a_row_limit_holds_for_commands_that_give_rows() {
+    let node = Node::start().await;
+    let mut wire = node.wire().await;
+    wire.run("BEGIN").run("PREPARE endless (int) AS SELECT g FROM generate_series($1, 1000000000000) g");
+    wire.run("DECLARE c CURSOR FOR SELECT g FROM generate_series(1, 9) g").sync();
+    wire.hears("BEGIN; PREPARE; DECLARE CURSOR; open").await;
+    // The cursor moves by the whole count at once.
+    wire.parse("", "FETCH 5 FROM c").bind("p", "", &[]).execute("p", 2).run("FETCH 1 FROM c").execute("p", 2).sync();
+    wire.hears("(1); (2); suspended; (6); FETCH 1; (3); (4); suspended; open").await;
+    wire.execute("p", 0).execute("p", 2).sync().hears("(5); FETCH 1; FETCH 0; open").await;
+    wire.parse("", "FETCH ALL FROM c").bind("", "", &[]).execute("", 2).execute("", 2).sync();
+    wire.hears("(7); (8); suspended; (9); FETCH 1; open").await;
+    wire.parse("", "EXECUTE endless (7)").bind("", "", &[]).execute("", 2).execute("", 1).sync();
+    wire.hears("(7); (8); suspended; (9); suspended; open").await;
+    wire.parse("", "SHOW ALL").bind("", "", &[]).execute("", 1).sync();
+    assert!(wire.listen(|word, _| word == "open").await.ends_with("); suspended; open"));
+    assert!(wire.execute("", 0).sync().listen(|word, _| word == "open").await.ends_with("); SHOW; open"));
+}
+
+#[tokio::test]
 async fn a_rollback_ends_the_portals_of_its_savepoint() {
     let node = Node::start().await;
     let mut wire = node.wire().await;

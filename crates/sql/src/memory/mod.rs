@@ -67,8 +67,8 @@ pub struct Memory {
     trees: Queue,
     copies: Queue,
     rows: Queue,
-    /// Its holder is the one statement that may wait for its tally to grow.
-    growing: Arc<tokio::sync::Mutex<()>>,
+    /// Its holder is the one statement that may wait for its tally to grow. True if the last such wait was in vain.
+    growing: Arc<tokio::sync::Mutex<bool>>,
     /// Each statement that has gathered much has a reference to this.
     gatherers: Arc<()>,
 }

@@ -1,12 +1,14 @@
 //! What a statement or a session gathers bit by bit: sets, lists of keys, savepoints. Nobody knows beforehand how much.
 //!
 //! Two that waited for more, each with what it had, might wait for each other. So only one at a time may, and not for
-//! ever. Any other that finds no room drops what it has, and begins again when it is that one.
+//! ever. Any other that finds no room drops what it has, and begins again when it is that one. If the one before it has
+//! waited in vain, then so has it, and that time counts.
 
 use std::sync::Arc;
 
 use freshet_types::SqlResult;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::Instant;
 
 use super::held::{Held, Use};
 use super::{MIDDLING_BYTES_MAX, Memory, STALL, STALLS_MAX, out_of_memory};
@@ -21,7 +23,9 @@ const PATIENT_STALLS_MAX: u32 = 6 * STALLS_MAX;
 pub struct Tally {
     bytes: usize,
     held: Option<Held>,
-    turn: Option<OwnedMutexGuard<()>>,
+    turn: Option<OwnedMutexGuard<bool>>,
+    /// How long it has waited for that behind others that found no room.
+    stalls_queued: u32,
     has_given_way: bool,
     gatherer: Option<Arc<()>>,
 }
@@ -65,11 +69,17 @@ impl Tally {
         }
         self.turn = self.turn.take().or_else(|| memory.growing.clone().try_lock_owned().ok());
         self.has_given_way = self.turn.is_none();
+        let is_added = !self.has_given_way && self.wait_in_turn(bytes, memory).await;
+        self.turn.iter_mut().for_each(|was_in_vain| **was_in_vain = !is_added);
+        is_added
+    }
+
+    async fn wait_in_turn(&mut self, bytes: usize, memory: &Memory) -> bool {
         let has_company = |ours: bool| Arc::strong_count(&memory.gatherers) > 1 + usize::from(ours);
-        for stalls in 0..PATIENT_STALLS_MAX {
-            if self.has_given_way || stalls >= STALLS_MAX && !has_company(self.gatherer.is_some()) {
+        for stalls in std::mem::take(&mut self.stalls_queued)..PATIENT_STALLS_MAX {
+            if stalls >= STALLS_MAX && !has_company(self.gatherer.is_some()) {
                 // The last of the others may only just have ended.
-                return !self.has_given_way && self.try_add(bytes, memory);
+                return self.try_add(bytes, memory);
             }
             tokio::time::sleep(STALL).await;
             if self.try_add(bytes, memory) {
@@ -85,7 +95,11 @@ impl Tally {
         let has_given_way = self.has_given_way;
         if has_given_way {
             *self = Tally::default();
-            self.turn = Some(memory.growing.clone().lock_owned().await);
+            let (queued_at, was_in_vain) = (Instant::now(), memory.growing.clone().lock_owned().await);
+            if *was_in_vain {
+                self.stalls_queued = queued_at.elapsed().div_duration_f64(STALL).round() as u32;
+            }
+            self.turn = Some(was_in_vain);
         }
         has_given_way
     }

@@ -75,6 +75,23 @@ async fn a_claim_that_is_kept_for_long_leaves_its_queue_and_is_still_counted() {
     assert_eq!(pool.size(), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn statements_that_find_no_room_to_gather_wait_for_it_together() {
+    let ((memory, _), mut savepoints, began) = (memory(), Tally::default(), tokio::time::Instant::now());
+    assert!(savepoints.try_add(17 * MB, &memory));
+    let gather = async |_| {
+        let mut tally = Tally::default();
+        loop {
+            let added = tally.add(2 * MB, &memory).await;
+            if !tally.begins_again(&memory).await {
+                return added.unwrap_err().state;
+            }
+        }
+    };
+    assert_eq!(futures::future::join_all((0..50).map(gather)).await, [SqlState::OUT_OF_MEMORY; 50]);
+    assert_eq!(began.elapsed().as_secs(), 10);
+}
+
 #[test]
 fn claims_that_fit_pass_one_that_does_not_but_never_put_it_off() {
     let queue = Queue::new(100);

@@ -296,7 +296,7 @@ pub struct Tag {
 }
 
 impl Tag {
-    fn plain(command: &'static str) -> Tag {
+    pub fn plain(command: &'static str) -> Tag {
         Tag { command, rows: None }
     }
 
