@@ -414,3 +414,42 @@ async fn a_view_that_lives_for_a_moment_is_not_passed_by_beside_commits_out_of_o
     })
     .await;
 }
+
+/// The drop writes no row, so it is not in the stream. A reading that has seen it says nothing of an earlier place.
+#[tokio::test]
+async fn nor_is_it_while_every_reading_misses_a_commit_that_may_be_a_migration() {
+    let [make, drop, expression] = VIEW;
+    let birth = format!(
+        "BEGIN; SET LOCAL synchronous_commit = off; DO $$ BEGIN IF $SESSION = 0 AND to_regclass('early.rates') IS NULL THEN
+             {make}; UPDATE phase SET n = 1;
+         END IF; END $$; COMMIT; {SCRATCH}"
+    );
+    let death = format!(
+        "DO $$ BEGIN IF to_regclass('early.rates') IS NOT NULL THEN
+             PERFORM pg_sleep(0.003); UPDATE phase SET n = 0; COMMIT; {drop};
+         END IF; END $$"
+    );
+    beside_commits_out_of_order("pgoutput", [&birth, ""], async |trio: &Trio| {
+        let other = trio.postgres.connect().await;
+        let kill = async {
+            loop {
+                sql(&other, &death).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let (reader, mut seen) = (connect(&trio.replica.url()).await.unwrap(), BTreeSet::new());
+        let query = format!("SELECT n, {expression} FROM phase");
+        let read = async {
+            loop {
+                seen.extend(try_sql(&reader, &query).await.unwrap_or_default());
+            }
+        };
+        tokio::select! {
+            () = read => {}
+            () = kill => {}
+            () = sleep(Duration::from_secs(8)) => {}
+        }
+        assert!(!seen.contains("1|1"), "{seen:?}");
+    })
+    .await;
+}

@@ -229,9 +229,12 @@ async fn nor_does_one_who_alters_the_procedure() {
     decoder.start();
     tap.allow(5_000_000);
     let source = postgres.connect().await;
-    let procedures = "SELECT oid::regproc FROM pg_proc WHERE proname ~ '^freshet_reads_as'";
-    let procedure = wait_for("the procedure", async || sql(&source, procedures).await.pop()).await;
-    sql(&source, &format!("SET ROLE app; ALTER PROCEDURE {procedure} SECURITY INVOKER SET role = app")).await;
+    let procedures = "SET ROLE app; SELECT oid::regproc FROM pg_proc WHERE proname ~ '^freshet_reads_as'";
+    wait_for("the procedure", async || {
+        let procedure = sql(&source, procedures).await.pop()?;
+        source.simple_query(&format!("ALTER PROCEDURE {procedure} SECURITY INVOKER SET role = app")).await.ok()
+    })
+    .await;
     tap.allow(1 << 30);
     decoder.wait_until("has copied", |status| status.totals.base_backups > 0).await;
     assert_not_spied_on(&postgres);
