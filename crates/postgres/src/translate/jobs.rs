@@ -43,8 +43,15 @@ impl Translator {
         unasked.into_iter().filter_map(|(xid, has_ended)| has_ended.then_some(xid)).collect()
     }
 
-    pub(super) fn is_passed_over(&self, xid: SourceXid) -> bool {
-        self.streams.get(&xid).is_some_and(|it| it.fate == Fate::Aborted)
+    /// In the current transaction.
+    pub(super) fn note_long_value(&mut self, subxid: SourceXid) {
+        self.current.iter_mut().for_each(|(transaction, _)| transaction.long_value_by = Some(subxid));
+    }
+
+    pub(super) fn are_long_values_passed_over(&self, xid: SourceXid) -> bool {
+        let is_void =
+            |job: &Transaction| job.long_value_by.is_some_and(|by| job.passed_over.binary_search(&by).is_ok());
+        self.streams.get(&xid).is_some_and(|it| it.fate == Fate::Aborted || is_void(it))
     }
 
     /// The source says that this one of the [old jobs](Translator::take_old_jobs) has aborted.
@@ -56,21 +63,21 @@ impl Translator {
         self.races.end(xid);
     }
 
-    /// The [last writers](Translator::last_writers) that may have aborted before the session began. Each is given once. A
+    /// The subtransactions that have logged last, and may have aborted before the session began. Each is given once. A
     /// sender's rows need none of this, since each new writer of those is asked about.
     pub fn take_old_writers(&mut self) -> Vec<SourceXid> {
         let is_old =
             |writer| self.log.catalog().choices.reads_wal && self.first_snapshot.iter().any(|it| it.has_ended(writer));
-        let jobs =
-            self.each_job().filter(|it| it.writer() != it.id && it.writer() != it.asked_writer && is_old(it.writer()));
-        let old: Vec<_> = jobs.map(|it| (it.id, it.writer())).collect();
+        let jobs = self.streamed().filter(|it| it.is_large() || it.long_value_by.is_some());
+        let unasked = jobs.filter(|it| ![it.id, it.asked_writer].contains(&it.last_to_log()));
+        let old: Vec<_> = unasked.map(|it| (it.id, it.last_to_log())).filter(|&(_, writer)| is_old(writer)).collect();
         old.iter().for_each(|&(xid, writer)| self.job_mut(xid).asked_writer = writer);
         old.into_iter().map(|(_, writer)| writer).collect()
     }
 
     /// Those that may have been rolled back along with one of the last writers, and that one.
     pub fn subtransactions_near(&self, writer: SourceXid) -> Vec<SourceXid> {
-        let earlier = self.each_job().filter(|it| it.writer() == writer).flat_map(Transaction::subtransactions);
+        let earlier = self.streamed().filter(|it| it.last_to_log() == writer).flat_map(Transaction::subtransactions);
         earlier.chain((0..ASKED_AHEAD).map(|ahead| writer.wrapping_add(ahead))).collect()
     }
 
@@ -78,7 +85,7 @@ impl Translator {
     pub fn pass_over_savepoint(&mut self, writer: SourceXid, mut aborted: Vec<SourceXid>) -> Result<()> {
         let Translator { current, streams, log, races, .. } = self;
         let mut open = current.iter_mut().map(|(transaction, _)| transaction).chain(streams.values_mut());
-        let job = open.find(|it| it.writer() == writer).expect("it has written last");
+        let job = open.find(|it| it.last_to_log() == writer).expect("it has written last");
         aborted.sort_unstable();
         job.wake()?;
         job.cut_aborted(|subxid| Some(aborted.binary_search(&subxid).is_ok()), log, races)?;

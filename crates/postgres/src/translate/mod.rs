@@ -386,6 +386,7 @@ impl Translator {
         if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
             return;
         }
+        transaction.long_value_by = None;
         transaction.make_room(run_bytes, &self.budget.spill, log, races);
         if *is_streamed {
             transaction.switch_to(subxid);

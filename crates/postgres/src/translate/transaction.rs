@@ -65,6 +65,8 @@ pub(super) struct Transaction {
     pub type_uses: FxHashMap<(Oid, TypeUse), Lsn>,
     held: Vec<Held>,
     pub fate: Fate,
+    /// The subtransaction that has logged a long value in the physical WAL since the last row that was translated.
+    pub long_value_by: Option<SourceXid>,
     /// The last subtransaction that the source was asked about, ahead of the physical WAL.
     pub asked_writer: SourceXid,
     /// Those near it that had aborted, sorted. Their rows are still to come, and are not translated.
@@ -117,6 +119,7 @@ impl Transaction {
             type_uses,
             held,
             fate,
+            long_value_by: None,
             asked_writer: id,
             passed_over: Vec::new(),
         }
@@ -179,6 +182,11 @@ impl Transaction {
     /// The subtransaction that made the last change that may survive.
     pub fn writer(&self) -> SourceXid {
         self.ranges.recent.last().map_or(self.id, |range| range.subxid)
+    }
+
+    /// The same, but a long value counts too, though its row has yet to come.
+    pub fn last_to_log(&self) -> SourceXid {
+        self.long_value_by.unwrap_or(self.writer())
     }
 
     /// The latest of those with changes that may survive, latest first. Some come more than once.

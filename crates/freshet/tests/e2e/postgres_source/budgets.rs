@@ -160,9 +160,22 @@ async fn jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back() {
     }
 }
 
-/// If they have filled the disk, rolling them back must help. What the last job spills keeps the file from shrinking.
 #[tokio::test]
 async fn jobs_that_have_been_rolled_back_are_not_spilled_again() {
+    assert_not_spilled_again("", "ROLLBACK").await;
+}
+
+#[tokio::test]
+async fn nor_are_savepoints_that_have_been_rolled_back() {
+    assert_not_spilled_again(
+        "SAVEPOINT early;",
+        "ROLLBACK TO early; INSERT INTO documents (body) VALUES ('short'); COMMIT",
+    )
+    .await;
+}
+
+/// If jobs have filled the disk, rolling them back must help. What the last job spills keeps the file from shrinking.
+async fn assert_not_spilled_again(beginning: &str, end: &str) {
     let _turn = take_turn().await;
     let (mut trio, mut jobs) = with_open_jobs(60, &with_memory(WAL, "64MB")).await;
     trio.decoder.kill();
@@ -172,11 +185,11 @@ async fn jobs_that_have_been_rolled_back_are_not_spilled_again() {
     };
     let last = jobs.pop().unwrap();
     for job in &jobs {
-        sql(job, &insert(400_000).repeat(2)).await;
+        sql(job, &format!("{beginning}{}", insert(400_000).repeat(2))).await;
     }
     sql(&last, &insert(3_000_000)).await;
     for job in &jobs {
-        sql(job, "ROLLBACK").await;
+        sql(job, end).await;
     }
     trio.decoder.restart().await;
     trio.catch_up(&trio.replica).await;

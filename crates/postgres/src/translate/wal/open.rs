@@ -220,7 +220,7 @@ impl OpenTransactions {
         let weights = self.by_xid.iter().map(|(&xid, open)| (open.chunks.memory_bytes(), xid));
         let heaviest = self.chunk_scales.heaviest(grown_bytes, translator.budget.share_bytes, weights);
         if !heaviest.is_empty() {
-            let passed_over = self.by_xid.iter_mut().filter(|(xid, _)| translator.is_passed_over(**xid));
+            let passed_over = self.by_xid.iter_mut().filter(|(xid, _)| translator.are_long_values_passed_over(**xid));
             passed_over.for_each(|(_, open)| open.chunks.clear());
         }
         for xid in heaviest {

@@ -60,6 +60,7 @@ impl RowReaders {
         let mut rest = std::mem::take(buffer);
         let stopped_after = rest.iter().enumerate().skip(rest.translated).find_map(|(index, change)| {
             if change.kind == Kind::Chunk {
+                translator.note_long_value(change.xid);
                 chunks.add(change.new);
                 return None;
             }
