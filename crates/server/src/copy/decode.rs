@@ -91,16 +91,23 @@ impl<'a> Decoder<'a> {
     }
 
     fn text_row(&mut self) -> SqlResult<Option<Vec<Value>>> {
+        let is_csv = self.options.layout == Layout::Csv;
         while self.stage != Stage::Ended {
             let Some(line) = self.next_line()? else { return Ok(None) };
+            let has_ending = line.end < self.start;
             match (&self.buffer[line], &self.stage) {
-                (b"\\.", _) => self.stage = Stage::Ended,
+                (b"\\.", _) if !is_csv || has_ending => self.stage = Stage::Ended,
                 (line, Stage::Header) => {
                     self.check_header(line)?;
                     (self.stage, self.lines) = (Stage::Rows, 1);
                 }
                 (line, _) => return self.values(line).map(Some),
             }
+        }
+        // From 18 PostgreSQL takes that line for a value, but an older psql still ends its data with one.
+        if is_csv && !self.buffer[self.start..].trim_ascii().is_empty() {
+            return Err(bad_format("received copy data after end-of-copy marker")
+                .with_hint("If the line \\. is a value, put it in quotes."));
         }
         self.consume(self.buffer.len());
         Ok(None)

@@ -26,7 +26,7 @@ pub fn fields<'a>(line: &'a [u8], options: &Options) -> impl Iterator<Item = Sql
         let unescaped = match line.get(plain) == Some(&special) {
             false => Ok((Cow::from(&line[..plain]), plain)),
             true if csv => unquote(line, options),
-            true => Ok(unescape(line, options.delimiter)),
+            true => unescape(line, options.delimiter),
         };
         Some(unescaped.map(|(text, length)| {
             rest = line.get(length + 1..);
@@ -36,15 +36,17 @@ pub fn fields<'a>(line: &'a [u8], options: &Options) -> impl Iterator<Item = Sql
 }
 
 /// The first field of a line of text, and how much of the line it takes.
-fn unescape(line: &[u8], delimiter: u8) -> (Cow<'_, [u8]>, usize) {
+fn unescape(line: &[u8], delimiter: u8) -> SqlResult<(Cow<'_, [u8]>, usize)> {
     let (mut text, mut rest) = (Vec::new(), line);
     loop {
         let (byte, length) = match *rest {
             [b'\\', b'0'..=b'7', ..] => number(rest, 1, 8),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(rest, 2, 16),
+            [b'\\', b'.', ..] => return Err(bad_format("end-of-copy marker is not alone on its line")),
+            [b'\\'] => return Err(bad_format("the data ends with a backslash")),
             [b'\\', other, ..] => (ESCAPES.iter().find(|escape| escape.0 == other).map_or(other, |escape| escape.1), 2),
             [byte, ..] if byte != delimiter => (byte, 1),
-            _ => return (text.into(), line.len() - rest.len()),
+            _ => return Ok((text.into(), line.len() - rest.len())),
         };
         text.push(byte);
         rest = &rest[length..];

@@ -59,6 +59,17 @@ fn csv_tells_null_from_empty_by_its_quotes() {
 }
 
 #[test]
+fn a_stray_end_marker_or_backslash_changes_no_value_and_drops_no_row() {
+    reads("", "a\tb\\.\nc\td\n", "22P04");
+    reads("", "\\.a\tb\n", "22P04");
+    reads("", "a\t\\N\\", "22P04");
+    reads("", "a\tb\\\\.\n", "<a> <b\\.>");
+    reads("csv", "a,b\n\\.\nc,d\n", "22P04");
+    reads("csv", "a,b\n\\.\n", "<a> <b>");
+    reads("csv", "a,b\n\\.", "22P04");
+}
+
+#[test]
 fn options_that_contradict_each_other_are_refused() {
     reads("(format binary, header)", "", "0A000");
     reads("(format csv, delimiter '\"')", "", "22023");
