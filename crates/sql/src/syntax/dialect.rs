@@ -3,8 +3,9 @@
 
 use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast::{DataType, Expr, ObjectNamePart};
+use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use crate::error::syntax_error;
 
@@ -41,6 +42,7 @@ const OTHER_OBJECTS: [&str; 24] = [
 /// - `ONLY t`, where a table is read or updated, becomes [`ONLY.t`](crate::namespace::is_only).
 /// - `trim(LEADING FROM x)` is given the space that it trims.
 /// - `SELECT x ON CONFLICT`, in which the parser takes ON for an alias, is given a `WHERE true`.
+/// - `x>-1` becomes `x > -1`.
 /// - `top` is a name like any other.
 /// - `x ISNULL` becomes `x IS NULL`.
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
@@ -88,6 +90,7 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     if !null_tests.is_empty() {
         *tokens = spell_out_null_tests(std::mem::take(tokens), &null_tests);
     }
+    split_off_signs(tokens);
     respell_locks(tokens);
     end_select_before_conflict(tokens);
     respell_collate(tokens);
@@ -103,6 +106,23 @@ fn keyword_of(it: &TokenWithSpan) -> Keyword {
 /// The places of the tokens from `start` on, but for spaces and comments.
 fn visible(tokens: &[TokenWithSpan], start: usize) -> impl Iterator<Item = usize> {
     (start..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)))
+}
+
+/// An operator ends in a sign only if it has a character that standard SQL has in none.
+fn split_off_signs(tokens: &mut Vec<TokenWithSpan>) {
+    let parts = |it: &TokenWithSpan| {
+        let Token::CustomBinaryOperator(symbol) = &it.token else { return None };
+        let is_standard = symbol.chars().all(|letter| "+-*/<>=".contains(letter));
+        let has_comment = symbol.contains("--") || symbol.contains("/*");
+        let head = symbol.trim_end_matches(['+', '-']);
+        (is_standard && !has_comment && head.len() < symbol.len()).then_some(())?;
+        let mut parts = Tokenizer::new(&PostgreSqlDialect {}, head).tokenize().ok()?;
+        parts.extend(symbol[head.len()..].chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus }));
+        Some(Vec::from_iter(parts.into_iter().map(|part| TokenWithSpan::new(part, it.span))))
+    };
+    if tokens.iter().any(|it| parts(it).is_some()) {
+        *tokens = std::mem::take(tokens).into_iter().flat_map(|it| parts(&it).unwrap_or_else(|| vec![it])).collect();
+    }
 }
 
 fn respell_locks(tokens: &mut [TokenWithSpan]) {

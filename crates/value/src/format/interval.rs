@@ -77,7 +77,9 @@ fn read_iso(text: &str) -> Option<Sum> {
     for (mut rest, units) in [(date, &date_units[..]), (time, &[('H', "h"), ('M', "min"), ('S', "s")])] {
         for &(letter, unit) in units {
             if let Some((quantity, after)) = rest.split_once(letter) {
-                sum.add(quantity, unit)?;
+                // PostgreSQL reads this form as one float, which can move a half microsecond.
+                let number: f64 = read_quantity(quantity).and(quantity.parse().ok())?;
+                sum.add_parts((number as i128, number.fract()), unit)?;
                 rest = after;
             }
         }
@@ -100,11 +102,14 @@ impl Sum {
         (self.given & units == 0).then(|| self.given |= units)
     }
 
-    /// A fraction of a year goes to whole months, and any other down to the microseconds.
     fn add(&mut self, quantity: &str, unit: &str) -> Option<()> {
+        self.add_parts(read_quantity(quantity)?, unit)
+    }
+
+    /// A fraction of a year goes to whole months, and any other down to the microseconds.
+    fn add_parts(&mut self, (whole, fraction): (i128, f64), unit: &str) -> Option<()> {
         let index = UNITS.iter().position(|(_, names)| names.split(' ').any(|name| name == unit))?;
         self.take(1 << index)?;
-        let (whole, fraction) = read_quantity(quantity)?;
         let (mut days, mut micros) = (0.0, 0.0);
         match UNITS[index].0 {
             Unit::Micros(each) => {
