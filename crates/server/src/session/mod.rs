@@ -137,7 +137,7 @@ impl<'a> Session<'a> {
             Request::Message(Frontend::Query(_)) | Request::Refused { kind: b'Q', .. } => true,
             _ => false,
         };
-        if self.block.is_none() && self.next_refresh.is_some_and(|due| due <= Instant::now()) {
+        if self.block.is_none() && self.is_refresh_due() {
             Box::pin(self.refresh_from_source()).await;
         }
         let opened = match self.portal_to_open_before(&request) {
@@ -170,6 +170,10 @@ impl<'a> Session<'a> {
             self.ready();
         }
         self.client.replies.flush_if_full().await
+    }
+
+    fn is_refresh_due(&self) -> bool {
+        self.next_refresh.is_some_and(|due| due <= Instant::now())
     }
 
     /// If the node is not ready, the statement that follows will say so.

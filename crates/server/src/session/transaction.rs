@@ -255,6 +255,9 @@ impl Session<'_> {
         } else {
             self.rollback();
         }
+        if chain && self.is_refresh_due() {
+            Box::pin(self.refresh_from_source()).await;
+        }
         // An error here would say that the commit has not happened.
         if chain && let Err(error) = self.open(isolation, read_only, true) {
             self.warn(&error);

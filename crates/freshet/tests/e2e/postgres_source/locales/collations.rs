@@ -6,7 +6,8 @@ use freshet_net::status::Role;
 
 use super::Shop;
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, connect, expect_failure, freshet, output_of, sql, take_turn, wait_for,
+    Node, Postgres, Shows, assert_mentions, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
+    take_turn, wait_for,
 };
 
 const WORDS: &str = include_str!("words.sql");
@@ -102,6 +103,21 @@ async fn without_the_sources_locale_order_is_refused_until_the_operator_names_a_
     shop.replica.wait_until("has the stand-in", |status| status.collations.concat().contains(stands_in)).await;
     assert_eq!(sql(&shop.replica.connect().await, "SELECT 'a' < 'B'").await, ["f"]);
     assert_mentions(&output_of(freshet().args(["status", &shop.replica.http_address])), &[stands_in]);
+}
+
+#[tokio::test]
+async fn a_session_that_only_chains_its_transactions_learns_of_a_new_collation() {
+    let shop = Shop::start(Postgres::start_with(LOGICAL).await, "", "SELECT", &[]).await;
+    let sessions = shop.sessions().await;
+    sql(&sessions.replica, "BEGIN").await;
+    let schema = r#"CREATE COLLATION bytes FROM "C"; CREATE TABLE words (word text COLLATE bytes PRIMARY KEY);
+        INSERT INTO words VALUES ('a'), ('B')"#;
+    sql(&sessions.source, schema).await;
+    let least = wait_for("the collation", async || {
+        sql(&sessions.replica, "ROLLBACK AND CHAIN").await;
+        rows_or_refusal(&sessions.replica, "SELECT min(word COLLATE bytes) FROM words").await.ok()
+    });
+    assert_eq!(least.await, ["B"]);
 }
 
 #[tokio::test]
