@@ -62,7 +62,7 @@ before the copy, so [the bug of rows of 1 MB](bug-copying-wide-rows-exceeds-leas
 Two new sentences admitted what the promises forbid, with no bug to their name. Both were tried, and both were true.
 
 - **G8 and B7: "nor is a session's first open cursor" counted.** [94 sessions took a node to 1,580 MB](bug-first-cursors-exceed-memory.md). That is now fixed.
-  The older limit beside it, of [a client that stops reading](bug-answers-on-their-way-are-not-counted.md), took one to 693 MB, and is now an open bug.
+  The older limit beside it, of [a client that stops reading](bug-answers-on-their-way-are-not-counted.md), took one to 693 MB, and has been fixed since.
 - **P19: the server hangs up on a reading of the schemas "after ten" seconds.** Beside a paused decoder, `VACUUM FULL pg_attribute` waited 10.0 s, where one is promised.
   In 7309 it waited 1.08 s for a reading's query, which the scripts' limit of 2 s let pass.
 

@@ -1,12 +1,15 @@
-# The batches of an answer that is on its way are outside the budget
+# The batches of an answer that is on its way were outside the budget
 
-**Open.** No fix has been tried yet.
+**Fixed.**
 
 - **How it showed:** 40 clients asked for a report over rows of 1 kB, and did not read it. A primary and a replica, each with 256 MB, held 658 and 693.
-  Four cursors on a join of rows of 6 kB took that primary to 424 MB. Four such joins with no cursor took the replica to 289 before it refused them.
-- **Cause:** A report has several batches between its operators and its client, some 16 MB for such rows, which no pool counts. One that waits for its client
-  gives up its place among the running ones, so any number can hold that much. The guarantees admitted "a batch of rows" at `f6fbb40` already.
-  What the joins held was not traced.
-- **What a fix needs:** Count a report that has waited for its client as [a stopped cursor is](bug-first-cursors-exceed-memory.md), and let it keep its place if there is no room.
-- **Test:** `clients_that_stop_reading_their_reports_fit` in `crates/freshet/tests/e2e/waiting.rs`, which is expected to fail.
-- **Cost:** none, since nothing has changed.
+  Four cursors on a join of rows of 6 kB took that primary to 424 MB.
+- **Cause:** A report has several batches between its operators and its client, some 16 MB for such rows, and a scan has a page and a batch. No pool counted
+  them. A report gave up its place among the running ones with its first row, so any number could hold that much.
+- **Fix:** Every answer of more than 16 kB, and every report, is counted before it waits for a client or a cursor (`sql/src/plan/answer.rs`). One that finds no room does not
+  wait: it keeps its place, and what its client does not take within 200 ms goes to a file, until the statement ends or room turns up. Only a few scans do that at once. To make it wait or fail would have let
+  a few idle clients stop all reports.
+- **Test:** `clients_that_stop_reading_their_reports_fit` and `clients_that_stop_reading_a_range_of_keys_fit` in `crates/freshet/tests/e2e/waiting.rs`.
+  Both went over the budget without the fix.
+- **Cost:** Under such a crowd, answers take disk: up to 16 times the reports' memory, and then `53200`. Other reports wait while one runs into its file.
+  The counts are estimates, from the rows that have come out.

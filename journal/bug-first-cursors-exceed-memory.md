@@ -10,6 +10,6 @@
   Wide rows that their statement has claimed already are left out. A first draft counted them twice, and an idle cursor then had no room to park its claim, and stopped other readers.
 - **Test:** `one_open_cursor_in_each_of_many_sessions_fits` in `crates/freshet/tests/e2e/session_memory.rs`, which fails without the fix.
   `an_idle_cursor_on_wide_rows_does_not_stop_other_sessions` in `waiting.rs` caught the draft.
-- **Cost:** A session's only cursor can get `53200`, after the rows of its first fetch, and what it is counted at is taken from the queries' pool.
-  Over rows of 1 kB, a primary with 256MB holds 21 cursors on a table or 4 on a report, and a replica with `--query-memory 32MB` 10 or 2. The numbers grow with the budget.
-- **Not covered:** The estimate is at most 8 MB. [A join of long rows holds more](bug-answers-on-their-way-are-not-counted.md).
+- **Cost:** A session's only cursor could get `53200`: over rows of 1 kB, a primary with 256MB held 21 cursors on a table or 4 on a report.
+- **Attack:** That [refused an ordinary pool](bug-a-pool-of-cursors-is-refused.md), and the estimate was at most 8 MB, where a join of long rows holds more.
+  [The statement now counts itself](bug-answers-on-their-way-are-not-counted.md), and goes to disk if it must.

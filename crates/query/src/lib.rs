@@ -119,6 +119,14 @@ impl QueryRows for Rows {
         &self.columns
     }
 
+    fn rows_ahead(&self) -> usize {
+        self.batches.as_ref().map_or(0, Batches::rows_ahead)
+    }
+
+    fn keep_place(&mut self, keeps: bool) {
+        self.batches.iter_mut().for_each(|batches| batches.keep_place(keeps));
+    }
+
     async fn next(&mut self) -> SqlResult<Option<Vec<Vec<Value>>>> {
         loop {
             if let Some((batch, rows)) = self.unread.as_mut().filter(|(_, rows)| rows.start < rows.end) {

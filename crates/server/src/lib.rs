@@ -29,7 +29,7 @@ use freshet_env::{Acceptor, Connection, Env, HandshakeQueue, Listener, Priority,
 use freshet_net::credentials::Logins;
 use freshet_query::Reports;
 use freshet_sql::activity::Activity;
-use freshet_sql::memory::Memory;
+use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::{Database, Sessions};
@@ -43,7 +43,7 @@ use registry::Registry;
 use scheduler::Scheduler;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::client::{Backlogs, Client, Severity};
+use crate::client::{Client, Severity};
 use crate::session::Session;
 use crate::source_defaults::SourceDefaultsCache;
 
@@ -73,7 +73,8 @@ pub fn serve(
     options: SqlOptions,
 ) -> Result<Task, Fault> {
     let reports = Arc::new(Reports::new(options.query_memory_bytes, options.query_threads, &options.spill_dir)?);
-    let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"));
+    let answers = Backlogs::new(env, options.spill_dir.clone(), "answer");
+    let memory = Memory::new(options.query_memory_bytes as usize, reports.reservation("sessions"), answers);
     let node = Arc::downgrade(&sessions);
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
@@ -83,7 +84,7 @@ pub fn serve(
     let server = Server {
         env: env_of_sessions,
         memory,
-        backlogs: Backlogs::new(env, spill_dir),
+        backlogs: Backlogs::new(env, spill_dir, "input"),
         sessions,
         cluster,
         reports,

@@ -176,8 +176,10 @@ pub trait RowSink: Send {
     /// Waits while the client is slow. The rows leave only once `rests_on` is durable.
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()>;
 
-    /// Says whether the statement has claimed memory for the wide ones among its next rows.
-    fn wide_rows_are_claimed(&mut self, _are_claimed: bool) {}
+    /// If so, it has taken a single row as soon as [`RowSink::rows`] is polled, and the wait after that may be given up.
+    fn is_client(&self) -> bool {
+        false
+    }
 
     fn notice(&mut self, message: String);
 }
@@ -206,6 +208,12 @@ pub trait QueryEngine: Send + Sync {
 #[async_trait]
 pub trait QueryRows: Send {
     fn columns(&self) -> &[OutputColumn];
+
+    /// About how many rows it has in memory that no pool counts, once it has given some.
+    fn rows_ahead(&self) -> usize;
+
+    /// Unless it is told to keep it, a query gives up its place among the running ones with its first rows.
+    fn keep_place(&mut self, keeps: bool);
 
     /// The next rows, at least one.
     async fn next(&mut self) -> SqlResult<Option<Vec<Vec<Value>>>>;

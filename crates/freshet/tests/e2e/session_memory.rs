@@ -116,23 +116,41 @@ async fn open_cursors_fit() {
 async fn one_open_cursor_in_each_of_many_sessions_fits() {
     let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
-        INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 10000) g";
-    for (query, least) in [("SELECT * FROM t", 16), ("SELECT id + 1, upper(s) FROM t WHERE length(s) > 1", 3)] {
+        INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 5000) g";
+    for (query, count) in [
+        ("SELECT id, s FROM t", 200),
+        ("SELECT id, upper(s) FROM t WHERE length(s) > 1", 100),
+        ("SELECT id, s FROM t ORDER BY s", 100),
+    ] {
         let (primary, client) = least_primary(table).await;
         let (watch, mut sessions) = (primary.watch_memory().await, Vec::new());
-        let open = format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 1 FROM c");
-        let refusal = loop {
+        for _ in 0..count {
             let session = primary.connect().await;
-            match watch.during(rows_or_refusal(&session, &open)).await {
-                Ok(_) => sessions.push(session),
-                Err(refusal) => break refusal,
-            }
-        };
-        assert!(refusal.starts_with("53200") && sessions.len() >= least, "{refusal}, after {}", sessions.len());
-        // Those that are open go on, and one that has ended makes room.
-        assert_eq!(sql(&sessions[0], "FETCH ALL FROM c").await.len(), 9999);
-        sql(&client, &open).await;
+            watch.during(sql(&session, &format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 1 FROM c"))).await;
+            sessions.push(session);
+        }
+        // The first has waited in memory, and the last on disk.
+        let answer = sql(&client, query).await;
+        for session in [&sessions[0], &sessions[count - 1]] {
+            assert!(watch.during(sql(session, "FETCH ALL FROM c")).await == answer[1..], "{query}");
+        }
     }
+}
+
+#[tokio::test]
+async fn a_cursor_that_has_run_ahead_to_disk_keeps_long_rows_and_an_error_in_their_places() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, repeat(md5(g::text), CASE g % 500 WHEN 0 THEN 20000 ELSE 30 END) FROM generate_series(1, 2000) g";
+    let (_primary, client) = least_primary(table).await;
+    let answer = sql(&client, "SELECT s, 0 FROM t WHERE id <= 1500").await;
+    sql(&client, "BEGIN").await;
+    for name in 0..30 {
+        sql(&client, &format!("DECLARE c{name} CURSOR FOR SELECT s, 0 / (2000 - id) FROM t; MOVE 1 FROM c{name}"))
+            .await;
+    }
+    assert!(sql(&client, "FETCH 1499 FROM c29").await == answer[1..]);
+    assert_refused(&client, "FETCH ALL FROM c29", "22012").await;
 }
 
 #[tokio::test]

@@ -304,24 +304,54 @@ async fn log_in(node: &Node) -> TcpStream {
     socket
 }
 
+/// Each has read one byte of the answer.
+async fn stop_reading(primary: &Node, query: &str, clients: usize) -> Vec<TcpStream> {
+    let (mut request, mut sockets) = (BytesMut::new(), Vec::new());
+    frontend::query(query, &mut request).unwrap();
+    for _ in 0..clients {
+        let mut socket = log_in(primary).await;
+        socket.write_all(&request).await.unwrap();
+        socket.read_u8().await.unwrap();
+        sockets.push(socket);
+    }
+    sockets
+}
+
+const LONG_TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, s text);
+    INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g";
+
+/// Their answers are far more than the files take.
+#[tokio::test]
+async fn clients_that_stop_reading_a_range_of_keys_fit() {
+    let _turn = take_turn().await;
+    let (primary, client) = least_primary(LONG_TABLE).await;
+    let watch = primary.watch_memory().await;
+    let _sockets = watch.during(stop_reading(&primary, "SELECT id, repeat(s, 4) FROM t WHERE id > 0", 400)).await;
+    assert_eq!(watch.during(sql(&client, "SELECT sum(length(s)) FROM t")).await, ["19200000"]);
+}
+
 #[tokio::test]
 async fn clients_that_stop_reading_their_reports_fit() {
     let _turn = take_turn().await;
-    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
-        INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g";
-    let (primary, _client) = least_primary(table).await;
-    let (watch, mut report) = (primary.watch_memory().await, BytesMut::new());
-    frontend::query("SELECT id + 1, upper(s) FROM t WHERE length(s) > 1", &mut report).unwrap();
-    let stall = async {
-        let mut sockets = Vec::new();
-        for _ in 0..100 {
-            let mut socket = log_in(&primary).await;
-            socket.write_all(&report).await.unwrap();
-            socket.read_u8().await.unwrap();
-            sockets.push(socket);
+    let (primary, client) = least_primary(LONG_TABLE).await;
+    let (watch, report) = (primary.watch_memory().await, "SELECT id + 1, upper(s) FROM t WHERE length(s) > 1");
+    let mut sockets = watch.during(stop_reading(&primary, report, 100)).await;
+    assert_eq!(watch.during(sql(&client, "SELECT sum(length(s)) FROM t")).await, ["19200000"]);
+    // The first has waited in memory, and the other on disk.
+    for socket in sockets.iter_mut().step_by(10).take(2) {
+        let (mut kind, mut ids) = (b'T', Vec::new());
+        while kind != b'C' {
+            let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
+            socket.read_exact(&mut body).await.unwrap();
+            assert_ne!(kind, b'E', "{}", String::from_utf8_lossy(&body));
+            if kind == b'D' {
+                ids.push(str::from_utf8(&body[6..6 + usize::from(body[5])]).unwrap().parse::<u32>().unwrap());
+            }
+            kind = socket.read_u8().await.unwrap();
         }
-    };
-    expect_failure("answers-on-their-way-are-not-counted", Shows::Always, watch.during(stall)).await;
+        ids.sort();
+        assert!(ids.into_iter().eq(2..=20001));
+    }
 }
 
 /// Logs in, and sends only the five bytes that begin a query of 30 MB.

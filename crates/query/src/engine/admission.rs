@@ -1,4 +1,4 @@
-//! How many queries may be working towards their first row. Others wait to start, in one of four lines, so that
+//! How many queries may be working towards their first row, or sending rows uncounted. Others wait to start, in one of four lines, so that
 //! none waits behind those that are much slower by nature.
 
 use std::sync::Arc;

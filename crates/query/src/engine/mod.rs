@@ -117,8 +117,14 @@ struct Query {
     out: mpsc::Sender<SqlResult<Option<Output>>>,
 }
 
-/// With the claim for any wide values in it.
-type Output = (RecordBatch, Option<Arc<Claim>>);
+struct Output {
+    batch: RecordBatch,
+    /// For any wide values in it.
+    claim: Option<Arc<Claim>>,
+    /// Only the first has it.
+    place: Option<OwnedSemaphorePermit>,
+    rows_ahead: usize,
+}
 
 #[derive(Clone, Copy)]
 struct Tuning {
@@ -132,6 +138,9 @@ pub struct Batches {
     batches: mpsc::Receiver<SqlResult<Option<Output>>>,
     /// That of the last batch.
     claim: Option<Arc<Claim>>,
+    place: Option<OwnedSemaphorePermit>,
+    keeps_place: bool,
+    rows_ahead: usize,
     task: AbortHandle,
     cancellation: Cancellation,
 }
@@ -140,9 +149,20 @@ impl Batches {
     /// Must not be called again after the end, or after an error.
     pub async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
         self.claim = None;
-        let (batch, claim) = self.batches.recv().await.unwrap_or_else(|| Err(Fault::Stopping.into()))?.unzip();
-        self.claim = claim.flatten();
-        Ok(batch)
+        let output = self.batches.recv().await.unwrap_or_else(|| Err(Fault::Stopping.into()))?;
+        let Some(Output { batch, claim, place, rows_ahead }) = output else { return Ok(None) };
+        (self.claim, self.rows_ahead) = (claim, rows_ahead);
+        self.place = self.place.take().or(place).filter(|_| self.keeps_place);
+        Ok(Some(batch))
+    }
+
+    pub fn rows_ahead(&self) -> usize {
+        self.rows_ahead
+    }
+
+    pub fn keep_place(&mut self, keeps: bool) {
+        self.keeps_place = keeps;
+        self.place.take_if(|_| !keeps);
     }
 }
 
@@ -197,7 +217,8 @@ impl Engine {
             let outcome = AssertUnwindSafe(query.run(plan)).catch_unwind().await;
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
-        Batches { batches, claim: None, task: task.abort_handle(), cancellation }
+        let task = task.abort_handle();
+        Batches { batches, claim: None, place: None, keeps_place: false, rows_ahead: 0, task, cancellation }
     }
 }
 
@@ -276,10 +297,13 @@ impl Query {
             }
             (started, _) => started?,
         };
-        drop(place);
-        while let Some(rows) = batch
-            && self.out.send(Ok(Some((rows, self.row_reservation.claim())))).await.is_ok()
-        {
+        // One batch is being read, one waits to be sent, and each partition gathers one.
+        let (mut place, rows_ahead) = (Some(place), (BATCHES_AHEAD_MAX + 2 + tuning.width) * tuning.batch_rows);
+        while let Some(rows) = batch {
+            let output = Output { batch: rows, claim: self.row_reservation.claim(), place: place.take(), rows_ahead };
+            if self.out.send(Ok(Some(output))).await.is_err() {
+                break;
+            }
             batch = stream.try_next().await.explained()?;
         }
         Ok(None)

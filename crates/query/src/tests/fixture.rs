@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use async_trait::async_trait;
 use freshet_env::Env;
 use freshet_sql::interrupt::Interrupt;
-use freshet_sql::memory::{Memory, RowReservation};
+use freshet_sql::memory::{Backlogs, Memory, RowReservation};
 use freshet_sql::plan::Helpers;
 use freshet_sql::statement::{Context, QueryRows};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
@@ -44,6 +44,7 @@ impl Fixture {
         let options = StoreOptions { memory_bytes: 256 << 20, engine: EngineKind::Rocks, segment_bytes };
         let store = Store::create(&env, &directory.path().join("store"), Lsn::FIRST, options).unwrap();
         let reports = Arc::new(Reports::new(query_memory_bytes, 4, &directory.path().join("spill")).unwrap());
+        let answers = Backlogs::new(&env, directory.path().join("spill"), "answer");
         let context = Context {
             cluster: Arc::new(Vec::new),
             transaction_time: Timestamp(1_700_000_000_000_000),
@@ -51,7 +52,7 @@ impl Fixture {
             random: env.random.clone(),
             database: Arc::new(Standby),
             interrupt: Interrupt::default(),
-            memory: Memory::new(query_memory_bytes as usize, reports.reservation("sessions")),
+            memory: Memory::new(query_memory_bytes as usize, reports.reservation("sessions"), answers),
             query_engine: reports.clone(),
             helpers: Arc::new(Helpers::new(1)),
             plans: Arc::default(),

@@ -7,16 +7,14 @@
 //! and goes when it has been read.
 
 use std::future::poll_fn;
-use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use freshet_env::{Connection, Disk, Env, File, Room};
+use freshet_env::Connection;
+use freshet_sql::memory::{Backlog, Backlogs};
 use freshet_types::{SqlError, SqlResult};
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, ReadHalf};
@@ -29,56 +27,6 @@ const CHUNK_BYTES: usize = 32 << 10;
 /// Linux opens a window once a sixteenth of the socket's buffer is free.
 const ROUND_BYTES: usize = 512 << 10;
 const ROUND: Duration = Duration::from_millis(250);
-/// All the files together take at most one part in so many of the disk's room beyond its reserve.
-const ROOM_DIVISOR: u64 = 4;
-
-/// Where all sessions' files are.
-pub struct Backlogs {
-    disk: Arc<dyn Disk>,
-    room: Room,
-    directory: PathBuf,
-    made: AtomicU64,
-    bytes: AtomicU64,
-}
-
-impl Backlogs {
-    pub fn new(env: &Env, directory: PathBuf) -> Arc<Backlogs> {
-        Arc::new(Backlogs {
-            disk: env.disk.clone(),
-            room: env.room.clone(),
-            directory,
-            made: 0.into(),
-            bytes: 0.into(),
-        })
-    }
-
-    fn has_room(&self, bytes: usize) -> bool {
-        let used = self.bytes.load(Relaxed);
-        let Ok(space) = self.disk.space(&self.directory) else { return false };
-        let spare = space.free_bytes.saturating_add(used).saturating_sub(self.room.reserve_bytes());
-        used + bytes as u64 <= spare / ROOM_DIVISOR
-    }
-
-    fn create(self: &Arc<Self>) -> Option<Backlog> {
-        let path = self.directory.join(format!("input-{}", self.made.fetch_add(1, Relaxed)));
-        let file = self.disk.create(&path).ok()?;
-        self.disk.remove(&path).ok()?;
-        Some(Backlog { all: self.clone(), file, read: 0, written: 0 })
-    }
-}
-
-struct Backlog {
-    all: Arc<Backlogs>,
-    file: Arc<dyn File>,
-    read: u64,
-    written: u64,
-}
-
-impl Drop for Backlog {
-    fn drop(&mut self) {
-        self.all.bytes.fetch_sub(self.written, Relaxed);
-    }
-}
 
 pub struct Inbox {
     socket: ReadHalf<Connection>,
@@ -95,7 +43,7 @@ impl Inbox {
     }
 
     pub fn backlog_bytes(&self) -> usize {
-        self.backlog.as_ref().map_or(0, |backlog| (backlog.written - backlog.read) as usize) + self.refused.len()
+        self.backlog.as_ref().map_or(0, Backlog::unread_bytes) + self.refused.len()
     }
 
     /// Adds to `buffer`. It waits only if there is no backlog. Safe to cancel, like all that follows.
@@ -105,15 +53,14 @@ impl Inbox {
             // If the client has gone, what it has sent still comes first.
             let _ = self.take_round();
         }
-        if let Some(Backlog { file, read, written, .. }) = &mut self.backlog {
+        if let Some(backlog) = &mut self.backlog {
             let start = buffer.len();
-            buffer.resize(buffer.capacity().min(start + (*written - *read) as usize), 0);
-            if let Err(cause) = file.read_at(*read, &mut buffer[start..]) {
+            buffer.resize(buffer.capacity().min(start + backlog.unread_bytes()), 0);
+            if let Err(cause) = backlog.read(&mut buffer[start..]) {
                 buffer.truncate(start);
                 return Err(connection_lost(cause));
             }
-            *read += (buffer.len() - start) as u64;
-            self.backlog.take_if(|backlog| backlog.read == backlog.written);
+            self.backlog.take_if(|backlog| backlog.unread_bytes() == 0);
         } else if !self.refused.is_empty() {
             buffer.extend_from_slice(&std::mem::take(&mut self.refused));
         } else {
@@ -169,17 +116,7 @@ impl Inbox {
     }
 
     fn append(&mut self, bytes: &[u8]) -> bool {
-        if bytes.is_empty() {
-            return true;
-        }
-        let Some(mut backlog) = self.backlog.take().or_else(|| self.backlogs.create()) else { return false };
-        let is_written = backlog.file.write_at(backlog.written, bytes).is_ok();
-        if is_written {
-            backlog.written += bytes.len() as u64;
-            self.backlogs.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        }
-        self.backlog = Some(backlog).filter(|backlog| backlog.written > 0);
-        is_written
+        self.backlogs.append(&mut self.backlog, bytes)
     }
 }
 
@@ -187,32 +124,5 @@ fn arrived(outcome: std::io::Result<usize>) -> SqlResult<usize> {
     match outcome.map_err(connection_lost)? {
         0 => Err(connection_lost("the client has gone")),
         bytes => Ok(bytes),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::path::Path;
-
-    use freshet_env::sim::World;
-    use tokio::time::sleep;
-
-    use super::*;
-
-    #[test]
-    fn what_clients_send_ahead_leaves_the_reserve_alone() {
-        World::run(1, async |world| {
-            let machine = world.machine("node");
-            machine.set_disk_capacity(Some(9 << 20));
-            let env = machine.env().with_reserve(Path::new("/"), Some(8 << 20)).unwrap();
-            let backlogs = Backlogs::new(&env, "/".into());
-            // A file with no name takes no room on this disk, so the capacity stands in.
-            while backlogs.has_room(CHUNK_BYTES) {
-                let used = backlogs.bytes.fetch_add(CHUNK_BYTES as u64, Relaxed) + CHUNK_BYTES as u64;
-                machine.set_disk_capacity(Some((9 << 20) - used));
-            }
-            sleep(ROUND).await;
-            assert!(backlogs.bytes.load(Relaxed) > 0 && env.room.check().is_ok());
-        });
     }
 }

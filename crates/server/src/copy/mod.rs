@@ -182,6 +182,10 @@ impl RowSink for CopyWriter<'_> {
         Ok(())
     }
 
+    fn is_client(&self) -> bool {
+        true
+    }
+
     fn notice(&mut self, _: String) {}
 }
 

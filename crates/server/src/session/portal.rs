@@ -6,7 +6,7 @@
 //! does need the transaction: it runs to its end at once, and its rows wait in memory. But a query that
 //! locks, and first runs in a later savepoint than that of its Bind, may outlast its locks. So it takes them step by step.
 //!
-//! A query is counted from when it first stops, at an estimate of what it has read ahead. If there is no room, it fails.
+//! A query counts what it has read ahead itself, and if there is no room it runs on into a file. What little is left is counted here.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -14,11 +14,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
-use freshet_sql::plan::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Outset, Plan, Tag};
+use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX};
 use freshet_sql::statement::{Context, RowSink, Signature};
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View};
-use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
@@ -33,11 +32,6 @@ use crate::client::{Client, attend};
 const HELD_BYTES_MAX: usize = 64 << 20;
 /// A query that has yet to give a row.
 const STOPPED_BYTES: usize = 16 << 10;
-/// A scan's page, and the batch that has been taken from it.
-const SCAN_BYTES: usize = 1 << 20;
-/// An analytical query has up to this many rows between its operators, in batches of a bounded size.
-const ROWS_AHEAD: usize = 8192;
-const AHEAD_BYTES_MAX: usize = 8 << 20;
 
 pub struct Portal {
     pub statement: Arc<Prepared>,
@@ -199,14 +193,13 @@ pub struct Cursor {
     rows: VecDeque<Vec<Value>>,
     rests_on: Lsn,
     source: Source,
-    is_analytical: bool,
     /// The most that it has been taken to hold.
     bytes_if_stopped: usize,
     tally: Tally,
 }
 
 enum Source {
-    Running { query: BoxFuture<'static, SqlResult<Tag>>, batches: mpsc::Receiver<Batch> },
+    Running { query: BoxFuture<'static, SqlResult<Tag>>, batches: mpsc::Receiver<Vec<Vec<Value>>> },
     Ended(Tag),
 }
 
@@ -231,26 +224,12 @@ impl Cursor {
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
         context.has_cursors = true;
-        let ((sender, batches), is_analytical) = (mpsc::channel(1), plan.is_analytical());
+        let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
-            plan.execute(
-                &parameters,
-                outset.as_ref(),
-                &mut frozen,
-                &context,
-                &mut Handover { sender, has_claim: false },
-            )
-            .await
+            plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await
         });
         let (source, rests_on) = (Source::Running { query, batches }, transaction.rests_on());
-        Ok(Cursor {
-            rows: VecDeque::new(),
-            rests_on,
-            source,
-            is_analytical,
-            bytes_if_stopped: 0,
-            tally: Tally::default(),
-        })
+        Ok(Cursor { rows: VecDeque::new(), rests_on, source, bytes_if_stopped: 0, tally: Tally::default() })
     }
 
     fn count_at_least(&mut self, bytes: usize, memory: &Memory) -> SqlResult<()> {
@@ -260,17 +239,10 @@ impl Cursor {
         }
     }
 
-    /// Takes the query's next rows, and estimates what it holds with them.
-    fn receive(&mut self, Batch { rows, has_claim }: Batch) {
-        let sizes = rows.iter().map(|row| row.iter().map(footprint).sum::<usize>());
-        let is_last = rows.len() < BATCH_ROWS_MAX && sizes.clone().sum::<usize>() < BATCH_BYTES_MAX;
-        let bytes: usize = sizes.filter(|&size| !has_claim || size <= ORDINARY_ROW_BYTES_MAX).sum();
-        let ahead = match &self.source {
-            Source::Running { .. } if self.is_analytical => SCAN_BYTES + bytes / rows.len().max(1) * ROWS_AHEAD,
-            Source::Running { .. } if !is_last => SCAN_BYTES,
-            _ => 0,
-        };
-        self.bytes_if_stopped = self.bytes_if_stopped.max(STOPPED_BYTES + (2 * bytes + ahead).min(AHEAD_BYTES_MAX));
+    /// Takes the query's next rows. It has them too, with a claim if they are many.
+    fn receive(&mut self, rows: Vec<Vec<Value>>) {
+        let bytes = rows.iter().flatten().map(footprint).sum::<usize>().min(UNCLAIMED_BYTES_MAX);
+        self.bytes_if_stopped = self.bytes_if_stopped.max(STOPPED_BYTES + 2 * bytes);
         self.rows = rows.into();
     }
 
@@ -310,30 +282,15 @@ impl RowSink for Discard {
     fn notice(&mut self, _: String) {}
 }
 
-#[derive(Default)]
-struct Batch {
-    rows: Vec<Vec<Value>>,
-    /// Its wide rows are counted already.
-    has_claim: bool,
-}
-
-struct Handover {
-    sender: mpsc::Sender<Batch>,
-    has_claim: bool,
-}
+struct Handover(mpsc::Sender<Vec<Vec<Value>>>);
 
 #[async_trait]
 impl RowSink for Handover {
     async fn rows(&mut self, rows: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
-        let batch = Batch { rows: rows.to_vec(), has_claim: self.has_claim };
-        self.sender.send(batch).await.expect("a cursor keeps its query and its receiver together");
+        self.0.send(rows.to_vec()).await.expect("a cursor keeps its query and its receiver together");
         // Lets the cursor take these rows before the query computes more.
-        self.sender.reserve().await.map(drop).expect("a cursor keeps its query and its receiver together");
+        self.0.reserve().await.map(drop).expect("a cursor keeps its query and its receiver together");
         Ok(())
-    }
-
-    fn wide_rows_are_claimed(&mut self, are_claimed: bool) {
-        self.has_claim = are_claimed;
     }
 
     fn notice(&mut self, _: String) {}
@@ -352,7 +309,7 @@ impl Held<'_> {
 
     pub fn into_cursor(self, tag: Tag, rests_on: Lsn) -> Cursor {
         let Held { rows, tally, .. } = self;
-        Cursor { rows, rests_on, source: Source::Ended(tag), is_analytical: false, bytes_if_stopped: 0, tally }
+        Cursor { rows, rests_on, source: Source::Ended(tag), bytes_if_stopped: 0, tally }
     }
 }
 

@@ -141,6 +141,10 @@ impl RowSink for RowWriter<'_> {
         Ok(())
     }
 
+    fn is_client(&self) -> bool {
+        true
+    }
+
     fn notice(&mut self, message: String) {
         if self.notices {
             self.replies.withhold();

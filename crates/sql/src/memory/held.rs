@@ -14,6 +14,7 @@ pub trait Reservation: Send {
 /// How many 32nds of the budget each use may fill the share to, so that none takes what a later one needs.
 #[derive(Clone, Copy)]
 pub enum Use {
+    ReadAhead = 8,
     Parked = 12,
     Kept = 16,
     Gathered = 18,

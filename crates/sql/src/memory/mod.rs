@@ -7,6 +7,7 @@
 //! | 1/8   | the trees and plans of long statements                       | they wait, unparsed        |
 //! | 1/32  | COPY's batches                                               | it loads smaller ones      |
 //! | 1/8   | wide stored rows, and the copies that are made of them       | they wait, unread          |
+//! | 1/4   | what answers on their way, and cursors, have read ahead      | they go to disk            |
 //!
 //! What is used of the first is taken from the queries' pool, so analytical queries spill sooner. A statement of ordinary
 //! length is part of its connection's cost, and never comes here.
@@ -22,6 +23,7 @@
 //! and if that stays full too, its statement fails. A write that waits for a lock, with wide rows that cannot be parked,
 //! fails once another insists on its place. The last of the first share is [for logins](held::Use).
 
+mod backlog;
 mod held;
 mod queue;
 mod reservation;
@@ -33,7 +35,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use tokio::sync::Semaphore;
 
+pub use self::backlog::{Backlog, Backlogs};
 pub use self::held::Reservation;
 use self::held::{Held, Share, Use};
 use self::queue::{Place, Queue};
@@ -54,6 +58,16 @@ const MIDDLING_BYTES_MAX: usize = 256 << 10;
 /// A session that keeps fewer statements, or portals, is not refused a short one because another has a leak.
 const FEW_KEPT: usize = 100;
 
+/// An answer that finds no room is counted with the connections once it has passed one part in so many of the budget.
+/// A shorter one just ends.
+const LONG_ANSWER_DIVISOR: usize = 32;
+const HUGE_ANSWER_DIVISOR: usize = 4;
+/// Answers on disk take at most so many times the budget, lest a cursor's first fetch read a huge table to its end.
+const ANSWER_FILES_FACTOR: u64 = 16;
+/// The budget that pays for each turn.
+const ANSWER_TURN_BYTES: usize = 16 << 20;
+const ANSWER_TURNS_MIN: usize = 4;
+
 const STALL: Duration = Duration::from_millis(200);
 const STALLS_MAX: u32 = 50;
 /// Before they insist. A writer may be about to wait for the same lock, so it does that only as a last resort.
@@ -67,6 +81,10 @@ pub struct Memory {
     trees: Queue,
     copies: Queue,
     rows: Queue,
+    answers: Queue,
+    answer_files: Arc<Backlogs>,
+    /// For scans that go on with no claim.
+    pub answer_turns: Arc<Semaphore>,
     /// Its holder is the one statement that may wait for its tally to grow. True if the last such wait was in vain.
     growing: Arc<tokio::sync::Mutex<bool>>,
     /// Each statement that has gathered much has a reference to this.
@@ -81,8 +99,9 @@ pub struct Claim {
 }
 
 impl Memory {
-    pub fn new(budget_bytes: usize, held: Box<dyn Reservation>) -> Arc<Memory> {
-        let [messages, trees, copies, rows] = [3, 4, 1, 4].map(|share| Queue::new(budget_bytes / 32 * share));
+    pub fn new(budget_bytes: usize, held: Box<dyn Reservation>, answer_files: Arc<Backlogs>) -> Arc<Memory> {
+        let [messages, trees, copies, rows, answers] =
+            [3, 4, 1, 4, 8].map(|share| Queue::new(budget_bytes / 32 * share));
         let share = Share::new(budget_bytes, held);
         Arc::new(Memory {
             budget_bytes,
@@ -91,6 +110,9 @@ impl Memory {
             trees,
             copies,
             rows,
+            answers,
+            answer_files,
+            answer_turns: Arc::new(Semaphore::new(ANSWER_TURNS_MIN.max(budget_bytes / ANSWER_TURN_BYTES))),
             growing: Arc::default(),
             gatherers: Arc::default(),
         })
@@ -143,6 +165,22 @@ impl Memory {
     /// Never waits, since a COPY keeps its batch for as long as its client likes.
     pub fn for_copy_batch(&self) -> Option<Claim> {
         Some(self.copies.join(COPY_BATCH_BYTES, None)).filter(Place::has_entered).map(Claim::queued)
+    }
+
+    /// For what a statement has read ahead, when it has given `answer_bytes` with no claim. Never waits.
+    pub fn for_answer(&self, bytes: usize, answer_bytes: usize) -> Option<Claim> {
+        let has_passed = |divisor| answer_bytes > self.budget_bytes / divisor;
+        let purpose = if has_passed(HUGE_ANSWER_DIVISOR) { Use::Parked } else { Use::ReadAhead };
+        let place = Some(self.answers.join(bytes, None)).filter(Place::has_entered);
+        place.map(Claim::queued).or_else(|| has_passed(LONG_ANSWER_DIVISOR).then(|| self.hold(bytes, purpose))?)
+    }
+
+    /// Adds to an answer's file. Returns false if there is no room.
+    pub fn put_aside(&self, file: &mut Option<Backlog>, bytes: &[u8]) -> bool {
+        let files = &self.answer_files;
+        files.bytes() < ANSWER_FILES_FACTOR * self.budget_bytes as u64
+            && files.has_room(bytes.len())
+            && files.append(file, bytes)
     }
 
     fn hold(&self, bytes: usize, purpose: Use) -> Option<Claim> {

@@ -26,7 +26,8 @@ impl Reservation for Pool {
 
 fn memory() -> (Arc<Memory>, Pool) {
     let pool = Pool::default();
-    (Memory::new(32 * MB, Box::new(pool.clone())), pool)
+    let answers = Backlogs::new(&freshet_env::Env::system(), std::env::temp_dir(), "answer");
+    (Memory::new(32 * MB, Box::new(pool.clone()), answers), pool)
 }
 
 #[test]

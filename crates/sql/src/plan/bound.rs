@@ -109,10 +109,6 @@ impl Bound {
         !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
     }
 
-    pub fn is_analytical(&self) -> bool {
-        matches!(self.action, Action::Analytical)
-    }
-
     pub fn may_read_tables(&self) -> bool {
         !matches!(&self.action, Action::Select(select) if !select.has_table()) || self.has_subqueries
     }
@@ -152,7 +148,10 @@ impl Bound {
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
         match &self.action {
-            Action::Analytical => Box::pin(self.analytical(statement, execution, sink)).await,
+            Action::Analytical => {
+                let outcome = Box::pin(self.analytical(statement, execution, sink)).await;
+                execution.finish(outcome, sink).await
+            }
             Action::Ddl => Box::pin(ddl::execute(statement, execution, sink)).await,
             _ => self.execute_alone(execution, sink).await,
         }
@@ -166,12 +165,13 @@ impl Bound {
             Box::pin(subquery::sets(&self.sets, execution)).await?
         };
         let scope = execution.scope(&sets);
-        match &self.action {
+        let outcome = match &self.action {
             Action::Select(select) => select.execute(scope, execution, sink).await,
             Action::Insert(insert) => insert.execute(scope, execution, sink).await,
             Action::Modify(modify) => modify.execute(scope, execution, sink).await,
             Action::Analytical | Action::Ddl => unreachable!("these run from their trees"),
-        }
+        };
+        execution.finish(outcome, sink).await
     }
 
     async fn analytical(
@@ -187,9 +187,10 @@ impl Bound {
             None => sink.describe(answer.columns()),
         }
         let mut count = 0;
+        answer.keep_place(true);
         while let Some(rows) = answer.next().await? {
             count += rows.len() as u64;
-            execution.send(&rows, sink).await?;
+            execution.send(&rows, Some(&mut answer), sink).await?;
         }
         Ok(if let Statement::Explain { .. } = statement {
             Tag::plain("EXPLAIN")

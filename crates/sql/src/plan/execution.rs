@@ -8,6 +8,7 @@ use freshet_value::compare::ValueSet;
 use freshet_value::locale::SourceOverrides;
 use sqlparser::ast::Statement;
 
+use super::answer::{Answer, is_slight};
 use super::rows::BATCH_BYTES_MAX;
 use super::stepping::Stepping;
 use crate::memory::{RowReservation, RowRoom};
@@ -40,6 +41,7 @@ pub struct Execution<'a> {
     /// Other statements of the transaction may have run since the view was taken.
     is_view_old: bool,
     reservation: Option<Arc<RowReservation>>,
+    answer: Option<Box<Answer>>,
     writes_rows: bool,
     pub stepping: Option<&'a Stepping>,
 }
@@ -54,6 +56,7 @@ impl<'a> Execution<'a> {
             view: None,
             is_view_old: false,
             reservation: None,
+            answer: None,
             writes_rows: false,
             stepping: None,
         }
@@ -201,6 +204,10 @@ impl<'a> Execution<'a> {
 
     /// Returns how much the next batch may have. `rest` is called if that is little, or long in coming.
     pub async fn take_permit(&mut self, rest: impl FnOnce()) -> SqlResult<Portion> {
+        if let Some(answer) = self.answer.as_mut().filter(|_| !self.writes_rows) {
+            answer.await_turn(rest).await;
+            return Ok(WITH_PERMIT);
+        }
         if !self.writes_rows || self.txn.writer()?.try_permit() {
             return Ok(WITH_PERMIT);
         }
@@ -256,13 +263,37 @@ impl<'a> Execution<'a> {
         reservation.clone()
     }
 
-    /// Waits while the client is slow, and for as long as a portal is suspended.
-    pub async fn send(&mut self, rows: &[Vec<Value>], sink: &mut dyn RowSink) -> SqlResult<()> {
+    /// May wait while the client is slow, and for as long as a portal is suspended. The statement must [finish](Execution::finish).
+    pub async fn send(
+        &mut self,
+        rows: &[Vec<Value>],
+        report: Option<&mut Box<dyn QueryRows>>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<()> {
+        if self.answer.is_none() && (report.is_some() || !is_slight(rows)) {
+            self.answer = Some(Box::new(Answer::new(self.context.memory.clone(), self.reservation())));
+        }
         self.reservation.iter().for_each(|reservation| reservation.allow_parking(true));
-        sink.wide_rows_are_claimed(self.reservation.as_ref().is_some_and(|reservation| reservation.claim().is_some()));
-        sink.rows(rows, self.txn.rests_on()).await?;
+        match &mut self.answer {
+            Some(answer) => Box::pin(answer.send(rows, report, sink, self.txn.rests_on())).await?,
+            None => sink.rows(rows, self.txn.rests_on()).await?,
+        }
+        // It may wait for a lock next.
+        self.answer.iter_mut().filter(|_| self.writes_rows).for_each(|answer| answer.give_up_claim());
         self.reservation.iter().for_each(|reservation| reservation.allow_parking(self.writes_rows));
         Ok(())
+    }
+
+    /// Sends the rows that were put aside. They come before an error too, unless that is to stop the statement.
+    pub async fn finish<T>(&mut self, outcome: SqlResult<T>, sink: &mut dyn RowSink) -> SqlResult<T> {
+        if let Some(mut answer) = self.answer.take() {
+            if outcome.is_err() {
+                self.context.interrupt.check()?;
+            }
+            self.reservation().allow_parking(true);
+            Box::pin(answer.finish(sink, self.txn.rests_on())).await?;
+        }
+        outcome
     }
 
     /// Between two batches of a long statement, lets its session notice a cancel or a shutdown.

@@ -16,6 +16,7 @@
 
 mod access;
 mod ahead;
+mod answer;
 mod assignment;
 mod backwards;
 mod bound;
@@ -52,11 +53,11 @@ pub use load::Loader;
 use parking_lot::Mutex;
 use sqlparser::ast::Statement;
 
+pub use self::answer::UNCLAIMED_BYTES_MAX;
 use self::bound::Bound;
 use self::execution::Execution;
 pub use self::helpers::Helpers;
 pub use self::outset::Outset;
-pub use self::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
 pub use self::shared::Plans;
 use self::target::Subject;
 pub use self::target::check_copy_of_table;
@@ -147,11 +148,6 @@ impl Plan {
     /// Whether it is a query whose answer depends on when its view is taken.
     pub fn is_query_of_tables(&self) -> bool {
         matches!(*self.statement, Statement::Query(_)) && self.first.may_read_tables()
-    }
-
-    /// Whether the query engine runs it.
-    pub fn is_analytical(&self) -> bool {
-        self.first.is_analytical()
     }
 
     pub fn signature(&self) -> &Signature {

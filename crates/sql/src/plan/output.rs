@@ -117,7 +117,7 @@ impl<'a> Output<'a> {
     pub async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<u64> {
         execution.return_permit()?;
         if let Some((_, sink)) = self.client.as_mut().filter(|_| !self.rows.is_empty()) {
-            execution.send(&self.rows, *sink).await?;
+            execution.send(&self.rows, None, *sink).await?;
             self.rows.clear();
             self.bytes = 0;
         }
