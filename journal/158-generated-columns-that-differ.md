@@ -41,4 +41,4 @@ transaction can withdraw the table in time. An event trigger needs a superuser, 
 installs none ([125](125-a-state-for-each-table.md)). `etc/withdraw-at-once.sql` is there for those who want it, and is tested.
 
 One case was ours: a table that got its virtual column between our reading and our `ALTER PUBLICATION` was still published. That statement
-now checks, with the table locked. This was found by reading, and has no test.
+now checks, with the table locked. This was found by reading, and had no test until [214](214-suspicions.md).

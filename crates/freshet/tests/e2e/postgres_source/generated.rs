@@ -1,7 +1,10 @@
 //! Generated columns whose stored values are not what their expressions give, and those that cannot be published.
 
-use super::{Trio, decoder_at};
-use crate::harness::{Node, Postgres, assert_mentions, sql};
+use std::cell::Cell;
+
+use super::right_or_refused::PGOUTPUT;
+use super::{ORDERS, Trio, decoder_at};
+use crate::harness::{Node, Postgres, Relay, assert_mentions, sql};
 
 const SHARES: &str = "
     CREATE TABLE shares (id int PRIMARY KEY, note text, third int GENERATED ALWAYS AS (id / 3.0) STORED);
@@ -79,6 +82,31 @@ async fn a_copy_runs_no_function_that_a_user_has_written() {
     )
     .await;
     assert_eq!(trio.read("SELECT id, held FROM traps").await, ["1|2"]);
+}
+
+#[tokio::test]
+async fn a_table_that_gains_a_virtual_column_just_before_it_is_published_is_left_out() {
+    let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
+    let (source, migrator) = (postgres.connect().await, postgres.connect().await);
+    sql(&source, ORDERS).await;
+    let (relay, has_migrated, has_published) = (Relay::to(&postgres.address).await, Cell::new(false), Cell::new(false));
+    let migrate = async |request: &str| {
+        // A table that had been published by mistake would soon be withdrawn.
+        has_published.set(has_published.get() || request.contains("DROP TABLE ONLY"));
+        if request.contains("ADD TABLE ONLY") && request.contains("plain") && !has_migrated.replace(true) {
+            sql(&migrator, "ALTER TABLE plain ADD twice int GENERATED ALWAYS AS (id * 2) VIRTUAL").await;
+        }
+    };
+    let story = async {
+        let mut decoder = decoder_at(&relay.address, &PGOUTPUT);
+        decoder.restart().await;
+        let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+        trio.run("CREATE TABLE plain (id int); ALTER TABLE plain REPLICA IDENTITY FULL").await;
+        assert_mentions(&trio.wait_until_set_aside("plain").await, &["generated column"]);
+        trio.run("INSERT INTO plain VALUES (1); UPDATE plain SET id = 2").await;
+    };
+    relay.during(migrate, story).await;
+    assert!(has_migrated.get() && !has_published.get());
 }
 
 #[tokio::test]

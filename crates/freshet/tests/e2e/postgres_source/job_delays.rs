@@ -35,6 +35,21 @@ async fn a_small_commit_does_not_wait_for_an_idle_job_after_a_reconnect() {
     .await;
 }
 
+#[tokio::test]
+async fn a_lock_on_a_table_that_is_a_columns_type_holds_up_no_commit() {
+    let tables = "CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE history (id int PRIMARY KEY, was users)";
+    let trio = Trio::start_with(&format!("{ORDERS} {tables}"), &PGOUTPUT).await;
+    trio.assert_returns("history").await;
+    // This session then knows the type, and needs no lock for it.
+    let writer = trio.begin("INSERT INTO history VALUES (1, '(1)')").await;
+    let migration = trio.begin("LOCK users").await;
+    sql(&writer, "INSERT INTO orders VALUES (1); COMMIT").await;
+    let shown = within(5, "the commit to show", trio.assert_same("orders"));
+    expect_failure("row-type-makes-commits-wait-for-a-lock", Shows::Always, shown).await;
+    sql(&migration, "COMMIT").await;
+    trio.assert_same("history").await;
+}
+
 /// The catalog toasts the default, and ANALYZE takes the table out of the sender's cache.
 async fn analyze_a_table_with_a_long_default() -> Trio {
     let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;

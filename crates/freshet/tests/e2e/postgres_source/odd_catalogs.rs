@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, sql, take_turn, wait_for};
+use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for, within};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -46,6 +46,22 @@ async fn a_default_that_is_not_utf8_stops_no_other_table() {
     let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
     sql(&source, r"ALTER TABLE shops ADD kind text DEFAULT E'caf\351'").await;
     sql(&source, "INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, COUNT, "1").await;
+}
+
+#[tokio::test]
+async fn a_name_that_is_not_utf8_stops_no_other_table() {
+    let postgres = source_with("CREATE DATABASE legacy ENCODING SQL_ASCII TEMPLATE template0").await;
+    let source = log_in(&postgres, "freshet", "legacy").await;
+    sql(&source, &format!("{ORDERS} CREATE TABLE shops (id int PRIMARY KEY)")).await;
+    let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+    wait_for_answer(&trio.replica, COUNT, "0").await;
+    let alter = |change| format!(r"DO $$ BEGIN EXECUTE format('ALTER TABLE shops {change}', E'caf\351'); END $$");
+    sql(&source, &alter("ADD %I text")).await;
+    sql(&source, "INSERT INTO orders VALUES (1)").await;
+    let shown = within(10, "the commit to show", wait_for_answer(&trio.replica, COUNT, "1"));
+    expect_failure("bad-byte-in-a-name-stops-every-table", Shows::Always, shown).await;
+    sql(&source, &alter("RENAME %I TO cafe")).await;
     wait_for_answer(&trio.replica, COUNT, "1").await;
 }
 
