@@ -35,26 +35,27 @@ pub struct Restart {
 pub struct CommitRecord {
     pub start: Lsn,
     pub end: Lsn,
-    /// By the source's clock. It is negative if it only says [by when](CommitRecord::made_by).
+    /// By the source's clock. But pgoutput gives a commit that has a replication origin the origin's time, which may be anything.
     pub time: u64,
+    /// By the clock of pgoutput's sender, or zero. A commit that is made after a restore is later.
+    pub sent_at: u64,
 }
 
 impl CommitRecord {
-    /// pgoutput gives a commit that has a replication origin the origin's time. That is zero unless somebody has set it, and
-    /// then tells no two commits apart. But one that is made after a restore is later than ours was `sent_at`.
+    const NO_TIME: u64 = u64::MAX;
+
+    /// An origin's time is zero unless somebody has set it.
     pub fn from_pgoutput(start: Lsn, end: Lsn, time: u64, sent_at: u64) -> CommitRecord {
-        CommitRecord { start, end, time: if time as i64 > 0 { time } else { sent_at.wrapping_neg() } }
+        CommitRecord { start, end, time: if time as i64 > 0 { time } else { CommitRecord::NO_TIME }, sent_at }
     }
 
-    /// `None` if it has a time of its own.
-    pub fn made_by(self) -> Option<u64> {
-        ((self.time as i64) < 0).then(|| self.time.wrapping_neg())
+    pub fn has_time(self) -> bool {
+        self.time != CommitRecord::NO_TIME
     }
 
-    /// If neither has a time of its own, only the WAL can tell.
+    /// If neither has a time, only the WAL can tell.
     pub fn may_be(self, other: CommitRecord) -> bool {
-        let [one, other] = [self, other].map(|it| (it.start, it.end, it.made_by().is_none().then_some(it.time)));
-        one == other
+        (self.start, self.end, self.time) == (other.start, other.end, other.time)
     }
 }
 
@@ -69,9 +70,11 @@ impl SourcePosition {
 
     /// The note is for other decoders, and means nothing to a replica.
     pub fn to_changes(self, note: &[u8]) -> Vec<u8> {
-        let SourcePosition { passed, timeline, last_commit: CommitRecord { start, end, time }, restart } = self;
+        let SourcePosition { passed, timeline, last_commit: CommitRecord { start, end, time, sent_at }, restart } =
+            self;
+        // Only the physical WAL has a restart, and only pgoutput a time of sending, so the two share a place.
         let [from, recent_from, xid] =
-            restart.map_or([0; 3], |it| [it.from.0, it.recent_from.0, it.latest_old_xid.unwrap_or(0).into()]);
+            restart.map_or([0, sent_at, 0], |it| [it.from.0, it.recent_from.0, it.latest_old_xid.unwrap_or(0).into()]);
         let fields: [u64; FIELDS] = [passed.0, start.0, end.0, time, from, recent_from, xid, timeline.into()];
         let (mut changes, row) = (Vec::new(), &[fields.map(u64::to_le_bytes).as_flattened(), note].concat());
         Change { op: Op::Update, table: SourcePosition::TABLE, key: SourcePosition::KEY, row }.encode(&mut changes);
@@ -109,10 +112,11 @@ impl SourcePosition {
         let [passed, start, end, time, from, recent_from, xid, timeline] =
             row.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
         let latest_old_xid = (xid != 0).then_some(xid as u32);
+        let sent_at = if from == 0 { recent_from } else { 0 };
         Some(SourcePosition {
             passed: Lsn(passed),
             timeline: timeline as u32,
-            last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time },
+            last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time, sent_at },
             restart: (from != 0).then_some(Restart { from: Lsn(from), recent_from: Lsn(recent_from), latest_old_xid }),
         })
     }

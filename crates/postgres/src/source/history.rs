@@ -72,7 +72,7 @@ pub(crate) async fn judge(
     }
     // The physical WAL has a commit for all that a landmark stands for.
     let covers_catalog = found.landmark.is_some() || slot.reads_wal() || commit.end >= lineage.landmark.lsn;
-    let can_be_recognized = commit.start < commit.end && (sighting == Sighting::Found || commit.made_by().is_none());
+    let can_be_recognized = commit.start < commit.end && (sighting == Sighting::Found || commit.has_time());
     let is_proof = |confirmed| covers_catalog && can_be_recognized && confirmed < commit.end;
     match in_time(slot.check_reaches(position.needed_from())).await {
         Ok(confirmed) if is_slot_read && is_proof(confirmed) => Ok(Verdict::ContinuesIfTheSlotAgrees),

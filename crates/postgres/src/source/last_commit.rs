@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use tracing::info;
 
+use super::presence::RESTORE_MICROS_MIN;
 use super::slot::Slot;
 use super::walsender::Sender;
 use super::{Connection, hosts, in_time, landmark, wal};
@@ -132,15 +133,19 @@ async fn read_through(mut replication: Connection, commit: CommitRecord) -> Resu
             Err(Error::Damaged(_)) => return Ok(Sighting::Replaced),
             Err(Error::Unknown(_)) => return Ok(Sighting::Impossible),
         };
-        let is_ours = |ending: &Ending| match commit.made_by() {
-            Some(latest) => ending.origin_time.is_some() && ending.time <= latest,
-            None => ending.time == commit.time || ending.origin_time == Some(commit.time),
-        };
         return Ok(match Event::of(&record) {
-            Ok(Some(Event::Commit(ending))) if record.start == commit.start && is_ours(&ending) => Sighting::Found,
+            Ok(Some(Event::Commit(ending))) if record.start == commit.start && is_ours(&ending, commit) => {
+                Sighting::Found
+            }
             Ok(_) => Sighting::Replaced,
             Err(_) => Sighting::Impossible,
         });
     }
     Ok(Sighting::Recycled)
+}
+
+/// Many commits may have the same time of an origin. The record has the server's own too.
+fn is_ours(ending: &Ending, commit: CommitRecord) -> bool {
+    let has_its_origin = ending.origin_time.is_some_and(|time| time == commit.time || !commit.has_time());
+    ending.time == commit.time || has_its_origin && ending.time <= commit.sent_at.saturating_add(RESTORE_MICROS_MIN)
 }

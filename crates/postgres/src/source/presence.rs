@@ -12,7 +12,7 @@ use freshet_types::CommitRecord;
 use parking_lot::Mutex;
 
 /// No server is stopped, put back, started and written to in so short a time.
-const RESTORE_MICROS_MIN: u64 = 20_000;
+pub(super) const RESTORE_MICROS_MIN: u64 = 20_000;
 const SERVERS_MAX: usize = 8;
 
 /// SQL for a time as the WAL has it.
@@ -75,7 +75,7 @@ mod tests {
 
     #[test]
     fn only_a_primary_without_subscriptions_vouches_for_more_than_our_own_commit() {
-        let ours = CommitRecord { start: Lsn(8), end: Lsn(16), time: 1_000_000 };
+        let ours = CommitRecord { start: Lsn(8), end: Lsn(16), time: 1_000_000, sent_at: 0 };
         let vouched = |is_primary, has_origins| {
             let presence = Presence::default();
             presence.note_probe(1_500_000, is_primary, has_origins);

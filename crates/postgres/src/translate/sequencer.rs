@@ -149,7 +149,7 @@ impl Sequencer {
     /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
         self.mark_showing(Showing::Resume);
-        let last_commit = CommitRecord { start: source_lsn, end: source_lsn, time: 0 };
+        let last_commit = CommitRecord { start: source_lsn, end: source_lsn, ..CommitRecord::default() };
         self.source_position =
             SourcePosition { passed: source_lsn, last_commit, restart: None, ..self.source_position };
     }

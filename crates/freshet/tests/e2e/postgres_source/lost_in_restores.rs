@@ -439,6 +439,22 @@ async fn a_commit_that_has_no_time_is_not_taken_for_another_in_its_place() {
 }
 
 #[tokio::test]
+async fn nor_is_one_whose_origin_always_gives_the_same_time() {
+    let marked = |statement| format!("SELECT pg_replication_origin_xact_setup('0/1', '2020-01-01'); {statement}");
+    let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.run("SELECT pg_replication_origin_create('app')").await;
+    let backup = trio.back_up().await;
+    trio.decoder.kill();
+    commit_with_an_origin_in_a_new_file(&trio, &marked(LOST)).await;
+    trio.decoder.start();
+    trio.restore(&backup).await;
+    commit_with_an_origin_in_a_new_file(&trio, &marked("INSERT INTO orders VALUES (2, 'kept')")).await;
+    trio.run(&many_orders(100)).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
 async fn yet_it_is_known_again_after_a_restart() {
     let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.run("SELECT pg_replication_origin_create('app')").await;
