@@ -29,7 +29,7 @@ const ENTRY_BYTES: usize = 1024;
 const ESTIMATE_BYTES: usize = 256;
 const CUT_BYTES: usize = 64;
 /// Each time that transactions have ended whose entries take this much, the vacuum is called at once.
-const ENDED_BYTES_MAX: u64 = 4 << 20;
+pub const ENDED_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Metadata {
@@ -39,6 +39,8 @@ pub struct Metadata {
     pub is_crowded: bool,
     /// What the entries take of those that have ended since the vacuum was last called.
     pub ended_bytes: u64,
+    /// The same, since a vacuum last began.
+    pub unvacuumed_bytes: u64,
     pub vacuum_call: Arc<Notify>,
     pub staged_below: Lsn,
     pub history: History,
@@ -99,7 +101,9 @@ impl<'a> MetadataWriter<'a> {
     }
 
     fn note_end(&mut self, xid: Xid) {
-        self.metadata.ended_bytes += entry_bytes(&self.transactions.entries[&xid], &self.metadata.summaries[&xid]);
+        let bytes = entry_bytes(&self.transactions.entries[&xid], &self.metadata.summaries[&xid]);
+        self.metadata.ended_bytes += bytes;
+        self.metadata.unvacuumed_bytes += bytes;
         if self.metadata.ended_bytes >= ENDED_BYTES_MAX {
             self.metadata.ended_bytes = 0;
             self.metadata.vacuum_call.notify_one();

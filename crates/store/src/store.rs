@@ -19,7 +19,7 @@ use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
 use crate::estimate::add_to_estimate;
 use crate::garbage::VersionsSeen;
 use crate::layout::{self, Origin, Stored};
-use crate::metadata::Metadata;
+use crate::metadata::{ENDED_BYTES_MAX, Metadata};
 use crate::segments::{self, Layers, Manifest};
 use crate::shared::Shared;
 use crate::system::{self, DeferredCommit, Flushed, Key, Recovered};
@@ -29,6 +29,9 @@ use crate::writer::VersionWriter;
 use crate::{HorizonPin, Newest, Snapshot};
 
 const ADMISSION_POLL: Duration = Duration::from_millis(2);
+/// No entry is retired in the midst of a vacuum. So bulk writers wait for the next, once the transactions that have ended since
+/// one began take this part of the store's memory, and enough to have called it.
+const UNVACUUMED_SHARE: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StoreOptions {
@@ -59,6 +62,7 @@ pub(crate) struct Inner {
     applied: watch::Sender<Lsn>,
     /// Held by the first bulk writer in line, so that only one polls the engine.
     pub admission: Semaphore,
+    unvacuumed_bytes_max: u64,
 }
 
 impl Store {
@@ -131,6 +135,7 @@ impl Store {
             shared,
             applied: watch::Sender::new(mark.applied),
             admission: Semaphore::new(1),
+            unvacuumed_bytes_max: (options.memory_bytes / UNVACUUMED_SHARE).max(2 * ENDED_BYTES_MAX),
         })))
     }
 
@@ -176,10 +181,11 @@ impl Store {
 
     /// The same, but compactions may be `slack` times as far behind. Memory allows no such slack.
     pub async fn admit_bulk_with_slack(&self, slack: impl Fn() -> u64) {
-        let engine = &self.0.shared.engine;
-        if engine.is_behind(slack()) {
+        let Shared { engine, metadata, .. } = &*self.0.shared;
+        let is_behind = || engine.is_behind(slack()) || metadata.lock().unvacuumed_bytes >= self.0.unvacuumed_bytes_max;
+        if is_behind() {
             let _first_in_line = self.0.admission.acquire().await;
-            while engine.is_behind(slack()) {
+            while is_behind() {
                 tokio::time::sleep(ADMISSION_POLL).await;
             }
         }

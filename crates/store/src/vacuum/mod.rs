@@ -53,6 +53,7 @@ const TOMBSTONES_MAX: usize = 16 << 10;
 const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
+    access.with(|shared| Ok(take(&mut shared.metadata.lock().unvacuumed_bytes)))?;
     for neighbours in access.with(dropped_tables)? {
         remove_tables(access, &neighbours).await?;
     }

@@ -233,3 +233,22 @@ fn heavy_entries_do_not_pile_up_while_the_vacuum_rests() {
         }
     });
 }
+
+#[test]
+fn a_bulk_writer_does_not_outrun_a_vacuum_that_is_under_way() {
+    rig::simulated(1, async |rig| {
+        let mut history = History::new(rig.create());
+        for number in 0..200 {
+            history.store.admit_bulk().await;
+            let (xid, mut changes) = (history.begin(), Vec::new());
+            for table in (0..100).map(|table| TableId(ORDERS.0 + table)) {
+                Change { op: Op::Insert, table, key: &[number; 2000], row: b"row" }.encode(&mut changes);
+            }
+            history.stage(xid, changes);
+            history.commit(xid);
+            tokio::task::yield_now().await;
+            // Twenty may end during one vacuum, which need not retire the twenty before them until its own end.
+            assert!(history.store.status().transactions <= 45, "after {number}");
+        }
+    });
+}
