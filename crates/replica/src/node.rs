@@ -143,6 +143,13 @@ impl Node {
         }
     }
 
+    /// About what lies beyond the store.
+    fn ask_stream<T>(&self, question: impl FnOnce(&Stream, Lsn) -> T) -> Option<T> {
+        let parts = self.parts.read();
+        let applied = parts.store.as_ref().map_or(Lsn::ZERO, Store::applied);
+        parts.stream.as_ref().map(|stream| question(stream, applied))
+    }
+
     fn admits(&self, limit: &BacklogLimit, backlog_bytes: u64) -> bool {
         let copy = self.activity.lock().base_backup;
         // The rest of the copy must still fit, and the backlog once more, in the store.
@@ -165,14 +172,12 @@ impl Consumer for Node {
     }
 
     fn has_room_for_commits(&self) -> bool {
-        self.admits(&self.commit_limit, self.unapplied_bytes.load(Relaxed))
+        let has_memory = self.ask_stream(Stream::has_memory_for_commits).unwrap_or(true);
+        self.admits(&self.commit_limit, self.unapplied_bytes.load(Relaxed)) && has_memory
     }
 
     fn has_room_for_chunks(&self) -> bool {
-        let parts = self.parts.read();
-        let applied = parts.store.as_ref().map_or(Lsn::ZERO, Store::applied);
-        let backlog_bytes = parts.stream.as_ref().map_or(0, |stream| stream.spooled_backlog(applied));
-        drop(parts);
-        self.admits(&self.spool_limit, backlog_bytes)
+        let has_memory = self.ask_stream(Stream::has_memory_for_chunks).unwrap_or(true);
+        self.admits(&self.spool_limit, self.ask_stream(Stream::spooled_backlog).unwrap_or(0)) && has_memory
     }
 }

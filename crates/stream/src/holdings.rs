@@ -5,6 +5,7 @@ use freshet_net::peer::Holdings;
 use freshet_types::{Lsn, RecoveryPoint};
 
 use crate::Stream;
+use crate::spool_table::{Committed, SPOOL_MEMORY_BYTES, memory_cap};
 
 impl Stream {
     /// Where the bulk lane into this node must resume.
@@ -49,5 +50,21 @@ impl Stream {
         let table = self.spool_table();
         let whole = table.committed_after(applied).take_while(|committed| committed.is_whole());
         whole.skip(1).map(|committed| committed.spool.stored_bytes()).sum()
+    }
+
+    /// Whether the commit lane may list more spools behind `applied`. A commit takes a few bytes there, and a kilobyte here.
+    pub fn has_memory_for_commits(&self, applied: Lsn) -> bool {
+        let waiting = self.spool_table().committed_after(applied).len() as u64;
+        waiting * SPOOL_MEMORY_BYTES < 2 * memory_cap(self.0.options.memory_bytes)
+    }
+
+    /// The same for the bulk lane, which lengthens indexes, and lists as open the spools whose commits have yet to come. It
+    /// always may while nothing whole waits to be applied, or the applier would starve.
+    pub fn has_memory_for_chunks(&self, applied: Lsn) -> bool {
+        let table = self.spool_table();
+        let whole = table.committed_after(applied).take_while(|committed| committed.is_whole());
+        let whole_bytes: u64 = whole.skip(1).map(Committed::memory_bytes).sum();
+        let open_bytes = table.open.len() as u64 * SPOOL_MEMORY_BYTES;
+        whole_bytes == 0 || whole_bytes + open_bytes < 2 * memory_cap(self.0.options.memory_bytes)
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! Invariant: every transaction that committed after `floor` is listed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, vec_deque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,11 +20,16 @@ const GRACE: Duration = Duration::from_secs(60);
 /// The least that a spool counts for against the cap, which bounds their number.
 const SPOOL_BYTES_MIN: u64 = 64 << 10;
 /// What a spool takes of the memory beside its index, with its part of a checkpoint.
-const SPOOL_MEMORY_BYTES: u64 = 1 << 10;
+pub(crate) const SPOOL_MEMORY_BYTES: u64 = 1 << 10;
 /// Finished spools have this part of the node's memory,
 const MEMORY_SHARE: u64 = 16;
 /// or this much. Only a simulation's budget is small enough for that.
 const MEMORY_BYTES_MIN: u64 = 4_000_000;
+
+/// What finished spools may take. Twice as much is allowed for a reader that is behind.
+pub(crate) fn memory_cap(node_memory_bytes: u64) -> u64 {
+    (node_memory_bytes / MEMORY_SHARE).max(MEMORY_BYTES_MIN)
+}
 
 pub(crate) struct SpoolTable {
     /// The end of the commit log.
@@ -58,7 +63,7 @@ impl Committed {
         self.spool.stored_bytes().max(SPOOL_BYTES_MIN)
     }
 
-    fn memory_bytes(&self) -> u64 {
+    pub fn memory_bytes(&self) -> u64 {
         SPOOL_MEMORY_BYTES + self.spool.index_bytes()
     }
 }
@@ -125,7 +130,7 @@ impl SpoolTable {
         partial.map_or(self.received, |committed| Lsn(committed.at.0 - 1))
     }
 
-    pub fn committed_after(&self, lsn: Lsn) -> impl DoubleEndedIterator<Item = &Committed> {
+    pub fn committed_after(&self, lsn: Lsn) -> vec_deque::Iter<'_, Committed> {
         self.committed.range(self.committed.partition_point(|entry| entry.at <= lsn)..)
     }
 
@@ -141,7 +146,7 @@ impl SpoolTable {
     /// Drops the oldest finished spools, and then the oldest part of the next, down to `cap` bytes and to their share of the
     /// node's memory. A follower that is behind by more spools than twice that share could list is not waited for.
     pub fn retain(&mut self, cap: u64, node_memory_bytes: u64, needs: &Needs) {
-        let memory_cap = (node_memory_bytes / MEMORY_SHARE).max(MEMORY_BYTES_MIN);
+        let memory_cap = memory_cap(node_memory_bytes);
         let (mut bytes, mut memory) =
             (self.finished_bytes(), self.committed.iter().map(Committed::memory_bytes).sum::<u64>());
         while let Some(oldest) = self.committed.front() {

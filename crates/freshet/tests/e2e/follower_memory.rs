@@ -139,6 +139,30 @@ async fn retained_spools_fit_a_decoder() {
     watch.during(work).await;
 }
 
+/// Each takes a kilobyte, and the commit lane brings them far sooner than the bulk lane does their rows.
+#[tokio::test]
+async fn a_replica_that_is_behind_by_many_large_transactions_lists_only_those_that_fit() {
+    const FITTING: usize = 16_000;
+    let _turn = take_turn().await;
+    let primary = Node::primary(ALL_ARE_LARGE).await;
+    let decoder = Node::decoder(&primary, &["--memory", "2GB", "--retain", "50GB"]).await;
+    let mut replica = Node::replica(&[&decoder], LEAST_REPLICA).await;
+    sql(&primary.connect().await, "CREATE TABLE t (a text)").await;
+    replica.catch_up_with(&primary).await;
+    replica.kill();
+    for _ in 0..15 {
+        repeat(&primary, 32, &"BEGIN; INSERT INTO t VALUES (repeat('x', 1500)); COMMIT;".repeat(50)).await;
+        // So that no frame has many thousands.
+        decoder.catch_up_with(&primary).await;
+    }
+
+    replica.start();
+    let full = replica.wait_until("lists many", |status| status.open_transactions.len() > FITTING * 3 / 4).await;
+    let later = replica.wait_until("has gone on", |status| status.totals.chunks > full.totals.chunks + 200).await;
+    let listed = later.open_transactions.len();
+    assert!(listed < FITTING + 5000, "it lists {listed} of 24,000");
+}
+
 async fn write_the_widest_rows(primary: &Node, rows: i32) {
     let (job, mut file) = (primary.connect().await, vec![0_u8; 15_000_000]);
     rand::fill(&mut file[..]);

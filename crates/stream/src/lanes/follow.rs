@@ -14,6 +14,9 @@ use super::keep_listening;
 use super::pieces::Joiner;
 use crate::Stream;
 
+/// The commit lane asks for room again after this much, which may list a spool for every twenty bytes.
+const PORTION_BYTES: usize = 32 << 10;
+
 /// The follower's say in how fast the lanes run.
 pub trait Consumer: Send + Sync + 'static {
     /// The follower's own peer address.
@@ -49,17 +52,25 @@ impl Follower {
         let mut link = self.dial(address, request).await?;
         let receiving = async {
             loop {
-                while !self.consumer.has_room_for_commits() {
-                    sleep(PING_INTERVAL).await;
-                }
+                self.await_room().await;
                 let expect = |trace| self.stream.traces().expect(trace, address);
-                let frames = receive_frames(&mut link.receiver, held.lsn, expect).await?;
+                let mut frames = receive_frames(&mut link.receiver, held.lsn, expect).await?;
+                while let Some(count) = first_portion(&frames) {
+                    held = self.append(held, frames.drain(..count).collect())?;
+                    self.await_room().await;
+                }
                 held = self.append(held, frames)?;
             }
         };
         tokio::select! {
             ended = receiving => ended,
             ended = keep_listening(&mut link.sender) => ended,
+        }
+    }
+
+    async fn await_room(&self) {
+        while !self.consumer.has_room_for_commits() {
+            sleep(PING_INTERVAL).await;
         }
     }
 
@@ -107,6 +118,15 @@ impl Follower {
         self.stream.release();
         Ok(self.stream.tip_at(end))
     }
+}
+
+/// How many of the frames make a portion, if that leaves any.
+fn first_portion(frames: &[Frame]) -> Option<usize> {
+    let mut bytes = 0;
+    frames.iter().position(|frame| {
+        bytes += frame.payload.len();
+        bytes - frame.payload.len() >= PORTION_BYTES
+    })
 }
 
 /// Waits for a log to go on from `held`, and returns all of it that has arrived: nothing, if that was a ping.
