@@ -8,7 +8,7 @@
   it writes, while a stager held three copies of the next row. The allocator kept freed copies for half a second.
 - **Fix:** The engine stores a value of over 260 kB [in pieces](../crates/store/src/engine/rocks/pieces.rs) of 64 kB, and its cursors put them
   together. So flushes and compactions hold no wide row. What is left is one copy on the bulk lane, two in the one stager that has the turn, and one in the
-  vacuum's cursor. Replicas and decoders now free blocks of 2 MB at once, as voters do.
+  vacuum's cursor. Decoders, and replicas with less than the default budget, now free blocks of 2 MB at once, as voters do.
 - **What was tried:** Staging wide chunks one at a time was enough only for rows of 5 MB. RocksDB's blob files gave up to 183 MiB, and neither the scrub
   nor the sizes that the vacuum goes by would cover them.
 - **Test:** `the_widest_rows_fit_a_replica` in `crates/freshet/tests/e2e/follower_memory.rs`. In `crates/store/src/engine/tests.rs`, three tests hold wide values

@@ -2,7 +2,7 @@
 //! be well formed.
 
 use freshet_postgres::translate::pgoutput::{Message, Parser, data_row};
-use freshet_postgres::translate::schema::{Attribute, TableSchema, WholeAttribute};
+use freshet_postgres::translate::schema::{Attribute, TableSchema};
 use freshet_postgres::translate::{
     Catalog, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Transcoder, Translator, XactStatuses,
 };
@@ -51,8 +51,12 @@ fn samples() -> Vec<Vec<u8>> {
 }
 
 fn translate(input: &[u8]) {
-    let column = |((number, name), type_oid): ((u16, char), u32)| {
-        Attribute::from(WholeAttribute { number, name: name.into(), type_oid, type_modifier: -1, ..Default::default() })
+    let column = |((number, name), type_oid): ((u16, char), u32)| Attribute {
+        number,
+        name: name.into(),
+        type_oid,
+        type_modifier: -1,
+        ..Default::default()
     };
     let (columns, file) = (Vec::from_iter((1..).zip('a'..).zip(TYPES).map(column)).into(), Some(1));
     let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 4, key: vec![1], ..TableSchema::default() };

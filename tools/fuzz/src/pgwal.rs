@@ -5,7 +5,7 @@ use bytes::Bytes;
 use freshet_pgwal::pages::{PAGE_BYTES, Pages};
 use freshet_pgwal::tuple::Shape;
 use freshet_pgwal::{Version, toast, value};
-use freshet_postgres::translate::schema::{Attribute, Storage, TableSchema, WholeAttribute};
+use freshet_postgres::translate::schema::{Attribute, Storage, TableSchema};
 use freshet_postgres::translate::{
     Catalog, Moment, Replicated, Rows, Sequencer, SourceSnapshot, Translator, WalFormat, WalLane, WalReader,
 };
@@ -98,9 +98,7 @@ fn read(input: &[u8]) {
 }
 
 fn translate(wal: &[u8]) {
-    let column = |(number, type_oid)| {
-        Attribute::from(WholeAttribute { number, type_oid, type_modifier: -1, ..Default::default() })
-    };
+    let column = |(number, type_oid)| Attribute { number, type_oid, type_modifier: -1, ..Default::default() };
     let shapes = [4, -1, -1, -1, -1].map(|bytes| Shape { bytes, alignment: 4 }).into();
     let schema = TableSchema {
         file: Some(FILE[2]),

@@ -8,6 +8,9 @@ use freshet_net::status::Role;
 use crate::node::{Node, NodeArgs, at_least, peer_address, process};
 use crate::postgres::{self, PostgresArgs};
 
+/// Behind PostgreSQL, less has no room for the 20 MB of freed blocks that the allocator may keep.
+const ROOMY_MEMORY: ByteSize = ByteSize::mb(128);
+
 const EXAMPLES: &str = "\
 Examples:
   freshet decoder --data d1 --source 127.0.0.1:7500 --peer-listen 127.0.0.1:7511 --http 127.0.0.1:7611
@@ -45,6 +48,12 @@ pub struct Args {
 
     #[command(flatten)]
     postgres: PostgresArgs,
+}
+
+impl Args {
+    pub fn is_cramped(&self) -> bool {
+        postgres::is_url(&self.source) && self.memory < ROOMY_MEMORY
+    }
 }
 
 /// A URL is parsed later, since a complaint from here would repeat its password.

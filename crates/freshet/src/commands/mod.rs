@@ -53,6 +53,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether its budget has no room for what the allocator keeps.
+    pub fn is_cramped(&self) -> bool {
+        matches!(self, Command::Decoder(args) if args.is_cramped())
+    }
+
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Primary(args) => run_node(primary::run(args))?,

@@ -9,6 +9,9 @@ use freshet_replica::{Apply, Replica, ReplicaOptions};
 use crate::machine;
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address, process};
 
+/// This much has room for the huge blocks that the allocator keeps, and which reports then use again.
+const ROOMY_MEMORY: ByteSize = ByteSize::mb(512);
+
 const EXAMPLES: &str = "\
 Examples:
   freshet replica --data r1 --upstream 127.0.0.1:7511,127.0.0.1:7512 \\
@@ -52,7 +55,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    process::free_huge_blocks_at_once();
+    if args.memory < ROOMY_MEMORY {
+        process::free_huge_blocks_at_once();
+    }
     let query_memory = args.query_memory.unwrap_or_else(|| machine::query_memory(1));
     let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;

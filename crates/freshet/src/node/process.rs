@@ -1,11 +1,15 @@
 //! How a node's process gives memory back, and how it ends.
 
-use std::{hint, panic, process, thread};
+use std::os::unix::process::CommandExt;
+use std::{env, hint, panic, process, thread};
 
 use tikv_jemalloc_ctl::background_thread;
 
 /// From this size on, by `.cargo/config.toml`, the allocator serves blocks from an arena of their own.
 const HUGE_BYTES: usize = 2 << 20;
+
+const ALLOCATOR_SETTINGS: &str = "MALLOC_CONF";
+const DECAY: &str = "dirty_decay_ms";
 
 /// A panic on one of these costs a client its connection or its query, and nothing more.
 const EXPENDABLE_THREADS: [&str; 2] = ["session", "report"];
@@ -19,6 +23,23 @@ pub fn free_huge_blocks_at_once() {
             tracing::warn!("freed memory may stay resident while the node is idle: {cause}");
         }
     }
+}
+
+/// The same for blocks of every size, which is slower. Safe code can tell the allocator so only as a process starts, so this
+/// starts the program again in its place. It returns if that has been done, or cannot be.
+pub fn free_all_blocks_at_once() {
+    let given = env::var(ALLOCATOR_SETTINGS).unwrap_or_default();
+    if given.contains(DECAY) {
+        return;
+    }
+    let settings = if given.is_empty() { format!("{DECAY}:0") } else { format!("{given},{DECAY}:0") };
+    let mut words = env::args_os();
+    let again = |program| {
+        let name = words.next().unwrap_or_default();
+        process::Command::new(program).arg0(name).args(words).env(ALLOCATOR_SETTINGS, settings).exec()
+    };
+    let cause = env::current_exe().map_or_else(|cause| cause, again);
+    tracing::warn!("freed memory will stay resident for a moment; set {ALLOCATOR_SETTINGS}={DECAY}:0: {cause}");
 }
 
 /// Any other thread is part of the log or the store. A node without it would look alive and do

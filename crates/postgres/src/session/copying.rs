@@ -126,7 +126,7 @@ async fn copy_tables(
                 info!(tables = tables.len(), bytes, at = %start, "copying from the source");
                 progress.total_bytes = bytes;
             }
-            Copied::Rows(run) => drop(log.add_run(xid, run)),
+            Copied::Rows(run) => log.add_run(xid, run),
             Copied::Piece(bytes) => progress.copied_bytes += bytes,
             Copied::Failed(oid, failure) => {
                 let table = tables.get_mut(&oid).expect("only these are read");
@@ -154,8 +154,7 @@ async fn copy_tables(
     catalog.mirror_pages.clear();
     *log.overrides_mut() = overrides;
     log.mark_change();
-    let swap = log.catalog_changes();
-    log.add_changes(xid, &swap);
+    log.catalog_changes().into_iter().for_each(|run| log.add_run(xid, run));
     settings.inspect(|settings| log.add_settings(xid, settings));
     log.commit(xid);
     log.restart_at(start);

@@ -15,6 +15,8 @@ use crate::{Interruption, Result};
 
 /// Those that are waiting share one sync.
 pub(crate) const DELIVERIES_QUEUED_MAX: usize = 64;
+/// A frame that is larger, and larger than its share, is durable before the translator goes on to the next wide row.
+const NARROW_FRAME_BYTES_MAX: usize = 2 << 20;
 const RUNNING_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Delivery {
@@ -56,12 +58,17 @@ impl Outlet {
         }
         let batch = log.finish_frame();
         self.position_limit.cover(&mut self.sql, batch.frame.end).await?;
+        let is_wide = batch.frame.payload.len() > self.memory_bytes.max(NARROW_FRAME_BYTES_MAX);
         let bytes = batch.frame.payload.len() + batch.catalog.as_ref().map_or(0, Catalog::rough_bytes);
         let bytes = bytes.min(self.memory_bytes) as u32;
         let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
+        sent.map_err(|_| stopping())?;
+        if is_wide {
+            drop(self.memory.acquire().await);
+        }
         self.sent_at = Instant::now();
-        sent.map_err(|_| stopping())
+        Ok(())
     }
 
     pub async fn send_unless_empty(&mut self, log: &mut Sequencer) -> Result<()> {

@@ -13,7 +13,7 @@ use super::wire::{HANG_UP_IF_UNREAD, SAVEPOINT};
 use super::{Connection, array, conversion};
 use crate::translate::pgoutput::{Oid, SourceXid};
 use crate::translate::protections::KeptOff;
-use crate::translate::schema::{Attribute, MISSING_BYTES_MAX, Obstacle, TableSchema};
+use crate::translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use crate::translate::{NAMING_OBJECTS, SourceType};
 use crate::{ColumnName, Result, Selection, Source};
 
@@ -101,10 +101,7 @@ pub(super) async fn schemas_since(
     let take = |row| match row {
         Described::Digest(oid, digest) => drop(digests.insert(oid, digest)),
         Described::Type(oid, within, parts) => drop(types.insert(oid, (within, parts))),
-        Described::Table(mut schema) => {
-            Arc::make_mut(&mut schema.columns).shrink_to_fit();
-            schemas.push(*schema);
-        }
+        Described::Table(schema) => schemas.push(*schema),
     };
     sql.ask_rows(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await?;
     schemas.sort_by_key(|schema| schema.oid);
@@ -112,14 +109,14 @@ pub(super) async fn schemas_since(
         conversion::convert(sql, &mut schemas).await?;
     }
     for schema in &mut schemas {
-        for column in schema.all_columns_mut() {
+        schema.edit_all_columns(|column| {
             (column.types, column.type_parts) = types.get(&column.type_oid).cloned().unwrap_or_default();
-        }
+        });
         if schema.storage.is_some() && schema.obstacle.is_none() {
             schema.obstacle = unreadable_column(schema);
         }
         schema.set_aside_if_too_large();
-        schema.all_columns_mut().for_each(Attribute::share);
+        schema.columns.put_away();
     }
     Ok((digests, schemas))
 }

@@ -22,7 +22,7 @@ pub(super) async fn is_needed(sql: &mut Connection) -> Result<bool> {
 pub(super) async fn convert(sql: &mut Connection, schemas: &mut [TableSchema]) -> Result<()> {
     let mut all = BTreeSet::new();
     for schema in &mut *schemas {
-        all.extend(schema.all_columns_mut().filter_map(|column| column.missing.clone()));
+        schema.edit_all_columns(|column| all.extend(column.missing.clone()));
         all.extend(schema.computed.iter().filter_map(|(_, sql)| sql.clone()));
     }
     let (all, mut converted) = (Vec::from_iter(all), BTreeMap::<&String, Option<String>>::new());
@@ -33,9 +33,8 @@ pub(super) async fn convert(sql: &mut Connection, schemas: &mut [TableSchema]) -
     }
     let text_of = |hex: &String| converted.get(hex).cloned().flatten();
     for schema in schemas {
-        for missing in schema.all_columns_mut().filter(|it| it.missing.is_some()).flat_map(|it| &mut it.missing) {
-            *missing = text_of(missing).unwrap_or_else(|| "?".repeat(MISSING_BYTES_MAX + 1));
-        }
+        let converted = |hex: &String| text_of(hex).unwrap_or_else(|| "?".repeat(MISSING_BYTES_MAX + 1));
+        schema.edit_all_columns(|column| column.missing = column.missing.as_ref().map(converted));
         schema.computed.iter_mut().for_each(|(_, sql)| *sql = sql.as_ref().and_then(text_of));
     }
     Ok(())

@@ -2,13 +2,16 @@
 //!
 //! The translator asks the source one question about all the savepoints in a batch. If a batch were one read, a job
 //! could pass only a read's worth of rows in each round trip. So batches grow as the answers get slower.
+//!
+//! After a message that is larger than all that may wait, nothing is read until the translator has done with it.
 
 use std::mem::take;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::mpsc;
+use futures::future::OptionFuture;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Connection;
 use super::presence::Presence;
@@ -16,6 +19,8 @@ use crate::Result;
 
 /// Of the messages that the translator has not taken. One read more may hold the largest row twice over.
 const WAITING_BYTES_MAX: usize = 4 << 20;
+/// Beyond any message of the physical WAL, whose reader may keep one until the next has come.
+const WIDE_BYTES_MIN: usize = 2 << 20;
 
 pub(crate) struct Gatherer {
     batches: mpsc::Sender<Vec<Bytes>>,
@@ -25,21 +30,41 @@ pub(crate) struct Gatherer {
     gathered_bytes: usize,
     waiting_bytes_max: usize,
     pub presence: Arc<Presence>,
+    /// It ends when that message is dropped.
+    wide: Option<oneshot::Receiver<()>>,
+}
+
+struct Watched {
+    message: Bytes,
+    _held: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
 }
 
 impl Gatherer {
     pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
         let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
-        let (queued_bytes, gathered, gathered_bytes, presence) = Default::default();
-        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, presence }, arrived)
+        let (queued_bytes, gathered, gathered_bytes, presence, wide) = Default::default();
+        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, presence, wide }, arrived)
     }
 
     pub fn is_full(&self) -> bool {
-        self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max
+        self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max || self.wide.is_some()
+    }
+
+    fn watch(&mut self, message: Bytes) -> Bytes {
+        let (_held, dropped) = oneshot::channel();
+        self.wide = Some(dropped);
+        Bytes::from_owner(Watched { message, _held })
     }
 
     /// Reads once, or hands over a batch. Loses nothing if it is cancelled. Breaks where the sender has stopped.
     pub(super) async fn step(&mut self, connection: &mut Connection) -> Result<ControlFlow<()>> {
+        let is_full = self.is_full();
         let mut next = tokio::select! {
             biased;
             room = self.batches.reserve(), if self.queued_bytes + self.gathered_bytes > 0 => {
@@ -51,13 +76,19 @@ impl Gatherer {
                 }
                 return Ok(ControlFlow::Continue(()));
             }
-            message = connection.receive(), if !self.is_full() => Some(message?),
+            Some(_) = OptionFuture::from(self.wide.as_mut()) => {
+                self.wide = None;
+                return Ok(ControlFlow::Continue(()));
+            }
+            message = connection.receive(), if !is_full => Some(message?),
         };
         while let Some((tag, body)) = next {
             match tag {
                 b'd' => {
                     self.gathered_bytes += size_of::<Bytes>() + body.len();
-                    self.gathered.push(body);
+                    let message =
+                        if body.len() > self.waiting_bytes_max.max(WIDE_BYTES_MIN) { self.watch(body) } else { body };
+                    self.gathered.push(message);
                 }
                 b'c' | b'C' => return Ok(ControlFlow::Break(())),
                 _ => {}

@@ -109,9 +109,7 @@ impl Catalog {
     /// What one more version of it takes, as it is cloned and written.
     pub fn rough_bytes(&self) -> usize {
         const TABLE_BYTES: usize = 1024;
-        const COLUMN_BYTES: usize = 64;
-        let columns = self.tables.values().flat_map(|table| table.schema.columns.iter());
-        self.tables.len() * TABLE_BYTES + columns.map(|it| COLUMN_BYTES * (1 + it.type_parts.len())).sum::<usize>()
+        self.tables.values().map(|table| TABLE_BYTES + table.schema.columns.packed_bytes()).sum()
     }
 
     pub fn protections(&self) -> Protections {
@@ -177,6 +175,11 @@ impl Replicated {
         }
     }
 
+    pub fn put_away_columns(&mut self) {
+        let earlier = self.transition.as_mut().and_then(|transition| transition.from.as_mut());
+        earlier.into_iter().chain([&mut self.schema]).for_each(|schema| schema.columns.put_away());
+    }
+
     /// The name under which replicas know its rows. It changes only when a transition ends.
     pub fn held_name(&self) -> Option<String> {
         self.transition.as_ref().map_or(Some(&self.schema), |it| it.from.as_ref()).map(TableSchema::name)
@@ -195,7 +198,7 @@ impl Replicated {
 
     /// As replicas have it, but for its children.
     pub fn table(&self) -> Table {
-        let (schema, mut previous) = (&self.schema, 0);
+        let (schema, mut previous) = (&self.schema.clone(), 0);
         let computed = schema.computed.iter().map(|(column, sql)| {
             let is_computable = schema.computable().any(|(it, _)| it.number == column.number);
             let sql = sql.as_ref().map(|sql| format!("{sql}{}", if is_computable { "" } else { UNSUPPORTED }));

@@ -167,10 +167,7 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use super::*;
-    use crate::translate::schema::WholeAttribute;
 
     const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -182,23 +179,22 @@ mod tests {
             change(all.last_mut().unwrap());
         };
         for name in NAMES.into_iter().filter(|name| schema.columns.iter().all(|column| column.name != *name)) {
-            let column = |number| WholeAttribute { number, name: name.into(), altered_by, ..Default::default() }.into();
+            let column = |number| Attribute { number, name: name.into(), altered_by, ..Default::default() };
             alter(&|schema| {
                 schema.columns_numbered += 1;
-                Arc::make_mut(&mut schema.columns).push(column(schema.columns_numbered));
+                schema.columns.edit(|all| all.push(column(schema.columns_numbered)));
             });
             for index in 1..schema.columns.len() {
-                alter(&|schema| Arc::make_mut(&mut schema.columns)[index] = column(schema.columns[index].number));
+                alter(&|schema| schema.columns.edit(|all| all[index] = column(all[index].number)));
             }
         }
-        (1..schema.columns.len())
-            .for_each(|index| alter(&|schema| drop(Arc::make_mut(&mut schema.columns).remove(index))));
+        (1..schema.columns.len()).for_each(|index| alter(&|schema| schema.columns.edit(|all| drop(all.remove(index)))));
         all
     }
 
     #[test]
     fn whatever_was_done_between_two_schemas_a_proved_guess_is_right() {
-        let column = |number, name: &str| WholeAttribute { number, name: name.into(), ..Default::default() }.into();
+        let column = |number, name: &str| Attribute { number, name: name.into(), ..Default::default() };
         let columns = vec![column(1, "id"), column(2, "a"), column(3, "b")];
         let mut histories = vec![vec![TableSchema {
             columns: columns.into(),

@@ -11,6 +11,7 @@ mod catalog;
 pub mod catalog_patch;
 pub mod choices;
 mod codec;
+mod columns;
 pub mod failover;
 mod jobs;
 mod layout;
@@ -536,11 +537,11 @@ impl Translator {
                 TableEvent::Spoiled(_, reason) => tables.recopy(log, oid, reason.clone()),
             }
         }
-        for change in log.catalog_changes() {
+        for run in log.catalog_changes() {
             if transaction.pending.len() >= RUN_BYTES {
                 transaction.place(log, races);
             }
-            transaction.pending.extend(change);
+            transaction.pending.extend(sequencer::unpack(&run));
         }
     }
 }

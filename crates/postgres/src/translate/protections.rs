@@ -23,12 +23,14 @@ pub struct KeptOff(pub BTreeMap<(Oid, ColumnNumber), String>);
 
 impl KeptOff {
     pub fn among<'a>(tables: impl Iterator<Item = &'a TableSchema>) -> KeptOff {
-        let columns = tables.flat_map(|table| {
-            let columns = table.columns.iter().chain(table.computed.iter().map(|(column, _)| column));
+        let mut kept_off = KeptOff::default();
+        for table in tables {
+            let sent = table.columns.has_excluded().then(|| table.columns.clone());
+            let columns = sent.iter().flat_map(|it| it.iter()).chain(table.computed.iter().map(|(column, _)| column));
             let excluded = columns.filter(|column| column.is_excluded);
-            excluded.map(|column| ((table.oid, column.number), column.name.clone()))
-        });
-        KeptOff(columns.collect())
+            kept_off.0.extend(excluded.map(|column| ((table.oid, column.number), column.name.clone())));
+        }
+        kept_off
     }
 }
 

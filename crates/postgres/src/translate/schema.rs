@@ -4,9 +4,8 @@
 //! undone again: they hold the ids of the transactions that wrote its catalog rows. The exception is a child that
 //! came and went, which [the poller](crate::source::poller) learns of otherwise.
 
-use std::sync::Arc;
-
-pub use super::attribute::{Attribute, ColumnNumber, WholeAttribute};
+pub use super::attribute::{Attribute, ColumnNumber};
+pub use super::columns::Columns;
 use super::types::{enum_of, loses_modifier};
 use freshet_pgwal::tuple::Shape;
 use freshet_types::change::ROW_BYTES_MAX;
@@ -18,7 +17,7 @@ use super::pgoutput::{Oid, SourceXid};
 /// A table's definition holds its missing values, and must fit in one row even with 1,600 columns.
 pub const MISSING_BYTES_MAX: usize = 8 << 10;
 
-/// As `types.sql` begins the name of that one of the [parts](WholeAttribute::type_parts).
+/// As `types.sql` begins the name of that one of the [parts](Attribute::type_parts).
 pub(super) const MONEY_PART: &str = "money in ";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +30,8 @@ pub struct TableSchema {
     pub schema_altered_by: SourceXid,
     /// Changes when the rows are rewritten or truncated. A partitioned table has no rows of its own, and no file.
     pub file: Option<u32>,
-    /// Those that the stream sends, in order. They are most of a large catalog, so all clones of a schema share them.
-    pub columns: Arc<Vec<Attribute>>,
+    /// Those that the stream sends, in order.
+    pub columns: Columns,
     /// The generated ones that it does not send, each with its expression, if that can be read.
     pub computed: Vec<(Attribute, Option<String>)>,
     /// How many it has ever had.
@@ -90,12 +89,12 @@ impl TableSchema {
 
     /// The `lc_monetary` in which its values are printed, if it has any that depend on that.
     pub fn money_locale(&self) -> Option<&str> {
-        let mut parts = self.columns.iter().flat_map(|column| column.type_parts.iter());
-        parts.find_map(|(name, _)| name.strip_prefix(MONEY_PART))
+        self.columns.type_parts().find_map(|(name, _)| name.strip_prefix(MONEY_PART))
     }
 
-    pub fn all_columns_mut(&mut self) -> impl Iterator<Item = &mut Attribute> {
-        Arc::make_mut(&mut self.columns).iter_mut().chain(self.computed.iter_mut().map(|(column, _)| column))
+    pub fn edit_all_columns(&mut self, mut change: impl FnMut(&mut Attribute)) {
+        self.columns.edit(|columns| columns.iter_mut().for_each(&mut change));
+        self.computed.iter_mut().for_each(|(column, _)| change(column));
     }
 
     /// The generated columns that replicas compute, each with its expression. They refuse the others.
@@ -134,9 +133,7 @@ impl TableSchema {
             return;
         }
         self.computed.iter_mut().for_each(|(_, sql)| *sql = None);
-        for column in self.all_columns_mut() {
-            (column.types, column.type_parts) = Default::default();
-        }
+        self.edit_all_columns(|column| (column.types, column.type_parts) = Default::default());
         self.obstacle.get_or_insert_with(|| Obstacle {
             reason: format!(
                 "its definition, with the labels of each column's enum, takes over {} MB",

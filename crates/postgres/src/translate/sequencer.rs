@@ -21,13 +21,16 @@ use freshet_types::{
     TableId, Timestamp, Xid,
 };
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Replicated};
 use super::catalog_patch::EncodedCatalog;
+use super::columns::Columns;
 use super::lineage::{Landmark, Lineage};
 use super::pgoutput::SourceXid;
 use super::protections::Protections;
 
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
+/// Each takes about 200 bytes until it is put away.
+const UNPACKED_COLUMNS_MAX: usize = 8 << 10;
 /// A frame is closed at this size, whatever else is waiting.
 const FRAME_BYTES: usize = 1 << 20;
 
@@ -57,6 +60,8 @@ pub struct Sequencer {
     source_position: SourcePosition,
     catalog: Catalog,
     catalog_version: u64,
+    /// [`Columns::unpacked_so_far`], when the catalog's were last put away.
+    columns_put_away: usize,
     /// Since the last frame.
     is_catalog_changed: bool,
     /// The catalog before the changes that replicas have yet to be told of, if there are any.
@@ -82,6 +87,7 @@ impl Sequencer {
             sent_catalog: EncodedCatalog::of(&catalog),
             catalog,
             catalog_version: 0,
+            columns_put_away: 0,
             is_catalog_changed: false,
             told: None,
             are_overrides_untold: false,
@@ -178,6 +184,14 @@ impl Sequencer {
         &mut self.catalog
     }
 
+    /// Call this now and then, and it keeps few of the catalog's columns unpacked.
+    pub fn put_away_columns(&mut self) {
+        if Columns::unpacked_so_far().wrapping_sub(self.columns_put_away) > UNPACKED_COLUMNS_MAX {
+            self.columns_put_away = Columns::unpacked_so_far();
+            self.catalog.tables.values_mut().for_each(Replicated::put_away_columns);
+        }
+    }
+
     pub fn overrides_mut(&mut self) -> &mut Overrides {
         self.are_overrides_untold = true;
         &mut self.catalog_mut().overrides
@@ -201,12 +215,13 @@ impl Sequencer {
     }
 
     /// The changes that bring the replicas' catalog up to ours. They must be committed together, in this frame.
-    pub fn catalog_changes(&mut self) -> Vec<Vec<u8>> {
+    /// Each is packed as it is made, since there may be one for every table.
+    pub fn catalog_changes(&mut self) -> Vec<Run> {
         let Some(told) = self.told.take() else { return Vec::new() };
         let change = |op, name: &str, row: &[u8]| {
             let mut bytes = Vec::new();
             Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row }.encode(&mut bytes);
-            bytes
+            pack(&bytes)
         };
         let mut tables = Vec::new();
         self.catalog.compare_definitions(&told, |name, table| {
@@ -219,12 +234,9 @@ impl Sequencer {
         let protections = (self.catalog.origin, self.catalog.protections());
         let are_new = self.told_protections.as_ref() != Some(&protections);
         let protections = are_new.then(|| self.told_protections.insert(protections).1.to_change());
+        let others = overrides.into_iter().chain(protections).chain(self.untold_mark.take().map(Mirror::mark));
+        tables.extend(others.map(|changes| pack(&changes)));
         tables
-            .into_iter()
-            .chain(overrides)
-            .chain(protections)
-            .chain(self.untold_mark.take().map(Mirror::mark))
-            .collect()
     }
 
     #[inline]
@@ -232,8 +244,18 @@ impl Sequencer {
         if self.told.is_none() {
             return;
         }
-        let changes = self.catalog_changes();
-        self.commit_changes(&changes);
+        let runs = self.catalog_changes();
+        self.commit_runs(runs);
+    }
+
+    /// As [`Sequencer::commit_changes`], for those that have been packed.
+    pub fn commit_runs(&mut self, runs: Vec<Run>) {
+        if runs.iter().map(|run| run.length as usize).sum::<usize>() <= SMALL_COMMIT_BYTES_MAX {
+            return self.commit_changes(&Vec::from_iter(runs.iter().map(unpack)));
+        }
+        let xid = self.begin();
+        runs.into_iter().for_each(|run| self.add_run(xid, run));
+        self.commit(xid);
     }
 
     /// As one transaction, which is small if it can be.
@@ -285,19 +307,21 @@ impl Sequencer {
         self.open[&xid].checksum != Progress::none(xid).checksum
     }
 
-    /// Returns the run's position, and the checksum of what survives before it.
-    pub fn add_run(&mut self, xid: Xid, run: Run) -> Progress {
-        let before = self.open[&xid].checksum;
-        let checksum = before + run.checksum;
-        let start = self.append(Record::Changes { xid, run });
+    /// The position of a run that is added next, and the checksum of what survives before it.
+    pub fn next_run(&self, xid: Xid) -> Progress {
+        Progress { through: self.next, checksum: self.open[&xid].checksum }
+    }
+
+    pub fn add_run(&mut self, xid: Xid, run: Run) {
+        let checksum = self.open[&xid].checksum + run.checksum;
+        self.append(Record::Changes { xid, run });
         self.open.insert(xid, Progress { through: self.next, checksum });
-        Progress { through: start, checksum: before }
     }
 
     /// Each of `changes` becomes a run.
     pub fn add_changes(&mut self, xid: Xid, changes: &[Vec<u8>]) {
         for changes in changes {
-            self.add_run(xid, Run::pack(changes).expect("the changes were encoded here"));
+            self.add_run(xid, pack(changes));
         }
     }
 
@@ -338,6 +362,7 @@ impl Sequencer {
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
     pub fn finish_frame(&mut self) -> Batch {
         self.commit_catalog();
+        self.put_away_columns();
         let patch = if self.is_catalog_changed { self.sent_catalog.update(&self.catalog) } else { Vec::new() };
         self.commit_small(self.source_position.to_changes(&patch));
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish_in_memory();
@@ -350,6 +375,14 @@ impl Sequencer {
         self.frame.place(&located);
         replace(&mut self.next, located.end())
     }
+}
+
+pub(super) fn pack(changes: &[u8]) -> Run {
+    Run::pack(changes).expect("the changes were encoded here")
+}
+
+pub(super) fn unpack(run: &Run) -> Vec<u8> {
+    run.unpack().expect("it was packed here")
 }
 
 fn digest(changes: &[Vec<u8>]) -> u64 {

@@ -32,7 +32,7 @@ use super::pgoutput::Oid;
 use super::proof;
 use super::readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange};
 use super::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
-use super::sequencer::Sequencer;
+use super::sequencer::{Sequencer, pack};
 use super::transaction::Transaction;
 use super::types::enum_of;
 
@@ -146,6 +146,7 @@ impl Tables {
             } else if is_mislabeled {
                 self.recopy(log, oid, "labels of an enum may have swapped their names during the last copy".into());
             }
+            log.put_away_columns();
         }
     }
 
@@ -384,8 +385,9 @@ impl Tables {
             table_mut(log, oid).written_parts = written_parts.unwrap_or_default();
         }
         self.unwritten.insert(oid);
-        let changes = [log.catalog_changes(), vec![copy::begin(id, xid)]].concat();
-        log.commit_changes(&changes);
+        let mut runs = log.catalog_changes();
+        runs.push(pack(&copy::begin(id, xid)));
+        log.commit_runs(runs);
         Some(id)
     }
 
@@ -399,7 +401,7 @@ impl Tables {
         let table = table_mut(log, oid);
         table.rows = Rows::Current;
         info!("table {} has been copied", table.schema.name());
-        let end = Run::pack(&copy::end(table.id)).expect("the change was encoded here");
+        let end = pack(&copy::end(table.id));
         log.add_run(xid, end);
         log.commit(xid);
         log.commit_catalog();

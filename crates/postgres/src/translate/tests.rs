@@ -6,7 +6,7 @@ use freshet_types::change::positioned;
 use freshet_types::{Checksum, Record, SourcePosition, TableId, Value, Xid, row};
 
 use super::pgoutput::Parser;
-use super::schema::{Attribute, TableSchema, WholeAttribute};
+use super::schema::{Attribute, TableSchema};
 use super::*;
 
 const TABLE: Oid = 7;
@@ -37,14 +37,12 @@ struct Story {
 
 impl Story {
     fn new() -> Story {
-        let column = |number, name: &str, type_oid| {
-            Attribute::from(WholeAttribute {
-                number,
-                name: name.into(),
-                type_oid,
-                type_modifier: -1,
-                ..Default::default()
-            })
+        let column = |number, name: &str, type_oid| Attribute {
+            number,
+            name: name.into(),
+            type_oid,
+            type_modifier: -1,
+            ..Default::default()
         };
         let (columns, file) = (vec![column(1, "id", 23), column(2, "note", 25)].into(), Some(1));
         let schema = TableSchema { oid: TABLE, file, columns, columns_numbered: 2, key: vec![1], ..Default::default() };

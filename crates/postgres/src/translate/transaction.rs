@@ -18,14 +18,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use freshet_types::{Checksum, Lsn, Run, TableId, Xid};
+use freshet_types::{Checksum, Lsn, TableId, Xid};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
 use super::ranges::{Ranges, Start};
 use super::relation::{Relation, RowReader};
-use super::sequencer::Sequencer;
+use super::sequencer::{Sequencer, pack};
 use super::spill::{Spill, Spilled};
 use super::type_parts::TypeUse;
 use crate::Result;
@@ -323,7 +323,7 @@ impl Transaction {
         let xid = *self.xid.get_or_insert_with(|| log.begin());
         races.note_deletes(self.id, &self.pending);
         races.note_inserts(self.id, xid, &self.pending);
-        let mut before = log.add_run(xid, Run::pack(&self.pending).expect("the changes were encoded here"));
+        let (run, mut before) = (pack(&self.pending), log.next_run(xid));
 
         let placed = self.ranges.recent.iter().rposition(|range| matches!(range.start, Start::Placed(_)));
         let mut summed = 0;
@@ -333,7 +333,9 @@ impl Transaction {
             before.through = before.through + (offset - summed) as u64;
             (range.start, summed) = (Start::Placed(before), offset);
         }
+        // First, or a wide row would be here three times.
         self.pending = Vec::new();
+        log.add_run(xid, run);
     }
 
     pub fn has_changes(&self, log: &Sequencer) -> bool {

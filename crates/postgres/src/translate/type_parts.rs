@@ -1,7 +1,7 @@
 //! Whether a value was read right, if its type was being altered at about the time when it was written.
 //!
 //! The source prints a value as its type then was: an enum's label under the name that it had at that moment, a composite
-//! with the fields that it had. The catalog shows those [parts](super::schema::WholeAttribute::type_parts) only before and after, and a
+//! with the fields that it had. The catalog shows those [parts](super::schema::Attribute::type_parts) only before and after, and a
 //! part that has been written in between may have been anything meanwhile. So each table remembers when its parts
 //! were written, each transaction remembers which it has used, and its commit compares the two.
 //!

@@ -266,10 +266,36 @@ async fn a_decoder_fits_behind_a_quarter_of_a_million_columns() {
 async fn a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns() {
     let _turn = take_turn().await;
     let trio = with_a_quarter_of_a_million_columns("64MB").await;
-    expect_failure("many-columns-overrun-decoder-memory", Shows::Sometimes, async {
-        assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
-    })
-    .await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
+}
+
+async fn with_columns_that_all_differ() -> Trio {
+    let postgres = source_with("").await;
+    let source = postgres.connect().await;
+    for table in 0..120 {
+        let columns: String = (0..1500).map(|n| format!(", measure_{table}_{n} int")).collect();
+        sql(&source, &format!("CREATE TABLE t{table} (id int PRIMARY KEY {columns})")).await;
+    }
+    follow(postgres, &with_memory(PGOUTPUT, "64MB")).await
+}
+
+#[tokio::test]
+async fn a_decoder_fits_its_least_budget_behind_columns_that_all_differ_and_after_a_restart() {
+    let _turn = take_turn().await;
+    let mut trio = with_columns_that_all_differ().await;
+    assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
+    trio.decoder.restart().await;
+    trio.run("ALTER TABLE t7 ADD extra int DEFAULT 5; INSERT INTO t7 (id, measure_7_9) VALUES (1, 9)").await;
+    assert_fits(&trio.decoder, wait_for_answer(&trio.replica, "SELECT measure_7_9 + extra FROM t7", "14")).await;
+}
+
+#[tokio::test]
+async fn a_decoder_fits_its_least_budget_while_all_those_columns_are_written() {
+    let _turn = take_turn().await;
+    let trio = with_columns_that_all_differ().await;
+    trio.run(&String::from_iter((0..120).map(|table| format!("INSERT INTO t{table} VALUES (1);")))).await;
+    trio.catch_up(&trio.replica).await;
+    expect_failure("many-columns-overrun-decoder-memory", Shows::Always, assert_fits(&trio.decoder, async {})).await;
 }
 
 #[tokio::test]
@@ -305,6 +331,12 @@ async fn after_rows_of_15_mb(decoder_flags: &[&str]) -> Trio {
 }
 
 #[tokio::test]
+async fn a_decoder_fits_in_160_mb_beside_rows_of_15_mb() {
+    let _turn = take_turn().await;
+    assert_fits(&after_rows_of_15_mb(&with_memory(PGOUTPUT, "160MB")).await.decoder, async {}).await;
+}
+
+#[tokio::test]
 async fn a_decoder_fits_its_least_budget_beside_rows_of_15_mb() {
     let _turn = take_turn().await;
     let trio = after_rows_of_15_mb(&with_memory(PGOUTPUT, "64MB")).await;
@@ -325,8 +357,7 @@ async fn a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb() {
     let mut decoder = decoder_at(&postgres.address, &with_memory(PGOUTPUT, "64MB"));
     decoder.start();
     decoder.wait_until("has copied", |status| status.totals.base_backups == 1).await;
-    let fits = assert_fits(&decoder, async {});
-    expect_failure("copying-wide-rows-exceeds-least-memory", Shows::Sometimes, fits).await;
+    assert_fits(&decoder, async {}).await;
 
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     for n in 0..4 {

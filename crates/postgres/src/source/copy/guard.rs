@@ -23,7 +23,8 @@ pub(super) fn statement(table: &TableSchema) -> String {
         format!("{}::regclass = {oid} AND pg_relation_filenode({oid}) = {file}", escape_literal(&sql_name(table)));
     // A column that is only printed runs nothing, whatever it is.
     if table.stored_and_computed().next().is_some() {
-        let columns = table.columns.iter().chain(table.computed.iter().map(|(column, _)| column));
+        let sent = table.columns.clone();
+        let columns = sent.iter().chain(table.computed.iter().map(|(column, _)| column));
         let named: Vec<_> = columns.map(|it| format!("({}, {})", it.number, escape_literal(&it.name))).collect();
         is_same += &format!(
             " AND (SELECT bool_and(object_names[3] IS NOT DISTINCT FROM name) FROM (VALUES {}) AS named (number, name), \

@@ -182,6 +182,8 @@ async fn copy(env: &Env, work: &Arc<Work>, targets: Vec<Target>, readers_max: us
         work.pieces.lock().extend((0..*pages).step_by(PIECE_PAGES as usize).map(piece));
     }
     work.send(Copied::Measured(measured.iter().map(|(pages, _)| pages * reader.page_bytes).sum())).await;
+    // So that a table's columns go with its last piece.
+    drop(measured);
 
     let helper = |_| {
         let work = work.clone();
