@@ -11,6 +11,7 @@ use freshet_net::peer::{Broken, Holdings};
 use freshet_types::Lsn;
 use parking_lot::Mutex;
 
+use crate::spool::Entry;
 use crate::spool_table::SpoolTable;
 use crate::{Chunk, Spool, Stream};
 
@@ -42,6 +43,13 @@ pub struct Due {
     pub held: Lsn,
 }
 
+/// The entry that has such a chunk. It may take a read to get that, so the spool table is let go of first.
+struct Found {
+    spool: Arc<Spool>,
+    entry: Entry,
+    held: Lsn,
+}
+
 impl Feed {
     pub fn new(stream: &Stream, holdings: Holdings, scope: FeedScope) -> Feed {
         let pin = stream.pin(holdings.whole);
@@ -50,6 +58,20 @@ impl Feed {
 
     /// The next chunk, which then counts as held. `None` until [`Stream::watch_spools`] changes.
     pub fn next_chunk(&mut self) -> Result<Option<Due>, Broken> {
+        self.take(Feed::find_next)
+    }
+
+    fn take(&mut self, find: impl Fn(&mut Feed) -> Result<Option<Found>, Broken>) -> Result<Option<Due>, Broken> {
+        while let Some(Found { spool, entry, held }) = find(self)? {
+            if let Some(chunk) = spool.chunk_in(&entry, held)? {
+                self.holdings.held.insert(spool.xid(), chunk.progress.through);
+                return Ok(Some(Due { spool, chunk, held }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_next(&mut self) -> Result<Option<Found>, Broken> {
         let stream = self.stream.clone();
         let table = stream.spool_table();
         if self.holdings.whole < table.floor {
@@ -58,8 +80,8 @@ impl Feed {
         }
         let mut all_whole = true;
         for committed in table.committed_after(self.holdings.whole) {
-            if let Some(due) = self.take(&committed.spool)? {
-                return Ok(Some(due));
+            if let Some(found) = self.find(&committed.spool, u64::MAX)? {
+                return Ok(Some(found));
             }
             all_whole &= self.held(&committed.spool).is_none_or(|held| held >= committed.last.through);
             if all_whole {
@@ -70,8 +92,8 @@ impl Feed {
         if all_whole {
             self.advance(table.received);
         }
-        if let Some(due) = self.next_turn(&table)? {
-            return Ok(Some(due));
+        if let Some(found) = self.next_turn(&table)? {
+            return Ok(Some(found));
         }
         if all_whole {
             self.holdings.held.retain(|&xid, _| xid.0 >= table.received || table.open.contains_key(&xid));
@@ -85,6 +107,10 @@ impl Feed {
     /// A chunk that is more urgent than the last of those that the reader has begun, which are of these spools.
     /// One of over `bytes_max` waits for its turn.
     pub fn chunk_before(&mut self, begun: &[&Spool], bytes_max: u64) -> Result<Option<Due>, Broken> {
+        self.take(|feed| feed.find_before(begun, bytes_max))
+    }
+
+    fn find_before(&self, begun: &[&Spool], bytes_max: u64) -> Result<Option<Found>, Broken> {
         let (stream, current) = (self.stream.clone(), begun.last().expect("a chunk has been begun"));
         let (table, is_begun) = (stream.spool_table(), |spool: &Spool| begun.iter().any(|it| it.xid() == spool.xid()));
         for committed in table.committed_after(self.holdings.whole) {
@@ -92,16 +118,16 @@ impl Feed {
             if is_begun(&committed.spool) {
                 return Ok(None);
             }
-            if let Some(due) = self.take_within(&committed.spool, bytes_max)? {
-                return Ok(Some(due));
+            if let Some(found) = self.find(&committed.spool, bytes_max)? {
+                return Ok(Some(found));
             }
         }
         for spool in table.open.values().rev().take(INTERRUPTERS_MAX) {
             if !is_begun(spool)
                 && spool.stored_bytes() < current.stored_bytes() / INTERRUPTED_SIZE_MIN
-                && let Some(due) = self.take_within(spool, bytes_max)?
+                && let Some(found) = self.find(spool, bytes_max)?
             {
-                return Ok(Some(due));
+                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -111,12 +137,12 @@ impl Feed {
         self.stream.spool_table().open.contains_key(&spool.xid())
     }
 
-    fn next_turn(&mut self, table: &SpoolTable) -> Result<Option<Due>, Broken> {
+    fn next_turn(&mut self, table: &SpoolTable) -> Result<Option<Found>, Broken> {
         while let Some(spool) = self.round.pop_front() {
             if table.open.contains_key(&spool.xid())
-                && let Some(due) = self.take(&spool)?
+                && let Some(found) = self.find(&spool, u64::MAX)?
             {
-                return Ok(Some(due));
+                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -133,16 +159,10 @@ impl Feed {
         self.holdings.held.get(&xid).copied().or((xid.0 >= self.holdings.known).then_some(xid.0))
     }
 
-    fn take(&mut self, spool: &Arc<Spool>) -> Result<Option<Due>, Broken> {
-        self.take_within(spool, u64::MAX)
-    }
-
-    fn take_within(&mut self, spool: &Arc<Spool>, bytes_max: u64) -> Result<Option<Due>, Broken> {
+    fn find(&self, spool: &Arc<Spool>, bytes_max: u64) -> Result<Option<Found>, Broken> {
         let Some(held) = self.held(spool) else { return Ok(None) };
         let too_old = |_| Broken::TooOld(format!("it does not hold the start of transaction {}", spool.xid()));
-        let next = spool.chunk_after(held).map_err(too_old)?;
-        let Some(chunk) = next.filter(|chunk| chunk.stored_bytes() <= bytes_max) else { return Ok(None) };
-        self.holdings.held.insert(spool.xid(), chunk.progress.through);
-        Ok(Some(Due { spool: spool.clone(), chunk, held }))
+        let next = spool.entry_after(held).map_err(too_old)?.filter(|entry| entry.stored_bytes() <= bytes_max);
+        Ok(next.map(|entry| Found { spool: spool.clone(), entry, held }))
     }
 }

@@ -10,7 +10,7 @@
 //! | all transactions' together pass a cap | those of the one that has most |
 //! | the first has waited a second | all of them |
 //!
-//! A waiting chunk is only an entry of its spool's index, so this holds no more than the indexes do.
+//! A waiting chunk is only an entry of its spool's index, but the indexes keep few of those in memory. So does this.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -21,6 +21,8 @@ use tokio::time::Instant;
 
 /// The cap, in batches. It bounds the work that is left should every open transaction commit at once.
 const WAITING_BATCHES_MAX: u64 = 4;
+/// Further chunks are not taken in, and this many pass the cap too, however small they are.
+const WAITING_CHUNKS_MAX: usize = 8 << 10;
 /// A batch is in memory while it is staged, so no more of open transactions are claimed beyond this many,
 const STAGING_BATCHES_MAX: u64 = 2;
 /// and committed ones have only this many more.
@@ -50,6 +52,7 @@ pub struct Backlog<C> {
     /// Of the batches that are being staged. None counts for more than `batch_bytes`.
     staging_bytes: u64,
     waiting: BTreeMap<Xid, Waiting<C>>,
+    waiting_chunks: usize,
     /// The end of each batch that was claimed but is not yet behind its transaction's mark, and whether it is staged.
     claimed: BTreeMap<Xid, VecDeque<(Progress, bool)>>,
 }
@@ -67,13 +70,18 @@ impl<C: Spooled> Backlog<C> {
     /// With batches of no bytes, each chunk is staged by itself, and at once.
     pub fn new(batch_bytes: u64, stagers: u64) -> Backlog<C> {
         let (waiting, claimed) = Default::default();
-        Backlog { batch_bytes, free_stagers: stagers, staging_bytes: 0, waiting, claimed }
+        Backlog { batch_bytes, free_stagers: stagers, staging_bytes: 0, waiting, waiting_chunks: 0, claimed }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting_chunks >= WAITING_CHUNKS_MAX
     }
 
     /// `bytes` are those of ordinary rows that would be as much work.
     pub fn add(&mut self, xid: Xid, chunk: C, bytes: u64, now: Instant) {
         let waiting = self.waiting.entry(xid).or_insert(Waiting { chunks: VecDeque::new(), bytes: 0, since: now });
         waiting.bytes += bytes;
+        self.waiting_chunks += 1;
         waiting.chunks.push_back((chunk, bytes));
     }
 
@@ -102,6 +110,7 @@ impl<C: Spooled> Backlog<C> {
             chunks.push(chunk);
         }
         (waiting.bytes, waiting.since) = (waiting.bytes - taken, now);
+        self.waiting_chunks -= chunks.len();
         if waiting.chunks.is_empty() {
             self.waiting.remove(&xid);
         }
@@ -130,7 +139,7 @@ impl<C: Spooled> Backlog<C> {
         let rank = |waiting: &Waiting<C>| (waiting.bytes.min(self.batch_bytes), Reverse(waiting.since));
         let (&fullest, most) = self.waiting.iter().max_by_key(|(_, waiting)| rank(waiting))?;
         let all_bytes: u64 = self.waiting.values().map(|waiting| waiting.bytes).sum();
-        if most.bytes >= self.batch_bytes || all_bytes > WAITING_BATCHES_MAX * self.batch_bytes {
+        if most.bytes >= self.batch_bytes || all_bytes > WAITING_BATCHES_MAX * self.batch_bytes || self.is_full() {
             return Some(fullest);
         }
         let (&oldest, waiting) = self.waiting.iter().min_by_key(|(_, waiting)| waiting.since)?;
@@ -249,6 +258,15 @@ mod tests {
         assert_eq!(night.stage(), []);
         night.write(7, 1);
         assert_eq!(night.stage(), [(7, 3)]);
+    }
+
+    #[test]
+    fn a_backlog_that_is_full_of_tiny_chunks_does_not_wait() {
+        let mut night = Night { backlog: Backlog::new(1 << 20, 4), ..Night::new() };
+        night.write(1, WAITING_CHUNKS_MAX as u64 - 1);
+        assert_eq!(night.stage(), []);
+        night.write(1, 1);
+        assert_eq!((night.stage(), night.backlog.is_full()), (vec![(1, WAITING_CHUNKS_MAX)], false));
     }
 
     #[test]

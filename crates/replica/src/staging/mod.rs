@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_env::{Priority, Task};
-use freshet_net::peer::Holdings;
+use freshet_net::peer::{Broken, Holdings};
 use freshet_store::Store;
 use freshet_stream::{Due, Feed, FeedScope, Stream};
 use freshet_types::{Fault, Lsn, Progress, Record, Xid};
@@ -115,8 +115,13 @@ impl Staging {
 
     fn claim(&self) -> Result<Option<Batch<Due>>, Fault> {
         let (mut feed, mut backlog, now) = (self.feed.lock(), self.backlog.lock(), Instant::now());
-        let unfillable = |why| Fault::Inconsistent(format!("the spools cannot fill the store: {why}"));
-        while let Some(due) = feed.next_chunk().map_err(unfillable)? {
+        let unfillable = |why| match why {
+            Broken::Local(fault) => fault,
+            why => Fault::Inconsistent(format!("the spools cannot fill the store: {why}")),
+        };
+        while !backlog.is_full()
+            && let Some(due) = feed.next_chunk().map_err(unfillable)?
+        {
             let xid = due.spool.xid();
             let bytes = self.weights.lock().guess(xid, due.chunk.change_bytes);
             backlog.add(xid, due, bytes, now);

@@ -21,9 +21,11 @@ use freshet_types::frame::FRAME_BYTES_MAX;
 use freshet_types::wire::Cursor;
 use freshet_types::{Fault, Frame, Lsn, Malformed, RunningCrc, Xid, crc32c};
 
-use super::index::{Chunk, Hole, Place};
+use super::index::{Chunk, Entry, Hole, Place};
 
 const HEADER_BYTES: usize = 24;
+/// An index is read this much at a time, which is many entries.
+const INDEX_BLOCK_BYTES: u64 = 64 << 10;
 const ABORTED: &str = "aborted";
 
 /// A chunk that is being read in parts.
@@ -158,8 +160,8 @@ impl Files {
         }
     }
 
-    /// Makes `chunks` durable, and then their entries, at `offset` of the index. Returns its new end.
-    pub fn sync(&self, chunks: &[Chunk], offset: u64) -> Result<u64, Fault> {
+    /// Makes `chunks` durable, and then their entries, at `offset` of the index. Returns where each lies.
+    pub fn sync(&self, chunks: &[Chunk], offset: u64) -> Result<Vec<Range<u64>>, Fault> {
         let disk = &self.env.disk;
         for in_segment in chunks.chunk_by(|a, b| a.place.segment == b.place.segment) {
             let path = self.segment_path(in_segment[0].place.segment);
@@ -171,25 +173,50 @@ impl Files {
             disk.sync_dir(&self.dir).map_err(Fault::disk(&self.dir))?;
         }
         let mut entries = Vec::new();
-        chunks.iter().for_each(|chunk| chunk.encode(&mut entries));
+        let filed = Vec::from_iter(chunks.iter().map(|chunk| {
+            let start = offset + entries.len() as u64;
+            chunk.encode(&mut entries);
+            start..offset + entries.len() as u64
+        }));
         index.write_at(offset, &entries).and_then(|()| index.sync()).map_err(Fault::disk(&path))?;
-        Ok(offset + entries.len() as u64)
+        Ok(filed)
     }
 
-    /// The entries before the first bad one, each with the offset at which it ends; and the file's size.
-    pub fn read_index(&self) -> Result<(Vec<(Chunk, u64)>, u64), Fault> {
+    /// Visits the entries that lie there, up to the first bad one. Returns the file's size.
+    pub fn read_index(
+        &self,
+        Range { mut start, end }: Range<u64>,
+        mut visit: impl FnMut(Entry) -> Result<(), Fault>,
+    ) -> Result<u64, Fault> {
         let path = self.index_path();
-        let mut bytes = Vec::new();
-        let read = self.env.disk.open(&path).and_then(|file| {
-            bytes.resize(file.size()? as usize, 0);
-            file.read_at(0, &mut bytes)
-        });
-        unless_missing(read, &path)?;
-        let (mut cursor, mut entries) = (Cursor(&bytes), Vec::new());
-        while let Ok(chunk) = Chunk::decode(&mut cursor) {
-            entries.push((chunk, (bytes.len() - cursor.0.len()) as u64));
+        let (size, file) = match self.env.disk.open(&path).and_then(|file| Ok((file.size()?, file))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
+            opened => opened.map_err(Fault::disk(&path))?,
+        };
+        while start < end.min(size) {
+            let mut block = vec![0; (end.min(size) - start).min(INDEX_BLOCK_BYTES) as usize];
+            file.read_at(start, &mut block).map_err(Fault::disk(&path))?;
+            let (mut cursor, block_start) = (Cursor(&block), start);
+            while let Ok(chunk) = Chunk::decode(&mut cursor) {
+                let entry_end = block_start + (block.len() - cursor.0.len()) as u64;
+                visit(Entry::of(chunk, std::mem::replace(&mut start, entry_end)..entry_end))?;
+            }
+            if start == block_start {
+                break;
+            }
         }
-        Ok((entries, bytes.len() as u64))
+        Ok(size)
+    }
+
+    pub fn read_page(&self, page: &Entry) -> Result<Vec<Entry>, Fault> {
+        let mut parts = Vec::new();
+        self.read_index(page.filed.clone(), |entry| {
+            parts.push(entry);
+            Ok(())
+        })?;
+        let lost =
+            || Fault::damaged(&self.index_path(), page.filed.start)(Malformed("a spool's index has lost entries"));
+        page.adopt(&mut parts).then_some(parts).ok_or_else(lost)
     }
 
     /// Cuts the index at `end` and writes its tail from `start` again, durably. After a crash, what

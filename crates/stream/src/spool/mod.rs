@@ -3,7 +3,7 @@
 //! Invariant: `origin <= synced <= progress`. What was received but not synced is fetched again after
 //! a crash, and nothing else is.
 //!
-//! A cut moves no data. It costs one entry in the index and a read of the one chunk that it divides,
+//! A cut moves no data. It costs one entry in the index and a read of the one chunk and page that it divides,
 //! whatever it voids. The space goes back later, once that entry is synced.
 //!
 //! No lock that a reader or the commit lane takes is ever held across I/O.
@@ -25,6 +25,7 @@ use freshet_env::Env;
 use freshet_net::status::TransactionStatus;
 use freshet_types::{Checksum, Fault, Frame, FrameBuilder, Located, Lsn, Malformed, Progress, Record, Xid};
 pub use index::Chunk;
+pub(crate) use index::Entry;
 use index::{Hole, Index, Place, Totals};
 use parking_lot::Mutex;
 use running_sum::RunningSum;
@@ -35,6 +36,9 @@ const SYNC_DUE_BYTES: u64 = 16 << 20;
 /// chunks too come in parts where those are tiny.
 const PART_BYTES: (u64, u64) = (256, 512 << 10);
 const PARTS_IN_SEGMENT: u64 = 4;
+/// So many of the last chunks are in no page, since followers are likely to want them. This too is less where segments are tiny.
+const UNPAGED_CHUNKS_MAX: u64 = 256;
+const SEGMENT_BYTES_FOR_AN_UNPAGED_CHUNK: u64 = 1 << 10;
 /// This much of a chunk that has arrived whole is copied, to go in one write with its header.
 const COPIED_BYTES_MAX: usize = 2 << 20;
 
@@ -91,11 +95,17 @@ impl Spool {
 
     /// Reads the index of a spool that an earlier run left, and that was synced through `promised`.
     pub(crate) fn recover(mut self, promised: Lsn) -> Result<Spool, Fault> {
-        let (entries, size) = self.files.read_index()?;
-        let sure = entries.iter().rfind(|(chunk, _)| chunk.progress.through <= promised).map_or(0, |&(_, end)| end);
-        let end = entries.last().map_or(0, |&(_, end)| end);
+        let (mut sure, mut end, mut holes) = (0, 0, Vec::new());
+        let size = self.files.read_index(0..u64::MAX, |Entry { span: chunk, filed, .. }| {
+            (sure, end) = (if chunk.progress.through <= promised { filed.end } else { sure }, filed.end);
+            chunk.cuts_from.map_or(Ok(()), |from| self.unpage(from))?;
+            let index = &mut self.state.lock().index;
+            holes.extend(index.push(chunk));
+            index.note_filed(&chunk, filed);
+            index.make_pages(self.unpaged_chunks());
+            Ok(())
+        })?;
         let state = self.state.get_mut();
-        let mut holes: Vec<Hole> = entries.into_iter().flat_map(|(chunk, _)| state.index.push(chunk)).collect();
         holes.extend(state.index.trim(state.index.origin()));
         state.holes = holes.into_iter().map(|hole| (Lsn::ZERO, hole)).collect();
         state.synced = state.index.progress().through;
@@ -149,7 +159,8 @@ impl Spool {
         let is_partial = self.late_origin().is_some();
         let state = self.state.lock();
         let totals = |chunk: Option<Chunk>| chunk.map(|chunk| chunk.totals).unwrap_or_default();
-        let (all, staged) = (totals(state.index.last()), totals(state.index.before(staged_through)));
+        let (all, staged) =
+            (totals(state.index.last()), totals(state.index.before(staged_through).map(|entry| entry.span)));
         let cut_bytes = all.received.saturating_sub(all.surviving);
         TransactionStatus {
             xid: self.xid,
@@ -161,10 +172,34 @@ impl Spool {
         }
     }
 
-    /// The next chunk for a reader that holds everything through `held`, skipping those that are cut.
-    pub(crate) fn chunk_after(&self, held: Lsn) -> Result<Option<Chunk>, Trimmed> {
+    /// Has the next chunk for a reader that holds everything through `held`, skipping those that are cut.
+    pub(crate) fn entry_after(&self, held: Lsn) -> Result<Option<Entry>, Trimmed> {
         let state = self.state.lock();
-        if held < state.index.origin().through { Err(Trimmed) } else { Ok(state.index.after(held)) }
+        if held < state.index.origin().through { Err(Trimmed) } else { Ok(state.index.after(held).cloned()) }
+    }
+
+    /// That chunk, which may take a read. `None` if the entry has been cut, trimmed or aborted since it was found.
+    pub(crate) fn chunk_in(&self, entry: &Entry, held: Lsn) -> Result<Option<Chunk>, Fault> {
+        if !entry.is_page() {
+            return Ok(Some(entry.span));
+        }
+        match self.files.read_page(entry) {
+            Err(_) if !self.state.lock().index.is_live(&entry.span) => Ok(None),
+            parts => Ok(parts?.into_iter().map(|part| part.span).find(|chunk| chunk.progress.through > held)),
+        }
+    }
+
+    /// Readies the index for a cut from `position`. Only whoever appends makes pages, so it stays so.
+    fn unpage(&self, position: Lsn) -> Result<(), Fault> {
+        let page = self.state.lock().index.before(position).filter(|entry| entry.is_page()).cloned();
+        let Some(page) = page else { return Ok(()) };
+        let parts = self.files.read_page(&page)?;
+        self.state.lock().index.unpage(&page, parts);
+        Ok(())
+    }
+
+    fn unpaged_chunks(&self) -> usize {
+        (self.segment_bytes / SEGMENT_BYTES_FOR_AN_UNPAGED_CHUNK).clamp(1, UNPAGED_CHUNKS_MAX) as usize
     }
 
     /// Whether a later chunk has voided all of this one.
@@ -281,6 +316,7 @@ impl Spool {
         assert!(chunk.start >= held.through, "chunks must not overlap");
         assert!(chunk.start == held.through || cuts_from.is_some(), "only a cut may void a gap between chunks");
         let holes = state.index.push(chunk);
+        state.index.make_pages(self.unpaged_chunks());
         state.holes.extend(holes.into_iter().map(|hole| (end, hole)));
         state.unsynced.push(chunk);
         let was_due = state.unsynced_change_bytes >= SYNC_DUE_BYTES;
@@ -292,7 +328,8 @@ impl Spool {
 
     /// What a cut from `position` leaves. If that is before all we hold, the primary's word must do.
     fn sum_before(&self, position: Lsn, primary_says: Checksum) -> Result<RunningSum, Fault> {
-        let divided = self.state.lock().index.before(position);
+        self.unpage(position)?;
+        let divided = self.state.lock().index.before(position).map(|entry| entry.span);
         let Some(chunk) = divided else { return Ok(RunningSum { checksum: primary_says, bytes: 0 }) };
         let records = self.files.read(&chunk)?.records()?;
         let run_bytes = |located: &Located| match &located.record {
@@ -318,8 +355,10 @@ impl Spool {
         };
         let mut end = offset;
         if let Some(last) = chunks.last() {
-            end = self.files.sync(&chunks, offset)?;
+            let filed = self.files.sync(&chunks, offset)?;
+            end = filed.last().map_or(end, |last| last.end);
             let state = &mut *self.state.lock();
+            chunks.iter().zip(filed).for_each(|(chunk, filed)| state.index.note_filed(chunk, filed));
             assert!(state.synced < last.progress.through, "each chunk is synced once, in order");
             state.synced = last.progress.through;
         }
@@ -388,10 +427,12 @@ pub fn inspect_spool(env: &Env, index_file: &Path, visit: &mut dyn FnMut(u64, Fr
     env.disk.open(index_file).map_err(Fault::disk(index_file))?;
     let files = Files::new(env, index_file.parent().unwrap_or(Path::new("")), xid);
     let mut index = Index::new(Progress::none(xid));
-    for (chunk, _) in files.read_index()?.0 {
-        index.push(chunk);
-    }
-    let chunks = std::iter::successors(index.after(Lsn::ZERO), |chunk| index.after(chunk.progress.through));
+    files.read_index(0..u64::MAX, |entry| {
+        index.push(entry.span);
+        Ok(())
+    })?;
+    let after = |held| index.after(held).map(|entry| entry.span);
+    let chunks = std::iter::successors(after(Lsn::ZERO), |chunk| after(chunk.progress.through));
     // The oldest chunks of a finished spool may have been trimmed; a failure after those is damage.
     for (chunk, frame) in chunks.map(|chunk| (chunk, files.read(&chunk))).skip_while(|(_, frame)| frame.is_err()) {
         visit(chunk.place.offset, frame?);

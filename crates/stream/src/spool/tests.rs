@@ -72,7 +72,8 @@ fn new_spool(machine: &Machine) -> Spool {
 /// Copies what a follower would fetch, and returns the number of chunks.
 fn relay(from: &Spool, to: &Spool) -> usize {
     let mut chunks = 0;
-    while let Some(chunk) = from.chunk_after(to.progress().through).unwrap() {
+    while let Some(entry) = from.entry_after(to.progress().through).unwrap() {
+        let chunk = from.chunk_in(&entry, to.progress().through).unwrap().unwrap();
         to.append(from.read(&chunk).unwrap().unwrap()).unwrap();
         chunks += 1;
     }
@@ -225,4 +226,33 @@ fn chunks_that_were_never_synced_are_salvaged_up_to_the_first_that_is_torn() {
             assert_eq!(salvaged(), before_last);
         });
     }
+}
+
+#[test]
+fn a_long_spool_keeps_few_entries_in_memory_and_is_still_cut_recovered_and_read_anywhere() {
+    World::run(1, async |world| {
+        let (machine, mut writer) = (world.machine("decoder"), Writer::new());
+        let open = || Spool::new(&machine.env(), DIR.as_ref(), XID, Progress::none(XID), 16 << 10);
+        machine.env().disk.create_dir(DIR.as_ref()).unwrap();
+        let mut spool = open();
+        for round in 0..20 {
+            for _ in 0..10 {
+                (0..30).for_each(|_| _ = spool.append(writer.write(2)).unwrap());
+                spool.sync().unwrap();
+            }
+            spool.append(writer.roll_back_to(writer.survivors.len() - 150 - round)).unwrap();
+            spool.sync().unwrap();
+            spool.reclaim(spool.take_holes()).unwrap();
+            if round % 3 == 0 {
+                let stored_bytes = spool.stored_bytes();
+                spool = open().recover(writer.sealed).unwrap();
+                assert_eq!(spool.stored_bytes(), stored_bytes);
+            }
+            assert_eq!(spool.progress(), writer.progress());
+        }
+        let follower = new_spool(&world.machine("replica"));
+        let chunks = relay(&spool, &follower);
+        assert_eq!(follower.progress(), writer.progress());
+        assert!(chunks > 4000 && spool.index_bytes() < 10 * chunks as u64, "{} for {chunks}", spool.index_bytes());
+    });
 }
