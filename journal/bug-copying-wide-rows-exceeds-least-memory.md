@@ -1,12 +1,20 @@
-# Copying rows of 1 MB takes the decoder beyond the least `--memory`
+# Rows of 1 MB took a decoder of PostgreSQL beyond the least `--memory`
 
-**Open.** It is nearer than it was, and `--memory 80MB` holds.
+**Fixed.**
 
-- **How it showed:** The first copy of four tables with rows of 900 kB took it to 81 MiB under `--memory 64MB`, which is 61.
-- **Cause:** What a reader keeps of an answer, and the size from which [rows take turns](bug-wide-rows-overrun-decoder-memory.md), were constants.
-- **Mended so far:** Both follow the share of `--memory` (`source/copy/reader.rs`). That made it 68 MiB, and 55 in place of 61 for rows of 200 kB.
-- **What is left:** The allocator keeps freed blocks for half a second. With `dirty_decay_ms:0` the peak was 54 MiB. But that would cost every node speed, and
-  setting it for one process takes `unsafe`. Another fix would use the same buffers for each row, from the socket to the spool.
-- **Test:** `a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`, which is expected to fail.
-- **Cost:** With the least budget a copy's queries are half as large, and rows of over 64 kB are copied by one reader at a time. With the default nothing changes,
-  but that rows take turns from a little under 2 MiB.
+- **How it showed:** The first copy of four tables with rows of 900 kB took it to 81 MiB under `--memory 64MB`, which is 61. So did, to 67 MB, sixty
+  jobs with such rows that committed at once.
+- **Cause:** What a reader keeps of an answer, and the size from which [rows take turns](bug-wide-rows-overrun-decoder-memory.md), were constants. And each of the
+  allocator's arenas keeps what it has freed for half a second, which came to 10 or 20 MB.
+- **Fix:** The first two follow the share of `--memory` (`source/copy/reader.rs`). With less than 128MB, a decoder of PostgreSQL has its allocator keep nothing. Safe code
+  can ask for that only through `MALLOC_CONF`, so the program [starts again](../crates/freshet/src/node/process.rs) in its own place with that set, before it opens anything.
+- **What was tried:** One reader in place of four gave 58 MiB for the copy, and did nothing for the jobs.
+- **Test:** `a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`.
+- **Cost:** With the least budget a copy's queries are half as large, and rows of over 64 kB are copied by one reader at a time. Under 128MB the pages of every large buffer are fetched
+  anew, which was not timed. A decoder whose `--config` is a pipe cannot start again, and needs `MALLOC_CONF=dirty_decay_ms:0` from whoever starts it.
+  [Rows of several megabytes](bug-wide-rows-exceed-postgres-decoder-memory.md) are another bug.
+
+| Peak in MiB under `--memory 64MB` | Before | Now | At four times that |
+|---|---|---|---|
+| A copy of 80 rows of 1 MB | 70 | 52 | 53 |
+| 60 jobs of four such rows, `--read wal` | 64 | 53 | JOBS240 |

@@ -9,5 +9,5 @@
 - **Fix:** Each time that transactions have ended whose entries take 4 MB, the store flushes and vacuums at once. A primary does too.
 - **Test:** `heavy_entries_do_not_pile_up_while_the_vacuum_rests` in `crates/store/tests/store/memory.rs`.
 - **Peak:** 69 MiB at 9 transactions a second, beside 180 without the fix on the same busy machine.
-- **Cost:** More flushes and vacuums under such a load. The call does not cut short a vacuum that is under way, so entries still
-  gather for as long as that takes.
+- **Cost:** More flushes and vacuums under such a load. The call does not cut short a vacuum that is under way, which was
+  [another bug](bug-ended-transactions-gather-during-one-vacuum.md).

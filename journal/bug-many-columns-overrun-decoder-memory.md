@@ -1,17 +1,21 @@
 # Many partitions of many columns take the decoder beyond `--memory`
 
-**Open.** The case that showed it now fits, but a catalog still has no share of `--memory`.
+**Open.** A million columns now fit the least budget. Thousands of tables do not, and nor do that many columns once their tables are written.
 
 - **How it showed:** 2,000 empty partitions of 100 columns took it to 500 MB of its 256, and 3,000 to 985 MB.
 - **Cause:** The catalog was held, cloned and encoded whole, several times.
-- **Mended so far:** It is read [table by table](bug-large-catalog-stops-the-decoder.md). Columns that are alike share all but 24 bytes (`translate/attribute.rs`). Its
-  bytes are compared in compressed blocks, and its file is written in pieces. A copy no longer keeps a codec for every table.
-- **What is left:** The catalog itself is resident, so memory still grows with it, as the table shows. Columns that are all different share nothing. A start, and a
-  standby at each change, decode it from one buffer. A fix would keep schemas on disk, and store and patch them table by table.
-- **Test:** `a_decoder_fits_behind_many_partitions_of_many_columns` and `a_decoder_fits_behind_a_quarter_of_a_million_columns` in
-  `crates/freshet/tests/e2e/postgres_source/budgets.rs` pass. `a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns` is expected to fail.
-- **Cost:** A patch of the catalog has another layout in format 6. The samples were not recorded again, as only a standby applies patches. Each change of the catalog compresses all of it.
+- **Mended so far:** It is read [table by table](bug-large-catalog-stops-the-decoder.md). A table's columns are kept, stored and sent
+  [compressed](../crates/postgres/src/translate/columns.rs), whether or not they are like another's, and only some thousands stay unpacked. The rows that tell
+  replicas of them are packed as they are made. The catalog's bytes are compared in compressed blocks, and its file is written in pieces.
+- **What is left:** Each table takes about 10 kB in all versions of the catalog together, and each column 8 bytes. With `--read pgoutput`, a table that has been
+  written keeps its description and its reader for as long as the connection lasts, and with `--read wal` its reader until the catalog changes. None of that has a share of
+  `--memory`. A fix would keep the tables on disk and patch them one by one, and would pack descriptions and drop readers, even an open job's.
+- **Test:** In `crates/freshet/tests/e2e/postgres_source/budgets.rs`, `a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns` and
+  `…_behind_columns_that_all_differ_and_after_a_restart` pass. `a_decoder_fits_its_least_budget_while_all_those_columns_are_written` is expected to fail.
+- **Cost:** The catalog has another layout in format 6, and the samples were recorded again. Columns are unpacked again after they have been put away.
 
-| Partitions of 100 columns, which gain one; peak in MiB under `--memory 256MB` | 1,000 | 4,000 |
-|---|---|---|
-| `--read pgoutput` | 71 | 123 |
+| Peak in MiB under `--memory 64MB`, which is 61, with a new column and a restart | Before | Now | At four times that |
+|---|---|---|---|
+| 170 partitions of 1,500 columns | 77 | 49 | |
+| 170 tables of 1,500 columns that all differ | | 48 | 56 |
+| 1,000 partitions of 100 columns | | 54 | 85 |

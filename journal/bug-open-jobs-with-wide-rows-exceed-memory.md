@@ -10,7 +10,8 @@
   [a nameless file](../crates/postgres/src/translate/spill.rs) until they go on. The row still has no position, so nothing new can be overtaken.
 - **Test:** `a_decoder_fits_with_many_open_jobs_of_wide_rows`, which reached 186 MB of 128, and for the rows themselves
   `jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back`, in `crates/freshet/tests/e2e/postgres_source/budgets.rs`.
-- **Cost:** A parked row is enciphered, written and read once more, and takes disk meanwhile. If the disk refuses it, the session with the source begins again.
+- **Cost:** A parked row is enciphered, written and read once more, and takes disk meanwhile. If the disk refuses it, the session with the source begins again,
+  every few seconds until there is room. That frees the file, and memory does not grow: 56 MiB of 61 with 60 jobs on a full disk, and 57 with 240.
 
 | Open jobs with rows of 1 MB; peak in MiB under `--memory 256MB` | 75 | 300 |
 |---|---|---|

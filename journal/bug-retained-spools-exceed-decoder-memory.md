@@ -10,8 +10,8 @@
   more spools than twice that share could list.
 - **Test:** `retained_spools_fit_a_decoder` in `crates/freshet/tests/e2e/follower_memory.rs`.
 - **Cost:** A decoder of 256MB keeps about 10,000 finished large transactions, whatever `--retain` says. A follower that is further
-  behind takes a base backup. What a node itself still needs is never dropped: the spools of open transactions, and those that
-  a replica has yet to apply.
+  behind takes a base backup. What a node itself still needs is never dropped: the spools of [open transactions](bug-open-spools-index-grows-with-its-job.md), and those that
+  a replica [has yet to apply](bug-lagging-replica-lists-every-spool.md).
 
 | Finished large transactions; peak in MiB under `--memory 256MB` | 20,000 | 80,000 | 260,000 |
 |---|---|---|---|

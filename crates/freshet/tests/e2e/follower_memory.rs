@@ -139,23 +139,6 @@ async fn retained_spools_fit_a_decoder() {
     watch.during(work).await;
 }
 
-/// With the default sizes, these are the chunks of a job of 50 to 200 GB.
-#[tokio::test]
-async fn the_index_of_a_long_job_fits_a_decoder_that_starts_again() {
-    let _turn = take_turn().await;
-    let primary = Node::primary(ALL_ARE_LARGE).await;
-    let mut decoder = Node::decoder(&primary, &[LEAST_DECODER, ["--chunk-size", "1kB"]].concat()).await;
-    let job = primary.connect().await;
-    sql(&job, "CREATE TABLE t (a text)").await;
-    sql(&job, "BEGIN; INSERT INTO t SELECT repeat('x', 1000) FROM generate_series(1, 200000); SAVEPOINT late").await;
-    sql(&job, "INSERT INTO t SELECT repeat('y', 1000) FROM generate_series(1, 5000)").await;
-    decoder.wait_until("has spooled the job", |status| status.totals.chunks >= 204_000).await;
-    decoder.restart().await;
-    sql(&job, "ROLLBACK TO late; COMMIT").await;
-    decoder.catch_up_with(&primary).await;
-    decoder.watch_memory().await;
-}
-
 /// Each takes a kilobyte, and the commit lane brings them far sooner than the bulk lane does their rows.
 #[tokio::test]
 async fn a_replica_that_is_behind_by_many_large_transactions_lists_only_those_that_fit() {

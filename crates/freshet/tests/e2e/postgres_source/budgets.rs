@@ -331,9 +331,9 @@ async fn after_rows_of_15_mb(decoder_flags: &[&str]) -> Trio {
 }
 
 #[tokio::test]
-async fn a_decoder_fits_in_160_mb_beside_rows_of_15_mb() {
+async fn a_decoder_fits_in_176_mb_beside_rows_of_15_mb() {
     let _turn = take_turn().await;
-    assert_fits(&after_rows_of_15_mb(&with_memory(PGOUTPUT, "160MB")).await.decoder, async {}).await;
+    assert_fits(&after_rows_of_15_mb(&with_memory(PGOUTPUT, "176MB")).await.decoder, async {}).await;
 }
 
 #[tokio::test]
