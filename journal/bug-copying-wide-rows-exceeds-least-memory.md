@@ -17,4 +17,4 @@
 | Peak in MiB under `--memory 64MB` | Before | Now | At four times that |
 |---|---|---|---|
 | A copy of 80 rows of 1 MB | 70 | 52 | 53 |
-| 60 jobs of four such rows, `--read wal` | 64 | 53 | JOBS240 |
+| 60 jobs of four such rows, `--read wal` | 64 | 53 | 51, before their commits |
