@@ -6,6 +6,7 @@
   decoder had logged in to the source. Another replica was paused, or both decoders had just been started. With nobody silent it takes under 0.1 s.
 - **Cause:** A session held its stream against the source only after `catch_up` (`node/takeover.rs`), which waits a second for a silent peer, and 1.5 s after a start.
 - **Fix:** If that takes over 50 ms, the session holds the stream that it has against the source meanwhile, and withdraws it unless there is proof (`session/mod.rs`).
-- **Test:** `a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost` in `crates/freshet/tests/e2e/postgres_source/takeover.rs`.
+  It does so again after each fetch from a peer, and a silent replica holds up no fetch. The first fix lacked that, and its test failed once in 14 runs, where the decoder was behind.
+- **Test:** `a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost` in `crates/freshet/tests/e2e/postgres_source/takeover.rs`, and the one after it.
 - **Cost:** A decoder that is behind, and finds the source restarted, may lack a proof that a peer has. Replicas then refuse until the next session has caught up.
   Where only the slot can tell, a loss still shows until that is read.

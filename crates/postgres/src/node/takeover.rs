@@ -11,6 +11,7 @@ use std::time::Duration;
 use freshet_net::peer::{self, Broken, Message, PartnerRequest, RETRY_PAUSE, Request, STALE_AFTER};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
@@ -152,20 +153,30 @@ impl Node {
     /// A replica that cannot continue our log is no reason to give that up. Returns the furthest that any holds.
     async fn fetch_from_replicas(&self, files: &mut Files) -> Result<Lsn, Fault> {
         let replicas = self.shell.followers.all();
-        let ends = join_all(replicas.iter().map(|replica| timeout(ANSWER_TIMEOUT, self.ask_end(replica)))).await;
-        let mut furthest = Lsn::ZERO;
-        for (replica, end) in replicas.iter().zip(ends) {
-            let Ok(Some(end)) = end else { continue };
-            furthest = furthest.max(end);
-            let tip = files.stream.tip();
-            let request = Request::Commits { after: tip.lsn, tip, follower: String::new() };
-            match self.fetch(files, replica, request, end).await {
-                Err(Broken::Local(fault)) if !matches!(fault, Fault::Diverged(_)) => return Err(fault),
-                Err(broken) => self.shell.trouble.report(format!("cannot fetch from {replica}: {broken}")),
-                Ok(()) => {}
+        // One that is silent must not keep us from the others.
+        let (answers, mut answered) = mpsc::channel(replicas.len().max(1));
+        let ask = |replica, answers: mpsc::Sender<_>| async move {
+            if let Ok(Some(end)) = timeout(ANSWER_TIMEOUT, self.ask_end(replica)).await {
+                let _ = answers.try_send((replica, end));
             }
-        }
-        Ok(furthest)
+        };
+        let asking = join_all(replicas.iter().map(|replica| ask(replica.as_str(), answers.clone())));
+        drop(answers);
+        let fetching = async {
+            let mut furthest = Lsn::ZERO;
+            while let Some((replica, end)) = answered.recv().await {
+                furthest = furthest.max(end);
+                let tip = files.stream.tip();
+                let request = Request::Commits { after: tip.lsn, tip, follower: String::new() };
+                match self.fetch(files, replica, request, end).await {
+                    Err(Broken::Local(fault)) if !matches!(fault, Fault::Diverged(_)) => return Err(fault),
+                    Err(broken) => self.shell.trouble.report(format!("cannot fetch from {replica}: {broken}")),
+                    Ok(()) => {}
+                }
+            }
+            Ok(furthest)
+        };
+        tokio::join!(asking, fetching).1
     }
 
     async fn ask_end(&self, replica: &str) -> Option<Lsn> {
@@ -180,6 +191,8 @@ impl Node {
             return Ok(());
         }
         info!(from = %files.stream.received(), to = %end, "fetching the end of the stream from {address}");
-        self.follow(files, address, request, end).await
+        let ended = self.follow(files, address, request, end).await;
+        *self.status.fetched.lock() = Some(files.shown());
+        ended
     }
 }

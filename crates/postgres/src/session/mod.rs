@@ -76,6 +76,8 @@ pub(crate) struct SessionStatus {
     /// The end of a stream that may have what the source lacks. Replicas hear of it in every progress report, and
     /// answer no query until they have caught up with a later session.
     pub withdrawn: Mutex<Option<Tip>>,
+    /// What the stream has come to, by what the node has fetched from its peers while a session waits for it.
+    pub fetched: Mutex<Option<Shown>>,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
     sender_failures: SenderFailures,
@@ -229,7 +231,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     env: Env,
     source: &Source,
     status: Arc<SessionStatus>,
-    shown: Shown,
+    mut shown: Shown,
     has_partner: bool,
     wait_for_node: impl FnOnce(Traces) -> F,
 ) -> Result<Infallible> {
@@ -260,12 +262,17 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
         in_time(slot.make_way_when_silent()).await?;
     }
     let traces = Traces::find(&mut sql, &source, slot.confirmed().await?).await?;
+    *status.fetched.lock() = None;
     let mut node = pin!(maybe_done(wait_for_node(traces)));
     // A peer may have the proof that we lack. But replicas show nothing unproved for as long as we wait for one.
-    if timeout(NODE_PATIENCE, node.as_mut()).await.is_err() {
-        status.heed(shown.tip, shown.hold_against(&mut slot, true).await?);
-        node.as_mut().await;
+    let mut judged = None;
+    while timeout(NODE_PATIENCE, node.as_mut()).await.is_err() {
+        shown = status.fetched.lock().take().unwrap_or(shown);
+        if judged.replace(shown.tip) != Some(shown.tip) {
+            status.heed(shown.tip, shown.hold_against(&mut slot, true).await?);
+        }
     }
+    shown = status.fetched.lock().take().unwrap_or(shown);
     let Some(resumption) = node.take_output().flatten() else {
         // A partner may yet read the slot.
         status.heed(shown.tip, shown.hold_against(&mut slot, has_partner).await.unwrap_or(Verdict::Continues));

@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 
 use super::copies::FORGETFUL;
 use super::load::{ACCOUNTS, Load};
+use super::promises::wait_for_log;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
@@ -413,4 +414,28 @@ async fn a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost(
     };
     // With no silent peer it takes a tenth of this.
     tokio::time::timeout(Duration::from_millis(500), wait_for("the withdrawal", hides_it)).await.unwrap();
+}
+
+/// The standby's own stream ends before the lost commit. A replica that stays silent makes each search for the rest long.
+#[tokio::test]
+async fn nor_if_the_decoder_must_first_fetch_the_lost_commit() {
+    let Pair { mut trio, mut standby, links: _links, load } = Pair::start().await;
+    load.stop().await;
+    let silent = Node::replica(&[&trio.decoder, &standby], &[]).await;
+    standby.kill();
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
+    trio.restore(&backup).await;
+    // So that a session would have no cause to withdraw the stream.
+    trio.run(&many_orders(100)).await;
+
+    trio.postgres.stop().await;
+    standby.start();
+    for replica in [&trio.replica, &silent] {
+        replica.wait_until("calls", |status| status.upstream.as_ref() == Some(&standby.peer_address)).await;
+    }
+    silent.pause();
+    trio.postgres.restart().await;
+    wait_for_log(&standby, "afresh").await;
+    assert_mentions(&standby.log(), &["fetching the end of the stream", "replicas are told to answer no query"]);
 }
