@@ -77,6 +77,8 @@ pub struct Seen {
     /// For each host, the last commit that was looked for there before a session, when it had started, and what was found.
     sightings:
         parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, source::last_commit::Sighting)>>,
+    /// A session could not look for it.
+    lacks_a_second_sender: AtomicBool,
     presences: source::presence::Presences,
 }
 

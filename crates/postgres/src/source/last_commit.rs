@@ -1,12 +1,13 @@
 //! Looks for the stream's last commit in a server's physical WAL. That takes no slot, and no privilege that we lack.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_net::sql_client::Server;
 use freshet_pgwal::Error;
 use freshet_pgwal::event::{Ending, Event};
 use freshet_pgwal::pages::Pages;
-use freshet_types::CommitRecord;
+use freshet_types::{CommitRecord, Lsn};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -45,14 +46,15 @@ pub(super) async fn look_for(slot: &mut Slot<'_>, commit: CommitRecord) -> Resul
     }
     match look(&mut slot.connection, server, commit).await {
         Err(_) if server.pin().is_none() => Ok(Sighting::Impossible),
-        looked => looked,
+        looked => looked.inspect_err(|_| source.seen.lacks_a_second_sender.store(true, Relaxed)),
     }
 }
 
 /// Before the slot is claimed, which may take the only sender that is free.
 pub(crate) async fn look_beforehand(sql: &mut Connection, source: &Source, commit: CommitRecord) -> Result<()> {
     let server = &source.server;
-    if let Some(start) = server.pin().filter(|start| recall(source, server, commit, start).is_none())
+    if source.seen.lacks_a_second_sender.swap(false, Relaxed)
+        && let Some(start) = server.pin().filter(|start| recall(source, server, commit, start).is_none())
         && in_time(wal::flushed(sql)).await? >= commit.end
         && let Ok(sighting) = look(sql, server, commit).await
     {
@@ -126,9 +128,12 @@ async fn read_through(mut replication: Connection, commit: CommitRecord) -> Resu
     let mut pages = Pages::new(format.version, format.segment_bytes, commit.start);
     let mut sender = Sender::physical(replication, "", timeline, commit.start).await?;
     while let Some(message) = sender.next_message().await? {
+        let has_all = end_of(&message) >= Some(commit.end);
         push_wal(&mut pages, message)?;
         let record = match pages.next_record() {
             Ok(Some(record)) => record,
+            // Other bytes may pass for the beginning of a long record, whose end would never come.
+            Ok(None) if has_all => return Ok(Sighting::Replaced),
             Ok(None) => continue,
             Err(Error::Damaged(_)) => return Ok(Sighting::Replaced),
             Err(Error::Unknown(_)) => return Ok(Sighting::Impossible),
@@ -148,4 +153,10 @@ async fn read_through(mut replication: Connection, commit: CommitRecord) -> Resu
 fn is_ours(ending: &Ending, commit: CommitRecord) -> bool {
     let has_its_origin = ending.origin_time.is_some_and(|time| time == commit.time || !commit.has_time());
     ending.time == commit.time || has_its_origin && ending.time <= commit.sent_at.saturating_add(RESTORE_MICROS_MIN)
+}
+
+/// Of the WAL in a sender's message.
+fn end_of(message: &[u8]) -> Option<Lsn> {
+    let (start, rest) = message.strip_prefix(b"w")?.split_first_chunk()?;
+    Some(Lsn(u64::from_be_bytes(*start)) + rest.get(2 * size_of::<u64>()..)?.len() as u64)
 }

@@ -15,7 +15,9 @@ use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, Postgres, Shows, connect, expect_failure, output_of, sql, take_turn, wait_for, within};
+use crate::harness::{
+    Node, Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, take_turn, wait_for, within,
+};
 
 const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
 
@@ -557,6 +559,22 @@ async fn nor_does_a_moved_slot_hide_a_restore_where_the_wal_cannot_be_read() {
     trio.run(other_work).await;
     trio.decoder.restart().await;
     assert_eq!(trio.read("SELECT note FROM orders").await, ["in its place"]);
+}
+
+/// What has taken the commit's place reads as the length of a record, which goes on beyond the end of the WAL.
+#[tokio::test]
+async fn the_search_for_the_last_commit_does_not_wait_for_wal_that_will_never_come() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.catch_up(&trio.replica).await;
+    trio.run("SELECT pg_switch_wal()").await;
+    stop_the_decoder_just_after(&mut trio, LOST).await;
+    put_back(&mut trio, &backup).await;
+    drop_slots(&trio.postgres).await;
+    trio.run("SELECT pg_switch_wal()").await;
+    trio.run("SELECT pg_logical_emit_message(true, 'test', repeat(chr(1), 7000))").await;
+    trio.decoder.restart().await;
+    assert_mentions(&trio.decoder.log(), &["has lost commits that it had sent"]);
 }
 
 /// The slot is past the last commit, and no landmark follows that.

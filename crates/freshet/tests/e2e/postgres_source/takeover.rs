@@ -431,9 +431,7 @@ async fn nor_if_the_decoder_must_first_fetch_the_lost_commit() {
 
     trio.postgres.stop().await;
     standby.start();
-    for replica in [&trio.replica, &silent] {
-        replica.wait_until("calls", |status| status.upstream.as_ref() == Some(&standby.peer_address)).await;
-    }
+    standby.wait_until("has both replicas", |status| status.followers == 2).await;
     silent.pause();
     trio.postgres.restart().await;
     wait_for_log(&standby, "afresh").await;
