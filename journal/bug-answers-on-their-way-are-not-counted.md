@@ -11,5 +11,7 @@
   a few idle clients stop all reports.
 - **Test:** `clients_that_stop_reading_their_reports_fit` and `clients_that_stop_reading_a_range_of_keys_fit` in `crates/freshet/tests/e2e/waiting.rs`.
   Both went over the budget without the fix.
+  The files at first had no bound on their number, so one session's cursors could use up a low limit on open files:
+  `cursors_that_wait_on_disk_leave_a_replica_files_to_open` in `poor_machines.rs`.
 - **Cost:** Under such a crowd, answers take disk: up to 16 times the reports' memory, and then `53200`. Other reports wait while one runs into its file.
   The counts are estimates, from the rows that have come out.

@@ -102,6 +102,25 @@ async fn a_report_on_more_segments_than_a_replica_may_open_does_not_halt_it() {
 }
 
 #[tokio::test]
+async fn cursors_that_wait_on_disk_leave_a_replica_files_to_open() {
+    let pair = Pair::start(Budgets::default(), &[(Setting::OpenFiles, 1024)]).await;
+    pair.write("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 600)").await;
+    let client = pair.replica.connect().await;
+    for name in 0.. {
+        let open = format!("DECLARE c{name} CURSOR WITH HOLD FOR SELECT * FROM t; MOVE 1 FROM c{name}");
+        if let Err(refusal) = rows_or_refusal(&client, &open).await {
+            assert!(refusal.starts_with("53200") && name >= 64, "{refusal}, after {name}");
+            break;
+        }
+    }
+    let mut others = Vec::new();
+    for _ in 0..20 {
+        others.push(timeout(DEADLINE, pair.replica.connect()).await.expect("a login"));
+    }
+    pair.write("INSERT INTO t VALUES (0)").await;
+}
+
+#[tokio::test]
 async fn a_primary_with_no_inodes_refuses_writes_and_goes_on_once_it_has_some() {
     refuses_writes_while(Setting::NoInodes).await;
 }

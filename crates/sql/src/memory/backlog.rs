@@ -10,6 +10,8 @@ use freshet_env::{Disk, Env, File, Room};
 
 /// All the files together take at most one part in so many of the disk's room beyond its reserve.
 const ROOM_DIVISOR: u64 = 4;
+/// Of the limit on open files.
+const FILES_DIVISOR: u64 = 16;
 
 /// Where all sessions' files of one kind are.
 pub struct Backlogs {
@@ -29,6 +31,11 @@ impl Backlogs {
 
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
+    }
+
+    /// For a kind of which one session can have many. Each file has a reference to this.
+    pub fn may_open_another(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) as u64 <= self.disk.open_files_max() / FILES_DIVISOR
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {

@@ -179,6 +179,7 @@ impl Memory {
     pub fn put_aside(&self, file: &mut Option<Backlog>, bytes: &[u8]) -> bool {
         let files = &self.answer_files;
         files.bytes() < ANSWER_FILES_FACTOR * self.budget_bytes as u64
+            && (file.is_some() || files.may_open_another())
             && files.has_room(bytes.len())
             && files.append(file, bytes)
     }
