@@ -11,5 +11,5 @@
 - **Test:** `a_commit_that_has_no_time_is_not_taken_for_another_in_its_place` and `nor_is_one_whose_origin_always_gives_the_same_time` in
   `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`. Without the fix the replica had the lost row. `yet_it_is_known_again_after_a_restart` holds the other side.
 - **Cost:** A restart of the source just after a commit with no time costs a fresh copy if its WAL cannot be read. So does one after any commit with an origin, if the
-  source is a standby whose clock is behind its primary's by 20 ms more than its lag. In format 6, a field of the source position that `pgoutput` left zero now has that time.
+  source is a standby whose clock is behind its primary's by 20 ms more than its lag. In format 7, a field of the source position that `pgoutput` left zero now has that time.
 - **Not changed:** Where the WAL cannot be read, an origin's time that somebody has set is still trusted to tell commits apart, as a subscription's does.

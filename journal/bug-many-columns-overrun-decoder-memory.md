@@ -12,7 +12,7 @@
   `--memory`. A fix would keep the tables on disk and patch them one by one, and would pack descriptions and drop readers, even an open job's.
 - **Test:** In `crates/freshet/tests/e2e/postgres_source/budgets.rs`, `a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns` and
   `…_behind_columns_that_all_differ_and_after_a_restart` pass. `a_decoder_fits_its_least_budget_while_all_those_columns_are_written` is expected to fail.
-- **Cost:** The catalog has another layout in format 6, and the samples were recorded again. Columns are unpacked again after they have been put away.
+- **Cost:** The catalog has another layout, in format 7. Columns are unpacked again after they have been put away.
 
 | Peak in MiB under `--memory 64MB`, which is 61, with a new column and a restart | Before | Now | At four times that |
 |---|---|---|---|

@@ -13,7 +13,7 @@
   nor the sizes that the vacuum goes by would cover them.
 - **Test:** `the_widest_rows_fit_a_replica` in `crates/freshet/tests/e2e/follower_memory.rs`. In `crates/store/src/engine/tests.rs`, three tests hold wide values
   to the engine's promises: for every kind of cursor, amid compactions and crashes, and for giving their room back.
-- **Cost:** Format 6 has a new kind of entry, on voters too; no sample has so wide a row. Each step of a cursor looks at its entry once more, which was not timed. A wide row is
+- **Cost:** Format 7 has a new kind of entry, on voters too; no sample has so wide a row. Each step of a cursor looks at its entry once more, which was not timed. A wide row is
   written no faster than memtables are flushed, but bulk writers no longer wait for compactions after it. Pieces that a crash has left without their head stay until
   they are next compacted. The pages of blocks of 2 MB are fetched anew each time.
 

@@ -57,6 +57,6 @@ pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;
 
 /// The version of every file in a data directory. CONTRIBUTING.md says when and how to raise it.
-pub const DISK_VERSION: u16 = 6;
+pub const DISK_VERSION: u16 = 7;
 /// The version of all that nodes say to each other. A base backup carries files, so it rises with the other.
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;

@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use freshet_types::{DISK_VERSION, WIRE_VERSION};
 
 /// To raise the start of either is to break with every node and directory of that version.
-const DISK_VERSIONS_READ: RangeInclusive<u16> = 6..=DISK_VERSION;
-const WIRE_VERSIONS_READ: RangeInclusive<u16> = 6..=WIRE_VERSION;
+const DISK_VERSIONS_READ: RangeInclusive<u16> = 7..=DISK_VERSION;
+const WIRE_VERSIONS_READ: RangeInclusive<u16> = 7..=WIRE_VERSION;
 
 fn samples(kind: &str, version: u16) -> PathBuf {
     format!("{}/tests/samples/{kind}-{version}", env!("CARGO_MANIFEST_DIR")).into()
