@@ -11,10 +11,14 @@
 - **What was tried:** One reader in place of four gave 58 MiB for the copy, and did nothing for the jobs.
 - **Test:** `a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`.
 - **Cost:** With the least budget a copy's queries are half as large, and rows of over 64 kB are copied by one reader at a time. Under 128MB the pages of every large buffer are fetched
-  anew, which was not timed. A decoder whose `--config` is a pipe cannot start again, and needs `MALLOC_CONF=dirty_decay_ms:0` from whoever starts it.
+  anew: in one run each on a busy machine, the decoder's processor time went from 1.8 to 2.8 s for a million narrow rows, and from 19 to 35 s for the sixty jobs.
+  A decoder whose `--config` is a pipe cannot start again, and needs `MALLOC_CONF=dirty_decay_ms:0` from whoever starts it.
   [Rows of several megabytes](bug-wide-rows-exceed-postgres-decoder-memory.md) are another bug.
 
 | Peak in MiB under `--memory 64MB` | Before | Now | At four times that |
 |---|---|---|---|
 | A copy of 80 rows of 1 MB | 70 | 52 | 53 |
-| 60 jobs of four such rows, `--read wal` | 64 | 53 | 51, before their commits |
+| 60 jobs of four such rows, `--read wal` | 64 | 53 to 56 | 51, but see below |
+
+The run with 240 jobs was given up after 200 s, before their commits. By the code, `--read wal` then wakes and parks a job's last row again for every 4 kB of its next
+one. That is older than this fix, which makes it dearer.
