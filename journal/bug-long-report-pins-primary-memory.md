@@ -1,13 +1,15 @@
-# One open snapshot makes a primary's memory grow with every large transaction
+# One open snapshot made a primary's memory grow with every large transaction
 
-**Open.**
+**Fixed.**
 
 - **How it showed:** After 1,280 large transactions, each in 50 tables with keys of 2 kB, a primary with one snapshot open
   had reached 402 MiB of 256 MB, and its twin with none 125. With one table and short keys, a transaction takes about 1.3 kB.
 - **Cause:** As [on a replica](bug-long-report-pins-replica-memory.md), an entry stays until the oldest reader has passed its commit.
-- **What a fix needs:** A replica's way gives a retired transaction a later commit, which is right only for snapshots. A statement
-  that follows a row to a new key compares commits with positions that no snapshot holds (`transaction/moves.rs`), and could take
-  an old delete for a new one. Those positions must be held as snapshots are, before a primary calls `limit_waiting_transactions`.
-- **Test:** `an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transaction` in
-  `crates/freshet/tests/e2e/statement_memory.rs`, which is expected to fail.
-- **Cost:** none, since nothing has changed.
+- **Fix:** A primary retires such entries as a replica does, once they pass 1/32 of its store's memory. That gives them a later commit, which is right only
+  beside a snapshot. So a statement that follows a row to a new key (`transaction/moves.rs`) now holds a snapshot of how far it has followed it, and tells
+  whether a delete at the new key came before the row's arrival by the order of that key's versions, and not by their commits.
+- **Test:** `an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transaction` in `crates/freshet/tests/e2e/statement_memory.rs`, which failed without the fix.
+  `crates/primary/tests/primary/old_statements.rs` has three stories of rows that are followed after their movers have been retired.
+- **Peak:** 127 MiB after 1,280 of those transactions, of 256 MB (244 MiB).
+- **Cost:** A statement under READ COMMITTED can get `40001` where the store no longer knows the answer: a large transaction has given one of its rows another key, a
+  later one has deleted or moved that row, and while the statement was still running the first has been retired early and its version collected.

@@ -15,4 +15,4 @@
   be, and its `memory.rs` shows that the garbage goes in the end.
 - **Peak:** 94 MiB after 40,000 transactions, and 97 after 160,000, of 160 MB. With keys of 2 kB in 50 tables, 109 MiB after
   320 and 115 after 1,280.
-- **Cost:** A job in key order that is retired early is folded, and not trimmed. A [primary](bug-long-report-pins-primary-memory.md) still grows.
+- **Cost:** A job in key order that is retired early is folded, and not trimmed. A [primary](bug-long-report-pins-primary-memory.md) has since been given the same.

@@ -35,6 +35,11 @@ pub fn store_bytes(options: &PrimaryOptions) -> u64 {
     half - STAMPS_BYTES.min(half / 16)
 }
 
+/// For the store's entries of large transactions that have ended, and wait only for an old snapshot.
+pub fn waiting_transactions_bytes(options: &PrimaryOptions) -> u64 {
+    store_bytes(options) / 32
+}
+
 pub fn recent_bytes(options: &PrimaryOptions) -> usize {
     options.memory_bytes as usize / 12
 }

@@ -67,11 +67,12 @@ impl<'a> Directory<'a> {
         if self.env.disk.list(&path).is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) {
             return Err(missing(&path));
         }
-        Store::open(self.env, &path, self.store_options())
+        Store::open(self.env, &path, self.store_options()).inspect(|store| self.limit(store))
     }
 
     pub(crate) fn create_store(&self, generation: u64) -> Result<Store, Fault> {
         Store::create(self.env, &self.store_path(generation), Lsn::FIRST, self.store_options())
+            .inspect(|store| self.limit(store))
     }
 
     /// A new database, with voters at these addresses.
@@ -119,6 +120,10 @@ impl<'a> Directory<'a> {
             _ => None,
         };
         Ok(names.iter().filter_map(generation).collect())
+    }
+
+    fn limit(&self, store: &Store) {
+        store.limit_waiting_transactions(budget::waiting_transactions_bytes(self.options));
     }
 
     fn store_options(&self) -> StoreOptions {

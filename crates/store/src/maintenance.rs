@@ -39,7 +39,7 @@ impl Store {
     }
 
     /// Keeps old snapshots from holding more than about `bytes` in the entries of transactions that began after them.
-    /// The commits that [`Newest`](crate::Newest) gives are then too late to compare with anything but a snapshot.
+    /// The commits that [`Newest`](crate::Newest) gives can then be compared only with a snapshot that is held.
     pub fn limit_waiting_transactions(&self, bytes: u64) {
         self.0.shared.metadata.lock().waiting_bytes_max = Some(bytes);
     }

@@ -4,8 +4,13 @@
 //! another may have come. The store's older versions do, and it keeps the deletes among them for as long as the
 //! statement has its view. But reading them means waiting for the log to be synced and applied, so that is done
 //! only if a row may have left this key since it was seen.
+//!
+//! The store may have forgotten just when a large transaction committed. So a commit is compared only with a snapshot that is
+//! held, and the versions of one key with each other by their positions.
 
-use freshet_types::{Op, SqlResult, TableId};
+use freshet_store::{Commit, Version};
+use freshet_types::database::View;
+use freshet_types::{Lsn, Op, SqlResult, TableId};
 
 use super::OpenTransaction;
 use super::rows::{Seen, Target, concurrent_update};
@@ -22,9 +27,11 @@ impl OpenTransaction {
     pub(super) async fn trace(&self, table: TableId, target: &mut Target, newest: Option<Op>) -> SqlResult<bool> {
         let (node, seen) = (&self.changes.node, target.seen);
         node.applied.reached(self.rests_on).await?;
-        let (through, is_news) = (node.applied.get(), |at, position| seen.is_before(at, position));
-        (target.row, target.is_put_down) = (None, false);
-        match (node.store.newest(table).first_delete(&target.key, through, is_news)?, newest) {
+        let snapshot = Box::new(node.store.snapshot());
+        let through = snapshot.lsn();
+        let delete = self.first_delete(table, target, through)?;
+        (target.row, target.is_put_down, target.followed_through) = (None, false, Some(snapshot));
+        match (delete, newest) {
             (Some((_, delete)), _) if delete.row.is_empty() => return Ok(false),
             (Some((commit, delete)), _) => {
                 target.first_key.get_or_insert(std::mem::replace(&mut target.key, delete.row));
@@ -38,5 +45,27 @@ impl OpenTransaction {
             (None, Some(_)) => return Err(concurrent_update()),
         }
         Ok(true)
+    }
+
+    /// The first at the target's key since it was seen there.
+    fn first_delete(&self, table: TableId, target: &Target, through: Lsn) -> SqlResult<Option<(Commit, Version)>> {
+        let (newest, seen) = (self.changes.node.store.newest(table), target.seen);
+        let Seen::Arrival { commit: mover @ Commit { xid: Some(_), .. }, position: left } = seen else {
+            return Ok(
+                newest.first_delete(&target.key, through, |commit, position| seen.is_before(commit.at, position))?
+            );
+        };
+        // While a large transaction's row is on its way, another may still be freeing the key. Its versions lie below the mover's.
+        let mut has_met_mover = false;
+        let delete = newest.first_delete(&target.key, through, |commit, position| {
+            let is_movers = commit.xid == mover.xid;
+            has_met_mover |= is_movers && position > left;
+            position > left && (is_movers || position >= mover.at || !mover.is_exact && !has_met_mover)
+        })?;
+        match delete {
+            // The mover's version has been collected, so nothing says whether this came before it or after.
+            Some((_, delete)) if !has_met_mover && delete.position < mover.at => Err(concurrent_update()),
+            delete => Ok(delete),
+        }
     }
 }

@@ -18,6 +18,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Weak;
 
+use freshet_store::{Commit, Snapshot};
 use freshet_types::database::{KeyedRow, Qualifies};
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, TableId};
 
@@ -41,11 +42,13 @@ pub struct Target {
     pub is_put_down: bool,
     /// Where the statement saw it, if it has been followed from there.
     pub first_key: Option<Vec<u8>>,
+    /// How far it has been followed. Held, so that the store can still tell which commits came later.
+    pub followed_through: Option<Box<Snapshot>>,
 }
 
 impl Target {
     pub fn new(key: Vec<u8>, seen: Seen, row: Option<Vec<u8>>) -> Target {
-        Target { key, seen, row, is_put_down: false, first_key: None }
+        Target { key, seen, row, is_put_down: false, first_key: None, followed_through: None }
     }
 
     pub fn all(rows: Vec<KeyedRow>, seen: Lsn) -> VecDeque<Target> {
@@ -64,13 +67,13 @@ pub enum OnObstacle {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Seen {
     Nothing,
-    /// Its state as of this commit.
+    /// Its state in a snapshot that is held.
     AsOf(Lsn),
     /// The version at this position.
     Version(Lsn),
     /// Only that it left another key for this one, by the delete at this position.
     Arrival {
-        commit: Lsn,
+        commit: Commit,
         position: Lsn,
     },
 }
@@ -81,8 +84,8 @@ impl Seen {
             Seen::Nothing => false,
             Seen::AsOf(seen) => commit > seen,
             Seen::Version(seen) => position > seen,
-            // While a large transaction's row is on its way, another may still be freeing the key.
-            Seen::Arrival { commit: arrived, position: left } => commit >= arrived && position > left,
+            // Perhaps not before its arrival: only a trace can tell.
+            Seen::Arrival { position: left, .. } => position > left,
         }
     }
 }

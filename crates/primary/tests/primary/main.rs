@@ -7,6 +7,7 @@ mod footprints;
 mod harness;
 mod last_holders;
 mod limits;
+mod old_statements;
 mod recent_rows;
 mod row_locks;
 mod savepoints;
