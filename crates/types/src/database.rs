@@ -362,6 +362,8 @@ pub trait Writer: Send {
     /// a few rows at a time.
     async fn await_permit(&mut self) -> bool;
 
+    fn has_permit(&self) -> bool;
+
     /// Must come before the statement ends, or waits for its client.
     fn return_permit(&mut self);
 

@@ -246,6 +246,10 @@ impl Writer for OpenTransaction {
         self.permit.is_some()
     }
 
+    fn has_permit(&self) -> bool {
+        self.permit.is_some()
+    }
+
     fn return_permit(&mut self) {
         self.permit = None;
     }

@@ -53,14 +53,16 @@ impl Session<'_> {
             self.commit_implicit().await?;
             self.client.replies.send(EmptyQueryResponse::new());
         }
-        let is_long = text.len() > PARSED_ONCE_BYTES_MAX && !self.context.database.is_replica();
+        let (is_long, is_primary) = (text.len() > PARSED_ONCE_BYTES_MAX, !self.context.database.is_replica());
         for (index, step) in steps.enumerate() {
             self.start_statement();
             self.context.activity.begin(text, self.context.statement_time);
             let outcome = match step? {
                 Step::Templated(templated) => self.run_templated(templated).await?,
-                Step::Parsed(Command::Data(statement)) if is_long && index + 1 == count => {
-                    Box::pin(self.run_long(statement, &mut claim)).await?
+                Step::Parsed(Command::Data(statement))
+                    if is_primary && (is_long || !syntax::only_reads(&statement)) =>
+                {
+                    Box::pin(self.run_owned(statement, (index + 1 == count).then_some(&mut claim))).await?
                 }
                 Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
             };
@@ -76,11 +78,11 @@ impl Session<'_> {
         Ok(())
     }
 
-    async fn run_long(&mut self, statement: Arc<Statement>, claim: &mut Claim) -> SqlResult<Outcome> {
+    async fn run_owned(&mut self, statement: Arc<Statement>, claim: Option<&mut Claim>) -> SqlResult<Outcome> {
         self.enter(false)?;
         let Client { requests, replies } = &mut *self.client;
         let mut sink = RowWriter::announcing(replies, self.settings.now().wants_notices(), &self.context.locale);
-        let work = pin!(plan::run_long(statement, claim, Block::query(&mut self.block), &self.context, &mut sink));
+        let work = pin!(plan::run_owned(statement, claim, Block::query(&mut self.block), &self.context, &mut sink));
         attend(requests, replies, &self.context.interrupt, work).await.map(Outcome::Data)
     }
 

@@ -22,6 +22,8 @@
 //! So one that holds locks or cursors does not wait on a queue that has stopped moving: it borrows from the first share,
 //! and if that stays full too, its statement fails. A write that waits for a lock, with wide rows that cannot be parked,
 //! fails once another insists on its place. The last of the first share is [for logins](held::Use).
+//!
+//! Writers of wide rows go only as fast as jobs are admitted, so a reader borrows too, rather than queue behind them.
 
 mod backlog;
 mod held;
@@ -209,6 +211,12 @@ impl Memory {
         let borrow = async {
             let mut stalls = 0;
             while stalls < STALLS_MAX || !in_transaction {
+                if !writes
+                    && place.is_behind_a_writer()
+                    && let Some(claim) = self.hold(bytes, Use::Statement)
+                {
+                    return Ok(claim);
+                }
                 if queue.moves_within(STALL).await {
                     stalls = 0;
                     continue;

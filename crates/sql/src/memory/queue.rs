@@ -118,6 +118,12 @@ impl Place {
         .await
     }
 
+    /// Whether one that may be parked, as a writer's claim may, is waiting before it.
+    pub fn is_behind_a_writer(&self) -> bool {
+        let writes = |entry: &Entry| entry.may_park.as_ref().is_some_and(|may_park| may_park.load(Relaxed));
+        self.line.lock().entries.range(..self.ticket).any(|(_, entry)| entry.entered.is_none() && writes(entry))
+    }
+
     pub fn insist(&self) {
         self.line.lock().entries.entry(self.ticket).and_modify(|entry| entry.insists = true);
     }

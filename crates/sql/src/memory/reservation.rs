@@ -30,12 +30,14 @@ pub struct RowReservation {
     left_behind: Mutex<Option<Arc<Claim>>>,
     /// For the new rows that an INSERT has in hand. Its permit is lost in a wait for a lock, so they are counted then.
     batch_bytes: AtomicUsize,
+    /// From the first such wait, until they have been written.
+    batch: Mutex<Tally>,
 }
 
 impl RowReservation {
     pub fn new(memory: Arc<Memory>, in_transaction: bool) -> Arc<RowReservation> {
-        let (may_park, reader, claim, left_behind, batch_bytes) = Default::default();
-        Arc::new(RowReservation { memory, in_transaction, may_park, reader, claim, left_behind, batch_bytes })
+        let (may_park, reader, claim, left_behind, batch_bytes, batch) = Default::default();
+        Arc::new(RowReservation { memory, in_transaction, may_park, reader, claim, left_behind, batch_bytes, batch })
     }
 
     /// Waits until there is room for a row of `row_bytes`, and no other reader of the statement is using it.
@@ -52,12 +54,28 @@ impl RowReservation {
         Ok((claim, reader))
     }
 
+    pub fn memory(&self) -> &Memory {
+        &self.memory
+    }
+
+    /// Before the statement has sent any rows.
+    pub fn is_for_a_write(&self) -> bool {
+        self.may_park.load(Relaxed)
+    }
+
     pub fn allow_parking(&self, may_park: bool) {
         self.may_park.store(may_park, Relaxed);
     }
 
     pub fn carry(&self, batch_bytes: usize) {
         self.batch_bytes.store(batch_bytes, Relaxed);
+        *self.batch.lock() = Tally::default();
+    }
+
+    fn count_batch(&self) -> bool {
+        let mut batch = self.batch.lock();
+        let lacking = self.batch_bytes.load(Relaxed).saturating_sub(batch.bytes());
+        batch.try_add(lacking, &self.memory)
     }
 
     pub fn claim(&self) -> Option<Arc<Claim>> {
@@ -72,8 +90,7 @@ impl RowReservation {
 #[async_trait]
 impl Burden for RowReservation {
     async fn bear(&self) -> SqlError {
-        let mut batch = Tally::default();
-        if batch.try_add(self.batch_bytes.load(Relaxed), &self.memory) {
+        if self.count_batch() {
             // Most waits are short.
             tokio::time::sleep(STALL).await;
             loop {

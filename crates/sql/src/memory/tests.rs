@@ -103,3 +103,19 @@ fn claims_that_fit_pass_one_that_does_not_but_never_put_it_off() {
     drop(small);
     assert!(other.has_entered());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_a_wide_row_does_not_queue_behind_hundreds_of_writers() {
+    let (memory, _) = memory();
+    for _ in 0..300 {
+        let writer = RowReservation::new(memory.clone(), true);
+        writer.allow_parking(true);
+        tokio::spawn(async move {
+            let _room = RowRoom::new(writer, MB / 2).await.unwrap();
+            tokio::time::sleep(STALL / 2).await;
+        });
+    }
+    tokio::time::sleep(STALL).await;
+    let reader = RowRoom::new(RowReservation::new(memory, false), MB / 2);
+    assert!(timeout(Duration::from_secs(1), reader).await.is_ok());
+}

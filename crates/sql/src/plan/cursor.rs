@@ -7,7 +7,7 @@
 //! had come a little later.
 //!
 //! A cursor that may meet a wide row waits for memory before each batch. It keeps the memory until the next one
-//! only if it did meet one, and never while it waits for a lock. So a wide row is locked in a batch of its own.
+//! only if it did meet one, and never while it waits for a lock or a permit. So a wide row is locked in a batch of its own.
 //!
 //! Nor does it keep a batch through such a wait. It gives the rows that it could lock, and puts off the others by their
 //! keys. The next call waits for the first of those alone.
@@ -24,7 +24,7 @@ use freshet_types::{KeyRange, SqlResult, Table, TableId};
 use super::access::{Access, Keys};
 use super::ahead::Ahead;
 use super::backwards::Backwards;
-use super::execution::{Execution, Portion};
+use super::execution::{Execution, Portion, WITHOUT_PERMIT};
 use super::filter::Filter;
 use super::helpers::WideBatches;
 use super::lookups::Lookups;
@@ -175,6 +175,9 @@ impl<'a> Cursor<'a> {
         }
         if self.row_bytes_max > 0 {
             self.room = None;
+            if self.locks.is_some() && !self.is_held_up && !matches!(self.feed, Some(Feed::LockedKey(..))) {
+                execution.take_permit(|| ()).await?;
+            }
             self.room = Some(execution.room_for_row(self.row_bytes_max).await?);
         }
         let is_put_off = !self.put_off.is_empty();
@@ -198,14 +201,18 @@ impl<'a> Cursor<'a> {
         let is_held_up = take(&mut self.is_held_up);
         let portion = match is_held_up {
             true => Portion { rows: 1, bytes: usize::MAX },
+            false if self.room.is_some() => execution.permit_if_free()?,
             false => execution.take_permit(|| feed.rest()).await?,
         };
+        let has_permit = portion != WITHOUT_PERMIT;
         // So that a wide row is the last of its batch.
         let bytes_max = if self.room.is_some() && self.locks.is_some() { ORDINARY_ROW_BYTES_MAX } else { usize::MAX };
         let portion = Portion { rows: rows_max.min(portion.rows), bytes: bytes_max.min(portion.bytes) };
         let (mut rows, has_more) = feed.steps(portion, filter)?;
-        if self.room.is_some() {
+        if self.room.is_some() || !has_permit {
             feed.rest();
+        }
+        if self.room.is_some() {
             if self.locks.is_some() && rows.len() > 1 {
                 self.put_off.extend(rows.pop_if(|last| last.row.len() > ORDINARY_ROW_BYTES_MAX).map(|last| last.key));
             }

@@ -1,6 +1,8 @@
 //! What one execution of a statement works with.
 
+use std::future::poll_fn;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 
 use freshet_types::database::{Burden, KeyedRow, Qualifies, Room, TableLock, Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableId, Type, Value};
@@ -9,7 +11,7 @@ use freshet_value::locale::SourceOverrides;
 use sqlparser::ast::Statement;
 
 use super::answer::{Answer, is_slight};
-use super::rows::BATCH_BYTES_MAX;
+use super::rows::{BATCH_BYTES_MAX, Batch};
 use super::stepping::Stepping;
 use crate::memory::{RowReservation, RowRoom};
 use crate::namespace::Reference;
@@ -19,15 +21,21 @@ use crate::statement::{Context, QueryRows, RowSink};
 use crate::system::{self, PG_CATALOG};
 
 /// The most that a batch may hold. Its last row may take it past `bytes`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Portion {
     pub rows: usize,
     pub bytes: usize,
 }
 
+impl Portion {
+    pub fn is_filled_by(self, batch: &Batch) -> bool {
+        batch.rows.len() >= self.rows || batch.bytes >= self.bytes
+    }
+}
+
 const WITH_PERMIT: Portion = Portion { rows: usize::MAX, bytes: BATCH_BYTES_MAX };
 /// Thousands of statements may each be holding this much while they wait for the log.
-const WITHOUT_PERMIT: Portion = Portion { rows: 8, bytes: 2 << 10 };
+pub const WITHOUT_PERMIT: Portion = Portion { rows: 8, bytes: 2 << 10 };
 const UNCOUNTED_BATCH_BYTES_MAX: usize = 16 << 10;
 /// The rows, and those that they were made of.
 const BATCH_COPIES: usize = 2;
@@ -215,6 +223,12 @@ impl<'a> Execution<'a> {
         Ok(if self.txn.writer()?.await_permit().await { WITH_PERMIT } else { WITHOUT_PERMIT })
     }
 
+    /// The same, for a statement that has rows or room in hand, and so must not wait.
+    pub fn permit_if_free(&mut self) -> SqlResult<Portion> {
+        let has_permit = !self.writes_rows || self.txn.writer()?.has_permit() || self.txn.writer()?.try_permit();
+        Ok(if has_permit { WITH_PERMIT } else { WITHOUT_PERMIT })
+    }
+
     pub fn return_permit(&mut self) -> SqlResult<()> {
         if self.writes_rows {
             self.txn.writer()?.return_permit();
@@ -229,10 +243,14 @@ impl<'a> Execution<'a> {
         self.context.query_engine.run(query, &parameters, view, self.context, self.reservation())
     }
 
-    /// Waits until there is memory to read a row of `row_bytes`.
+    /// Waits until there is memory to read a row of `row_bytes`. A wait costs the permit.
     pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<RowRoom>> {
+        let mut room = Box::pin(RowRoom::new(self.reservation(), row_bytes));
+        if let Poll::Ready(room) = poll_fn(|cx| Poll::Ready(room.as_mut().poll(cx))).await {
+            return room;
+        }
         self.return_permit()?;
-        Box::pin(RowRoom::new(self.reservation(), row_bytes)).await
+        room.await
     }
 
     /// Lets the writer leave `room` while it waits for a lock. The caller must then be holding no wide row.

@@ -1,16 +1,21 @@
 //! Builds new rows and inserts them in batches, for INSERT, COPY and a table that is rewritten.
+//!
+//! A batch grows beyond a few rows only under a permit, and is not kept while the next rows, or room for a wide one, are waited for.
+//! Without a permit, a long row needs room too. It is dropped for that wait, and made again.
 
 use freshet_types::database::KeyedRow;
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 
 use super::conflict::{OnConflict, WrittenKeys};
-use super::execution::Execution;
+use super::execution::{Execution, WITHOUT_PERMIT};
 use super::output::Output;
-use super::rows::{Batch, RowBuilder, duplicate_key, fields, key_of};
+use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, RowBuilder, duplicate_key, fields, key_of};
 use super::select::Selection;
 use crate::scalar::{Expr, Scope, Subquery};
 use crate::statement::RowSink;
+
+const UNCLAIMED_ROW_BYTES_MAX: usize = 32 << 10;
 
 pub struct Inserter<'a> {
     table: &'a Table,
@@ -18,6 +23,10 @@ pub struct Inserter<'a> {
     scope: Scope<'a>,
     builder: RowBuilder,
     batch: Batch,
+    /// They come of no message and no report, and so are not counted yet.
+    makes_own_rows: bool,
+    built_rows: usize,
+    built_bytes: usize,
     written: WrittenKeys,
     output: Output<'a>,
 }
@@ -36,6 +45,9 @@ impl<'a> Inserter<'a> {
             scope,
             builder,
             batch,
+            makes_own_rows: false,
+            built_rows: 0,
+            built_bytes: 0,
             written,
             output: Output::new(&table.columns, client, scope),
         }
@@ -43,28 +55,51 @@ impl<'a> Inserter<'a> {
 
     /// Adds the row that `values` make of `input`.
     pub async fn add(&mut self, values: &[Expr], input: &[Field<'_>], execution: &mut Execution<'_>) -> SqlResult<()> {
-        let row = match self.builder.build(self.table, values, &Scope { row: input, ..self.scope }) {
-            Ok(row) => row,
-            // Constraints fail in the order of their rows, so an earlier duplicate comes first.
-            Err(error @ SqlError { state: SqlState::NOT_NULL_VIOLATION, .. }) => {
-                return Box::pin(self.flush(execution)).await.and(Err(error));
-            }
-            Err(error) => return Err(error),
-        };
+        let (mut row, mut _room) = (self.build(values, input, execution).await?, None);
+        if self.makes_own_rows && row.len() > UNCLAIMED_ROW_BYTES_MAX && execution.permit_if_free()? == WITHOUT_PERMIT {
+            let row_bytes = std::mem::take(&mut row).len();
+            self.rest(execution).await?;
+            _room = Some(execution.room_for_row(row_bytes).await?);
+            row = self.build(values, input, execution).await?;
+        }
         let key = match self.table.primary_key.is_empty() {
             true => execution.txn.writer()?.new_hidden_key(),
             false => key_of(self.table, &row)?,
         };
         // The row that is in its way will be read, so a batch ends with any that may be wide.
         let in_the_way_bytes = execution.txn.writer()?.wide_rows().map_or(0, |rows| rows.at(self.table.id, &key));
+        if in_the_way_bytes > 0 {
+            self.rest(execution).await?;
+        }
+        (self.built_rows, self.built_bytes) = (self.built_rows + 1, self.built_bytes + row.len());
         self.batch.push(KeyedRow { key, row });
-        if self.batch.is_full() || in_the_way_bytes > 0 {
+        let is_beyond_permit =
+            WITHOUT_PERMIT.is_filled_by(&self.batch) && execution.permit_if_free()?.is_filled_by(&self.batch);
+        if self.batch.is_full() || is_beyond_permit || in_the_way_bytes > 0 {
             let room = if in_the_way_bytes > 0 { Some(execution.room_for_row(in_the_way_bytes).await?) } else { None };
             execution.lend(room.as_ref())?;
             self.flush(execution).await?;
-            execution.pause().await?;
+            // A few rows are no reason to leave the short statements.
+            if self.built_bytes >= BATCH_BYTES_MAX || self.built_rows >= BATCH_ROWS_MAX || in_the_way_bytes > 0 {
+                execution.pause().await?;
+            }
         }
         Ok(())
+    }
+
+    async fn build(
+        &mut self,
+        values: &[Expr],
+        input: &[Field<'_>],
+        execution: &mut Execution<'_>,
+    ) -> SqlResult<Vec<u8>> {
+        match self.builder.build(self.table, values, &Scope { row: input, ..self.scope }) {
+            // Constraints fail in the order of their rows, so an earlier duplicate comes first.
+            Err(error @ SqlError { state: SqlState::NOT_NULL_VIOLATION, .. }) => {
+                Box::pin(self.flush(execution)).await.and(Err(error))
+            }
+            built => built,
+        }
     }
 
     pub async fn add_all(
@@ -85,11 +120,13 @@ impl<'a> Inserter<'a> {
         values: &[Expr],
         execution: &mut Execution<'_>,
     ) -> SqlResult<()> {
+        self.makes_own_rows = true;
         let mut reader = selection.open(self.scope, execution).await?;
         while let Some(rows) = reader.next(execution).await? {
             for row in rows {
                 self.add(values, &fields(selection.columns(), &row.row)?, execution).await?;
             }
+            self.rest(execution).await?;
         }
         Ok(())
     }
@@ -103,8 +140,15 @@ impl<'a> Inserter<'a> {
         let mut answer = execution.start_query(&query.statement).await?;
         while let Some(rows) = answer.next().await? {
             self.add_all(values, &rows, execution).await?;
+            self.rest(execution).await?;
+            // The query may be slow, or wait for memory.
+            execution.return_permit()?;
         }
         Ok(())
+    }
+
+    async fn rest(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
+        if WITHOUT_PERMIT.is_filled_by(&self.batch) { Box::pin(self.flush(execution)).await } else { Ok(()) }
     }
 
     async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
@@ -131,6 +175,7 @@ impl<'a> Inserter<'a> {
             }
         }
         self.batch.clear();
+        execution.carry(0);
         Ok(())
     }
 

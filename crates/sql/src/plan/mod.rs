@@ -253,11 +253,11 @@ async fn run_once(
     bind(statement, &mut execution, sink).await?.execute(statement, &mut execution, sink).await
 }
 
-/// [`run`] on a primary, for the last statement of a long text. It may have to wait for locks, so its tree is dropped once it
-/// is bound, with that part of the `claim` for parsing.
-pub async fn run_long(
+/// [`run`] on a primary, for a statement that writes or is long. Thousands may have to wait, so its tree is dropped once it
+/// is bound. If it is the last of its text, so is that part of the `claim` for parsing.
+pub async fn run_owned(
     statement: Arc<Statement>,
-    claim: &mut Claim,
+    claim: Option<&mut Claim>,
     txn: &mut dyn Transaction,
     context: &Context,
     sink: &mut dyn RowSink,
@@ -268,7 +268,7 @@ pub async fn run_long(
         return bound.execute(&statement, &mut execution, sink).await;
     }
     drop(statement);
-    claim.keep_only_for_plan();
+    claim.into_iter().for_each(Claim::keep_only_for_plan);
     bound.execute_alone(&mut execution, sink).await
 }
 
