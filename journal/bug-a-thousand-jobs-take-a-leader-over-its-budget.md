@@ -4,7 +4,7 @@
 
 - **How it showed:** In the one check from outside that had four times the jobs of [the bug before](bug-many-jobs-take-a-leader-over-its-budget.md), with readers and no fault. Another seed, with one voter, reached 380 MB.
 - **Cause:** Heap profiles of that voter showed what each job held, uncounted, while it waited to be admitted: [an INSERT's batch](bug-many-waiting-inserts-pass-the-budget.md) (67 MB in all), and the tree of a statement too short to
-  be counted (38 MB). With those gone, they showed wide rows that INSERTs had made (60 MB), and scans' pages (10 MB). A job that inserts a report's rows also held [that report's batches](bug-reports-keep-uncounted-batches.md).
+  be counted (38 MB). With those gone, they showed wide rows that INSERTs had made (60 MB), and scans' pages (10 MB). A job that inserts a report's rows also held [that report's batches](bug-writes-keep-their-queries-batches.md).
 - **Fix:** An INSERT needs a permit for a full batch. With none, a row of over 32 kB that it has made of a series needs room as a stored wide row does, and a cursor lets go of its page after each batch.
   A write that comes by the simple protocol drops its tree once it is bound, however short it is.
 - **Test:** In `crates/freshet/tests/e2e/voters/crowds.rs`, `twelve_hundred_jobs_that_make_their_own_rows_fit_a_primary`, `twelve_hundred_writes_that_wait_do_not_keep_their_trees` and

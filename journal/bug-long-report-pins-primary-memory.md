@@ -10,6 +10,6 @@
   whether a delete at the new key came before the row's arrival by the order of that key's versions, and not by their commits.
 - **Test:** `an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transaction` in `crates/freshet/tests/e2e/statement_memory.rs`, which failed without the fix.
   `crates/primary/tests/primary/old_statements.rs` has three stories of rows that are followed after their movers have been retired.
-- **Peak:** 127 MiB after 1,280 of those transactions, of 256 MB (244 MiB).
+- **Peak:** 127 MiB after 1,280 of those transactions, and 138 after 5,120, of 256 MB (244 MiB).
 - **Cost:** A statement under READ COMMITTED can get `40001` where the store no longer knows the answer: a large transaction has given one of its rows another key, a
   later one has deleted or moved that row, and while the statement was still running the first has been retired early and its version collected.

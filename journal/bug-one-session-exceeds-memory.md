@@ -13,7 +13,7 @@
   `values_that_are_many_times_larger_unpacked_fit` in `session_memory.rs`. All passed the budget without the fix.
 - **Cost:** Those get `53200`, `54000` or `0A000`. A further cursor on a report counts as 1 to 8 MB, however few its rows, so 64 MB of reports' memory hold about fifteen.
   A longer array from a source is replicated and shown, but functions refuse it.
-- **Not covered:** `first_value` and its kin can still copy one long value to every row of a batch, as any expression can.
+- **Not covered:** Any expression can still copy one long value to every row of a batch. [`first_value` and its kin](bug-first-value-is-copied-outside-the-budget.md) have been charged since.
 
 Peaks in MiB on a primary with `--memory 256MB`. Each ends in a refusal:
 

@@ -28,6 +28,10 @@ impl Pool {
         MemoryConsumer::new(CACHE_SCAN).register(&(self.clone() as _))
     }
 
+    pub fn has_room(&self, bytes: usize) -> bool {
+        self.reserved() + bytes <= self.bytes
+    }
+
     pub fn room_for_cache(&self) -> usize {
         self.bytes.saturating_sub(self.reserved()).min(self.bytes / 3 * 2)
     }
@@ -74,6 +78,11 @@ impl MemoryPool for Pool {
         }
         if name == CACHE_SCAN && self.reserved() + bytes > self.bytes / 6 {
             return resources_err!("there is no room for a zone");
+        }
+        // It cannot spill, and comes last, when sorts may have all that was free. It has a batch of each.
+        if name.starts_with("SortPreservingMerge") && reservation.size() + bytes <= self.bytes / 16 {
+            self.grow(reservation, bytes);
+            return Ok(());
         }
         self.fair.try_grow(reservation, bytes)?;
         self.cache.shrink_to(self.room_for_cache());

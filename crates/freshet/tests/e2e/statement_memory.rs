@@ -3,8 +3,7 @@
 use futures::future::join_all;
 
 use crate::harness::{
-    Budgets, LEAST_REPLICA, Node, Pair, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
-    take_turn,
+    Budgets, LEAST_REPLICA, Node, Pair, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn,
 };
 
 const TOO_LARGE: &[&str] = &["53200", "54", "0A000"];
@@ -61,8 +60,19 @@ async fn a_long_first_value_of_a_large_window_fits() {
     let pair = least_replica(table).await;
     let frame = "ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
     let query = format!("SELECT count(x) FROM (SELECT first_value(s) OVER ({frame}) x FROM t) y");
-    let fits = assert_fits(&pair.replica, &query, "40001");
-    expect_failure("first-value-is-copied-outside-the-budget", Shows::Sometimes, fits).await;
+    assert_fits(&pair.replica, &query, "40001").await;
+    let total = |call: &str| format!("SELECT sum(length(x)) FROM (SELECT {call} x FROM t) y");
+    for call in [
+        format!("nth_value(s, 1) OVER ({frame})"),
+        format!("last_value(s) OVER ({})", frame.replace("id", "id DESC")),
+        format!("lead(s, 50000, '{}') OVER (ORDER BY id)", "x".repeat(10_000)),
+    ] {
+        assert_fits(&pair.replica, &total(&call), "400010000").await;
+    }
+    // This one can be worked out a few rows at a time.
+    let running = total("first_value(s) OVER (ORDER BY id)");
+    let (watch, client) = (pair.replica.watch_memory().await, pair.replica.connect().await);
+    assert_eq!(watch.during(sql(&client, &running)).await, ["400010000"]);
 }
 
 #[tokio::test]
@@ -132,5 +142,5 @@ async fn an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transact
         }
     };
     let watch = primary.watch_memory().await;
-    expect_failure("long-report-pins-primary-memory", Shows::Sometimes, watch.during(work)).await;
+    watch.during(work).await;
 }

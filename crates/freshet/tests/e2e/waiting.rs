@@ -11,9 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{
-    Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, take_turn, within,
-};
+use crate::harness::{Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -166,10 +164,7 @@ async fn inserts_that_wait_with_a_full_batch_are_counted() {
         primary.wait_until("has them all", |status| status.lock_waits + ended.borrow().len() as u64 == 250).await;
         sql(&holder, "COMMIT").await;
     };
-    let fits = async {
-        watch.during(async { tokio::join!(waiters, holding) }).await;
-    };
-    expect_failure("many-waiting-inserts-pass-the-budget", Shows::Sometimes, fits).await;
+    watch.during(async { tokio::join!(waiters, holding) }).await;
     ended.take().into_iter().for_each(|outcome| assert_right_or_refused(outcome, &[], &["53200"]));
 }
 

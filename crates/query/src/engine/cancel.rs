@@ -17,6 +17,7 @@ use futures::StreamExt;
 use tokio::task::coop::consume_budget;
 
 use super::cancellation::Cancellation;
+use super::copied_values::charged;
 use super::tap::Tap;
 use super::watched_window::watched;
 use crate::error::external;
@@ -44,6 +45,9 @@ impl Cancellation {
             Expr::Alias(named) => self.watch_call(&mut named.expr),
             Expr::WindowFunction(call) if let WindowFunctionDefinition::AggregateUDF(function) = &call.fun => {
                 call.fun = watched(function.clone(), self.clone()).into();
+            }
+            Expr::WindowFunction(call) if let WindowFunctionDefinition::WindowUDF(function) = &call.fun => {
+                call.fun = charged(function.clone()).into();
             }
             _ => {}
         }

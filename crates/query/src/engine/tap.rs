@@ -1,5 +1,6 @@
 //! An operator that passes its input on as it is, and does something of ours with each batch.
 
+use std::convert::identity;
 use std::fmt;
 use std::sync::Arc;
 
@@ -19,19 +20,30 @@ pub struct Tap {
     input: Arc<dyn ExecutionPlan>,
     name: &'static str,
     wrap: Wrap,
+    /// What the input runs with.
+    equip: fn(Arc<TaskContext>) -> Arc<TaskContext>,
     /// Where more is known of the rows than `input` says.
     properties: Option<Arc<PlanProperties>>,
 }
 
 impl Tap {
     pub fn on(input: Arc<dyn ExecutionPlan>, name: &'static str, wrap: Wrap) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Tap { input, name, wrap, properties: None })
+        Arc::new(Tap { input, name, wrap, equip: identity, properties: None })
+    }
+
+    /// Changes only what each partition of `input` runs with.
+    pub fn equipping(
+        input: Arc<dyn ExecutionPlan>,
+        name: &'static str,
+        equip: fn(Arc<TaskContext>) -> Arc<TaskContext>,
+    ) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Tap { input, name, wrap: |batches, _| Box::pin(batches), equip, properties: None })
     }
 
     /// For an `input` that gives the same rows as `original`, in the same order and partitions.
     pub fn in_place_of(original: &dyn ExecutionPlan, input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         let properties = Some(original.properties().clone());
-        Arc::new(Tap { input, name: "InPlace", wrap: |batches, _| Box::pin(batches), properties })
+        Arc::new(Tap { input, name: "InPlace", wrap: |batches, _| Box::pin(batches), equip: identity, properties })
     }
 }
 
@@ -66,7 +78,7 @@ impl ExecutionPlan for Tap {
     }
 
     fn execute(&self, partition: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let batches = (self.wrap)(self.input.execute(partition, task.clone())?, &task);
+        let batches = (self.wrap)(self.input.execute(partition, (self.equip)(task.clone()))?, &task);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }

@@ -10,11 +10,8 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, ReversedUDAF, SetMonotonicity, Signature};
 
 use super::cancellation::Cancellation;
-use super::window_memory::charge_results;
+use super::window_memory::{SHORT_BYTES_MAX, charge_results};
 use crate::error::external;
-
-/// Shorter results weigh no more than the rows that they are for.
-const SHORT_BYTES_MAX: usize = 256;
 
 pub fn watched(function: Arc<AggregateUDF>, cancellation: Cancellation) -> Arc<AggregateUDF> {
     Arc::new(Watched { function, cancellation }.into())

@@ -2,7 +2,7 @@
 //! not tell the memory pool. This operator, put just below it, does.
 //!
 //! Nor does it tell of the results, which it makes for a whole batch or partition at once, and each of which may be as long
-//! as all the rows before. An operator just above lends a reservation to the aggregates while they work.
+//! as all the rows before. An operator just above lends a reservation to the functions while they work.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -20,6 +20,8 @@ use futures::stream::{BoxStream, poll_fn};
 
 use super::tap::Tap;
 
+/// Shorter results weigh no more than the rows that they are for.
+pub const SHORT_BYTES_MAX: usize = 256;
 /// The batches are copied into one at the end.
 const COPIES: usize = 2;
 /// A result is held by itself, in its partition's array, and in the batch.

@@ -1,9 +1,10 @@
 //! Many jobs at once, on voters with the least memory.
 
 use futures::future::join_all;
+use tokio_postgres::Client;
 
 use super::orders::execute;
-use crate::harness::{Group, Node, Shows, expect_failure, sql, take_turn};
+use crate::harness::{Group, Node, assert_right_or_refused, rows_or_refusal, sql, take_turn};
 
 const JOBS: usize = 300;
 const STEPS: usize = 4;
@@ -54,8 +55,74 @@ async fn twelve_hundred_jobs_that_write_at_once_fit_a_primary() {
         client.batch_execute(&insert).await.is_ok()
     }));
     let watch = primary.watch_memory().await;
-    expect_failure("a-thousand-jobs-take-a-leader-over-its-budget", Shows::Sometimes, async {
-        watch.during(jobs).await;
-    })
-    .await;
+    watch.during(jobs).await;
+}
+
+async fn least_primary_and_clients(tables: &str, count: usize) -> (Node, Vec<Client>) {
+    let primary = Node::primary(&["--memory", "256MB"]).await;
+    sql(&primary.connect().await, tables).await;
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        clients.push(primary.connect().await);
+    }
+    (primary, clients)
+}
+
+/// Their statements are short, so none waits its turn to be parsed. None may be refused.
+#[tokio::test]
+async fn twelve_hundred_jobs_that_make_their_own_rows_fit_a_primary() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE work (id int PRIMARY KEY, body text)";
+    let (primary, clients) = least_primary_and_clients(table, 4 * JOBS).await;
+    let jobs = join_all(clients.iter().enumerate().map(async |(job, client)| {
+        let rows = format!("SELECT g * {} + {job}, repeat('x', 600) FROM generate_series(1, 256) g", 4 * JOBS);
+        sql(client, &format!("BEGIN; INSERT INTO work {rows}")).await
+    }));
+    primary.watch_memory().await.during(jobs).await;
+}
+
+#[tokio::test]
+async fn twelve_hundred_writes_that_wait_do_not_keep_their_trees() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE work (id int PRIMARY KEY); INSERT INTO work VALUES (0)";
+    let (primary, clients) = least_primary_and_clients(table, 4 * JOBS).await;
+    let holder = primary.connect().await;
+    sql(&holder, "BEGIN; DELETE FROM work").await;
+    // Just too short to be counted.
+    let sum = vec!["abs(g)"; 130].join("+");
+    let insert = format!("INSERT INTO work SELECT {sum} FROM generate_series(0, 0) g ON CONFLICT DO NOTHING");
+    let all_wait = async {
+        primary.wait_until("has them all", |status| status.lock_waits == clients.len() as u64).await;
+        sql(&holder, "ROLLBACK").await
+    };
+    let writes = join_all(clients.iter().map(|client| sql(client, &insert)));
+    primary.watch_memory().await.during(async { tokio::join!(writes, all_wait) }).await;
+}
+
+#[tokio::test]
+async fn three_hundred_jobs_that_insert_the_rows_of_a_report_fit_a_primary() {
+    let _turn = take_turn().await;
+    let tables =
+        "CREATE TABLE work (id int PRIMARY KEY, body text); CREATE TABLE source (id int PRIMARY KEY, body text);
+        INSERT INTO source SELECT g, repeat('x', 600) FROM generate_series(1, 2000) g";
+    let (primary, clients) = least_primary_and_clients(tables, JOBS).await;
+    let jobs = join_all(clients.iter().enumerate().map(async |(job, client)| {
+        let insert = format!("BEGIN; INSERT INTO work SELECT id * {JOBS} + {job}, body FROM source WHERE id % 2 = 1");
+        assert_right_or_refused(rows_or_refusal(client, &insert).await, &[], &["53200"]);
+    }));
+    primary.watch_memory().await.during(jobs).await;
+}
+
+#[tokio::test]
+async fn twelve_hundred_jobs_that_each_make_a_wide_row_fit_a_primary() {
+    let _turn = take_turn().await;
+    let (primary, clients) =
+        least_primary_and_clients("CREATE TABLE work (id int PRIMARY KEY, body text)", 4 * JOBS).await;
+    let jobs = join_all(clients.iter().enumerate().map(async |(job, client)| {
+        let insert = format!(
+            "BEGIN; INSERT INTO work SELECT g, repeat(md5(g::text), 8000) FROM generate_series({job}, {job}) g"
+        );
+        assert_right_or_refused(rows_or_refusal(client, &insert).await, &[], &["53200"]);
+    }));
+    primary.watch_memory().await.during(jobs).await;
 }

@@ -6,8 +6,7 @@ use freshet_net::status::Role;
 
 use super::Shop;
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
-    take_turn, wait_for,
+    Node, Postgres, assert_mentions, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
 };
 
 const WORDS: &str = include_str!("words.sql");
@@ -204,6 +203,17 @@ async fn a_sort_of_longer_text_by_two_keys_spills() {
         INSERT INTO words SELECT g, repeat(md5(g::text), 4) FROM generate_series(1, 250000) g";
     let shop = shop_with_little_query_memory(schema).await;
     let sessions = shop.sessions().await;
-    let sorts = sessions.assert_same("SELECT * FROM words ORDER BY word, id OFFSET 249990");
-    expect_failure("sort-of-long-text-runs-out-of-memory", Shows::Sometimes, sorts).await;
+    let sorts = "SELECT * FROM words ORDER BY word, id OFFSET 249990
+        SELECT * FROM words ORDER BY word DESC, id LIMIT 10 OFFSET 200000
+        SELECT * FROM words ORDER BY word COLLATE \"C\", id OFFSET 249990";
+    sessions.assert_same(sorts).await;
+}
+
+#[tokio::test]
+async fn a_sort_of_pages_of_text_spills() {
+    let _turn = take_turn().await;
+    let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
+        INSERT INTO words SELECT g, repeat(md5(g::text), 60) FROM generate_series(1, 6000) g";
+    let shop = shop_with_little_query_memory(schema).await;
+    shop.sessions().await.assert_same("SELECT * FROM words ORDER BY word, id OFFSET 5998").await;
 }
