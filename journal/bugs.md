@@ -37,8 +37,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Held rows could push out the keys that guard a `COPY` against a delete](bug-held-rows-push-out-the-keys-of-a-copy.md)
 - Fixed: [A slot that somebody had moved on hid a restore, for good](bug-moved-slot-hides-a-restore.md)
 - Fixed: [Voters that were all put back to one snapshot took writes, though their followers were ahead](bug-voters-on-one-snapshot-take-writes.md)
-- **Open:** [A slot that is moved by hand can hide a restore, where there is neither a landmark nor WAL to read](bug-moved-slot-hides-a-restore-with-no-wal-to-read.md)
+- Fixed: [A slot that was moved by hand could hide a restore, where there was neither a landmark nor WAL to read](bug-moved-slot-hides-a-restore-with-no-wal-to-read.md)
 - Fixed: [A slot that was moved to between the lost commit and the next landmark hid a restore, for good](bug-slot-moved-a-little-hides-a-restore.md)
+- Fixed: [With `pgoutput`, a commit that had a replication origin could hide a restore, for good](bug-commit-with-an-origin-hides-a-restore.md)
+- Fixed: [If the slot's WAL had been deleted, or the sender failed on a row, the decoder reconnected for ever](bug-deleted-wal-stops-the-decoder-for-good.md)
+- Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](bug-malformed-copy-input-is-loaded.md)
 
 ## Wrong answers
 
@@ -120,10 +123,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A later timeline still hid a restore, from a decoder that was briefly away or could not read the WAL](bug-timeline-hides-a-restore.md)
 - Fixed: [A write tested a wide row twice if it had to wait for it](bug-waited-for-wide-row-is-tested-twice.md)
 - Fixed: [A `name` was compared as text after `unnest` and some aggregates](bug-name-becomes-text-in-unnest.md)
-- **Open:** [After a restore and the loss of the decoder's stream, a replica shows lost commits for some seconds more](bug-outdated-store-shows-lost-commits-for-seconds.md)
+- Fixed: [After a restore and the loss of the decoder's stream, a replica showed lost commits for some seconds more](bug-outdated-store-shows-lost-commits-for-seconds.md)
 - Fixed: [A recursion that joined a view with a subquery was refused](bug-recursion-that-joins-a-subquery-is-refused.md)
-- **Open:** [With `pgoutput`, a short-lived type is missed if a dead index entry goes as its own comes](bug-type-hides-in-the-count-of-entries.md)
-- **Open:** [With two decoders, lost commits still show while the one that has connected waits for silent peers](bug-withdrawal-waits-for-silent-peers.md)
+- Fixed: [With `pgoutput`, a short-lived type was missed if a dead index entry went as its own came](bug-type-hides-in-the-count-of-entries.md)
+- Fixed: [With two decoders, lost commits still showed while the one that had connected waited for silent peers](bug-withdrawal-waits-for-silent-peers.md)
+- Fixed: [An array of text that met an array of names kept the database's collation](bug-array-of-text-beside-names-keeps-its-collation.md)
+- Fixed: [`FETCH`, `EXECUTE` and `SHOW ALL` ignored their portal's row limit](bug-commands-ignore-a-row-limit.md)
+- Fixed: [A decoder or a replica with a full disk took no notice of a restore](bug-full-disk-hides-a-restore.md)
+- Fixed: [An ISO interval differed by a microsecond](bug-iso-interval-is-rounded-otherwise.md)
+- Fixed: [The search for the last commit could wait 30 s, while replicas showed what the source had lost](bug-search-for-the-last-commit-waits-30-s.md)
+- Fixed: [`id>-1` was refused](bug-sign-after-an-operator-is-refused.md)
 
 ## Security
 
@@ -140,7 +149,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A mistake in the `--config` file prints the source's password](bug-bad-config-prints-the-password.md)
 - Fixed: [`sslmode=prefer` is accepted, and never tries TLS](bug-sslmode-prefer-never-tries-tls.md)
 - Fixed: [A decoder on a new disk sends what was kept off, if no replica tells it in time](bug-new-decoder-disk-with-no-replica-forgets-protections.md)
-- **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, with the decoder's rights](bug-planning-a-copy-runs-a-users-function.md)
+- **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights](bug-planning-a-copy-runs-a-users-function.md)
 - Fixed: [A superuser's decoder passed by the source's event triggers](bug-decoder-passes-by-event-triggers.md)
 - Fixed: [A decoder on a new disk sent an excluded column that had been renamed](bug-new-disk-sends-a-renamed-column.md)
 - Fixed: [A select list was computed for rows that a view hides, and its error quoted them](bug-projection-sees-dropped-rows.md)
@@ -169,8 +178,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A decoder that was paused as it began a copy kept its locks on system catalogs](bug-paused-decoder-locks-catalogs-in-a-copy.md)
 - Fixed: [A restore without `--clean` failed on the publication of a decoder that was already there](bug-restore-meets-our-publication.md)
 - Fixed: [A slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-our-slot-past-the-cap.md)
-- **Open:** [With `--publication`, a slot that `pg_upgrade` has carried to a new server keeps WAL without a cap](bug-upgrade-carries-a-nameless-slot-past-the-cap.md)
-- **Open:** [A decoder's first start drops the publication that a restore is filling](bug-first-start-drops-a-restored-publication.md)
+- Fixed: [With `--publication`, a slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-a-nameless-slot-past-the-cap.md)
+- Fixed: [A decoder's first start dropped the publication that a restore was filling](bug-first-start-drops-a-restored-publication.md)
+- Fixed: [A decoder that was paused within a reading of the schemas kept its locks on system catalogs for ten seconds](bug-paused-reading-holds-the-catalog.md)
 
 ## Crashes and hangs
 
@@ -243,7 +253,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](bug-waiting-input-takes-the-reserve.md)
 - Fixed: [`voters add` of a voter that had stopped for good waited for ever](bug-adding-a-stopped-voter-waits-for-ever.md)
 - Fixed: [A failed sync of the WAL's `synced` file halted the node only a moment later](bug-failed-sync-beside-the-wal-halts-late.md)
-- **Open:** [A failover that loses nothing stops replicas during the copy, if it leaves no proof of that](bug-failover-that-leaves-no-proof-stops-replicas.md)
+- **Open:** [A failover that loses nothing stops replicas during the copy, if the decoder was not there to see it](bug-failover-that-leaves-no-proof-stops-replicas.md)
 - Fixed: [The copy of all tables never began beside overlapping transactions that roll back savepoints](bug-first-copy-starves-beside-savepoints.md)
 - Fixed: [A leader whose entries reached nobody went on leading, and no write ever committed](bug-leader-that-cannot-send-entries-stays.md)
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](bug-rolled-back-jobs-fill-the-disk-again.md)
@@ -251,7 +261,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [One row that has grown beyond 16 MB keeps `verify` from comparing any table](bug-verify-stops-at-a-grown-row.md)
 - Fixed: [A wide row is never copied from a table whose lock is always wanted](bug-wide-row-of-a-busy-table-is-never-copied.md)
 - Fixed: [An emptied decoder that finds no slot begins a new stream, and every node gives up its own](bug-emptied-decoder-without-a-slot-begins-anew.md)
-- **Open:** [A standby that takes the slot from a decoder paused in its first copy may then wait for that decoder](bug-takeover-of-a-first-copy-may-wait.md)
+- Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](bug-takeover-of-a-first-copy-may-wait.md)
+- **Open:** [In a SQL_ASCII database, a name that is not UTF-8 stops every table](bug-bad-byte-in-a-name-stops-every-table.md)
+- Fixed: [A session that chained its transactions never learned of a new collation](bug-chained-session-misses-a-new-collation.md)
+- Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](bug-rolled-back-savepoints-fill-the-disk-again.md)
+- Fixed: [A standby decoder emptied a stream that replicas could have continued](bug-standby-empties-a-stream-that-replicas-could-continue.md)
 
 ## Memory and delay
 
@@ -267,7 +281,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Copying rows of 15 MB takes the decoder beyond `--memory`](bug-wide-rows-overrun-decoder-memory.md)
 - Fixed: [Behind PostgreSQL, the decoder's buffers ignore `--memory`](bug-postgres-decoder-exceeds-least-memory.md)
 - Fixed: [Each retained spool cost a kilobyte of memory that nothing counted](bug-retained-spools-exceed-decoder-memory.md)
-- **Open:** [Wide rows take replicas, and decoders of PostgreSQL, over their least budgets](bug-wide-rows-exceed-follower-memory.md)
+- Fixed: [Wide rows took a replica over its least budget](bug-wide-rows-exceed-follower-memory.md)
 - Fixed: [Each new label kept a copy of its whole enum, for ever](bug-every-new-label-keeps-a-copy-of-its-enum.md)
 - Fixed: [Planning takes gigabytes outside any budget](bug-planning-takes-all-memory.md)
 - Fixed: [One read-only session takes memory without bound](bug-one-session-exceeds-memory.md)
@@ -275,22 +289,34 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [With `--read wal`, open jobs with long values make their table refuse queries](bug-wal-open-jobs-with-long-values.md)
 - Fixed: [With `--read wal`, another database's commit that waits for a standby holds up all of ours](bug-wal-other-database-holds-commits-up.md)
 - **Open:** [After a reconnect, small commits waited while an open job was sent again](bug-reconnect-makes-small-commits-wait.md)
-- **Open:** [A long default made PostgreSQL's sender fail, so that jobs were not streamed](bug-long-default-ends-streaming.md)
+- **Open:** [A long default makes PostgreSQL's sender fail, so that jobs are not streamed](bug-long-default-ends-streaming.md)
 - Fixed: [With 300 open jobs, two leaders held 292 and 286 MB of `--memory 256MB`](bug-many-jobs-take-a-leader-over-its-budget.md)
 - Fixed: [With `pgoutput`, migrations that never paused held replicas back until they ended](bug-endless-migrations-hold-replicas-back.md)
 - Fixed: [Hundreds of bulk writes that wait for a lock take a primary over `--memory`](bug-lock-waiters-keep-their-batches.md)
 - Fixed: [Statements that waited for a lock kept wide rows that no budget counted](bug-lock-waiters-keep-wide-rows.md)
-- **Open:** [One open snapshot makes a primary's memory grow with every large transaction](bug-long-report-pins-primary-memory.md)
+- Fixed: [One open snapshot made a primary's memory grow with every large transaction](bug-long-report-pins-primary-memory.md)
 - Fixed: [Replicas showed nothing new while temporary tables were being made](bug-temporary-tables-stop-replicas.md)
-- **Open:** [With 1,200 jobs at work, a leader held 426 MiB of `--memory 256MB`](bug-a-thousand-jobs-take-a-leader-over-its-budget.md)
-- **Open:** [Copying rows of 1 MB takes the decoder beyond the least `--memory`](bug-copying-wide-rows-exceeds-least-memory.md)
+- Fixed: [With 1,200 jobs at work, a leader held 426 MiB of `--memory 256MB`](bug-a-thousand-jobs-take-a-leader-over-its-budget.md)
+- Fixed: [Rows of 1 MB took a decoder of PostgreSQL beyond the least `--memory`](bug-copying-wide-rows-exceeds-least-memory.md)
 - Fixed: [Large transactions that write many tables take a replica over its budget between two vacuums](bug-ended-transactions-pile-up-between-vacuums.md)
 - Fixed: [The first readers of a row that has grown in small steps take a replica far over its budget](bug-first-readers-of-a-grown-row.md)
-- **Open:** [A window's `first_value` is copied for each row, outside the budget](bug-first-value-is-copied-outside-the-budget.md)
+- Fixed: [A window's `first_value` was copied for each row, outside the budget](bug-first-value-is-copied-outside-the-budget.md)
 - Fixed: [Wide rows that have been freed take up much of a small replica's budget](bug-freed-wide-rows-stay-in-every-arena.md)
 - **Open:** [With `pgoutput`, endless migrations that write rows and are always overtaken hold replicas back](bug-overtaken-migrations-hold-replicas-back.md)
 - Fixed: [A job that writes many tables, or is slow, makes a replica grow with its small segments](bug-small-segments-of-an-open-job.md)
 - Fixed: [A sort under a large `OFFSET`, or under a collation, failed where it ought to spill](bug-some-sorts-do-not-spill.md)
 - Fixed: [Wide rows took a decoder of voters over its memory, the more so for each follower](bug-wide-rows-exceed-decoder-memory.md)
-- **Open:** [A large sort by long text can fail where it ought to spill](bug-sort-of-long-text-runs-out-of-memory.md)
-- **Open:** [Hundreds of bulk inserts that wait for one row can still take a primary over `--memory`](bug-many-waiting-inserts-pass-the-budget.md)
+- Fixed: [A large sort by long text could fail where it ought to spill](bug-sort-of-long-text-runs-out-of-memory.md)
+- Fixed: [Hundreds of bulk inserts that waited for one row could take a primary over `--memory`](bug-many-waiting-inserts-pass-the-budget.md)
+- Fixed: [A pool of connections with a fetch size was refused](bug-a-pool-of-cursors-is-refused.md)
+- Fixed: [The batches of an answer that is on its way were outside the budget](bug-answers-on-their-way-are-not-counted.md)
+- Fixed: [Ended transactions gathered for as long as one vacuum took](bug-ended-transactions-gather-during-one-vacuum.md)
+- Fixed: [One open cursor in each of many sessions takes a node far over its budget](bug-first-cursors-exceed-memory.md)
+- Fixed: [Statements that found no memory for their subqueries waited 10 s each, one after another](bug-gatherers-wait-one-after-another.md)
+- Fixed: [A replica grew with every large transaction that it was behind by](bug-lagging-replica-lists-every-spool.md)
+- Fixed: [Dozens of statements that compute for long on one row held up other sessions' commits](bug-long-rows-take-all-background-threads.md)
+- Fixed: [The index of an open job's spool grew with the job, outside every budget](bug-open-spools-index-grows-with-its-job.md)
+- Fixed: [Beside hundreds of jobs, a read of 128 keys had no answer for 10 s](bug-reads-queue-behind-jobs-for-wide-rows.md)
+- **Open:** [A lock on a table that is a column's type holds up all commits](bug-row-type-makes-commits-wait-for-a-lock.md)
+- **Open:** [Rows of many megabytes take a decoder of PostgreSQL over a small budget](bug-wide-rows-exceed-postgres-decoder-memory.md)
+- Fixed: [Hundreds of jobs that insert the rows of a query take a primary over `--memory`](bug-writes-keep-their-queries-batches.md)
