@@ -8,7 +8,7 @@
 - **What was mended:** A promoted server tells the time of the last commit that it replayed. If that is no earlier than our last commit, and at most 20 ms after the last that we heard
   of the old primary, by that one's own clock, the old primary wrote it. A restored one could have begun only later (`source/presence.rs`). So a switchover under a running decoder needs
   neither slot nor WAL, even behind one address that moves. And [one sender](bug-moved-slot-hides-a-restore-with-no-wal-to-read.md) is now enough to read the WAL.
-  It would mislead only if a copy from after the last landmark ran with a clock that was in those same seconds.
+  A copy from after the last landmark that ran in those same seconds [can mislead it](bug-twin-passes-for-a-clean-failover.md).
 - **What is left:** The decoder was down, cut off or standing by while the old primary still committed; the new primary was restarted after its promotion; or the source has
   subscriptions, whose commits carry another server's time.
 - **What was tried:** Trusting a decoder that was streaming within the last minute showed lost commits. The timeline's switch point, the fate of the last commit's id and its rows

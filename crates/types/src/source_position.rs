@@ -39,21 +39,26 @@ pub struct CommitRecord {
     pub time: u64,
     /// By the clock of pgoutput's sender, or zero. A commit that is made after a restore is later.
     pub sent_at: u64,
+    /// If so, another commit may have the same `time`.
+    pub may_have_origin: bool,
 }
 
 impl CommitRecord {
     const NO_TIME: u64 = u64::MAX;
 
     /// An origin's time is zero unless somebody has set it.
-    pub fn from_pgoutput(start: Lsn, end: Lsn, time: u64, sent_at: u64) -> CommitRecord {
-        CommitRecord { start, end, time: if time as i64 > 0 { time } else { CommitRecord::NO_TIME }, sent_at }
+    pub fn from_pgoutput(start: Lsn, end: Lsn, time: u64, sent_at: u64, may_have_origin: bool) -> CommitRecord {
+        match time as i64 > 0 {
+            true => CommitRecord { start, end, time, sent_at, may_have_origin },
+            false => CommitRecord { start, end, time: CommitRecord::NO_TIME, sent_at, may_have_origin: true },
+        }
     }
 
     pub fn has_time(self) -> bool {
         self.time != CommitRecord::NO_TIME
     }
 
-    /// If neither has a time, only the WAL can tell.
+    /// If they may have an origin, only the WAL can tell.
     pub fn may_be(self, other: CommitRecord) -> bool {
         (self.start, self.end, self.time) == (other.start, other.end, other.time)
     }
@@ -70,11 +75,12 @@ impl SourcePosition {
 
     /// The note is for other decoders, and means nothing to a replica.
     pub fn to_changes(self, note: &[u8]) -> Vec<u8> {
-        let SourcePosition { passed, timeline, last_commit: CommitRecord { start, end, time, sent_at }, restart } =
-            self;
-        // Only the physical WAL has a restart, and only pgoutput a time of sending, so the two share a place.
-        let [from, recent_from, xid] =
-            restart.map_or([0, sent_at, 0], |it| [it.from.0, it.recent_from.0, it.latest_old_xid.unwrap_or(0).into()]);
+        let SourcePosition { passed, timeline, last_commit, restart } = self;
+        let CommitRecord { start, end, time, sent_at, may_have_origin } = last_commit;
+        // Only the physical WAL has a restart, and only pgoutput a time of sending and origins, so they share a place.
+        let [from, recent_from, xid] = restart.map_or([0, sent_at, may_have_origin.into()], |it| {
+            [it.from.0, it.recent_from.0, it.latest_old_xid.unwrap_or(0).into()]
+        });
         let fields: [u64; FIELDS] = [passed.0, start.0, end.0, time, from, recent_from, xid, timeline.into()];
         let (mut changes, row) = (Vec::new(), &[fields.map(u64::to_le_bytes).as_flattened(), note].concat());
         Change { op: Op::Update, table: SourcePosition::TABLE, key: SourcePosition::KEY, row }.encode(&mut changes);
@@ -112,11 +118,11 @@ impl SourcePosition {
         let [passed, start, end, time, from, recent_from, xid, timeline] =
             row.as_chunks().0.first_chunk()?.map(u64::from_le_bytes);
         let latest_old_xid = (xid != 0).then_some(xid as u32);
-        let sent_at = if from == 0 { recent_from } else { 0 };
+        let (sent_at, may_have_origin) = if from == 0 { (recent_from, xid != 0) } else { (0, false) };
         Some(SourcePosition {
             passed: Lsn(passed),
             timeline: timeline as u32,
-            last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time, sent_at },
+            last_commit: CommitRecord { start: Lsn(start), end: Lsn(end), time, sent_at, may_have_origin },
             restart: (from != 0).then_some(Restart { from: Lsn(from), recent_from: Lsn(recent_from), latest_old_xid }),
         })
     }

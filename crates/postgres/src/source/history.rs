@@ -11,12 +11,12 @@
 //! | a landmark follows the last commit | anything, if the commits had paused |
 //! | its WAL, or its standby's, has the [last commit](super::last_commit) | anything, until that WAL is recycled |
 //! | the last commit that it replayed is [the old primary's](super::presence) | a failover under a running decoder |
-//! | the slot sends the last commit again | a restart, or a failover that keeps the slot |
+//! | the slot sends the last commit again | a restart, or a failover that keeps the slot, unless that commit may have an origin |
 //!
 //! A later timeline proves nothing, since it may have begun after a restore. Nor does the place of a slot, since anybody
 //! can move that.
 
-use freshet_types::{Lsn, SourcePosition};
+use freshet_types::{CommitRecord, Lsn, SourcePosition};
 
 use super::last_commit::Sighting;
 use super::slot::Slot;
@@ -54,11 +54,14 @@ pub(crate) async fn judge(
     let (source, sql) = (slot.source, &mut slot.connection);
     let shared_wal = in_time(shared_wal(sql, slot.timeline, position.timeline)).await?;
     let found = in_time(Findings::of(sql, lineage, shared_wal)).await?;
-    if let Some(verdict) = found.verdict(source, lineage, position) {
+    if let Some(verdict) = found.verdict(lineage, position) {
         return Ok(verdict);
     }
     let commit = position.last_commit;
     let mut sighting = last_commit::look_for(slot, commit).await?;
+    if sighting != Sighting::Replaced && found.has_replayed(source, lineage, commit) {
+        return Ok(Verdict::Continues);
+    }
     if sighting == Sighting::Recycled
         && slot.timeline != position.timeline
         && last_commit::is_on_a_standby(slot, commit).await?
@@ -70,10 +73,10 @@ pub(crate) async fn judge(
         Sighting::Found if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
         _ => {}
     }
-    // The physical WAL has a commit for all that a landmark stands for.
-    let covers_catalog = found.landmark.is_some() || slot.reads_wal() || commit.end >= lineage.landmark.lsn;
-    let can_be_recognized = commit.start < commit.end && (sighting == Sighting::Found || commit.has_time());
-    let is_proof = |confirmed| covers_catalog && can_be_recognized && confirmed < commit.end;
+    // The physical WAL has a commit for all that a landmark stands for. And pgoutput is asked only for one that ends after it.
+    let covers_catalog = found.landmark.is_some() || slot.reads_wal() || commit.end > lineage.landmark.lsn;
+    let can_be_recognized = commit.start < commit.end && (sighting == Sighting::Found || !commit.may_have_origin);
+    let is_proof = |confirmed| covers_catalog && can_be_recognized && confirmed <= commit.start;
     match in_time(slot.check_reaches(position.needed_from())).await {
         Ok(confirmed) if is_slot_read && is_proof(confirmed) => Ok(Verdict::ContinuesIfTheSlotAgrees),
         Ok(_) | Err(Interruption::Recopy(_)) => Ok(Verdict::Broken(Loss::Unproved)),
@@ -91,7 +94,8 @@ pub(crate) async fn judge_by_sql(
 ) -> Result<Verdict> {
     let shared_wal = if timeline == position.timeline { wal::flushed(sql).await? } else { Lsn::MAX };
     let found = Findings::of(sql, lineage, Some(shared_wal)).await?;
-    Ok(found.verdict(source, lineage, position).unwrap_or(Verdict::Broken(Loss::Unproved)))
+    let replayed = || found.has_replayed(source, lineage, position.last_commit).then_some(Verdict::Continues);
+    Ok(found.verdict(lineage, position).or_else(replayed).unwrap_or(Verdict::Broken(Loss::Unproved)))
 }
 
 /// What a server says when it is asked for a lineage.
@@ -122,7 +126,7 @@ impl Findings {
     }
 
     /// `None` if they do not settle it.
-    fn verdict(&self, source: &Source, lineage: &Lineage, position: SourcePosition) -> Option<Verdict> {
+    fn verdict(&self, lineage: &Lineage, position: SourcePosition) -> Option<Verdict> {
         if self.database != lineage.database {
             return Some(Verdict::Broken(Loss::OtherDatabase));
         }
@@ -130,13 +134,17 @@ impl Findings {
             return Some(Verdict::Broken(Loss::Commits));
         }
         let follows = |landmark: &Landmark| landmark.lsn >= position.last_commit.end;
-        let lacks_spare = self.spare_landmark == Some(false) && !lineage.spare_landmark.as_ref().is_some_and(follows);
-        let old_primary = source.seen.presences.of(Some(&lineage.server_start));
-        let has_replayed = !lacks_spare && old_primary.has_written(self.last_replayed, position.last_commit);
         let is_proved = self.server_start == lineage.server_start
-            || self.landmark == Some(true) && (follows(&lineage.landmark) || has_replayed)
+            || self.landmark == Some(true) && follows(&lineage.landmark)
             || self.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
         is_proved.then_some(Verdict::Continues)
+    }
+
+    /// A copy that ran beside the old primary has commits of those times too. So no landmark may be missing, however late.
+    fn has_replayed(&self, source: &Source, lineage: &Lineage, commit: CommitRecord) -> bool {
+        self.landmark == Some(true)
+            && self.spare_landmark != Some(false)
+            && source.seen.presences.of(Some(&lineage.server_start)).has_written(self.last_replayed, commit)
     }
 }
 

@@ -48,7 +48,9 @@ impl Presence {
     pub(super) fn has_written(&self, time: u64, ours: CommitRecord) -> bool {
         let is_known = self.is_primary.load(Relaxed) && !self.has_had_origins.load(Relaxed);
         let until = if is_known { self.heard_at.load(Relaxed).saturating_add(RESTORE_MICROS_MIN) } else { 0 };
-        ours.start < ours.end && (ours.time..=until.max(ours.time)).contains(&time)
+        // An origin may have been dropped before we looked.
+        let since = if ours.may_have_origin { ours.sent_at } else { ours.time };
+        ours.start < ours.end && (time == ours.time || (since..=until).contains(&time))
     }
 }
 
@@ -75,7 +77,7 @@ mod tests {
 
     #[test]
     fn only_a_primary_without_subscriptions_vouches_for_more_than_our_own_commit() {
-        let ours = CommitRecord { start: Lsn(8), end: Lsn(16), time: 1_000_000, sent_at: 0 };
+        let ours = CommitRecord { start: Lsn(8), end: Lsn(16), time: 1_000_000, ..CommitRecord::default() };
         let vouched = |is_primary, has_origins| {
             let presence = Presence::default();
             presence.note_probe(1_500_000, is_primary, has_origins);
@@ -84,5 +86,12 @@ mod tests {
         };
         assert_eq!(vouched(true, false), [false, true, true, false]);
         assert_eq!([vouched(false, false), vouched(true, true)], [[false, true, false, false]; 2]);
+    }
+
+    #[test]
+    fn nor_does_it_for_commits_from_before_one_with_an_origin_was_sent() {
+        let (ours, presence) = (CommitRecord::from_pgoutput(Lsn(8), Lsn(16), 1, 1_000_000, true), Presence::default());
+        presence.note_probe(1_500_000, true, false);
+        assert_eq!([999_999, 1_000_000].map(|time| presence.has_written(time, ours)), [false, true]);
     }
 }

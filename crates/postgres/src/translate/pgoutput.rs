@@ -104,6 +104,8 @@ pub fn stand_in_for_oversized(beginning: &[u8]) -> Option<Vec<u8>> {
 #[derive(Default)]
 pub struct Parser {
     is_in_stream: bool,
+    /// Of the transaction that last began whole.
+    has_origin: bool,
 }
 
 impl Parser {
@@ -118,10 +120,11 @@ impl Parser {
         let sent_at = reader.skip::<8>()?.0.array().map(u64::from_be_bytes)?;
         Ok(match reader.0.byte()? {
             b'B' => {
+                self.has_origin = false;
                 let commit_start = reader.lsn()?;
                 Message::Begin(reader.skip::<8>()?.u32()?, commit_start)
             }
-            b'C' => Message::Commit(reader.commit(sent_at)?),
+            b'C' => Message::Commit(reader.commit(sent_at, self.has_origin)?),
             b'S' => {
                 self.is_in_stream = true;
                 Message::StreamStart(reader.u32()?)
@@ -130,9 +133,14 @@ impl Parser {
                 self.is_in_stream = false;
                 Message::StreamStop
             }
-            b'c' => Message::StreamCommit(reader.u32()?, reader.commit(sent_at)?),
+            // Its origin is mentioned only if its first change had that.
+            b'c' => Message::StreamCommit(reader.u32()?, reader.commit(sent_at, true)?),
             b'A' => Message::StreamAbort(reader.u32()?, reader.u32()?),
-            b'Y' | b'O' | b'M' => Message::Remark,
+            b'O' => {
+                self.has_origin = true;
+                Message::Remark
+            }
+            b'Y' | b'M' => Message::Remark,
             tag => {
                 let subxid = self.is_in_stream.then(|| reader.u32()).transpose()?;
                 match tag {
@@ -156,9 +164,10 @@ pub fn data_row(bytes: &[u8]) -> Result<Row<'_>, Malformed> {
 struct Reader<'a>(Cursor<'a>);
 
 impl<'a> Reader<'a> {
-    fn commit(&mut self, sent_at: u64) -> Result<CommitRecord, Malformed> {
+    fn commit(&mut self, sent_at: u64, may_have_origin: bool) -> Result<CommitRecord, Malformed> {
         let _flags = self.0.byte()?;
-        Ok(CommitRecord::from_pgoutput(self.lsn()?, self.lsn()?, self.0.array().map(u64::from_be_bytes)?, sent_at))
+        let (start, end, time) = (self.lsn()?, self.lsn()?, self.0.array().map(u64::from_be_bytes)?);
+        Ok(CommitRecord::from_pgoutput(start, end, time, sent_at, may_have_origin))
     }
 
     fn description(&mut self) -> Result<Description, Malformed> {

@@ -19,7 +19,7 @@ use crate::harness::{
     Node, Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, take_turn, wait_for, within,
 };
 
-const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
+pub(super) const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
 
 #[tokio::test]
 async fn a_restore_that_loses_only_a_migration_is_noticed() {
@@ -173,7 +173,7 @@ async fn stop_the_decoder_just_after(trio: &mut Trio, commit: &str) {
 }
 
 /// The source lets go of all the WAL that no slot holds.
-async fn recycle_wal(trio: &Trio) {
+pub(super) async fn recycle_wal(trio: &Trio) {
     for _ in 0..2 {
         trio.run("SELECT pg_logical_emit_message(true, 'test', ''), pg_switch_wal(); CHECKPOINT").await;
     }
@@ -412,7 +412,7 @@ async fn nor_does_a_server_that_allows_no_sender() {
 }
 
 /// As an application marks its writes. pgoutput then gives their commits no time.
-async fn commit_with_an_origin_in_a_new_file(trio: &Trio, statement: &str) {
+pub(super) async fn commit_with_an_origin_in_a_new_file(trio: &Trio, statement: &str) {
     let source = trio.postgres.connect().await;
     sql(&source, "SELECT pg_replication_origin_session_setup('app')").await;
     sql(&source, "CHECKPOINT; SELECT pg_switch_wal()").await;
@@ -588,7 +588,7 @@ async fn one_sender_is_enough_to_prove_that_a_restart_was_none() {
     assert_goes_on_answering(&trio).await;
 }
 
-async fn follow_a_standby(knows_primary: bool) -> (Trio, Postgres) {
+pub(super) async fn follow_a_standby(knows_primary: bool) -> (Trio, Postgres) {
     let (primary, standby) = servers(16).await;
     drop_slots(&standby).await;
     let hosts = if knows_primary { hosts(&primary, &standby) } else { standby.address.clone() };
@@ -600,7 +600,7 @@ async fn follow_a_standby(knows_primary: bool) -> (Trio, Postgres) {
 }
 
 /// For a decoder that cannot reach the primary.
-async fn keep_writing(source: &Client) {
+pub(super) async fn keep_writing(source: &Client) {
     let write = "SELECT pg_log_standby_snapshot(), pg_logical_emit_message(true, 'test', '')";
     wait_for("no end", async || source.batch_execute(write).await.err().map(drop)).await
 }
@@ -625,7 +625,7 @@ async fn a_standby_that_has_recycled_the_last_commit_is_trusted_only_for_a_landm
 }
 
 /// Only a landmark rolls back.
-async fn wait_for_a_landmark_after(trio: &Trio, xid: &str) {
+pub(super) async fn wait_for_a_landmark_after(trio: &Trio, xid: &str) {
     let since = format!("generate_series({xid}, pg_snapshot_xmax(pg_current_snapshot())::text::int - 1) AS id");
     trio.wait_on_source(&format!("EXISTS (SELECT FROM {since} WHERE pg_xact_status(id::text::xid8) = 'aborted')"))
         .await;

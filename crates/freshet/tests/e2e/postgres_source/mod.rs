@@ -17,6 +17,7 @@ mod keys;
 mod later_changes;
 mod load;
 mod locales;
+mod lookalikes;
 mod lost_in_failovers;
 mod lost_in_restores;
 mod migrations;

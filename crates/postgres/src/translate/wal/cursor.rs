@@ -184,8 +184,12 @@ impl Cursor {
             Err(error) => return Err(interruption(error, self.pages.end())),
         };
         let event = Event::of(&record).map_err(|error| interruption(error, record.start))?;
-        let commit_record =
-            |ending: &Ending| CommitRecord { start: record.start, end: record.end, time: ending.time, sent_at: 0 };
+        let commit_record = |ending: &Ending| CommitRecord {
+            start: record.start,
+            end: record.end,
+            time: ending.time,
+            ..CommitRecord::default()
+        };
         if let Some(awaited) = self.awaited.take_if(|awaited| awaited.start < record.end)
             && !matches!(&event, Some(Event::Commit(ending)) if commit_record(ending) == awaited)
         {

@@ -1,0 +1,136 @@
+//! Another history of the source that resembles ours in the very thing that a proof looks at.
+
+use std::fs;
+use std::mem::swap;
+use std::process::Command;
+
+use super::failover::{follow, servers};
+use super::lost_in_restores::{
+    LOST, commit_with_an_origin_in_a_new_file, follow_a_standby, keep_writing, recycle_wal, wait_for_a_landmark_after,
+};
+use super::promises::drop_slots;
+use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
+use super::{ORDERS, Trio, decoder_at, many_orders};
+use crate::harness::link::Link;
+use crate::harness::{Shows, connect, expect_failure, output_of, sql, wait_for, within};
+
+/// As on a server whose WAL we do not know.
+const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
+    CREATE FUNCTION pg_catalog.version() RETURNS text LANGUAGE sql AS $$SELECT '32-bit'$$;";
+
+/// A snapshot is started beside the running source, and both are written to. Then it fails over, and is given the address.
+/// So the last commit that it replayed is from while the decoder heard the source. On a slow machine a landmark is left anyway.
+async fn move_to_a_twin(has_landmark: bool, is_wal_gone: bool) -> (Trio, impl Sized) {
+    let (primary, mut twin) = servers(14).await;
+    let address = Link::to(&primary.address).await;
+    let mut trio = follow(primary, decoder_at(&address.address, &[])).await;
+    trio.catch_up(&trio.replica).await;
+    twin.wait_until_streamed_from(&trio.postgres).await;
+    twin.stop().await;
+    fs::remove_file(twin.data.join("standby.signal")).unwrap();
+    twin.restart_with("primary_conninfo=").await;
+    let on_the_twin = twin.connect().await;
+    sql(&on_the_twin, &many_orders(100)).await;
+
+    let xid = &trio.run(&format!("{LOST} RETURNING pg_current_xact_id()")).await[0];
+    sql(&on_the_twin, "INSERT INTO orders VALUES (2, 'in its place')").await;
+    if has_landmark {
+        wait_for_a_landmark_after(&trio, xid).await;
+    }
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.pause();
+    trio.postgres.crash();
+    swap(&mut trio.postgres, &mut twin);
+    trio.postgres.crash();
+    trio.postgres.install("standby.signal", b"");
+    trio.postgres.restart().await;
+    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    drop_slots(&trio.postgres).await;
+    if is_wal_gone {
+        recycle_wal(&trio).await;
+    }
+
+    let job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    address.move_to(&trio.postgres.address);
+    trio.decoder.resume();
+    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    (trio, (address, job))
+}
+
+#[tokio::test]
+async fn a_twin_that_ran_beside_the_source_lacks_its_landmark() {
+    let (trio, _rest) = move_to_a_twin(true, true).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn or_has_something_else_in_the_place_of_the_last_commit() {
+    let (trio, _rest) = move_to_a_twin(false, false).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_pass_with_neither() {
+    let (trio, _rest) = move_to_a_twin(false, true).await;
+    let withdrawn = within(5, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
+    expect_failure("twin-passes-for-a-clean-failover", Shows::Sometimes, withdrawn).await;
+}
+
+/// In a job, which is streamed, the sender does not mention an origin that is taken up late.
+#[tokio::test]
+async fn the_slot_cannot_tell_two_commits_apart_whose_origin_gives_the_same_time() {
+    let marked = "SELECT pg_replication_origin_xact_setup('0/1', '2020-01-01')";
+    for is_job in [false, true] {
+        let mut trio = Trio::start_with(&format!("{ORDERS} {HIDE_THE_WAL}"), &PGOUTPUT).await;
+        trio.run("SELECT pg_replication_origin_create('app')").await;
+        let commit = async |trio: &Trio, statement: &str| {
+            if !is_job {
+                return commit_with_an_origin_in_a_new_file(trio, &format!("{marked}; {statement}")).await;
+            }
+            trio.run("CHECKPOINT; SELECT pg_switch_wal()").await;
+            let late = format!("SELECT pg_replication_origin_session_setup('app'); {marked}");
+            let source = trio.postgres.connect().await;
+            sql(&source, &format!("BEGIN; {statement}; {}; {late}; COMMIT", many_orders(100))).await;
+            sql(&source, "SELECT pg_replication_origin_session_reset()").await;
+        };
+        let backup = trio.back_up().await;
+        trio.decoder.kill();
+        commit(&trio, LOST).await;
+        trio.decoder.start();
+        trio.restore(&backup).await;
+        commit(&trio, "INSERT INTO orders VALUES (2, 'kept')").await;
+        trio.run("SELECT pg_logical_emit_message(true, 'test', repeat(' ', 2000000))").await;
+        trio.decoder.restart().await;
+        trio.assert_returns("orders").await;
+    }
+}
+
+/// On a standby a landmark is only a place. This one is at the very end of the last commit, which was a migration too.
+#[tokio::test]
+async fn a_standbys_landmark_does_not_stand_in_for_the_last_commit() {
+    let (mut trio, mut standby) = follow_a_standby(false).await;
+    trio.run(HIDE_THE_WAL).await;
+    standby.wait_until_streamed_from(&trio.postgres).await;
+    let (source, backup) = (trio.postgres.connect().await, standby.data.with_extension("backup"));
+    tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+    sql(&standby.connect().await, "CHECKPOINT").await;
+    output_of(Command::new("cp").arg("-a").args([&standby.data, &backup]));
+
+    trio.run(&format!("BEGIN; {LOST}; CREATE VIEW notes AS SELECT note FROM orders; CREATE TABLE later (); COMMIT"))
+        .await;
+    let shows = async || connect(&trio.replica.url()).await.ok()?.query_one("SELECT FROM notes", &[]).await.ok();
+    wait_for("the commit to show", shows).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    standby.crash();
+    fs::remove_dir_all(&standby.data).unwrap();
+    fs::rename(backup, &standby.data).unwrap();
+    for name in ["standby.signal", "postmaster.pid"] {
+        fs::remove_file(standby.data.join(name)).unwrap();
+    }
+    standby.restart().await;
+    swap(&mut trio.postgres, &mut standby);
+    trio.run(&many_orders(100)).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+}
