@@ -7,11 +7,14 @@
   No answer is wrong, but the error blames the data.
 - **Cause:** A correlated subquery is a join, which is made for all the rows that reach its own query's level and pass [its guards](bug-guarded-expressions-fail.md).
 - **Mended so far:** A subquery in a select list is moved above the conditions, limits and joins that do not use it (`query/src/bind/postpone.rs`). One that
-  stands alone there fails only when a row reads it.
-- **What is left:** It is not moved out of a `WITH` query, a `UNION`, a fenced view, another correlated subquery, or the side of an outer join that may be
-  filled with NULLs. Nor is it moved past an expression that uses it, or in a query that would then be too large. A guard in an outer join's `ON` that
-  uses the other side does not hold for it.
-- **What a fix needs:** The failure must be a value of that join, for one outer row, and be raised where it is read. That has not been tried.
-- **Test:** `a_subquery_is_not_computed_for_rows_that_a_later_step_removes` in `crates/freshet/tests/e2e/postgres_source/rare_queries.rs` shows what is mended.
-  `a_subquery_is_not_computed_for_rows_that_an_outer_join_or_the_reader_of_a_with_query_removes` is marked as expected to fail.
+  stands alone there fails only when a row reads it. A query that fails all the same gets [a second plan](bug-column-of-a-view-fails-for-a-row-that-is-dropped.md),
+  in which a failure is a value. That reaches into `WITH` queries, unions, fenced views and outer joins.
+- **What is left:** There is no second plan once rows have been sent, which happens when about a thousand rows or a megabyte are ready. And that plan too
+  fails at once in a join's key (`WHERE other.id = note::int`), a key of a sort, a group or a window, the subquery of an `EXISTS` or `IN` in `WHERE`, and a
+  value that a further subquery uses. So does the condition of a subquery with a `LIMIT` in a fenced view. A write's query holds no rows back.
+- **What a fix needs:** To carry failures in the first plan would compute every expression twice, and hide it from the planner. A key that has failed
+  must match every row, and the one way that we found to say so makes the join try each pair.
+- **Test:** `a_subquery_is_not_computed_for_rows_that_a_later_step_removes` and `a_subquery_is_not_computed_for_rows_that_an_outer_join_or_the_reader_of_a_with_query_removes`
+  in `crates/freshet/tests/e2e/postgres_source/rare_queries.rs` show what is mended.
+  `a_key_of_a_subquery_is_not_computed_for_a_dropped_row_and_nor_is_a_column_of_a_long_answer` is marked as expected to fail.
 - **Cost:** The joins and conditions that a subquery is moved above are computed once more for it, and the rows of a limit are kept. Not measured.

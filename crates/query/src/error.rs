@@ -49,6 +49,10 @@ pub fn explain(error: &DataFusionError) -> SqlError {
     }
 }
 
+pub fn blames_data(error: &SqlError) -> bool {
+    ["21", "22"].iter().any(|class| error.state.code().starts_with(class))
+}
+
 pub fn out_of_memory() -> SqlError {
     SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory for queries")
         .with_hint("Run fewer reports at once, or start the node with a larger --query-memory.")

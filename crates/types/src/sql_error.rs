@@ -63,6 +63,10 @@ impl From<Malformed> for SqlError {
 pub struct SqlState([u8; 5]);
 
 impl SqlState {
+    pub fn of_code(code: &str) -> Option<SqlState> {
+        code.as_bytes().try_into().ok().map(SqlState)
+    }
+
     pub fn code(&self) -> &str {
         str::from_utf8(&self.0).expect("the codes below are ASCII")
     }

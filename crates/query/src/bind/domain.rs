@@ -25,6 +25,8 @@ use crate::error::Explained;
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::same::same;
 
+const KEY: &str = "outer value";
+
 struct Domain {
     /// The outer columns.
     ids: Vec<Column>,
@@ -109,7 +111,7 @@ impl Binder<'_> {
     }
 
     fn new_keys(&mut self, domain: &Domain) -> Vec<Column> {
-        domain.ids.iter().map(|_| self.attribute("outer", Type::Bool).id).collect()
+        domain.ids.iter().map(|_| self.attribute(KEY, Type::Bool).id).collect()
     }
 
     fn copy(&mut self, domain: &Domain) -> SqlResult<Keyed> {
@@ -258,6 +260,11 @@ fn outer_columns(plan: &LogicalPlan) -> impl Iterator<Item = Column> {
         Expr::OuterReferenceColumn(_, id) => Some(id),
         _ => None,
     })
+}
+
+/// Whether it holds a domain's values, or has been given a name like theirs.
+pub fn is_key(id: &Column) -> bool {
+    id.name.starts_with(KEY)
 }
 
 pub fn is_correlated(plan: &LogicalPlan) -> bool {

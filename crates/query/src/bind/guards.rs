@@ -13,6 +13,15 @@ use super::shared::count_nodes;
 use crate::functions::deferred::is_deferred;
 use crate::functions::operation::Operation;
 
+/// A subquery has a copy of all that it has been moved above, and of the subqueries that guard it. A query that is refused after that
+/// is bound again without those copies.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Copying {
+    Allowed,
+    Done,
+    Forbidden,
+}
+
 /// The conditions under which a part of an expression is asked for. Each is asked only where those before it hold.
 #[derive(Clone, Default)]
 pub struct Guards(Vec<Expr>);
@@ -68,7 +77,7 @@ pub fn can_fail(expr: &Expr) -> bool {
         Ok(match node {
             Expr::ScalarFunction(call) => match call.func.inner().downcast_ref::<Operation>() {
                 Some(operation) => operation.can_fail(&call.args),
-                None => is_deferred(node) || matches!(call.name(), "only" | "alike"),
+                None => is_deferred(node) || matches!(call.name(), "only" | "alike" | "raised"),
             },
             Expr::ScalarSubquery(subquery) => value_can_fail(&subquery.subquery),
             Expr::Exists(test) => rows_can_fail(&test.subquery.subquery),

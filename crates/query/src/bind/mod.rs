@@ -10,6 +10,7 @@ mod collected;
 mod domain;
 mod drawn;
 mod expr;
+mod failures;
 mod from;
 mod generated;
 mod group;
@@ -51,8 +52,9 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value, ViewQuery};
 use sqlparser::ast;
 
+pub use self::failures::{carry_failures, may_fail_late};
+use self::guards::Copying;
 use self::limits::Conditions;
-use self::postpone::Postponing;
 use self::query::CommonTable;
 use self::relation::build;
 use self::scope::Scope;
@@ -86,7 +88,7 @@ struct Binder<'a> {
     unlisted_tables: usize,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
-    postponing: Postponing,
+    copying: Copying,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -139,7 +141,7 @@ impl<'a> Binder<'a> {
             depth,
             unlisted_tables: 0,
             has_outer_join,
-            postponing: Postponing::Allowed,
+            copying: Copying::Allowed,
         }
     }
 
@@ -150,9 +152,9 @@ impl<'a> Binder<'a> {
         crate::patience::while_wanted(
             move || interrupt.check(),
             || match self.report(statement) {
-                Err(error) if self.postponing == Postponing::Done && is_refusal(error.state) => {
+                Err(error) if self.copying == Copying::Done && is_refusal(error.state) => {
                     *self = Binder::new(self.view.clone(), self.context, self.parameters, declared);
-                    self.postponing = Postponing::Forbidden;
+                    self.copying = Copying::Forbidden;
                     self.report(statement)
                 }
                 report => report,

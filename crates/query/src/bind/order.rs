@@ -5,7 +5,7 @@
 
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
 use freshet_sql::error::syntax_error;
-use freshet_sql::scalar::Purpose;
+use freshet_sql::scalar::{Purpose, refuse_negated_position};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use sqlparser::ast;
 
@@ -37,7 +37,7 @@ pub fn named_output(expr: &ast::Expr, outputs: &[(String, Typed)], clause: &str)
                 false => Ok(first),
             }
         }
-        _ => Ok(None),
+        _ => refuse_negated_position(expr).map(|()| None),
     }
 }
 

@@ -14,7 +14,7 @@ use freshet_types::SqlResult;
 
 use super::Binder;
 use super::domain::is_correlated;
-use super::guards::can_fail;
+use super::guards::{Copying, can_fail};
 use super::relation::{build, filtered};
 use super::scope::columns_used;
 use super::shared::{ROWS_MAX, count_nodes, is_volatile, reads_work_table};
@@ -60,23 +60,15 @@ impl Parts {
     }
 }
 
-/// A subquery has a copy of all that it has been moved above. A query that is refused after that is bound again without it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Postponing {
-    Allowed,
-    Done,
-    Forbidden,
-}
-
 impl Binder<'_> {
     pub fn postpone_subqueries(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-        if self.postponing == Postponing::Forbidden {
+        if self.copying == Copying::Forbidden {
             return Ok(plan);
         }
         let postponed = plan.transform_up(|node| {
             let moved = moved_above(&node);
             if !matches!(moved, Ok(None)) {
-                self.postponing = Postponing::Done;
+                self.copying = Copying::Done;
             }
             Ok(moved.map_err(external)?.map_or(Transformed::no(node), Transformed::yes))
         });

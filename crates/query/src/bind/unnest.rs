@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
 use freshet_types::{SqlError, SqlResult, Type};
 
 use super::domain::{is_correlated, localize};
-use super::guards::{Guards, can_fail, first_known, rows_can_fail, value_can_fail};
+use super::guards::{Copying, Guards, can_fail, first_known, rows_can_fail, value_can_fail};
 use super::lower::{is_repeatable, is_small};
 use super::relation::{build, extend, filtered};
 use super::shared::{count_nodes, is_volatile, share, varies_anywhere};
@@ -54,10 +54,11 @@ impl Outer {
     }
 
     /// Those of the guards that can be asked of `rows`, which are first given the columns of earlier subqueries if need be.
-    fn at_hand(&mut self, guards: &Guards) -> SqlResult<Guards> {
+    fn at_hand(&mut self, guards: &Guards, copying: &mut Copying) -> SqlResult<Guards> {
         let is_at_hand = |rows: &LogicalPlan, it: &Expr| it.column_refs().iter().all(|id| rows.schema().has_column(id));
         let is_small = || count_nodes(&self.joined, |node| node.inputs().is_empty()) <= COPIED_TABLES_MAX;
-        if !guards.exprs().iter().all(|it| is_at_hand(&self.rows, it)) && is_small() {
+        if !guards.exprs().iter().all(|it| is_at_hand(&self.rows, it)) && *copying != Copying::Forbidden && is_small() {
+            *copying = Copying::Done;
             *self = Outer { may_not_ask: self.may_not_ask, ..Outer::new(self.joined.clone())? };
         }
         Ok(guards.repeatable(|it| is_at_hand(&self.rows, it)))
@@ -316,7 +317,7 @@ impl Binder<'_> {
         )?;
         let mut value = self.replace((*any.expr).clone(), Some(outer), guards)?;
         if can_fail(&value) {
-            value = outer.at_hand(guards)?.around(value);
+            value = outer.at_hand(guards, &mut self.copying)?.around(value);
         }
         let data_type = value.get_type(outer.joined.schema()).explained()?;
         let probe = self.attribute("probe", Type::Bool);
@@ -358,7 +359,7 @@ impl Binder<'_> {
 
     fn left_join(&mut self, outer: Option<&mut Outer>, inner: LogicalPlan, guards: &Guards) -> SqlResult<()> {
         let outer = outer.ok_or_else(misplaced)?;
-        let guards = if rows_can_fail(&inner) { outer.at_hand(guards)? } else { Guards::default() };
+        let guards = if rows_can_fail(&inner) { outer.at_hand(guards, &mut self.copying)? } else { Guards::default() };
         let (inner, on) = self.for_each_row(&outer.rows, inner, &guards)?;
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, JoinType::Left, on))?;
         Ok(())

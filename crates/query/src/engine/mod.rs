@@ -6,10 +6,11 @@
 //! A query is as wide as its input is worth, and narrower when others are running, so that the
 //! batches in flight, which the pool does not see, do not grow with the number of queries.
 //!
-//! Until a query has given its first row it can start again, and does so for three reasons. A hash join
+//! Until a query has given its first row it can start again, and does so for several reasons. A hash join
 //! cannot spill, so one that runs out of memory is tried with joins that sort, and sorts that spill. And DataFusion
 //! sizes its batches in rows, so a scan that meets wide rows asks for smaller ones, and so does a sort by long keys.
 //! So, too, does a write's query that finds no room for the batches that it would keep ready.
+//! And what fails on the data may have been computed for a row that is dropped later, so the query gets [a second plan](carry_failures).
 
 mod admission;
 mod cancel;
@@ -39,9 +40,13 @@ use std::iter::once;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::concat_batches;
+use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
@@ -73,7 +78,8 @@ use self::spill_room::SpillRoom;
 use self::spilling_sorts::let_sorts_spill;
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
-use crate::error::{Explained, panicked};
+use crate::bind::{carry_failures, may_fail_late};
+use crate::error::{Explained, blames_data, panicked};
 use crate::joins::Samples;
 use crate::patience::while_wanted;
 use crate::pool::Pool;
@@ -83,6 +89,10 @@ use crate::scan::table::PARTITION_BYTES_MIN;
 
 /// Batches computed ahead of the client.
 const BATCHES_AHEAD_MAX: usize = 1;
+
+/// So much of an answer is held back until there is more, or no more, if the query may need its second plan.
+const HELD_ROWS_MAX: usize = 1024;
+const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// For a query that has run out of memory once. Merging spilled runs takes a batch of each.
 const BATCH_ROWS_FRUGAL: usize = 512;
@@ -130,6 +140,7 @@ struct Query {
     row_reservation: Arc<RowReservation>,
     read_ahead: Arc<Mutex<Option<ReadAhead>>>,
     out: mpsc::Sender<SqlResult<Option<Output>>>,
+    has_given_rows: AtomicBool,
 }
 
 struct Output {
@@ -230,7 +241,14 @@ impl Engine {
         let (shared, cancellation) = (self.shared.clone(), Cancellation::default());
         let (read_ahead, out) = (Arc::default(), sender.clone());
         let _read_ahead = Arc::clone(&read_ahead);
-        let query = Arc::new(Query { shared, cancellation: cancellation.clone(), row_reservation, read_ahead, out });
+        let query = Arc::new(Query {
+            shared,
+            cancellation: cancellation.clone(),
+            row_reservation,
+            read_ahead,
+            out,
+            has_given_rows: false.into(),
+        });
         let task = self.planners.spawn(async move {
             // The query has given up its snapshot by the time that its client hears of the end.
             let outcome = AssertUnwindSafe(query.run(plan)).catch_unwind().await;
@@ -252,8 +270,20 @@ impl Engine {
 
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
+        let error = match self.run_plan(plan.clone(), false).await {
+            Err(error) if blames_data(&error) && !self.has_given_rows.load(Relaxed) => error,
+            outcome => return outcome,
+        };
+        let is_refusal = |state| [SqlState::FEATURE_NOT_SUPPORTED, SqlState::OUT_OF_MEMORY].contains(&state);
+        match self.run_plan(plan, true).await {
+            Err(second) if is_refusal(second.state) && !self.has_given_rows.load(Relaxed) => Err(error),
+            outcome => outcome,
+        }
+    }
+
+    async fn run_plan(self: &Arc<Self>, plan: LogicalPlan, carries_failures: bool) -> SqlResult<()> {
         let Shared { template, admission, spill_room, .. } = &*self.shared;
-        let plan = Arc::new(self.cancellation.watch(self.optimize_in_turn(plan).await?).explained()?);
+        let plan = Arc::new(self.cancellation.watch(self.optimize_in_turn(plan, carries_failures).await?).explained()?);
         let estimate = Estimate::of(&plan)?;
         let mut next = Some(Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true });
         while let Some(tuning) = next {
@@ -271,12 +301,13 @@ impl Query {
         Ok(())
     }
 
-    async fn optimize_in_turn(self: &Arc<Self>, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    async fn optimize_in_turn(self: &Arc<Self>, plan: LogicalPlan, carries_failures: bool) -> SqlResult<LogicalPlan> {
         let turn_ends = Instant::now() + OPTIMIZING_MAX;
-        match self.optimize(&plan, Some(turn_ends)) {
+        match self.optimize(&plan, carries_failures, Some(turn_ends)) {
             Err(_) if Instant::now() >= turn_ends => {
                 let (runtime, query) = (take(&self.shared.runtimes, 1)?, self.clone());
-                let (optimizing, outcome) = async move { query.optimize(&plan, None) }.remote_handle();
+                let (optimizing, outcome) =
+                    async move { query.optimize(&plan, carries_failures, None) }.remote_handle();
                 runtime.spawn(optimizing);
                 outcome.await
             }
@@ -284,13 +315,21 @@ impl Query {
         }
     }
 
-    fn optimize(&self, plan: &LogicalPlan, deadline: Option<Instant>) -> SqlResult<LogicalPlan> {
+    fn optimize(
+        &self,
+        plan: &LogicalPlan,
+        carries_failures: bool,
+        deadline: Option<Instant>,
+    ) -> SqlResult<LogicalPlan> {
         let cancellation = self.cancellation.clone();
         let is_wanted = move || match deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the query's turn is over")),
             false => cancellation.check(),
         };
-        while_wanted(is_wanted, || optimize(plan, &self.shared.samples, &self.shared.template).explained())
+        while_wanted(is_wanted, || {
+            let second = if carries_failures { Some(carry_failures(plan.clone())?) } else { None };
+            optimize(second.as_ref().unwrap_or(plan), &self.shared.samples, &self.shared.template).explained()
+        })
     }
 
     fn width(&self, estimate: Estimate) -> usize {
@@ -349,6 +388,7 @@ impl Query {
             }
             *self.read_ahead.lock() = room;
         }
+        self.has_given_rows.store(true, Relaxed);
         // One batch is being read, one waits to be sent, and each partition gathers one.
         let (mut place, rows_ahead) = (Some(place), (BATCHES_AHEAD_MAX + 2 + tuning.width) * tuning.batch_rows);
         let (mut all, mut last_bytes) =
@@ -387,7 +427,20 @@ impl Query {
             .and_then(share_sorts_memory)
             .explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?.fuse();
-        Ok((stream.try_next().await.explained()?, stream))
+        let Some(mut first) = stream.try_next().await.explained()? else { return Ok((None, stream)) };
+        let is_small = |rows: &RecordBatch| {
+            rows.num_rows() < HELD_ROWS_MAX
+                && rows.get_array_memory_size() < HELD_BYTES_MAX
+                && self.row_reservation.claim().is_none()
+        };
+        let holds_back = is_small(&first) && !self.row_reservation.is_for_a_write() && may_fail_late(plan);
+        while holds_back
+            && is_small(&first)
+            && let Some(next) = stream.try_next().await.explained()?
+        {
+            first = concat_batches(&all_nullable(&first), [&first, &next]).map_err(Into::into).explained()?;
+        }
+        Ok((Some(first), stream))
     }
 }
 
@@ -422,4 +475,10 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
         .with_config(config)
         .with_runtime_env(resources)
         .build()
+}
+
+/// The arms of a union need not agree on which columns may be NULL.
+fn all_nullable(rows: &RecordBatch) -> SchemaRef {
+    let fields = rows.schema_ref().fields().iter().map(|field| Field::clone(field).with_nullable(true));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
 }

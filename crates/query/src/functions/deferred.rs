@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 use freshet_types::SqlError;
 
 use super::operation::check_typed;
-use crate::error::external;
+use crate::error::{blames_data, external};
 
 #[derive(Clone, Debug, Default)]
 pub struct Failure(Arc<OnceLock<SqlError>>);
@@ -41,7 +41,7 @@ impl Failure {
 
     /// Returns whether it has kept it, which it does if the error blames the data.
     pub fn keep(&self, error: SqlError) -> bool {
-        let blames_data = ["21", "22"].iter().any(|class| error.state.code().starts_with(class));
+        let blames_data = blames_data(&error);
         if blames_data {
             self.0.get_or_init(|| error);
         }

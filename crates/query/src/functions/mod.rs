@@ -12,9 +12,11 @@
 //! pinned       a condition that must stay in its join
 //! alike        one of two equal values, if it does not matter which
 //! deferred     a subquery that fails only if it is asked for
+//! attempt      any failure, as a value
 //! ```
 
 pub mod alike;
+pub mod attempt;
 pub mod bound;
 pub mod collect;
 pub mod comparable;

@@ -16,7 +16,9 @@ use super::output::Item;
 use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::{Tally, footprint};
-use crate::scalar::{Binder, Expr, Purpose, Scope, comparison_type, identifier, unparenthesized};
+use crate::scalar::{
+    Binder, Expr, Purpose, Scope, comparison_type, identifier, refuse_negated_position, unparenthesized,
+};
 
 /// For the keys and values that SELECT FOR UPDATE chooses before it locks any row.
 const CHOSEN_BYTES_MAX: usize = 64 << 20;
@@ -32,6 +34,7 @@ impl SortKey {
     pub fn bind(key: &ast::OrderByExpr, items: &[Item], binder: &mut Binder<'_>) -> SqlResult<SortKey> {
         let descending = key.options.sort == Some(OrderBySort::Desc);
         refuse(&[(key.with_fill.is_some() || matches!(key.options.sort, Some(OrderBySort::Using(_))), "this order")])?;
+        refuse_negated_position(&key.expr)?;
         let named = |name| items.iter().filter(move |item| item.name == identifier(name));
         let value = match unparenthesized(&key.expr) {
             ast::Expr::Identifier(name) if named(name).count() > 1 => {

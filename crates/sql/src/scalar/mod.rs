@@ -24,7 +24,7 @@ pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, set_columns};
 pub use labels::LiteralLabels;
-pub use names::{identifier, is_current_schema, name_in_schema, truncated, unparenthesized};
+pub use names::{identifier, is_current_schema, name_in_schema, refuse_negated_position, truncated, unparenthesized};
 pub use output_names::{alias_name, output_name};
 pub use stored_literals::StoredLiterals;
 pub use types::type_of;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use freshet_types::name::PG_CATALOG;
+use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
 
 const IDENTIFIER_BYTES_MAX: usize = 63;
@@ -58,5 +59,19 @@ pub(super) fn trim_function(side: &Option<TrimWhereField>) -> &'static str {
         Some(TrimWhereField::Leading) => "ltrim",
         Some(TrimWhereField::Trailing) => "rtrim",
         Some(TrimWhereField::Both) | None => "btrim",
+    }
+}
+
+/// PostgreSQL takes `-1` and `- -1` for literals, and so for positions in ORDER BY and its kin.
+pub fn refuse_negated_position(expr: &ast::Expr) -> SqlResult<()> {
+    let (mut operand, mut is_negated) = (unparenthesized(expr), false);
+    while let ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } = operand {
+        (operand, is_negated) = (unparenthesized(expr), true);
+    }
+    match operand {
+        ast::Expr::Value(literal) if is_negated && matches!(literal.value, ast::Value::Number(..)) => {
+            Err(SqlError::unsupported("a position with a minus"))
+        }
+        _ => Ok(()),
     }
 }

@@ -37,13 +37,43 @@ const OTHER_OBJECTS: [&str; 24] = [
     "VIEW",
 ];
 
+/// They mean nothing to PostgreSQL, and the parser would give them their meaning where a name or an alias stands.
+const FOREIGN_WORDS: [Keyword; 23] = {
+    use Keyword::*;
+    [
+        ANTI,
+        ASOF,
+        CONNECT,
+        DISTRIBUTE,
+        DIV,
+        GLOB,
+        MATCH_CONDITION,
+        MATCH_RECOGNIZE,
+        MEMBER,
+        MINUS,
+        OPEN,
+        OUTPUT,
+        PIVOT,
+        PREWHERE,
+        QUALIFY,
+        REGEXP,
+        RLIKE,
+        SEMI,
+        SETTINGS,
+        SORT,
+        TOP,
+        UNPIVOT,
+        XOR,
+    ]
+};
+
 /// - `FOR NO KEY UPDATE` becomes `FOR UPDATE`, and `FOR KEY SHARE` becomes `FOR SHARE`. The weaker locks
 ///   exist for the sake of foreign keys.
 /// - `ONLY t`, where a table is read or updated, becomes [`ONLY.t`](crate::namespace::is_only).
 /// - `trim(LEADING FROM x)` is given the space that it trims.
 /// - `SELECT x ON CONFLICT`, in which the parser takes ON for an alias, is given a `WHERE true`.
 /// - `x>-1` becomes `x > -1`.
-/// - `top` is a name like any other.
+/// - [Other databases' keywords](FOREIGN_WORDS) are names like any other.
 /// - `x ISNULL` becomes `x IS NULL`.
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
@@ -71,7 +101,7 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
                 if !is_name && word.value.eq_ignore_ascii_case("isnull") {
                     null_tests.push(index);
                 }
-                if word.keyword == Keyword::TOP {
+                if FOREIGN_WORDS.contains(&word.keyword) || word.keyword == Keyword::GLOBAL && has_from {
                     word.keyword = Keyword::NoKeyword;
                 }
                 word.keyword

@@ -1,7 +1,7 @@
 //! Forms of SQL that few reports have. A replica answers them as its source does, or refuses.
 
 use super::Trio;
-use super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
+use super::right_or_refused::{Answers, ask, assert_right, assert_right_or_refused};
 use crate::harness::{Shows, expect_failure, sql};
 
 async fn answers(schema: &str, queries: &[&str]) -> Vec<Answers> {
@@ -462,11 +462,91 @@ async fn a_subquery_is_not_computed_for_rows_that_an_outer_join_or_the_reader_of
         "SELECT count(b.id) FROM shares a LEFT JOIN shares b ON b.id = a.id AND CASE WHEN b.units <> 0 THEN (SELECT 100 / a.units) END > 20",
         "WITH parts AS (SELECT id, (SELECT 100 / units) AS part FROM shares) SELECT part FROM parts WHERE id = 3",
     ];
-    let answers = answers(SHARES, &queries).await;
+    assert_right(&answers(SHARES, &queries).await);
+}
+
+const PARTS: &str = "CREATE TABLE wanted (id int PRIMARY KEY); INSERT INTO wanted VALUES (1), (21);
+    CREATE VIEW parts AS SELECT id, units, 100 / units AS part, note::int AS number FROM shares;
+    CREATE VIEW ranks WITH (security_barrier) AS SELECT id,
+        (SELECT count(*) FROM wanted WHERE wanted.id < 100 / units) AS below,
+        (SELECT sum(wanted.id / units) FROM wanted) AS total,
+        (SELECT max(g) FROM generate_series(1, note::int) g) AS top FROM shares;
+    CREATE VIEW lasts AS WITH lasts AS (SELECT id,
+        (SELECT wanted.id FROM wanted WHERE wanted.id < 100 / units ORDER BY 1 DESC LIMIT 1) AS last FROM shares) SELECT * FROM lasts;
+    CREATE VIEW shown WITH (security_barrier) AS SELECT id, note FROM shares WHERE (SELECT 1 / units) = 1";
+
+#[tokio::test]
+async fn a_column_of_a_view_fails_only_for_the_rows_of_which_it_is_read() {
+    let queries = [
+        "SELECT part, number FROM parts JOIN wanted ON wanted.id = units + 20",
+        "SELECT sum(number) FROM parts WHERE units + 20 IN (SELECT id FROM wanted)",
+        "SELECT sum(part) FILTER (WHERE units <> 0), max(CASE units WHEN 1 THEN number + part END) FROM parts",
+        "SELECT * FROM ranks WHERE id = 21",
+        "SELECT sum(id) FROM ranks",
+        "SELECT last FROM lasts WHERE id = 3",
+        "SELECT sum(part) FROM (SELECT id, (SELECT 100 / units) AS part FROM shares UNION ALL SELECT 1, 1) u WHERE id = 1",
+        "SELECT part FROM (SELECT 1 AS id, 100 AS part UNION ALL SELECT id, (SELECT 100 / units) FROM shares) u WHERE id = 1",
+    ];
+    let trio = Trio::start(&format!("{SHARES}; {PARTS}")).await;
+    assert_right(&Answers::to_each(&trio, &queries).await);
+    let read = [
+        "SELECT part FROM parts JOIN wanted ON parts.id = wanted.id + 9",
+        "SELECT count(part) FROM parts JOIN wanted ON parts.id > wanted.id",
+        "SELECT below FROM ranks WHERE id = 10",
+        "SELECT total FROM ranks WHERE id = 10",
+        "SELECT id FROM lasts WHERE last IS NULL",
+        // The reader's condition must not see, and quote, the row of which the view could not decide.
+        "SELECT id FROM shown WHERE note::int > 0",
+        "SELECT id FROM ranks WHERE id = 2 AND top IS NOT NULL",
+        "SELECT count(*) FROM shares, LATERAL (SELECT FROM wanted WHERE wanted.id < 100 / units) AS below",
+    ];
+    for query in read {
+        let expected = ask(&trio.postgres.url(), &[query]).await.unwrap().unwrap_err();
+        assert_eq!(ask(&trio.replica.url(), &[query]).await.unwrap().unwrap_err()[..5], expected[..5], "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row_and_nor_is_a_column_of_a_long_answer() {
+    let queries = [
+        "WITH found AS (SELECT id, (SELECT id FROM wanted WHERE wanted.id = note::int) AS other FROM shares)
+            SELECT other FROM found WHERE id = 1",
+        "SELECT 0 FROM generate_series(1, 50000) UNION ALL SELECT part - 100 FROM parts JOIN wanted ON wanted.id = units + 20",
+    ];
+    let answers = answers(&format!("{SHARES}; {PARTS}"), &queries).await;
     expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Always, async {
         assert_right_or_refused(&answers)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_case_has_twenty_branches_with_subqueries() {
+    let branch = |n| {
+        let rows = format!("FROM shares d WHERE d.id = a.id + {n} AND d.units = 0");
+        format!("WHEN EXISTS (SELECT {rows}) THEN (SELECT d.id + {n} {rows}) ")
+    };
+    let branches: String = (0..20).map(branch).collect();
+    let query =
+        format!("SELECT sum(CASE {branches} END) FROM shares a JOIN shares b USING (id) JOIN shares c USING (id)");
+    assert_right(&answers(SHARES, &[&query]).await);
+}
+
+#[tokio::test]
+async fn what_the_parser_reads_otherwise_than_postgresql_is_right_or_refused() {
+    let answered = [
+        "SELECT * FROM generate_series(1, 2) global WHERE global = 2",
+        "SELECT settings.id member, output.units sort FROM shares settings JOIN shares output USING (id) WHERE id = 1",
+        "SELECT count(*) FROM shares semi JOIN shares anti USING (id)",
+        "SELECT (note LIKE ANY (ARRAY['7'])) || '!' FROM shares WHERE id = 1",
+    ];
+    let rare = [
+        "SELECT note LIKE ANY (ARRAY['7']) || '!'::text FROM shares WHERE id = 1",
+        "SELECT id, units FROM shares ORDER BY - -2, 1 LIMIT 2",
+    ];
+    let answers = answers(SHARES, &[&answered[..], &rare].concat()).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..answered.len()]);
 }
 
 #[tokio::test]

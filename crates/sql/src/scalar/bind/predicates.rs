@@ -33,6 +33,12 @@ impl Binder<'_> {
             {
                 Ok(condition(self.rows_differ(&left, &right)?, matches!(expr, IsNotDistinctFrom(..))))
             }
+            // The parser reads `a LIKE ANY (b) || c` as `a LIKE ANY ((b) || c)`.
+            Like { any: true, pattern, .. } | ILike { any: true, pattern, .. }
+                if !matches!(**pattern, Nested(_) | Subquery(_)) =>
+            {
+                Err(SqlError::unsupported("an operator after LIKE ANY (…) without parentheses"))
+            }
             Like { negated, any: true, expr: value, pattern, escape_char: None }
             | ILike { negated, any: true, expr: value, pattern, escape_char: None } => {
                 self.matches_any(value, &like_symbol(*negated, matches!(expr, ILike { .. })), pattern, false)
