@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_env::Priority;
 use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
@@ -20,7 +21,10 @@ use super::files::{CatalogVersion, Files, source_position_ending};
 use crate::translate::catalog_patch::EncodedCatalog;
 
 /// Nothing is applied here, so there is always room.
-struct Unhindered;
+#[derive(Default)]
+struct Unhindered {
+    has_got_a_piece: AtomicBool,
+}
 
 impl Consumer for Unhindered {
     fn address(&self) -> String {
@@ -28,6 +32,10 @@ impl Consumer for Unhindered {
     }
 
     fn on_commits(&self, _: u64) {}
+
+    fn on_piece(&self) {
+        self.has_got_a_piece.store(true, Relaxed);
+    }
 
     fn has_room_for_commits(&self) -> bool {
         true
@@ -50,7 +58,8 @@ impl Node {
         let (env, stream) = (&self.shell.env, files.stream.clone());
         let (mut link, _) = peer::dial(env, address, Some(stream.database()), request).await?;
         let ((end, mut bulk_ended), from) = (oneshot::channel(), address.to_owned());
-        let follower = Follower::new(&stream, Arc::new(Unhindered));
+        let consumer = Arc::new(Unhindered::default());
+        let follower = Follower::new(&stream, consumer.clone());
         let bulk_lane = env.spawn("bulk lane", Priority::Normal, async move {
             let Err(broken) = follower.spools(&from).await;
             let _ = end.send(broken);
@@ -61,7 +70,7 @@ impl Node {
                 let arrived = async {
                     let frames = receive_frames(&mut link.receiver, stream.received(), drop).await?;
                     let contents = Contents::of(&frames, &files.catalog)?;
-                    wait_for_spools(&stream, &contents.commits).await.map(|()| (frames, contents.catalogs))
+                    wait_for_spools(&stream, &consumer, &contents.commits).await.map(|()| (frames, contents.catalogs))
                 };
                 let (frames, catalogs) = tokio::select! {
                     arrived = arrived => arrived?,
@@ -135,13 +144,16 @@ impl Contents {
     }
 }
 
-async fn wait_for_spools(stream: &Stream, commits: &[(Xid, Lsn)]) -> Result<(), Broken> {
+/// On a thin link one chunk may take any time, and a new connection would begin it again.
+async fn wait_for_spools(stream: &Stream, consumer: &Unhindered, commits: &[(Xid, Lsn)]) -> Result<(), Broken> {
     let mut changed = stream.watch_spools();
     for &(xid, end) in commits {
         let spool = stream.spool(xid).ok_or_else(|| Fault::Inconsistent(format!("{xid} commits, and is not open")))?;
         while spool.progress().through < end {
-            let lacking = |_| Broken::Peer("it does not have the rows of a committed transaction".into());
-            let _ = timeout(2 * STALE_AFTER, changed.changed()).await.map_err(lacking)?;
+            let is_unchanged = timeout(2 * STALE_AFTER, changed.changed()).await.is_err();
+            if is_unchanged && !consumer.has_got_a_piece.swap(false, Relaxed) {
+                return Err(Broken::Peer("it does not have the rows of a committed transaction".into()));
+            }
         }
     }
     Ok(())

@@ -25,6 +25,9 @@ pub trait Consumer: Send + Sync + 'static {
     /// Called for each batch that the commit lane has appended.
     fn on_commits(&self, bytes: u64);
 
+    /// Called for each piece of a chunk that is not whole yet.
+    fn on_piece(&self) {}
+
     fn has_room_for_commits(&self) -> bool;
 
     fn has_room_for_chunks(&self) -> bool;
@@ -185,6 +188,7 @@ async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer
                 }
                 Message::Piece(piece) => {
                     pieces.on_piece(&piece)?;
+                    consumer.on_piece();
                     satisfied = Instant::now();
                     Message::Receipt
                 }

@@ -269,6 +269,21 @@ async fn and_if_its_partner_is_lost_in_the_midst_of_a_refill() {
     pair.finish().await;
 }
 
+/// One chunk takes longer to cross than a partner may be silent.
+#[tokio::test]
+async fn a_refill_gets_past_a_large_transaction_on_a_thin_link() {
+    let Pair { trio, mut standby, links, load } = Pair::start().await;
+    drop(load);
+    standby.wipe();
+    let noise = "(SELECT string_agg(md5(g || ' ' || n), '') FROM generate_series(1, 30) n)";
+    trio.run(&format!("INSERT INTO orders SELECT g, {noise} FROM generate_series(1, 1500) g")).await;
+    trio.catch_up(&trio.replica).await;
+    let end = trio.replica.status().await.position;
+    links[1].partner.set(State::Thin(50_000));
+    standby.start();
+    standby.wait_until("has the transaction", |status| status.position >= end).await;
+}
+
 #[tokio::test]
 async fn a_standby_that_reaches_only_the_source_leaves_the_slot_to_the_one_that_has_the_stream() {
     let mut pair = Pair::start().await;
