@@ -119,14 +119,15 @@ impl Shown {
         }
     }
 
-    /// For a server that fails the check. A standby that does may merely be behind.
-    async fn hold_against_unfit(&self, source: &Source) -> Result<Verdict> {
+    /// A standby is judged as a session would, unless it fails the check and the URL asks for none: that may merely be behind.
+    async fn hold_against_in_passing(&self, source: &Source) -> Result<Verdict> {
+        let is_followed = source.server.wants_standby() || connect(source.clone()).await.is_ok();
         let mut slot = match in_time(Slot::claim(source)).await {
             Ok(slot) => slot,
             Err(why) if in_time(Connection::for_replication(&source.server)).await.is_ok() => return Err(why),
             Err(_) => return in_time(self.hold_against_without_a_sender(source)).await,
         };
-        match slot.connection.ask("SELECT to_json(pg_is_in_recovery())").await? {
+        match !is_followed && slot.connection.ask("SELECT to_json(pg_is_in_recovery())").await? {
             true => Ok(Verdict::Continues),
             false => self.hold_against(&mut slot, false).await,
         }
@@ -220,7 +221,7 @@ async fn claim<'a>(sql: &mut Connection, source: &'a Source) -> Result<(Slot<'a>
 /// Where no session can begin: the server is unfit, or our disk is full. `source` is at the host that has been chosen.
 pub(crate) async fn judge_in_passing(source: &Source, status: &SessionStatus, shown: &Shown) {
     if shown.lineage.is_some()
-        && let Ok(verdict) = shown.hold_against_unfit(source).await
+        && let Ok(verdict) = shown.hold_against_in_passing(source).await
     {
         status.heed(shown.tip, verdict);
     }

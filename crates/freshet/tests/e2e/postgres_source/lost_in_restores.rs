@@ -624,6 +624,52 @@ async fn a_standby_that_has_recycled_the_last_commit_is_trusted_only_for_a_landm
     }
 }
 
+#[tokio::test]
+async fn a_decoder_with_a_full_disk_withdraws_what_a_standby_has_lost_and_nothing_else() {
+    let (mut trio, standby) = restore_a_standby_with_its_primary().await;
+    // With one host, a URL need not ask for a standby.
+    trio.decoder.flags[1] = format!("postgres://freshet@{}/postgres", standby.address);
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn so_does_one_whose_standby_has_come_back_unfit() {
+    let (mut trio, mut standby) = restore_a_standby_with_its_primary().await;
+    standby.restart_with("hot_standby_feedback=off").await;
+    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+/// The decoder is down afterwards, and its last flags make its disk full.
+async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
+    let (mut trio, mut standby) = follow_a_standby(true).await;
+    let backup = standby.data.with_extension("backup");
+    trio.catch_up(&trio.replica).await;
+    standby.stop().await;
+    output_of(Command::new("cp").arg("-a").args([&standby.data, &backup]));
+    standby.restart().await;
+    let primarys_backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.assert_returns("orders").await;
+    trio.decoder.kill();
+    trio.decoder.flags.extend(["--reserve", "1000PB"].map(String::from));
+    trio.decoder.start();
+    trio.decoder.wait_until("measures the slot", |status| status.disk.source_retained_bytes > Some(0)).await;
+    assert!(!trio.decoder.log().contains("answer no query"));
+
+    standby.stop().await;
+    trio.decoder.kill();
+    trio.postgres.crash();
+    for (server, backup) in [(&mut trio.postgres, primarys_backup), (&mut standby, backup)] {
+        fs::remove_dir_all(&server.data).unwrap();
+        fs::rename(backup, &server.data).unwrap();
+        server.restart().await;
+    }
+    (trio, standby)
+}
+
 /// Only a landmark rolls back.
 pub(super) async fn wait_for_a_landmark_after(trio: &Trio, xid: &str) {
     let since = format!("generate_series({xid}, pg_snapshot_xmax(pg_current_snapshot())::text::int - 1) AS id");
