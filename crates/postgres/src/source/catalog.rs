@@ -103,15 +103,19 @@ pub(super) async fn schemas_since(
         Described::Type(oid, within, parts) => drop(types.insert(oid, (within, parts))),
         Described::Table(schema) => schemas.push(*schema),
     };
-    sql.ask_rows(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await?;
+    sql.ask_rows_of_names(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await?;
     schemas.sort_by_key(|schema| schema.oid);
     if is_converted_apart {
         conversion::convert(sql, &mut schemas).await?;
     }
+    let may_have_marks = !sql.is_in_utf8().await?;
     for schema in &mut schemas {
         schema.edit_all_columns(|column| {
             (column.types, column.type_parts) = types.get(&column.type_oid).cloned().unwrap_or_default();
         });
+        if may_have_marks {
+            schema.set_aside_if_misnamed();
+        }
         if schema.storage.is_some() && schema.obstacle.is_none() {
             schema.obstacle = unreadable_column(schema);
         }

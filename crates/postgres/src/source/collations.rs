@@ -38,7 +38,7 @@ pub(super) async fn read(
     sql: &mut Connection,
     stand_ins: &BTreeMap<String, String>,
 ) -> Result<Vec<CollationDefinition>> {
-    let mut listed: Vec<Listed> = sql.ask(include_str!("collations.sql")).await?;
+    let mut listed: Vec<Listed> = sql.ask_names(include_str!("collations.sql")).await?;
     let mut first_of_kind = BTreeMap::new();
     for (index, collation) in listed.iter_mut().enumerate() {
         let first = collation.icu_case_rules().map(|rules| *first_of_kind.entry(rules).or_insert(index));

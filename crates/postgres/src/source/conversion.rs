@@ -4,11 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Connection, array};
+use super::Connection;
 use crate::Result;
 use crate::translate::schema::{MISSING_BYTES_MAX, TableSchema};
 
-const ASKED_AT_ONCE_MAX: usize = 256;
 /// SQL for `value` as it comes.
 pub(super) const AS_BYTES: &str = "encode(convert_to(value, getdatabaseencoding()), 'hex')";
 
@@ -25,12 +24,8 @@ pub(super) async fn convert(sql: &mut Connection, schemas: &mut [TableSchema]) -
         schema.edit_all_columns(|column| all.extend(column.missing.clone()));
         all.extend(schema.computed.iter().filter_map(|(_, sql)| sql.clone()));
     }
-    let (all, mut converted) = (Vec::from_iter(all), BTreeMap::<&String, Option<String>>::new());
-    for some in all.chunks(ASKED_AT_ONCE_MAX) {
-        let query =
-            include_str!("conversion.sql").replace("$BYTES", &array(some.iter().map(|hex| format!("\"{hex}\""))));
-        converted.extend(some.iter().zip(sql.ask::<Vec<_>>(&query).await?));
-    }
+    let all = Vec::from_iter(all);
+    let converted: BTreeMap<_, _> = all.iter().zip(sql.convert(&all).await?).collect();
     let text_of = |hex: &String| converted.get(hex).cloned().flatten();
     for schema in schemas {
         let converted = |hex: &String| text_of(hex).unwrap_or_else(|| "?".repeat(MISSING_BYTES_MAX + 1));

@@ -8,6 +8,7 @@ use postgres_protocol::escape::escape_literal;
 
 use super::{Connection, in_time};
 use crate::translate::pgoutput::Oid;
+use crate::translate::schema::is_mark;
 use crate::{Result, Source};
 
 /// What the sender then says, in any language.
@@ -23,8 +24,8 @@ const TABLES: &str = "
 /// One that is locked just now is passed over.
 pub(crate) async fn load(sender: &mut Connection, source: &Source) -> Result<()> {
     let mut tables: Vec<(Oid, String)> = Vec::new();
-    sender.ask_rows(TABLES, |table| tables.push(table)).await?;
-    for (oid, name) in tables {
+    sender.ask_rows_of_names(TABLES, |table| tables.push(table)).await?;
+    for (oid, name) in tables.into_iter().filter(|(_, name)| !name.contains(is_mark)) {
         let load = format!(
             "SET LOCAL lock_timeout = '20ms'; LOCK TABLE ONLY {name} IN ACCESS SHARE MODE;
              SELECT pg_relation_size({oid}) FROM pg_replication_slots

@@ -19,5 +19,5 @@ pub(crate) async fn read(sql: &mut Connection, source: &Source) -> Result<Overri
         include_str!("own-collations.sql"),
         VIEWS,
     );
-    sql.ask(&query).await
+    sql.ask_names(&query).await
 }

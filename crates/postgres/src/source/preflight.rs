@@ -49,7 +49,7 @@ pub async fn roles_to_trust(source: &Source) -> Result<Vec<String>> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let tables = array(catalog::schemas(&mut sql, source).await?.iter().map(|table| table.oid));
     let query = include_str!("roles-to-trust.sql").replace("$IS_READ_AS_OWNER", as_owner::IS_READ_SO);
-    sql.ask(&query.replace("$TABLES", &format!("{tables}::oid[]"))).await
+    sql.ask_names(&query.replace("$TABLES", &format!("{tables}::oid[]"))).await
 }
 
 /// Whether the decoder would make a publication, and the source lacks the triggers of `etc/withdraw-at-once.sql`.
@@ -130,7 +130,7 @@ async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<V
     let query = include_str!("publication-problems.sql")
         .replace("$IS_OURS", &source.owns_publication().to_string())
         .replace("$PUBLICATION", &escape_literal(&source.publication()));
-    sql.ask(&query).await
+    sql.ask_names(&query).await
 }
 
 fn misspellings(source: &Source, tables: &[TableSchema]) -> Vec<String> {

@@ -21,11 +21,11 @@ use tokio::sync::watch;
 use tracing::{debug, warn};
 
 use super::catalog::sql_name;
-use super::wire::Refusal;
+use super::wire::{Refusal, names};
 use super::{Connection, event_triggers, publication_names};
 use crate::translate::choices::Choices;
 use crate::translate::pgoutput::Oid;
-use crate::translate::schema::{Obstacle, TableSchema};
+use crate::translate::schema::{Obstacle, TableSchema, is_mark};
 use crate::{Interruption, Result, Source};
 
 /// Marks a publication as ours to alter and drop.
@@ -235,7 +235,7 @@ pub(super) async fn maintain(
 type Listing = (String, Oid, String);
 
 async fn listed(sql: &mut Connection, source: &Source) -> Result<Vec<Listing>> {
-    sql.ask(&format!(
+    sql.ask_names(&format!(
         "SELECT coalesce(json_agg(json_build_array(pubname, prrelid::int8, prrelid::regclass)), '[]')
          FROM (SELECT oid, pubname FROM pg_publication WHERE {} OFFSET 0) AS ours JOIN pg_publication_rel ON prpubid = ours.oid",
         is_ours_in_sql(source)
@@ -261,7 +261,7 @@ fn alterations(ours: &str, listed: &[Listing], tables: &BTreeMap<Oid, TableSchem
         guard: format!(
             "SELECT 1 / count(*) FROM pg_class WHERE oid = {table} AND oid = {}::regclass AND {condition} \
              AND EXISTS (SELECT {})",
-            escape_literal(name),
+            names::literal(name),
             from_marked(publication)
         ),
     };
@@ -283,9 +283,11 @@ fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
 async fn alter(sql: &mut Connection, alteration: &Alteration) -> Result<Option<Refusal>> {
     let Alteration { table, is_withdrawal, ddl, guard } = alteration;
     let refusal = match is_withdrawal {
-        true => event_triggers::insist(sql, BRIEFLY, ddl, guard, *table).await?,
+        true => event_triggers::insist(sql, BRIEFLY, &names::statements(ddl), guard, *table).await?,
         false => event_triggers::attempt(sql, BRIEFLY, ddl, guard).await?,
     };
+    // With marks the function is our own.
+    let refusal = refusal.map(|it| Refusal { is_in_function: it.is_in_function && !ddl.contains(is_mark), ..it });
     Ok(refusal.inspect(|refusal| match is_passing(refusal) {
         true => debug!("the publication must wait: {}", refusal.message),
         false => warn!("cannot run {ddl}: {}", refusal.message),

@@ -111,5 +111,5 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
 
 async fn read_defaults(sql: &mut Connection) -> Result<Defaults> {
     let names = format!("'{{{},{}}}'::text[]", DatabaseSettings::FOLLOWED.join(","), Encoding::SETTING);
-    sql.ask(&include_str!("defaults.sql").replace("$NAMES", &names)).await
+    sql.ask_names(&include_str!("defaults.sql").replace("$NAMES", &names)).await
 }

@@ -175,7 +175,7 @@ impl<'a> Reader<'a> {
         let mut description = Description { oid, columns: Vec::new(), identity: Vec::new(), logs_whole_rows };
         for index in 0..usize::from(self.u16()?) {
             description.identity.extend((self.0.byte()? & 1 == 1).then_some(index));
-            let (name, type_oid, type_modifier) = (self.name()?.to_owned(), self.u32()?, self.u32()? as i32);
+            let (name, type_oid, type_modifier) = (self.name()?, self.u32()?, self.u32()? as i32);
             description.columns.push(DescribedColumn { name, type_oid, type_modifier });
         }
         Ok(description)
@@ -217,11 +217,11 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn name(&mut self) -> Result<&'a str, Malformed> {
-        let name = std::ffi::CStr::from_bytes_until_nul(self.0.0).ok().and_then(|name| name.to_str().ok());
-        let name = name.ok_or(Malformed("a name does not end, or is not UTF-8"))?;
-        self.0.0 = &self.0.0[name.len() + 1..];
-        Ok(name)
+    /// One that is not UTF-8 comes out as another, as if it had been renamed for a while.
+    fn name(&mut self) -> Result<String, Malformed> {
+        let name = std::ffi::CStr::from_bytes_until_nul(self.0.0).map_err(|_| Malformed("a name does not end"))?;
+        self.0.0 = &self.0.0[name.count_bytes() + 1..];
+        Ok(name.to_string_lossy().into())
     }
 
     fn bytes(&mut self, length: u32) -> Result<&'a [u8], Malformed> {

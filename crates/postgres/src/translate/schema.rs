@@ -6,7 +6,7 @@
 
 pub use super::attribute::{Attribute, ColumnNumber};
 pub use super::columns::Columns;
-use super::types::{enum_of, loses_modifier};
+use super::types::{SourceType, enum_of, loses_modifier};
 use freshet_pgwal::tuple::Shape;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::{TableName, Type};
@@ -19,6 +19,13 @@ pub const MISSING_BYTES_MAX: usize = 8 << 10;
 
 /// As `types.sql` begins the name of that one of the [parts](Attribute::type_parts).
 pub(super) const MONEY_PART: &str = "money in ";
+
+/// In a name, a byte that is no character stands as the character that is so far past this one, in an area for private use.
+pub(crate) const MARKS: u32 = 0x10ff00;
+
+pub(crate) fn is_mark(character: char) -> bool {
+    character as u32 >= MARKS + 128
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSchema {
@@ -141,6 +148,20 @@ impl TableSchema {
             ),
             remedy: "drop or retype some of those columns, or exclude the table".into(),
         });
+    }
+
+    /// For a table of a database that is not in UTF-8. Replicas would show another name than the source has.
+    pub fn set_aside_if_misnamed(&mut self) {
+        let columns = self.columns.iter().chain(self.computed.iter().map(|(column, _)| column));
+        let of_columns = columns.filter(|column| !column.is_excluded).flat_map(|column| {
+            [&column.name].into_iter().chain(&column.collation).chain(column.types.iter().flat_map(SourceType::names))
+        });
+        if let Some(name) = [&self.schema, &self.table].into_iter().chain(of_columns).find(|it| it.contains(is_mark)) {
+            self.obstacle = Some(Obstacle {
+                reason: format!("the name or label {} has a byte that is no character", name.replace(is_mark, "?")),
+                remedy: "rename that".into(),
+            });
+        }
     }
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {

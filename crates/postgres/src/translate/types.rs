@@ -45,6 +45,11 @@ impl PartialEq for InternedOnce {
 impl Eq for InternedOnce {}
 
 impl SourceType {
+    /// Its own, its schema's and its labels.
+    pub(super) fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.name.schema, &self.name.name].into_iter().chain(self.labels.iter().map(|(_, label)| label))
+    }
+
     /// Labels that are known to be as `CREATE TYPE` wrote them.
     pub(super) fn first_labels(&self) -> &[Oid] {
         &self.first_labels

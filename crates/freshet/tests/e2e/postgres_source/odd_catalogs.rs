@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for, within};
+use crate::harness::{Node, sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -59,10 +59,78 @@ async fn a_name_that_is_not_utf8_stops_no_other_table() {
     let alter = |change| format!(r"DO $$ BEGIN EXECUTE format('ALTER TABLE shops {change}', E'caf\351'); END $$");
     sql(&source, &alter("ADD %I text")).await;
     sql(&source, "INSERT INTO orders VALUES (1)").await;
-    let shown = within(10, "the commit to show", wait_for_answer(&trio.replica, COUNT, "1"));
-    expect_failure("bad-byte-in-a-name-stops-every-table", Shows::Always, shown).await;
-    sql(&source, &alter("RENAME %I TO cafe")).await;
     wait_for_answer(&trio.replica, COUNT, "1").await;
+    sql(&source, &alter("RENAME %I TO cafe")).await;
+    wait_for_answer(&trio.replica, "SELECT count(cafe) FROM shops", "0").await;
+}
+
+/// Each `%I` and `%L` stands for the name.
+fn with_name(statements: &str, name: &str) -> String {
+    let statements = statements.replace("%I", "%1$I").replace("%L", "%1$L");
+    format!("DO $do$ BEGIN EXECUTE format($sql${statements}$sql$, E'{name}'); END $do$")
+}
+
+#[tokio::test]
+async fn a_byte_that_is_no_character_in_any_name_costs_only_its_table() {
+    let stories = [
+        ("ALTER TABLE shops RENAME kind TO %I", "ALTER TABLE shops RENAME %I TO kind"),
+        ("ALTER TABLE shops RENAME TO %I; UPDATE %I SET id = id + 1", "ALTER TABLE %I RENAME TO shops"),
+        ("CREATE SCHEMA %I; ALTER TABLE shops SET SCHEMA %I", "ALTER TABLE %I.shops SET SCHEMA public"),
+        ("ALTER TYPE kind RENAME VALUE 'bar' TO %L", "ALTER TYPE kind RENAME VALUE %L TO 'bar'"),
+        ("ALTER TYPE kind RENAME TO %I; UPDATE shops SET id = id + 1", "ALTER TYPE %I RENAME TO kind"),
+    ];
+    let others = "CREATE VIEW %I AS SELECT 1 AS %I; CREATE FUNCTION %I() RETURNS int RETURN 1; CREATE ROLE %I;
+                  CREATE COLLATION %I FROM \"C\"; CREATE TABLE %I.other (id int PRIMARY KEY); CREATE SEQUENCE %I.%I;
+                  ALTER TABLE orders OWNER TO %I";
+    for (encoding, bad, read) in
+        [("SQL_ASCII", r"\351", "pgoutput"), ("WIN1252", r"\201", "pgoutput"), ("SQL_ASCII", r"\351", "wal")]
+    {
+        let create = format!("CREATE DATABASE legacy ENCODING {encoding} LOCALE 'C' TEMPLATE template0");
+        let postgres = source_with(&create).await;
+        let (source, name) = (log_in(&postgres, "freshet", "legacy").await, format!("caf{bad}"));
+        let tables = "CREATE TYPE kind AS ENUM ('bar'); CREATE TABLE shops (id int PRIMARY KEY, kind kind);
+                      INSERT INTO shops VALUES (1, 'bar'); CREATE TABLE cafés (é int PRIMARY KEY)";
+        sql(&source, &format!("{ORDERS} {tables}")).await;
+        let mut trio = follow_database(postgres, "legacy", &["--read", read]).await;
+        let aside = "SELECT count(*) FROM freshet_tables WHERE state = 'set aside'";
+        for (count, (spoil, mend)) in (1..).zip(stories) {
+            sql(&source, &format!("{}; INSERT INTO cafés VALUES ({count})", with_name(spoil, &name))).await;
+            wait_for_answer(&trio.replica, "SELECT count(é) FROM cafés", &count.to_string()).await;
+            wait_for_answer(&trio.replica, aside, "1").await;
+            wait_for("its withdrawal", async || {
+                let published = sql(&source, "SELECT count(*) FROM pg_publication_rel").await;
+                (read == "wal" || published == ["2"]).then_some(())
+            })
+            .await;
+            sql(&source, &with_name(mend, &name)).await;
+            let shop = "SELECT id || ' ' || kind::text FROM shops";
+            wait_for_answer(&trio.replica, shop, &sql(&source, shop).await[0]).await;
+        }
+        sql(&source, &format!("{}; INSERT INTO orders VALUES (1)", with_name(others, &name))).await;
+        wait_for_answer(&trio.replica, COUNT, "1").await;
+        trio.decoder.restart().await;
+        sql(&source, "INSERT INTO orders VALUES (2)").await;
+        wait_for_answer(&trio.replica, COUNT, "2").await;
+        assert!(!trio.decoder.log().contains("afresh"));
+
+        trio.decoder.wipe();
+        trio.decoder.start();
+        sql(&source, "INSERT INTO orders VALUES (3)").await;
+        wait_for_answer(&trio.replica, COUNT, "3").await;
+    }
+}
+
+#[tokio::test]
+async fn a_name_with_no_unicode_equivalent_stops_no_other_table() {
+    let postgres = source_with("CREATE DATABASE legacy ENCODING EUC_JP LOCALE 'C' TEMPLATE template0").await;
+    let source = log_in(&postgres, "freshet", "legacy").await;
+    sql(&source, &format!("{ORDERS} CREATE TABLE shops (id int PRIMARY KEY)")).await;
+    let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+    wait_for_answer(&trio.replica, COUNT, "0").await;
+    sql(&source, &with_name("ALTER TABLE shops ADD %I text; INSERT INTO orders VALUES (1)", r"\251\241")).await;
+    wait_for_answer(&trio.replica, COUNT, "1").await;
+    sql(&source, &with_name("ALTER TABLE shops RENAME %I TO 円", r"\251\241")).await;
+    wait_for_answer(&trio.replica, "SELECT count(円) FROM shops", "0").await;
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use tracing::warn;
 
 use crate::Result;
 use crate::source::catalog::sql_name;
+use crate::source::wire::names;
 use crate::source::{Connection, array, event_triggers};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::{Obstacle, TableSchema};
@@ -47,12 +48,14 @@ pub(crate) const IS_READ_SO: &str =
 pub(super) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Owner>> {
     let query = format!(
         "SELECT json_build_array(oid::int8, json_build_array(relowner::int8, relowner::regrole)) FROM pg_class
-         WHERE oid = ANY ({}::oid[]) AND {IS_READ_SO};
-         ROLLBACK TO SAVEPOINT unlocked",
+         WHERE oid = ANY ({}::oid[]) AND {IS_READ_SO}",
         array(tables)
     );
     let mut owners = BTreeMap::new();
-    sql.ask_rows(&query, |(table, owner)| drop(owners.insert(table, owner))).await.map(|()| owners)
+    let freed_locks = std::mem::replace(&mut sql.frees_locks, true);
+    let asked = sql.ask_rows_of_names(&query, |(table, owner)| drop(owners.insert(table, owner))).await;
+    sql.frees_locks = freed_locks;
+    asked.map(|()| owners)
 }
 
 impl Owner {
@@ -63,9 +66,11 @@ impl Owner {
             "CREATE PROCEDURE {procedure}(pg_catalog.text) SECURITY DEFINER LANGUAGE plpgsql AS {};
              REVOKE ALL ON PROCEDURE {procedure} FROM {}; ALTER PROCEDURE {procedure} OWNER TO {name}",
             escape_literal(BODY),
-            sql.ask::<String>(CALLERS).await?
+            sql.ask_names::<String>(CALLERS).await?
         );
-        match event_triggers::attempt(sql, "SET LOCAL check_function_bodies = off", &ddl, "").await? {
+        match event_triggers::attempt(sql, "SET LOCAL check_function_bodies = off", &names::statements(&ddl), "")
+            .await?
+        {
             None => Ok(true),
             Some(refusal) if refusal.is_in_function || refusal.code == NOT_ALLOWED => {
                 warn!(

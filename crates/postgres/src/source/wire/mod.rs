@@ -2,6 +2,7 @@
 //! second kind, and the first needs no more than this: simple queries, whose rows are read as they come.
 
 mod login;
+pub(super) mod names;
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use freshet_net::sql_client::{Server, Socket};
 use freshet_types::Malformed;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::settings::DatabaseSettings;
+use names::Encoding;
 use postgres_protocol::message::frontend;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,9 +30,10 @@ const HEADER_BYTES: usize = 5;
 /// The database's, and the most bytes that a character takes in it.
 const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
                         FROM current_setting('server_encoding') AS name";
-/// Where each byte counts as a character.
+/// Where each byte counts as a character. It leaves out the characters that we use as [marks](names).
 const UTF8_PATTERN: &str = concat!(
-    r"^(?:[\x01-\x7f]|(?:[\xc2-\xdf]|\xe0[\xa0-\xbf]|\xed[\x80-\x9f]|",
+    r"^(?!.*\xf4\x8f[\xbe\xbf])",
+    r"(?:[\x01-\x7f]|(?:[\xc2-\xdf]|\xe0[\xa0-\xbf]|\xed[\x80-\x9f]|",
     r"(?:[\xe1-\xec\xee\xef]|\xf0[\x90-\xbf]|\xf4[\x80-\x8f]|[\xf1-\xf3][\x80-\xbf])[\x80-\xbf])[\x80-\xbf])*$"
 );
 
@@ -44,6 +47,8 @@ pub(crate) struct Connection {
     /// How much of an oversized message has yet to arrive, and be dropped.
     unwanted_bytes: usize,
     transcoder: Option<Transcoder>,
+    /// The database's, once it has been asked for.
+    encoding: Option<Encoding>,
     /// Each message ends by rolling back to [`SAVEPOINT`], which frees its locks and keeps the snapshot.
     pub frees_locks: bool,
 }
@@ -98,27 +103,32 @@ impl Connection {
     }
 
     pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {
-        Connection { socket, input: BytesMut::new(), unwanted_bytes: 0, transcoder: None, frees_locks: false }
+        Connection {
+            socket,
+            input: BytesMut::new(),
+            unwanted_bytes: 0,
+            transcoder: None,
+            encoding: None,
+            frees_locks: false,
+        }
     }
 
     /// For a connection that is about to stream. [`Transcoder`] says why.
     pub(crate) async fn take_over_conversion(&mut self) -> Result<()> {
-        match self.ask::<(String, u8)>(ENCODING).await? {
-            (_, 2..) => return Ok(()),
-            // Its bytes are whatever clients sent, and are taken for UTF-8.
-            (name, _) if name == "SQL_ASCII" => {}
-            _ => self.transcoder = Some(Transcoder::new(self.ask(include_str!("upper-half.sql")).await?)),
+        match self.encoding().await? {
+            Encoding::Utf8 | Encoding::Euc => return Ok(()),
+            Encoding::SqlAscii => {}
+            Encoding::OneByte(upper_half) => self.transcoder = Some(Transcoder::new(upper_half)),
         }
         self.execute("SET client_encoding = 'SQL_ASCII'").await.map(drop)
     }
 
     /// A regular expression for the texts that the server can send as UTF-8. Any other fails the whole query.
     pub(super) async fn sendable_pattern(&mut self) -> Result<String> {
-        Ok(match self.ask::<(String, u8)>(ENCODING).await? {
-            (_, 2..) => String::new(),
-            (name, _) if name == "SQL_ASCII" => UTF8_PATTERN.into(),
-            _ => {
-                let characters: Vec<Option<String>> = self.ask(include_str!("upper-half.sql")).await?;
+        Ok(match self.encoding().await? {
+            Encoding::Utf8 | Encoding::Euc => String::new(),
+            Encoding::SqlAscii => UTF8_PATTERN.into(),
+            Encoding::OneByte(characters) => {
                 let meant = characters.iter().zip(128..).filter(|(character, _)| character.is_some());
                 format!(r"^[\x01-\x7f{}]*$", meant.map(|(_, byte)| format!(r"\x{byte:x}")).collect::<String>())
             }
