@@ -18,7 +18,7 @@ impl Binder<'_> {
         match (operator, value) {
             (UnaryOperator::Not, _) => Ok(condition(self.argument(value, Type::Bool, "NOT")?, true)),
             // The parser reads this as -(a ^ b), and PostgreSQL as (-a) ^ b.
-            (UnaryOperator::Minus, ast::Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) => {
+            (UnaryOperator::Minus, _) if is_bare_power(value) => {
                 Err(SqlError::unsupported("-a ^ b without parentheses"))
             }
             (UnaryOperator::Minus, _)
@@ -258,4 +258,11 @@ fn chain<'e>(mut left: &'e ast::Expr, operator: &BinaryOperator, right: &'e ast:
     operands.push(left);
     operands.reverse();
     operands
+}
+
+fn is_bare_power(mut value: &ast::Expr) -> bool {
+    while let ast::Expr::UnaryOp { op: UnaryOperator::Plus, expr } = value {
+        value = expr;
+    }
+    matches!(value, ast::Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
 }
