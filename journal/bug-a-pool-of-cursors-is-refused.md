@@ -12,5 +12,6 @@
   It now opens 200 and 100 in the same budget, allows no refusal, and compares the rows. `a_cursor_that_has_run_ahead_to_disk_keeps_long_rows_and_an_error_in_their_places` is beside it.
   Both failed without the fix.
   The first also failed a draft, in which cursors that stayed in memory took the room of later sessions.
-- **Cost:** Such a cursor's first fetch takes as long as its whole query.
+- **Attack:** The new form of that test has half the rows, and no longer meets a refusal. `cursors_on_reports_that_fill_the_files_too_are_refused_and_the_others_go_on` has the old rows and the old story.
+- **Cost:** The first fetch of such a cursor on a report takes as long as its whole query.
 - **Not covered:** A cursor that has stopped on a wide row keeps its claim for that. Of 100 on rows of 384 kB, 11 were refused after 10 s. At `f6fbb40` that crowd did not end in four minutes.

@@ -15,3 +15,5 @@
   `cursors_that_wait_on_disk_leave_a_replica_files_to_open` in `poor_machines.rs`.
 - **Cost:** Under such a crowd, answers take disk: up to 16 times the reports' memory, and then `53200`. Other reports wait while one runs into its file.
   The counts are estimates, from the rows that have come out.
+- **Attack:** [Steady readers were refused, and short scans kept waiting](bug-readers-of-long-tables-are-refused.md). [An error in reading a file back could end the node](bug-unread-piece-of-an-answer-ends-the-node.md).
+  [Computed rows were still outside the budget](bug-reports-that-lengthen-rows-exceed-memory.md). No row was lost, repeated or out of order.

@@ -138,6 +138,36 @@ async fn one_open_cursor_in_each_of_many_sessions_fits() {
 }
 
 #[tokio::test]
+async fn cursors_on_reports_that_fill_the_files_too_are_refused_and_the_others_go_on() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 10000) g";
+    let (primary, client) = least_primary(table).await;
+    let (watch, mut sessions) = (primary.watch_memory().await, Vec::new());
+    let open = |query: &str| format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 1 FROM c");
+    let report = open("SELECT id + 1, upper(s) FROM t WHERE length(s) > 1");
+    let refusal = loop {
+        let session = primary.connect().await;
+        match watch.during(rows_or_refusal(&session, &report)).await {
+            Ok(_) => sessions.push(session),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(refusal.starts_with("53200") && sessions.len() >= 3, "{refusal}, after {}", sessions.len());
+    // Cursors on a table still find room.
+    for _ in 0..16 {
+        let session = primary.connect().await;
+        watch.during(sql(&session, &open("SELECT * FROM t"))).await;
+        sessions.push(session);
+    }
+    // Those that are open go on, and those that have ended make room.
+    for session in &sessions {
+        assert_eq!(watch.during(sql(session, "FETCH ALL FROM c")).await.len(), 9999);
+    }
+    sql(&client, &report).await;
+}
+
+#[tokio::test]
 async fn a_cursor_that_has_run_ahead_to_disk_keeps_long_rows_and_an_error_in_their_places() {
     let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::future::join_all;
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
+use crate::harness::{DEADLINE, Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -325,6 +325,47 @@ async fn clients_that_stop_reading_a_range_of_keys_fit() {
     assert_eq!(watch.during(sql(&client, "SELECT sum(length(s)) FROM t")).await, ["19200000"]);
 }
 
+/// Of a client from [`stop_reading`]: the first column of each row.
+async fn read_on(socket: &mut TcpStream) -> Vec<u32> {
+    let (mut socket, mut kind, mut ids) = (BufReader::new(socket), b'T', Vec::new());
+    while kind != b'C' {
+        let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
+        socket.read_exact(&mut body).await.unwrap();
+        assert_ne!(kind, b'E', "{}", String::from_utf8_lossy(&body));
+        if kind == b'D' {
+            ids.push(str::from_utf8(&body[6..6 + usize::from(body[5])]).unwrap().parse().unwrap());
+        }
+        kind = socket.read_u8().await.unwrap();
+    }
+    ids
+}
+
+/// Together their answers are more than the files may take.
+#[tokio::test]
+async fn slow_readers_of_a_long_table_all_get_their_rows() {
+    let _turn = take_turn().await;
+    let (primary, _client) = least_primary(LONG_TABLE).await;
+    let watch = primary.watch_memory().await;
+    let mut sockets = watch.during(stop_reading(&primary, "SELECT id, repeat(s, 4) FROM t", 100)).await;
+    for socket in sockets.iter_mut().rev().step_by(11) {
+        assert!(watch.during(read_on(socket)).await.into_iter().eq(1..=20000));
+    }
+}
+
+#[tokio::test]
+async fn long_scans_beside_idle_cursors_do_not_keep_a_short_one_waiting() {
+    let _turn = take_turn().await;
+    let (primary, client) = least_primary(LONG_TABLE).await;
+    sql(&client, "BEGIN").await;
+    for name in 0..40 {
+        sql(&client, &format!("DECLARE c{name} CURSOR FOR SELECT * FROM t; MOVE 1 FROM c{name}")).await;
+    }
+    let endless = "SELECT g, repeat('x', 1000) FROM generate_series(1, 1000000000000) g WHERE g <= 256";
+    let _sockets = stop_reading(&primary, endless, 5).await;
+    let short = timeout(DEADLINE, sql(&client, "SELECT * FROM t WHERE id <= 600")).await;
+    assert_eq!(short.expect("a turn").len(), 600);
+}
+
 #[tokio::test]
 async fn clients_that_stop_reading_their_reports_fit() {
     let _turn = take_turn().await;
@@ -334,19 +375,19 @@ async fn clients_that_stop_reading_their_reports_fit() {
     assert_eq!(watch.during(sql(&client, "SELECT sum(length(s)) FROM t")).await, ["19200000"]);
     // The first has waited in memory, and the other on disk.
     for socket in sockets.iter_mut().step_by(10).take(2) {
-        let (mut kind, mut ids) = (b'T', Vec::new());
-        while kind != b'C' {
-            let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
-            socket.read_exact(&mut body).await.unwrap();
-            assert_ne!(kind, b'E', "{}", String::from_utf8_lossy(&body));
-            if kind == b'D' {
-                ids.push(str::from_utf8(&body[6..6 + usize::from(body[5])]).unwrap().parse::<u32>().unwrap());
-            }
-            kind = socket.read_u8().await.unwrap();
-        }
+        let mut ids = read_on(socket).await;
         ids.sort();
         assert!(ids.into_iter().eq(2..=20001));
     }
+}
+
+#[tokio::test]
+async fn reports_that_lengthen_their_rows_fit() {
+    let _turn = take_turn().await;
+    let (primary, _client) = least_primary(LONG_TABLE).await;
+    let (watch, report) = (primary.watch_memory().await, "SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1");
+    let mut sockets = watch.during(stop_reading(&primary, report, 8)).await;
+    assert_eq!(watch.during(read_on(&mut sockets[0])).await.len(), 20000);
 }
 
 /// Logs in, and sends only the five bytes that begin a query of 30 MB.

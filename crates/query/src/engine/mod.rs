@@ -20,6 +20,7 @@ mod deferring;
 mod estimate;
 mod few_groups;
 mod join_sides;
+mod last_projection;
 mod optimizer;
 mod orderings;
 mod projections;
@@ -69,6 +70,7 @@ use self::cancellation::Cancellation;
 use self::deferring::defer_failures;
 use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
+use self::last_projection::slice_last_projection;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
 use self::read_ahead::{ReadAhead, ReadAheads, bytes_if_last, bytes_if_more};
@@ -425,6 +427,7 @@ impl Query {
             .and_then(expect_few_groups)
             .and_then(yield_after_joins)
             .and_then(share_sorts_memory)
+            .and_then(|plan| if self.row_reservation.is_for_a_write() { Ok(plan) } else { slice_last_projection(plan) })
             .explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?.fuse();
         let Some(mut first) = stream.try_next().await.explained()? else { return Ok((None, stream)) };

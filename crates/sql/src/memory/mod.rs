@@ -64,8 +64,10 @@ const FEW_KEPT: usize = 100;
 /// A shorter one just ends.
 const LONG_ANSWER_DIVISOR: usize = 32;
 const HUGE_ANSWER_DIVISOR: usize = 4;
-/// Answers on disk take at most so many times the budget, lest a cursor's first fetch read a huge table to its end.
+/// Answers run on until their files take so many times the budget, lest a cursor's first fetch read a huge table to its end.
 const ANSWER_FILES_FACTOR: u64 = 16;
+/// Or until the disk has room for only one more part in so many of them.
+const ANSWER_FILES_LEFT_DIVISOR: u64 = 4;
 /// The budget that pays for each turn.
 const ANSWER_TURN_BYTES: usize = 16 << 20;
 const ANSWER_TURNS_MIN: usize = 4;
@@ -177,12 +179,13 @@ impl Memory {
         place.map(Claim::queued).or_else(|| has_passed(LONG_ANSWER_DIVISOR).then(|| self.hold(bytes, purpose))?)
     }
 
-    /// Adds to an answer's file. Returns false if there is no room.
-    pub fn put_aside(&self, file: &mut Option<Backlog>, bytes: &[u8]) -> bool {
+    /// Adds to an answer's file. Returns false if there is no room. One that `runs_on` leaves some for those with a single batch.
+    pub fn put_aside(&self, file: &mut Option<Backlog>, bytes: &[u8], runs_on: bool) -> bool {
         let files = &self.answer_files;
-        files.bytes() < ANSWER_FILES_FACTOR * self.budget_bytes as u64
+        let left_bytes = if runs_on { (files.bytes() / ANSWER_FILES_LEFT_DIVISOR) as usize } else { 0 };
+        (!runs_on || files.bytes() < ANSWER_FILES_FACTOR * self.budget_bytes as u64)
             && (file.is_some() || files.may_open_another())
-            && files.has_room(bytes.len())
+            && files.has_room(bytes.len() + left_bytes)
             && files.append(file, bytes)
     }
 

@@ -1,10 +1,11 @@
 //! A statement's rows on their way to a client, who may be slow, or to a cursor, which may stay open for days.
 //!
 //! Invariant: a statement waits for either without bound only while it is counted, at an estimate of what it has read ahead.
-//! One that finds no room goes on instead. What a client does not take at once goes to a file, until the statement
-//! ends, and so holds nothing, or room turns up. Only if the files are full too does it fail.
+//! One that finds no room goes on instead, and what a client does not take at once goes to a file. That lasts until room
+//! turns up, or the statement holds nothing: a report or a write at its end, and a plain scan after each batch. Only if the
+//! files are full too does it fail.
 //!
-//! Few go on like that at once. A report keeps its place among the running ones, and a scan takes a turn.
+//! Few go on like that at once. A report keeps its place among the running ones, and a scan takes a turn for each batch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,10 +46,12 @@ pub fn is_slight(rows: &[Row]) -> bool {
 pub struct Answer {
     memory: Arc<Memory>,
     reservation: Arc<RowReservation>,
+    /// Its statement can let go of everything between two batches.
+    can_rest: bool,
     /// With the bytes that it is for.
     claim: Option<(Claim, usize)>,
     turn: Option<OwnedSemaphorePermit>,
-    /// Of the rows that came while it had no claim.
+    /// Of the rows that it has run on with, for want of a claim.
     unclaimed_bytes: usize,
     file: Option<Backlog>,
     /// The piece that follows those in the file, with room for its header, and its rows' footprint.
@@ -56,16 +59,22 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub fn new(memory: Arc<Memory>, reservation: Arc<RowReservation>) -> Answer {
+    pub fn new(memory: Arc<Memory>, reservation: Arc<RowReservation>, can_rest: bool) -> Answer {
         Answer {
             memory,
             reservation,
+            can_rest,
             claim: None,
             turn: None,
             unclaimed_bytes: 0,
             file: None,
             tail: Default::default(),
         }
+    }
+
+    /// If so, its statement rests after this batch, and then calls [`Answer::finish`] before it goes on.
+    pub fn must_rest(&self) -> bool {
+        self.can_rest && self.claim.is_none()
     }
 
     pub fn give_up_claim(&mut self) {
@@ -96,14 +105,15 @@ impl Answer {
     ) -> SqlResult<()> {
         let (bytes, estimate) = self.estimate(rows, report.as_ref().map(|report| report.rows_ahead()));
         if !self.count(estimate, self.unclaimed_bytes) {
-            self.unclaimed_bytes += bytes;
+            self.unclaimed_bytes += if self.can_rest { 0 } else { bytes };
             let may_wait = report.is_some() || self.try_turn();
             let patience = |time| if may_wait { time } else { Duration::ZERO };
             // A long row would stay in the sink when the statement has ended.
             if self.is_empty() && rows.iter().all(|row| weigh(row) <= UNCLAIMED_BYTES_MAX) {
-                rows = offer(rows, sink, rests_on, patience(PATIENCE)).await?.unwrap_or_default();
+                let time = if self.can_rest { Duration::ZERO } else { PATIENCE };
+                rows = offer(rows, sink, rests_on, patience(time)).await?.unwrap_or_default();
             }
-            let Some(left) = self.put(rows) else { return Ok(()) };
+            let Some(left) = self.put(rows, may_wait && !self.can_rest) else { return Ok(()) };
             rows = left;
             if !self.count(estimate, usize::MAX) {
                 let has_gone = sink.is_client()
@@ -118,7 +128,7 @@ impl Answer {
         if rows.is_empty() { Ok(()) } else { sink.rows(rows, rests_on).await }
     }
 
-    /// For when the statement has ended, and holds nothing else.
+    /// For when the statement has ended or rests, and holds nothing else.
     pub async fn finish(&mut self, sink: &mut dyn RowSink, rests_on: Lsn) -> SqlResult<()> {
         self.give_up_claim();
         self.drain(sink, rests_on, None).await.map(drop)
@@ -150,7 +160,7 @@ impl Answer {
     }
 
     /// If the files are full, returns the rows that it has not taken.
-    fn put<'a>(&mut self, rows: &'a [Row]) -> Option<&'a [Row]> {
+    fn put<'a>(&mut self, rows: &'a [Row], runs_on: bool) -> Option<&'a [Row]> {
         for (index, row) in rows.iter().enumerate() {
             let (piece, bytes) = &mut self.tail;
             piece.resize(piece.len().max(HEADER_BYTES), 0);
@@ -159,7 +169,7 @@ impl Answer {
             if *bytes > PIECE_BYTES {
                 let header = [piece.len() - HEADER_BYTES, *bytes].map(|number| (number as u64).to_le_bytes());
                 piece[..HEADER_BYTES].copy_from_slice(header.as_flattened());
-                if !self.memory.put_aside(&mut self.file, piece) {
+                if !self.memory.put_aside(&mut self.file, piece, runs_on) {
                     return Some(&rows[index + 1..]);
                 }
                 self.tail = Default::default();
@@ -169,7 +179,17 @@ impl Answer {
     }
 
     /// Sends all that has been put aside. Returns false if a client has taken longer than `patience` over a piece.
+    /// After an error nothing is left, since it would follow a gap.
     async fn drain(&mut self, sink: &mut dyn RowSink, rests_on: Lsn, patience: Option<Duration>) -> SqlResult<bool> {
+        self.send_pieces(sink, rests_on, patience).await.inspect_err(|_| (self.file, self.tail) = Default::default())
+    }
+
+    async fn send_pieces(
+        &mut self,
+        sink: &mut dyn RowSink,
+        rests_on: Lsn,
+        patience: Option<Duration>,
+    ) -> SqlResult<bool> {
         while !self.is_empty() {
             let (rows, _room) = self.take_piece().await?;
             match patience {
@@ -233,4 +253,61 @@ async fn offer<'a>(
 fn unreadable(cause: impl std::fmt::Display) -> SqlError {
     SqlError::new(SqlState::IO_ERROR, format!("could not read the answer back from disk: {cause}"))
         .with_hint("Check the data directory's disk, and run the statement again.")
+}
+
+#[cfg(test)]
+mod tests {
+    use async_trait::async_trait;
+
+    use super::*;
+    use crate::memory::{Backlogs, ROW_COPIES, Reservation};
+
+    const MB: usize = 1 << 20;
+
+    struct Pool(usize);
+
+    impl Reservation for Pool {
+        fn size(&self) -> usize {
+            self.0
+        }
+
+        fn grow(&mut self, bytes: usize) {
+            self.0 += bytes;
+        }
+
+        fn shrink(&mut self, bytes: usize) {
+            self.0 -= bytes;
+        }
+    }
+
+    #[async_trait]
+    impl RowSink for Vec<Row> {
+        async fn rows(&mut self, rows: &[Row], _: Lsn) -> SqlResult<()> {
+            self.extend_from_slice(rows);
+            Ok(())
+        }
+
+        fn notice(&mut self, _: String) {}
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_follows_a_piece_that_could_not_be_read_back() {
+        let files = Backlogs::new(&freshet_env::Env::system(), std::env::temp_dir(), "failing-answer");
+        let memory = Memory::new(32 * MB, Box::new(Pool(0)), files);
+        let reservation = || RowReservation::new(memory.clone(), true);
+        let (mut answer, mut sink) = (Answer::new(memory.clone(), reservation(), false), Vec::new());
+        let rows = vec![vec![Value::Text("x".repeat(MB / 2))]; 2];
+        let connections: Vec<_> = std::iter::from_fn(|| memory.for_connection().ok()).collect();
+        let other_answers: Vec<_> = std::iter::from_fn(|| memory.for_answer(MB, 0)).collect();
+        answer.send(&rows, None, &mut sink, Lsn::ZERO).await.unwrap();
+
+        drop(other_answers);
+        let other_reader = RowRoom::new(reservation(), 3 * MB / ROW_COPIES).await.unwrap();
+        let error = answer.send(&rows, None, &mut sink, Lsn::ZERO).await.unwrap_err();
+        assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
+
+        drop((connections, other_reader));
+        answer.finish(&mut sink, Lsn::ZERO).await.unwrap();
+        assert!(sink.is_empty());
+    }
 }

@@ -168,6 +168,12 @@ impl<'a> Cursor<'a> {
         self.is_held_up
     }
 
+    /// Lets go of its page, and of the room for the rows that it has given.
+    pub fn rest(&mut self) {
+        self.feed.iter_mut().for_each(Feed::rest);
+        self.room = None;
+    }
+
     /// At most `rows_max` rows, and perhaps none, until the end.
     pub async fn next(&mut self, rows_max: usize, execution: &mut Execution<'_>) -> SqlResult<Option<Vec<KeyedRow>>> {
         if self.feed.is_none() && self.put_off.is_empty() {

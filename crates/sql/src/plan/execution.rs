@@ -289,7 +289,8 @@ impl<'a> Execution<'a> {
         sink: &mut dyn RowSink,
     ) -> SqlResult<()> {
         if self.answer.is_none() && (report.is_some() || !is_slight(rows)) {
-            self.answer = Some(Box::new(Answer::new(self.context.memory.clone(), self.reservation())));
+            let can_rest = report.is_none() && !self.writes_rows;
+            self.answer = Some(Box::new(Answer::new(self.context.memory.clone(), self.reservation(), can_rest)));
         }
         self.reservation.iter().for_each(|reservation| reservation.allow_parking(true));
         match &mut self.answer {
@@ -302,15 +303,26 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    /// Whether a scan is not counted, and so must let go of its batch and its page, and [catch up](Execution::catch_up).
+    pub fn must_rest(&self) -> bool {
+        self.answer.as_ref().is_some_and(|answer| answer.must_rest())
+    }
+
+    /// Sends the rows that were put aside, for as long as that takes.
+    pub async fn catch_up(&mut self, sink: &mut dyn RowSink) -> SqlResult<()> {
+        let Some(answer) = &mut self.answer else { return Ok(()) };
+        self.reservation.iter().for_each(|reservation| reservation.allow_parking(true));
+        Box::pin(answer.finish(sink, self.txn.rests_on())).await?;
+        self.reservation.iter().for_each(|reservation| reservation.allow_parking(self.writes_rows));
+        Ok(())
+    }
+
     /// Sends the rows that were put aside. They come before an error too, unless that is to stop the statement.
     pub async fn finish<T>(&mut self, outcome: SqlResult<T>, sink: &mut dyn RowSink) -> SqlResult<T> {
-        if let Some(mut answer) = self.answer.take() {
-            if outcome.is_err() {
-                self.context.interrupt.check()?;
-            }
-            self.reservation().allow_parking(true);
-            Box::pin(answer.finish(sink, self.txn.rests_on())).await?;
+        if self.answer.is_some() && outcome.is_err() {
+            self.context.interrupt.check()?;
         }
+        self.catch_up(sink).await?;
         outcome
     }
 

@@ -113,6 +113,13 @@ impl<'a> Output<'a> {
         if self.bytes > KEPT_BYTES_MAX { self.flush(execution).await.map(drop) } else { Ok(()) }
     }
 
+    /// Waits until the client has all the rows so far.
+    pub async fn catch_up(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
+        self.flush(execution).await?;
+        let Some((_, sink)) = &mut self.client else { return Ok(()) };
+        execution.catch_up(*sink).await
+    }
+
     /// Returns how many rows there have been. Every statement that has a cursor ends with this.
     pub async fn flush(&mut self, execution: &mut Execution<'_>) -> SqlResult<u64> {
         execution.return_permit()?;

@@ -269,6 +269,10 @@ impl Reader<'_> {
             if self.cursor.is_held_up() {
                 Box::pin(output.rest(execution)).await?;
             }
+            if execution.must_rest() {
+                self.cursor.rest();
+                Box::pin(output.catch_up(execution)).await?;
+            }
         }
         Ok(())
     }

@@ -31,8 +31,6 @@ pub struct RowScan {
     returned: usize,
     /// What comes between the page and the rest.
     repeats: Repeats,
-    /// The page may have a key more than once, so a key does not say where to resume.
-    has_equal_keys: bool,
     /// A report is reading a table that it could not read by column.
     is_in_bulk: bool,
 }
@@ -68,7 +66,6 @@ impl RowScan {
             rows: Vec::new(),
             returned: 0,
             repeats: Repeats::default(),
-            has_equal_keys: false,
             is_in_bulk: false,
         }
     }
@@ -152,7 +149,6 @@ impl RowScan {
                     Op::Delete => {}
                     _ => {
                         let (key, (row, times)) = (version.key().to_vec(), self.snapshot.combine(versions)?);
-                        self.has_equal_keys |= times > 1;
                         self.repeats = Repeats { key, row, times };
                         wants_more = self.repeats.show(&mut show)?;
                         continue;
@@ -195,13 +191,24 @@ impl Scan for RowScan {
     }
 
     fn rest(&mut self) {
-        if self.page.capacity() <= 2 * PAGE_BYTES_MIN || self.has_equal_keys {
+        if self.page.capacity() <= 2 * PAGE_BYTES_MIN {
             self.page_bytes = PAGE_BYTES_MIN;
             return;
         }
-        if let Some(&[key, row, _]) = self.rows.get(self.returned) {
-            self.rest.start = [&self.table.0.to_be_bytes(), &self.page[key..row]].concat();
+        let key_of = |&[key, row, _]: &[usize; 3]| &self.page[key..row];
+        let (given, left) = self.rows.split_at(self.returned);
+        // A key does not say where to resume among equal rows.
+        let equal = left.iter().take_while(|it| given.last().map(key_of) == Some(key_of(it))).count();
+        if let Some(next) = left.get(equal) {
+            self.rest.start = [&self.table.0.to_be_bytes(), key_of(next)].concat();
+            self.repeats.times = 0;
         }
-        *self = RowScan::new(self.snapshot.clone(), self.table, take(&mut self.rest));
+        let times = self.repeats.times + equal as u64;
+        let repeats = match left[..equal].first() {
+            Some(it @ &[_, row, end]) => Repeats { key: key_of(it).to_vec(), row: self.page[row..end].to_vec(), times },
+            None if times > 0 => take(&mut self.repeats),
+            None => Repeats::default(),
+        };
+        *self = RowScan { repeats, ..RowScan::new(self.snapshot.clone(), self.table, take(&mut self.rest)) };
     }
 }

@@ -46,6 +46,28 @@ fn a_scan_that_rests_goes_on_where_it_was() {
 }
 
 #[test]
+fn a_scan_that_rests_among_equal_rows_gives_each_as_often_as_it_is_there() {
+    on_both_engines(async |rig| {
+        let (mut history, row) = (History::new(rig.create()), "wide".repeat(500));
+        let copies = [1, 3, 700, 2, 1, 150, 1, 40];
+        for (number, times) in (0..).zip(copies) {
+            history.small(changes(Op::Increment, ORDERS, number..number + 1, &row).repeat(times));
+        }
+        for period in [1, 7, 30, 100, 301, 704] {
+            let mut scan = history.store.snapshot().scan(ORDERS, &KeyRange::default()).unwrap();
+            let numbers = (0..).zip(copies).flat_map(|(number, times)| vec![number; times]);
+            for (index, number) in numbers.enumerate() {
+                assert_eq!(scan.next().unwrap(), Some((&key(number)[..], row.as_bytes())));
+                if index % period == 0 {
+                    scan.rest();
+                }
+            }
+            assert_eq!(scan.next().unwrap(), None);
+        }
+    });
+}
+
+#[test]
 fn a_view_of_own_writes_outlives_their_rollback_and_the_transaction() {
     on_both_engines(async |rig| {
         let mut history = History::new(rig.create());
