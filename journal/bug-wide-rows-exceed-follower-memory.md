@@ -15,7 +15,7 @@
   to the engine's promises: for every kind of cursor, amid compactions and crashes, and for giving their room back.
 - **Cost:** Format 7 has a new kind of entry, on voters too; no sample has so wide a row. Each step of a cursor looks at its entry once more, which was not timed. A wide row is
   written no faster than memtables are flushed, but bulk writers no longer wait for compactions after it. Pieces that a crash has left without their head stay until
-  they are next compacted. The pages of blocks of 2 MB are fetched anew each time.
+  [a sweep](bug-wide-garbage-leaves-pieces-on-disk.md) finds them. The pages of blocks of 2 MB are fetched anew each time.
 
 | A replica's peak in MiB, under 128MB and 32MB, which is 152 | Before | Now |
 |---|---|---|

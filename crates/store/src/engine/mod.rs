@@ -90,6 +90,11 @@ pub trait Engine: Send + Sync {
     /// Filters and rewrites the span. It may stop short without saying so.
     fn compact(&self, span: &Span) -> Result<(), Fault>;
 
+    /// Gives back some of the room that compactions have overlooked. Repeated calls give back all of it.
+    fn sweep(&self) -> Result<(), Fault> {
+        Ok(())
+    }
+
     /// Makes flushes and compactions return promptly, now and from now on. Cursors still work.
     fn stop(&self);
 

@@ -1,11 +1,13 @@
 //! Holds both engines to the promises in this module's header.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use freshet_env::sim::World;
 use freshet_types::{Lsn, TableId};
 use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
+use rand::{Rng, RngCore, SeedableRng};
 
 use super::*;
 use crate::layout::{self, Target};
@@ -267,4 +269,96 @@ fn wide_values_stay_whole_amid_compactions_readers_and_crashes() {
         });
         write(1);
     }
+}
+
+type Model = BTreeMap<Vec<u8>, Rc<[u8]>>;
+
+/// Garbage may have gone, but must be whole if it has not.
+fn agrees(found: &[(Vec<u8>, Vec<u8>)], model: &Model, span: &Span) -> bool {
+    let is_found = |key: &Vec<u8>| found.iter().any(|entry| entry.0 == *key);
+    let expected = model.range(span.clone()).filter(|(key, value)| !value.starts_with(b"garbage") || is_found(key));
+    expected.map(|(key, value)| (key, &value[..])).eq(found.iter().map(|(key, value)| (key, &value[..])))
+}
+
+/// Rows that end as the keys of pieces do, and values as long as a head, or a byte beside the end of a piece.
+fn random_history(rig: &Rig, seed: u64) {
+    const LENGTHS: [usize; 8] =
+        [9, 5000, 260 << 10, (260 << 10) + 1, (260 << 10) + 12, 324 << 10, (324 << 10) + 1, 1_200_000];
+    let (mut dice, table) = (StdRng::seed_from_u64(seed), layout::table_span(WIDE_TABLE));
+    let noise = wide_value("noise", 2_000_000);
+    let row = |number: u8| [&table.start[..], &[number; 13], b"\0\0\0piece"].concat();
+    let any_rows = |dice: &mut StdRng| {
+        let first = dice.random_range(0..6);
+        row(first)..row(dice.random_range(first + 1..=6))
+    };
+    let version = |row: &[u8], position: u64| [row, &(!position).to_be_bytes()].concat();
+    let (mut name, mut engine) = (seed.to_string(), rig.open(&seed.to_string(), true));
+    // What a crash may leave. The last is the present.
+    let (mut states, mut early) = (vec![Model::new()], None);
+    for step in 0..150 {
+        let (mut model, at) = (states[states.len() - 1].clone(), format!("seed {seed}, step {step}"));
+        match dice.random_range(0..20) {
+            0 => engine.flush().map(|()| states.clear()).unwrap(),
+            1 | 2 => engine.compact(&any_rows(&mut dice)).unwrap(),
+            7 => engine.sweep().unwrap(),
+            3 => {
+                let span = any_rows(&mut dice);
+                engine.delete_span(&span).unwrap();
+                model.retain(|key, _| !span.contains(key));
+            }
+            4 | 5 => {
+                if dice.random_ratio(1, 3) {
+                    (name, states) = (format!("{seed}-{step}"), vec![model]);
+                    engine.checkpoint(&rig.root.join(&name), Access::Row).unwrap();
+                }
+                drop((early.take(), engine));
+                engine = rig.open(&name, false);
+                let found = wide_entries(engine.cursor(Access::Bulk(&table.end)), &table.start);
+                let mut kept = states.drain(..).filter(|state| agrees(&found, state, &table));
+                model = kept.next().unwrap_or_else(|| panic!("{at}: a crash has left what never was"));
+            }
+            6 => {
+                if let Some((cursor, then)) = early.replace((engine.cursor(Access::Until(&table.end)), model.clone())) {
+                    assert!(agrees(&wide_entries(cursor, &table.start), &then, &table), "{at}: an old cursor");
+                }
+            }
+            _ => {
+                let mut batch = Batch::default();
+                for _ in 0..dice.random_range(1..4) {
+                    let key = version(&row(dice.random_range(0..6)), dice.random_range(1..4));
+                    let start: &[u8] = if dice.random_ratio(1, 4) { b"garbage" } else { b"wanted!" };
+                    let rest =
+                        &noise[dice.random_range(0..500_000)..][..LENGTHS[dice.random_range(0..8)] - start.len()];
+                    if dice.random_ratio(1, 5) {
+                        batch.delete(&key);
+                        model.remove(&key);
+                    } else {
+                        batch.put(&[&key], &[start, rest]);
+                        model.insert(key, [start, rest].concat().into());
+                    }
+                }
+                engine.write(batch).unwrap();
+            }
+        }
+
+        let span = any_rows(&mut dice);
+        assert!(agrees(&wide_entries(engine.cursor(Access::Until(&span.end)), &span.start), &model, &span), "{at}");
+        let (mut backwards, mut found) = (engine.cursor(Access::Bulk(&span.end)), Vec::new());
+        backwards.seek_last();
+        while let Some((key, value)) = backwards.entry().unwrap() {
+            found.insert(0, (key.to_vec(), value.to_vec()));
+            backwards.step_back();
+        }
+        assert!(agrees(&found, &model, &(table.start.clone()..span.end)), "{at}: backwards");
+        let versions = version(&span.start, dice.random_range(1..5))..version(&span.start, 0);
+        assert!(agrees(&wide_entries(engine.cursor(Access::Row), &versions.start), &model, &versions), "{at}: a row");
+        let recent = wide_entries(engine.cursor(Access::RecentRow), &versions.start);
+        assert!(recent.iter().all(|(key, value)| model[key][..] == value[..]), "{at}: a recent row");
+        states.push(model);
+    }
+}
+
+#[test]
+fn random_writes_crashes_and_copies_leave_wide_values_as_a_map_would() {
+    (0..4).for_each(|seed| on_both_engines(|rig| random_history(rig, seed)));
 }

@@ -118,6 +118,10 @@ impl Engine for Layers {
         self.rows.compact(span)
     }
 
+    fn sweep(&self) -> Result<(), Fault> {
+        self.rows.sweep()
+    }
+
     fn stop(&self) {
         self.rows.stop();
     }

@@ -69,6 +69,7 @@ pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
         }
     }
     retire(access).await?;
+    access.with(|shared| shared.engine.sweep())?;
     access.with(|shared| shared.engine.manifest.remove_unnamed(&*shared.engine.rows))
 }
 

@@ -7,6 +7,7 @@ mod pacer;
 mod pieces;
 mod tuning;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ use rust_rocksdb::{
 use self::filter::Factory;
 use self::health::{Events, Health, is_full};
 use self::pacer::Pacer;
-use self::pieces::{Head, Heads, Id};
+use self::pieces::{Head, Heads, Id, Piece};
 use self::tuning::{Budget, CLOSED_MEMTABLES_MAX, bulk_limits, shares};
 use super::{Access, Batch, Cursor, Engine, Setup, Usage};
 use crate::layout::Span;
@@ -34,6 +35,8 @@ use crate::layout::Span;
 const WRITE_OVERHEAD_BYTES: usize = 12;
 /// Of a wide value's pieces, this much is written at a time.
 const PIECES_WRITTEN_BYTES: usize = 256 << 10;
+/// One sweep reads this many heads.
+const SWEPT_VALUES_MAX: usize = 32;
 const VACUUM_PAUSE: Duration = Duration::from_secs(10);
 const FLUSH_POLL: Duration = Duration::from_millis(1);
 /// A write stall with no flush at work for this many polls is not going to end.
@@ -55,6 +58,8 @@ pub struct Rocks {
     heads: Arc<Heads>,
     /// Shared while wide values are written, so that no span is deleted between pieces and their head.
     wide_writes: RwLock<()>,
+    /// The key at which the next sweep begins.
+    unswept: Mutex<Vec<u8>>,
 }
 
 #[allow(clippy::disallowed_methods, reason = "RocksDB is never simulated, and its callers expect to block")]
@@ -88,6 +93,7 @@ impl Rocks {
             random: env.random.clone(),
             heads,
             wide_writes: RwLock::default(),
+            unswept: Mutex::default(),
         };
 
         // Until its first unlogged write has returned, RocksDB takes the memtable to be durable.
@@ -255,6 +261,20 @@ impl Engine for Rocks {
         options.set_exclusive_manual_compaction(false);
         options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         self.db.compact_range_opt(Some(&span.start), Some(&span.end), &options);
+        Ok(())
+    }
+
+    /// A head's deletion sinks through every file that spans its key. Pieces that it misses begin a file, and those that a
+    /// crash has left without a head begin or end one.
+    fn sweep(&self) -> Result<(), Fault> {
+        let (files, mut unswept) = (self.db.live_files().map_err(self.failed())?, self.unswept.lock());
+        let ends = files.iter().flat_map(|file| [&file.start_key, &file.end_key]).flatten();
+        let values = BTreeSet::from_iter(ends.filter_map(|key| Some(Piece { index: 0, ..Piece::decode(key)? })));
+        let mut values = values.into_iter().skip_while(|piece| piece.head_key < &unswept[..]);
+        for piece in values.by_ref().take(SWEPT_VALUES_MAX).filter(|piece| self.heads.is_nameless(piece)) {
+            self.compact(&piece.span_of_all())?;
+        }
+        *unswept = values.next().map(|piece| piece.head_key.to_vec()).unwrap_or_default();
         Ok(())
     }
 

@@ -9,7 +9,8 @@
 //! Invariants:
 //! - the pieces are written before their head, and each write of a value has an id of its own. So whoever sees a head
 //!   sees its pieces, after a crash too, and pieces that no head names are nobody's concern;
-//! - a compaction drops pieces only along with their head, or once they are [nameless](Heads::is_nameless).
+//! - a compaction drops pieces only along with their head, or once they are [nameless](Heads::is_nameless). Those that it
+//!   leaves behind are [swept](crate::engine::Engine::sweep).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::{DB, ReadOptions, ReadTier};
 
 use super::health::Health;
-use crate::layout::{self, FIRST_TABLE};
+use crate::layout::{self, FIRST_TABLE, Span};
 
 /// A value that is no longer is stored as it is. Of a longer one the head has this much, which is all that a filter reads.
 const WHOLE_BYTES_MAX: usize = ORDINARY_ROW_BYTES_MAX + (4 << 10);
@@ -38,6 +39,7 @@ pub struct Head<'a> {
     pub id: Id,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Piece<'a> {
     pub head_key: &'a [u8],
     pub id: Id,
@@ -87,6 +89,11 @@ impl<'a> Piece<'a> {
         let (rest, &index) = rest.split_last_chunk()?;
         let (head_key, &id) = rest.split_last_chunk()?;
         may_have_pieces(head_key).then_some(Piece { head_key, id, index: u32::from_be_bytes(index) })
+    }
+
+    /// Takes in the pieces of its value, and nothing else.
+    pub fn span_of_all(&self) -> Span {
+        [self.head_key, &self.id].concat()..[self.head_key, &self.id, &u32::MAX.to_be_bytes()].concat()
     }
 }
 
