@@ -95,8 +95,8 @@ impl Tally {
         let has_given_way = self.has_given_way;
         if has_given_way {
             *self = Tally::default();
-            let (queued_at, was_in_vain) = (Instant::now(), memory.growing.clone().lock_owned().await);
-            if *was_in_vain {
+            let (queued_at, mut was_in_vain) = (Instant::now(), memory.growing.clone().lock_owned().await);
+            if std::mem::take(&mut *was_in_vain) {
                 self.stalls_queued = queued_at.elapsed().div_duration_f64(STALL).round() as u32;
             }
             self.turn = Some(was_in_vain);

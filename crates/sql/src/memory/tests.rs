@@ -93,6 +93,19 @@ async fn statements_that_find_no_room_to_gather_wait_for_it_together() {
     assert_eq!(began.elapsed().as_secs(), 10);
 }
 
+#[tokio::test(start_paused = true)]
+async fn time_in_the_queue_behind_a_statement_that_found_room_is_no_wait_in_vain() {
+    let ((memory, _), [mut savepoints, mut vain, mut lucky, mut last]) = (memory(), <[Tally; 4]>::default());
+    let after = |seconds| tokio::time::sleep(Duration::from_secs(seconds));
+    assert!(savepoints.try_add(17 * MB, &memory));
+    let added = futures::future::join_all([&mut vain, &mut lucky, &mut last].map(|it| it.add(2 * MB, &memory))).await;
+    assert!(added.iter().all(Result::is_err));
+    drop(vain);
+    assert!(lucky.begins_again(&memory).await);
+    tokio::join!(last.begins_again(&memory), after(100).map(|()| drop(lucky)));
+    tokio::join!(last.add(2 * MB, &memory), after(1).map(|()| drop(savepoints))).0.unwrap();
+}
+
 #[test]
 fn claims_that_fit_pass_one_that_does_not_but_never_put_it_off() {
     let queue = Queue::new(100);
