@@ -52,6 +52,9 @@ impl Session<'_> {
             Command::Execute { name, arguments } => {
                 let named = self.bind_named(name, arguments).await?;
                 check_runnable(&named, Some(signature))?;
+                if let Some(formats) = statement.formats_in_place_of(&portal.formats) {
+                    portal.formats = formats;
+                }
                 (portal.statement, portal.parameters) = (named.statement, named.parameters);
                 return Ok(());
             }

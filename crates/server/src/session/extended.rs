@@ -260,7 +260,9 @@ impl Session<'_> {
             }
             Body::Other(command, signature) => {
                 portal.state.start_once()?;
-                let call = Call::Extended { formats: &portal.formats, signature, parameters: &portal.parameters };
+                let substitute = portal.statement.formats_in_place_of(&portal.formats);
+                let formats = substitute.as_ref().unwrap_or(&portal.formats);
+                let call = Call::Extended { formats, signature, parameters: &portal.parameters };
                 Some(self.run_command(command, call).await?)
             }
             Body::Empty(_) => None,

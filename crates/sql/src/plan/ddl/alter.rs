@@ -31,7 +31,7 @@ pub async fn alter_table(
     refuse(&[(foreign, "this form of ALTER TABLE")])?;
     let table = Reference::of(&alter.name)?;
     let Some(old) = execution.lock_first("ALTER TABLE", &table, TableLock::Exclusive).await? else {
-        return skip_if(alter.if_exists, table.undefined(), sink);
+        return skip_if(alter.if_exists, super::schema::blame(&table, table.undefined(), execution).await?, sink);
     };
     super::view::check_kind(&old, false)?;
     let mut new = Table::clone(&old);

@@ -104,7 +104,8 @@ async fn drop_tables(
             Some(table) => view::check_kind(&table, command == "DROP VIEW").map(|()| tables.push(table))?,
             None => {
                 let message = format!("{} \"{}\" does not exist", command["DROP ".len()..].to_lowercase(), name.table);
-                skip_if(if_exists, SqlError::new(SqlState::UNDEFINED_TABLE, message), sink)?;
+                let error = schema::blame(&name, SqlError::new(SqlState::UNDEFINED_TABLE, message), execution).await?;
+                skip_if(if_exists, error, sink)?;
             }
         }
     }
@@ -119,8 +120,11 @@ async fn truncate(truncate: &ast::Truncate, execution: &mut Execution<'_>) -> Sq
         "this form of TRUNCATE",
     )])?;
     for target in &truncate.table_names {
-        let table =
-            execution.lock_existing("TRUNCATE TABLE", &Reference::of(&target.name)?, TableLock::Exclusive).await?;
+        let name = Reference::of(&target.name)?;
+        let table = match execution.lock_existing("TRUNCATE TABLE", &name, TableLock::Exclusive).await {
+            Ok(table) => table,
+            Err(error) => return Err(schema::blame(&name, error, execution).await?),
+        };
         let writer = execution.txn.writer()?;
         let emptied = Table { id: writer.new_table_id()?, ..Table::clone(&table) };
         writer.define_table(&table.name, Some(emptied)).await?;

@@ -89,6 +89,17 @@ pub async fn place(table: &Reference<'_>, execution: &mut Execution<'_>) -> SqlR
     Err(table.schema.as_deref().map_or_else(none, undefined))
 }
 
+/// The error for a table that DDL has not found. As in PostgreSQL, it names the schema if that is missing too.
+pub async fn blame(table: &Reference<'_>, error: SqlError, execution: &mut Execution<'_>) -> SqlResult<SqlError> {
+    match table.schema.as_deref() {
+        Some(schema) if error.state == SqlState::UNDEFINED_TABLE && !is_built_in(schema) => {
+            let exists = execution.txn.writer()?.newest_view().await?.table(&entry(schema))?.is_some();
+            Ok(if exists { error } else { undefined(schema) })
+        }
+        _ => Ok(error),
+    }
+}
+
 fn entry(schema: &str) -> String {
     TableName::new(schema, "").to_string()
 }

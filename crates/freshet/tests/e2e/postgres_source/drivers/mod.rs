@@ -81,3 +81,19 @@ async fn drivers_look_up_the_types_that_they_do_not_know() {
     assert_mentions(&from_source, &["int4range", "[new, paid]"]);
     assert_eq!(with_jdbc(&replica), from_source);
 }
+
+#[tokio::test]
+async fn a_driver_reads_opaque_columns_through_a_cursor_or_a_named_statement() {
+    let trio = Trio::start(SCHEMA).await;
+    let mut replica = trio.catch_up(&trio.replica).await;
+    let (block, query) = (replica.transaction().await.unwrap(), "SELECT span, pair, tags, words FROM opaque");
+    block.batch_execute(&format!("PREPARE named AS {query}")).await.unwrap();
+    for (command, limit) in
+        [("FETCH ALL FROM c", 0), ("FETCH ALL FROM c", 1), ("EXECUTE named", 0), ("EXECUTE named", 1)]
+    {
+        block.batch_execute(&format!("DECLARE c CURSOR FOR {query}")).await.unwrap();
+        let rows = block.query_portal(&block.bind(command, &[]).await.unwrap(), limit).await.expect(command);
+        assert_eq!([0, 1, 2, 3].map(|column| rows[0].get::<_, &str>(column)), OPAQUE_TEXTS);
+        block.batch_execute("CLOSE c").await.unwrap();
+    }
+}
