@@ -20,5 +20,4 @@
 | A copy of 80 rows of 1 MB | 70 | 52 | 53 |
 | 60 jobs of four such rows, `--read wal` | 64 | 53 to 56 | 51, but see below |
 
-The run with 240 jobs was given up after 200 s, before their commits. By the code, `--read wal` then wakes and parks a job's last row again for every 4 kB of its next
-one. That is older than this fix, which makes it dearer.
+The run with 240 jobs was given up after 200 s, before their commits. That was [another bug](bug-parked-row-is-spilled-again-and-again.md).

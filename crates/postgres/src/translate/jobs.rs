@@ -87,7 +87,6 @@ impl Translator {
         let mut open = current.iter_mut().map(|(transaction, _)| transaction).chain(streams.values_mut());
         let job = open.find(|it| it.last_to_log() == writer).expect("it has written last");
         aborted.sort_unstable();
-        job.wake()?;
         job.cut_aborted(|subxid| Some(aborted.binary_search(&subxid).is_ok()), log, races)?;
         job.passed_over = aborted;
         Ok(())

@@ -248,8 +248,7 @@ impl Translator {
                 false => return Ok(Some(Question::Catalog)),
             },
             (&Message::StreamStart(xid), None) => {
-                let mut transaction = self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid, None));
-                transaction.wake()?;
+                let transaction = self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid, None));
                 self.current = Some((transaction, true));
             }
             (Message::StreamStop, Some((Transaction { id, .. }, true))) => {
@@ -296,6 +295,7 @@ impl Translator {
         if transaction.fate == Fate::Aborted {
             return Ok(None);
         }
+        transaction.wake()?;
         if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
             match statuses.get(&subxid) {
                 Some(true) => return Ok(None),
@@ -380,32 +380,33 @@ impl Translator {
         subxid: SourceXid,
         oid: Oid,
         encode: impl FnOnce(&TableSchema, TableId, &mut Scratch, &mut Vec<u8>) -> Result<()>,
-    ) {
+    ) -> Result<()> {
         let run_bytes = self.run_bytes();
         let Translator { log, tables, races, scratch, .. } = self;
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
-            return;
+            return Ok(());
         }
+        transaction.wake()?;
         transaction.long_value_by = None;
         transaction.make_room(run_bytes, &self.budget.spill, log, races);
         if *is_streamed {
             transaction.switch_to(subxid);
             tables.note_writer(log, oid, transaction);
         }
-        let Some((table, id)) = tables.route(log, oid, transaction) else { return };
-        let Some(id) = transaction.destination(oid, id) else { return };
+        let Some((table, id)) = tables.route(log, oid, transaction) else { return Ok(()) };
+        let Some(id) = transaction.destination(oid, id) else { return Ok(()) };
         if let Err(why) = encode(&table.schema, id, scratch, transaction.pending_for(id)) {
             transaction.note(TableEvent::Spoiled(oid, why.to_string()));
         }
         scratch.uses.clear();
         scratch.trim();
+        Ok(())
     }
 
     /// Voids the latest changes of a streamed transaction, for as long as `has_aborted` holds for those who made them.
     fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) -> Result<()> {
         let transaction = self.streams.get_mut(&xid).expect("it is streamed");
-        transaction.wake()?;
         transaction.cut_aborted(|subxid| Some(has_aborted(subxid)), &mut self.log, &mut self.races)?;
         self.park_heaviest(xid);
         Ok(())

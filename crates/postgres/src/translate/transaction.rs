@@ -13,7 +13,8 @@
 //! their own, which is cut along with this one, and ends just before it.
 //!
 //! A streamed transaction that waits for its next changes may be *parked*: what has no position yet is then spilled, and
-//! it must be woken before anything is added, cut or committed.
+//! it must be woken before anything is added, cut or committed. It is woken no sooner, since what it has parked may be a
+//! wide row, and the next one's long value comes a few kilobytes at a time.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -210,6 +211,9 @@ impl Transaction {
     ) -> Result<bool> {
         let id = self.id;
         let status = |subxid| if subxid == id { Some(false) } else { status(subxid) };
+        if self.held.iter().map(|held| &held.rows).chain([&*self]).any(|it| status(it.writer()) == Some(true)) {
+            self.wake()?;
+        }
         for Held { rows, .. } in &mut self.held {
             rows.cut_while(|subxid| status(subxid) == Some(true), log, races)?;
         }

@@ -161,6 +161,42 @@ async fn jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back() {
 }
 
 #[tokio::test]
+async fn a_spilled_row_is_not_written_again_for_each_piece_of_the_next() {
+    assert_spilled_once("").await;
+}
+
+#[tokio::test]
+async fn nor_for_each_savepoint_that_is_rolled_back_after_it() {
+    let failure = "SAVEPOINT try; INSERT INTO documents (body) VALUES ('in vain'); ROLLBACK TO try; RELEASE try;";
+    assert_spilled_once(&failure.repeat(100)).await;
+}
+
+/// Each row is written as a long value, as a change that waits, and to a spool.
+async fn assert_spilled_once(afterwards: &str) {
+    const ROW_BYTES: u64 = 640_000;
+    let _turn = take_turn().await;
+    let (trio, jobs) = with_open_jobs(30, &with_memory(WAL, "64MB")).await;
+    let written_bytes = || {
+        let counts = std::fs::read_to_string(format!("/proc/{}/io", trio.decoder.pid().as_raw_nonzero())).unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse::<u64>().unwrap()
+    };
+    let value = format!("string_agg(md5(random()::text), '') FROM generate_series(1, {ROW_BYTES} / 32)");
+    // The first is sure to reach the translator only with what follows it.
+    let rows = format!("INSERT INTO documents (body) SELECT {value};").repeat(2) + afterwards;
+    let before = written_bytes();
+    for statement in [&rows, "COMMIT"] {
+        for job in &jobs[..4] {
+            sql(job, statement).await;
+        }
+    }
+    trio.catch_up(&trio.replica).await;
+    let times = (written_bytes() - before) / (8 * ROW_BYTES);
+    assert!(times < 6, "it has written each row {times} times");
+    let all = "SELECT id, md5(body) FROM documents ORDER BY id";
+    assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&jobs[0], all).await);
+}
+
+#[tokio::test]
 async fn jobs_that_have_been_rolled_back_are_not_spilled_again() {
     assert_not_spilled_again("", "ROLLBACK").await;
 }

@@ -87,7 +87,7 @@ impl Commit {
                 Message::Begin(xid, record.start)
             })?;
         }
-        Ok(readers.translate(&mut self.transaction, translator))
+        readers.translate(&mut self.transaction, translator)
     }
 
     /// Call this once its rows have been translated.

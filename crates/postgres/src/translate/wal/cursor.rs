@@ -248,7 +248,7 @@ impl Cursor {
 /// Hands the translator what an open transaction has buffered. Returns false if the frame has filled first.
 fn stream(xid: SourceXid, open: &mut Open, readers: &mut RowReaders, translator: &mut Translator) -> Result<bool> {
     translator.take(&Message::StreamStart(xid))?;
-    let is_done = readers.translate(open, translator);
+    let is_done = readers.translate(open, translator)?;
     translator.take(&Message::StreamStop).map(|_| is_done)
 }
 

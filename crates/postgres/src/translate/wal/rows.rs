@@ -54,15 +54,15 @@ impl RowReaders {
     }
 
     /// Empties the buffer into the translator's current transaction. Returns false if the frame has filled first.
-    pub fn translate(&mut self, open: &mut Open, translator: &mut Translator) -> bool {
+    pub fn translate(&mut self, open: &mut Open, translator: &mut Translator) -> Result<bool> {
         self.refresh(&translator.log);
         let Open { buffer, chunks, updated_without_key, .. } = open;
-        let mut rest = std::mem::take(buffer);
-        let stopped_after = rest.iter().enumerate().skip(rest.translated).find_map(|(index, change)| {
+        let (mut rest, mut stopped_after) = (std::mem::take(buffer), None);
+        for (index, change) in rest.iter().enumerate().skip(rest.translated) {
             if change.kind == Kind::Chunk {
                 translator.note_long_value(change.xid);
                 chunks.add(change.new);
-                return None;
+                continue;
             }
             let named = self.files.get_mut(&(change.file.tablespace, change.file.number));
             if let Some((oid, reader)) =
@@ -73,19 +73,22 @@ impl RowReaders {
                         updated_without_key.insert(schema.oid);
                     }
                     reader.get_or_insert_with(|| RowReader::new(schema)).encode(&change, chunks, id, scratch, out)
-                });
+                })?;
             }
             // An update deletes the chunks of its old values after it has inserted the new.
             if !matches!(change.kind, Kind::InsertOfBatch | Kind::Delete | Kind::Pages) {
                 chunks.clear();
             }
-            translator.log.is_frame_full().then_some(index)
-        });
+            if translator.log.is_frame_full() {
+                stopped_after = Some(index);
+                break;
+            }
+        }
         if let Some(index) = stopped_after {
             rest.translated = index + 1;
             *buffer = rest;
         }
-        stopped_after.is_none()
+        Ok(stopped_after.is_none())
     }
 
     /// The tables that have one of these files, although a reading from after they were dropped has been taken in.
