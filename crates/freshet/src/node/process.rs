@@ -1,8 +1,13 @@
 //! How a node's process gives memory back, and how it ends.
 
+use std::convert::Infallible;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
-use std::{env, hint, panic, process, thread};
+use std::sync::Arc;
+use std::{env, fs, hint, io, panic, process, thread};
 
+use signal_hook::consts::SIGPIPE;
 use tikv_jemalloc_ctl::background_thread;
 
 /// From this size on, by `.cargo/config.toml`, the allocator serves blocks from an arena of their own.
@@ -33,13 +38,19 @@ pub fn free_all_blocks_at_once() {
         return;
     }
     let settings = if given.is_empty() { format!("{DECAY}:0") } else { format!("{given},{DECAY}:0") };
-    let mut words = env::args_os();
-    let again = |program| {
-        let name = words.next().unwrap_or_default();
-        process::Command::new(program).arg0(name).args(words).env(ALLOCATOR_SETTINGS, settings).exec()
-    };
-    let cause = env::current_exe().map_or_else(|cause| cause, again);
+    let Err(cause) = start_again_with(&settings);
     tracing::warn!("freed memory will stay resident for a moment; set {ALLOCATOR_SETTINGS}={DECAY}:0: {cause}");
+}
+
+fn start_again_with(allocator_settings: &str) -> io::Result<Infallible> {
+    // As the kernel had them. The program that it started may be the dynamic loader, which hides its own.
+    let line = fs::read("/proc/self/cmdline")?;
+    let mut words = line.strip_suffix(&[0]).unwrap_or(&line).split(|&byte| byte == 0).map(OsStr::from_bytes);
+    let (mut program, name) = (process::Command::new(env::current_exe()?), words.next().unwrap_or_default());
+    let cause = program.arg0(name).args(words).env(ALLOCATOR_SETTINGS, allocator_settings).exec();
+    // The attempt has made that signal deadly again.
+    signal_hook::flag::register(SIGPIPE, Arc::default())?;
+    Err(cause)
 }
 
 /// Any other thread is part of the log or the store. A node without it would look alive and do

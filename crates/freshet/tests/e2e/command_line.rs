@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::os::fd::AsRawFd;
+use std::process::Command;
 
 use freshet_net::status::Role;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
+use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 #[test]
 fn every_help_ends_with_examples() {
@@ -161,4 +164,38 @@ async fn nodes_wait_for_their_upstream_and_say_so() {
     for node in [&mut decoder, &mut replica, &mut primary] {
         assert!(node.terminate().await.success(), "the {} stops cleanly", node.role);
     }
+}
+
+/// With so little memory, it starts its program again. Returns its environment once it answers, and has outlived a SIGPIPE.
+async fn run_small_decoder(mut launcher: Command) -> String {
+    let decoder = Node::new(Role::Decoder, &["--source", "postgres://nobody@127.0.0.1:1/none", "--memory", "64MB"]);
+    launcher.args(decoder.command().get_args()).env("MALLOC_CONF", "narenas:4");
+    let mut process = tokio::process::Command::from(launcher).kill_on_drop(true).spawn().unwrap();
+    let pid = process.id().unwrap();
+    for _ in 0..2 {
+        wait_for("the decoder to answer", async || {
+            assert_eq!(process.try_wait().unwrap(), None);
+            decoder.get("/status").await
+        })
+        .await;
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::PIPE).unwrap();
+    }
+    String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/environ")).unwrap()).into()
+}
+
+#[tokio::test]
+async fn a_small_decoder_starts_also_through_the_dynamic_loader() {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap();
+    let mut launcher = Command::new(maps.split_whitespace().find(|word| word.contains("/ld-")).unwrap());
+    launcher.arg(freshet().get_program());
+    assert!(run_small_decoder(launcher).await.contains("MALLOC_CONF=narenas:4,dirty_decay_ms:0\0"));
+}
+
+#[tokio::test]
+async fn a_small_decoder_whose_program_has_been_deleted_outlives_a_broken_pipe() {
+    let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::hard_link(freshet().get_program(), directory.path().join("freshet")).unwrap();
+    let program = fs::File::open(directory.path().join("freshet")).unwrap();
+    drop(directory);
+    run_small_decoder(Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()))).await;
 }
