@@ -256,3 +256,74 @@ fn a_long_spool_keeps_few_entries_in_memory_and_is_still_cut_recovered_and_read_
         assert!(chunks > 4000 && spool.index_bytes() < 10 * chunks as u64, "{} for {chunks}", spool.index_bytes());
     });
 }
+
+#[test]
+fn the_index_of_a_long_job_takes_little_memory_also_after_a_start() {
+    World::run(1, async |world| {
+        let (machine, mut writer) = (world.machine("decoder"), Writer::new());
+        let open = || Spool::new(&machine.env(), DIR.as_ref(), XID, Progress::none(XID), 1 << 20);
+        machine.env().disk.create_dir(DIR.as_ref()).unwrap();
+        let spool = open();
+        for _ in 0..100 {
+            (0..200).for_each(|_| _ = spool.append(writer.write(1)).unwrap());
+            spool.sync().unwrap();
+        }
+        for bytes in [spool.index_bytes(), open().recover(writer.sealed).unwrap().index_bytes()] {
+            assert!(bytes < 200_000, "{bytes} bytes for 20,000 chunks");
+        }
+    });
+}
+
+#[test]
+fn pages_are_cut_trimmed_and_read_at_random_between_power_cuts() {
+    for seed in 0..60 {
+        World::run(seed, async |world| {
+            let (machine, mut writer) = (world.machine("decoder"), Writer::new());
+            let below = |limit: usize| machine.env().random.next_u64() as usize % limit;
+            let open = |origin| {
+                machine.env().disk.create_dir(DIR.as_ref()).unwrap();
+                Spool::new(&machine.env(), DIR.as_ref(), XID, origin, 1000 << (seed % 6))
+            };
+            let (upstream, follower) = (new_spool(&world.machine("a")), new_spool(&world.machine("b")));
+            let mut spool = open(Progress::none(XID));
+            for _ in 0..200 {
+                match below(10) {
+                    0 if !writer.survivors.is_empty() => {
+                        let rows = writer.survivors.len();
+                        let depth = 1 + below(rows.min(1 << below(11)));
+                        upstream.append(writer.roll_back_to(rows - depth)).unwrap();
+                    }
+                    1 => {
+                        let synced = spool.synced();
+                        machine.power_cut();
+                        machine.restart();
+                        spool = open(Progress::none(XID)).recover(synced).unwrap();
+                    }
+                    2 if below(4) == 0 => _ = relay(&spool, &follower),
+                    3..6 => spool.sync().and_then(|_| spool.reclaim(spool.take_holes())).unwrap(),
+                    _ => (0..below(30)).for_each(|_| _ = upstream.append(writer.write(1 + below(3) as u64)).unwrap()),
+                }
+                if below(3) > 0 {
+                    relay(&upstream, &spool);
+                }
+            }
+            relay(&upstream, &spool);
+            relay(&spool, &follower);
+            assert_eq!(follower.progress(), writer.progress());
+
+            spool.sync().unwrap();
+            for _ in 0..3 {
+                spool.trim_to(spool.stored_bytes() * 2 / 3);
+                spool.reclaim(spool.take_holes()).unwrap();
+                let (origin, stored_bytes) = (spool.origin(), spool.stored_bytes());
+                spool = open(origin).recover(writer.sealed).unwrap();
+                assert_eq!(spool.stored_bytes(), stored_bytes);
+                let env = world.machine(&format!("late{}", below(1 << 60))).env();
+                env.disk.create_dir(DIR.as_ref()).unwrap();
+                let late = Spool::new(&env, DIR.as_ref(), XID, origin, SEGMENT_BYTES);
+                relay(&spool, &late);
+                assert_eq!(late.progress(), writer.progress());
+            }
+        });
+    }
+}
