@@ -148,7 +148,8 @@ impl Feed {
         Ok(None)
     }
 
-    fn advance(&mut self, whole: Lsn) {
+    /// The reader needs nothing more of the transactions that have committed by there.
+    pub fn advance(&mut self, whole: Lsn) {
         self.holdings.whole = self.holdings.whole.max(whole);
         *self.pin.lock() = self.holdings.whole;
     }

@@ -115,6 +115,8 @@ impl Staging {
 
     fn claim(&self) -> Result<Option<Batch<Due>>, Fault> {
         let (mut feed, mut backlog, now) = (self.feed.lock(), self.backlog.lock(), Instant::now());
+        // While the stagers were held back, what they had staged may have been applied, and its spool dropped.
+        feed.advance(self.store.needs_commits_after());
         let unfillable = |why| match why {
             Broken::Local(fault) => fault,
             why => Fault::Inconsistent(format!("the spools cannot fill the store: {why}")),
@@ -192,5 +194,56 @@ impl Spooled for Due {
 
     fn commit(&self) -> Option<(Lsn, Progress)> {
         self.spool.commit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use freshet_env::sim::World;
+    use freshet_store::EngineKind;
+    use freshet_stream::RestartPositions;
+    use freshet_types::{Change, DatabaseId, FrameBuilder, Located, Op, RecoveryPoint, Run, TableId};
+
+    use super::*;
+    use crate::ReplicaOptions;
+
+    /// A job was staged while it was open. Then the stagers are held back, as by a long vacuum, and it commits.
+    #[test]
+    fn stagers_that_were_held_back_do_not_miss_the_spool_of_a_job_that_has_been_applied() {
+        World::run(1, async |world| {
+            let (env, defaults) = (world.machine("replica").env(), ReplicaOptions::new("/data".into(), vec![]));
+            let options =
+                ReplicaOptions { retain_bytes: 0, seal_bytes: Some(0), engine: EngineKind::Simulated, ..defaults };
+            let (node, point) = (Arc::new(Node::new(&env, options, String::new())), RecoveryPoint::at(Lsn(1000)));
+            let stream = node.directory.create_stream(DatabaseId(1), &point).unwrap();
+            let store = node.directory.create_store(&node.directory.next_store(DatabaseId(1)), &point).unwrap();
+            let (staging, stagers) = Staging::start(&node, &stream, &store);
+
+            let (mut log, mut changes) = (FrameBuilder::new(point.applied), Vec::new());
+            let xid = Xid(log.append(&Record::Begin));
+            Change { op: Op::Insert, table: TableId(9), key: b"key", row: b"row" }.encode(&mut changes);
+            let run = Located { start: log.end(), record: Record::Changes { xid, run: Run::pack(&changes).unwrap() } };
+            let (spool, mut finished) = (stream.spool(xid).unwrap(), staging.watch());
+            stream.append_records(&spool, &[run]).unwrap();
+            finished.changed().await.unwrap();
+            for stager in stagers {
+                stager.stop().await;
+            }
+
+            let last = spool.progress();
+            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last } });
+            let at = log.end();
+            stream.append_commits(&[log.finish()]).unwrap();
+            store.announce(at).and_then(|()| store.commit(xid, at)).and_then(|()| store.publish(at, at)).unwrap();
+            store.flush().unwrap();
+            tokio::time::sleep(Duration::from_secs(100)).await;
+            let needed = store.needs_commits_after();
+            stream.checkpoint(RestartPositions { needed, resume: needed }).unwrap();
+            assert_eq!(stream.oldest_served(), at);
+
+            assert!(staging.claim().unwrap().is_none());
+        });
     }
 }
