@@ -8,5 +8,5 @@
   unless the applier has nothing whole to go on with. The commit lane asks again after each 32 kB.
 - **Test:** `a_replica_that_is_behind_by_many_large_transactions_lists_only_those_that_fit` in `crates/freshet/tests/e2e/follower_memory.rs`.
 - **Peak:** 72 MiB after 20,000, and 79 after 80,000, of 152.
-- **Cost:** A replica of 512MB takes in about 64,000 large transactions ahead of its store, even while it copies a base backup. The rest must stay with its upstream, and
+- **Cost:** A replica of 512MB lists about 64,000 large transactions ahead of its store, and takes in the rows of 40,000; [more while it copies a base backup](bug-base-backup-starts-again-beside-large-transactions.md). The rest must stay with its upstream, and
   if that gives them up, the replica takes another base backup. Meanwhile it relays nothing.

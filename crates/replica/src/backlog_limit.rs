@@ -1,7 +1,7 @@
 //! How much may wait to be applied.
 //!
 //! Nothing is applied while a base backup is copied, and the upstream does not keep its log for us. So all that arrives
-//! meanwhile is kept, as far as the disk allows, and the limit counts from there. It comes down with the backlog, so
+//! meanwhile is kept, as far as disk and memory allow, and the limit counts from there. It comes down with the backlog, so
 //! that a replica which is catching up never stops its lanes, and one that is falling behind does.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

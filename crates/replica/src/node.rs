@@ -25,6 +25,8 @@ use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
 const BACKLOG_BYTES_MIN: u64 = 64 << 20;
+/// What arrives during a base backup may take this many times its usual memory, which makes half of the node's.
+const COPY_MEMORY_FACTOR: u64 = 4;
 
 pub(crate) struct Node {
     pub env: Env,
@@ -51,6 +53,8 @@ pub(crate) struct Node {
     pub unapplied_bytes: AtomicU64,
     commit_limit: BacklogLimit,
     spool_limit: BacklogLimit,
+    commit_memory_limit: BacklogLimit,
+    spool_memory_limit: BacklogLimit,
     /// When the snapshot last moved. The primary's heartbeats keep it moving.
     pub moved_at: Mutex<Instant>,
     pub slow_commits: Mutex<SlowCommits>,
@@ -135,6 +139,8 @@ impl Node {
             unapplied_bytes: AtomicU64::new(0),
             commit_limit: BacklogLimit::default(),
             spool_limit: BacklogLimit::default(),
+            commit_memory_limit: BacklogLimit::default(),
+            spool_memory_limit: BacklogLimit::default(),
             moved_at: Mutex::new(Instant::now()),
             slow_commits: Mutex::default(),
             staleness: Staleness::default(),
@@ -159,6 +165,15 @@ impl Node {
         limit.excuse(backlog_bytes);
         backlog_bytes < bytes_max || self.env.room.check_fits(needed_bytes).is_ok()
     }
+
+    fn has_memory(&self, limit: &BacklogLimit, taken: impl FnOnce(&Stream, Lsn) -> u64) -> bool {
+        let figures = self.ask_stream(|stream, applied| (taken(stream, applied), stream.backlog_memory_max()));
+        let Some((bytes, bytes_max)) = figures else { return true };
+        if self.activity.lock().base_backup.is_some() {
+            limit.excuse(bytes);
+        }
+        limit.admits(bytes, bytes_max) && bytes < COPY_MEMORY_FACTOR * bytes_max
+    }
 }
 
 impl Consumer for Node {
@@ -172,12 +187,12 @@ impl Consumer for Node {
     }
 
     fn has_room_for_commits(&self) -> bool {
-        let has_memory = self.ask_stream(Stream::has_memory_for_commits).unwrap_or(true);
+        let has_memory = self.has_memory(&self.commit_memory_limit, Stream::commits_memory);
         self.admits(&self.commit_limit, self.unapplied_bytes.load(Relaxed)) && has_memory
     }
 
     fn has_room_for_chunks(&self) -> bool {
-        let has_memory = self.ask_stream(Stream::has_memory_for_chunks).unwrap_or(true);
+        let has_memory = self.has_memory(&self.spool_memory_limit, Stream::chunks_memory);
         self.admits(&self.spool_limit, self.ask_stream(Stream::spooled_backlog).unwrap_or(0)) && has_memory
     }
 }

@@ -52,19 +52,24 @@ impl Stream {
         whole.skip(1).map(|committed| committed.spool.stored_bytes()).sum()
     }
 
-    /// Whether the commit lane may list more spools behind `applied`. A commit takes a few bytes there, and a kilobyte here.
-    pub fn has_memory_for_commits(&self, applied: Lsn) -> bool {
-        let waiting = self.spool_table().committed_after(applied).len() as u64;
-        waiting * SPOOL_MEMORY_BYTES < 2 * memory_cap(self.0.options.memory_bytes)
+    /// What a reader that is behind may ordinarily have of the memory, by either of the next two figures.
+    pub fn backlog_memory_max(&self) -> u64 {
+        2 * memory_cap(self.0.options.memory_bytes)
     }
 
-    /// The same for the bulk lane, which lengthens indexes, and lists as open the spools whose commits have yet to come. It
-    /// always may while nothing whole waits to be applied, or the applier would starve.
-    pub fn has_memory_for_chunks(&self, applied: Lsn) -> bool {
+    /// What the commit lane has listed behind `applied`. A commit takes a few bytes there, and a kilobyte here.
+    pub fn commits_memory(&self, applied: Lsn) -> u64 {
+        self.spool_table().committed_after(applied).len() as u64 * SPOOL_MEMORY_BYTES
+    }
+
+    /// The same for the bulk lane, which lengthens indexes, and lists as open the spools whose commits have yet to come. Zero
+    /// while nothing whole waits to be applied, or the applier would starve.
+    pub fn chunks_memory(&self, applied: Lsn) -> u64 {
         let table = self.spool_table();
         let whole = table.committed_after(applied).take_while(|committed| committed.is_whole());
-        let whole_bytes: u64 = whole.skip(1).map(Committed::memory_bytes).sum();
-        let open_bytes = table.open.len() as u64 * SPOOL_MEMORY_BYTES;
-        whole_bytes == 0 || whole_bytes + open_bytes < 2 * memory_cap(self.0.options.memory_bytes)
+        match whole.skip(1).map(Committed::memory_bytes).sum() {
+            0 => 0,
+            whole_bytes => whole_bytes + table.open.len() as u64 * SPOOL_MEMORY_BYTES,
+        }
     }
 }
