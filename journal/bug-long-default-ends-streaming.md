@@ -12,4 +12,4 @@
   that had loaded the table failed just as a cold one did. It loads a table again only to decode a row of it, and runs no query of ours while it streams. `--read wal` has no such sender.
 - **Test:** `a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open` in `crates/freshet/tests/e2e/postgres_source/job_delays.rs` is expected to fail.
   `a_job_on_a_table_with_a_long_default_is_staged_if_that_was_analyzed_long_before` passes.
-- **Cost:** One more query at each connection. Where the new sender fails too, a third reconnect.
+- **Cost:** One more query at each connection. Where the new sender fails too, a third reconnect. The first form of this [could crash the source](bug-senders-cache-crashes-the-source.md).

@@ -68,6 +68,8 @@ pub struct Seen {
     streams_publication: AtomicU32,
     /// Something other than a decoder has streamed from the slot that has our name.
     has_other_reader: AtomicBool,
+    /// The server has hung up in the middle of the schemas, as it does if a slow link leaves them unread for a second.
+    has_lost_schemas: AtomicBool,
     /// Another decoder had the slot when we wanted it.
     was_turned_away: AtomicBool,
     /// When that last happened, if it was making the first copy of its stream.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_pgwal::value::is_readable;
 use freshet_types::TableName;
@@ -24,6 +25,9 @@ pub(super) const SNAPSHOT: &str = "json_build_object('next', pg_snapshot_xmax(pg
 /// If we are paused or cut off, our snapshot must not stay. A large catalog takes us some time to parse.
 pub(super) const HANG_UP_IF_SILENT: &str =
     "SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL tcp_user_timeout = '10s'";
+
+/// Each takes about 300 bytes, and a table as much as two.
+const PART_COLUMNS: usize = 1500;
 
 /// A transaction for readings that must agree. It [holds no lock](Connection::frees_locks) between them.
 pub(super) async fn begin(sql: &mut Connection) -> Result<()> {
@@ -74,36 +78,50 @@ pub(super) async fn schemas_since(
         Selection::Publication(_) => "ways IS NOT NULL".to_owned(),
     };
     let is_converted_apart = conversion::is_needed(sql).await?;
-    let query = without_comments(include_str!("schemas.sql"))
-        .replace("$AS_SENT", if is_converted_apart { conversion::AS_BYTES } else { "value" })
-        .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
-        .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
-        .replace("$DEPENDS_ON_WRITER", &without_comments(include_str!("writers-settings.sql")))
-        .replace("$STORAGE", &without_comments(include_str!("storage.sql")))
-        .replace("$TYPES", &without_comments(include_str!("types.sql")))
-        .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
-        .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
-        .replace("$MISSING_BYTES_MAX", &MISSING_BYTES_MAX.to_string())
-        .replace("$KNOWN", &array(known))
-        .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
-        .replace("$IS_OURS", &source.owns_publication().to_string())
-        .replace("$IS_GIVEN", &source.is_given_publication().to_string())
-        .replace("$READS_WAL", &source.reads_wal().to_string())
-        .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())
-        .replace("$LISTED_SCHEMAS", listed_schemas(sql).await?)
-        .replace("$SENDABLE", &escape_literal(&sql.sendable_pattern().await?))
-        .replace("$PUBLICATION", &escape_literal(&source.publication()))
-        .replace("$IS_CHOSEN", &is_chosen)
-        .replace("$IS_EXCLUDED", &is_among(&source.excluded))
-        .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns))
-        .replace("$KEPT_OFF", &kept_off_rows(kept_off));
-    let (mut digests, mut schemas, mut types) = (Digests::new(), Vec::new(), BTreeMap::new());
-    let take = |row| match row {
-        Described::Digest(oid, digest) => drop(digests.insert(oid, digest)),
-        Described::Type(oid, within, parts) => drop(types.insert(oid, (within, parts))),
-        Described::Table(schema) => schemas.push(*schema),
+    let (listed_schemas, sendable) = (listed_schemas(sql).await?, sql.sendable_pattern().await?);
+    let query = |is_in_part: &str| {
+        without_comments(include_str!("schemas.sql"))
+            .replace("$IS_IN_PART", is_in_part)
+            .replace("$AS_SENT", if is_converted_apart { conversion::AS_BYTES } else { "value" })
+            .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
+            .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
+            .replace("$DEPENDS_ON_WRITER", &without_comments(include_str!("writers-settings.sql")))
+            .replace("$STORAGE", &without_comments(include_str!("storage.sql")))
+            .replace("$TYPES", &without_comments(include_str!("types.sql")))
+            .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
+            .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
+            .replace("$MISSING_BYTES_MAX", &MISSING_BYTES_MAX.to_string())
+            .replace("$KNOWN", &array(known.clone()))
+            .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
+            .replace("$IS_OURS", &source.owns_publication().to_string())
+            .replace("$IS_GIVEN", &source.is_given_publication().to_string())
+            .replace("$READS_WAL", &source.reads_wal().to_string())
+            .replace("$ALLOWS_ROW_SECURITY", &source.ignores_row_security.to_string())
+            .replace("$LISTED_SCHEMAS", listed_schemas)
+            .replace("$SENDABLE", &escape_literal(&sendable))
+            .replace("$PUBLICATION", &escape_literal(&source.publication()))
+            .replace("$IS_CHOSEN", &is_chosen)
+            .replace("$IS_EXCLUDED", &is_among(&source.excluded))
+            .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns))
+            .replace("$KEPT_OFF", &kept_off_rows(kept_off))
     };
-    sql.ask_rows_of_names(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await?;
+    let (mut digests, mut schemas, mut types) = (Digests::new(), Vec::new(), BTreeMap::new());
+    let is_in_parts = source.seen.has_lost_schemas.load(Relaxed);
+    loop {
+        let (count, last) = (digests.len(), digests.keys().next_back().copied().unwrap_or(0));
+        let query = query(&if is_in_parts { is_in_part_after(last) } else { "true".into() });
+        let take = |row| match row {
+            Described::Digest(oid, digest) => drop(digests.insert(oid, digest)),
+            Described::Type(oid, within, parts) => drop(types.insert(oid, (within, parts))),
+            Described::Table(schema) => schemas.push(*schema),
+        };
+        let asked = sql.ask_rows_of_names(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await;
+        source.seen.has_lost_schemas.fetch_or(asked.is_err() && digests.len() > count, Relaxed);
+        asked?;
+        if !is_in_parts || digests.len() == count {
+            break;
+        }
+    }
     schemas.sort_by_key(|schema| schema.oid);
     if is_converted_apart {
         conversion::convert(sql, &mut schemas).await?;
@@ -123,6 +141,19 @@ pub(super) async fn schemas_since(
         schema.columns.put_away();
     }
     Ok((digests, schemas))
+}
+
+/// SQL for whether a table is among the next few, whose schemas fit in the socket's buffers. Each part reads the list of all
+/// tables again, so they are used only once a whole answer has been lost.
+fn is_in_part_after(last: Oid) -> String {
+    format!(
+        "oid = ANY (ARRAY(
+             SELECT oid FROM (
+                 SELECT oid, sum(relnatts + 2) OVER (ORDER BY oid) - relnatts AS before FROM chosen JOIN candidate USING (oid)
+                 WHERE oid > {last}
+             ) AS rest WHERE before < {PART_COLUMNS}
+         ))"
+    )
 }
 
 /// Only the source can print a value of some types.

@@ -75,14 +75,8 @@ pub(super) async fn other_reader(sql: &mut Connection, source: &Source) -> Resul
 /// Whether a logical slot of our name may be dropped. Fails if one that may not is in the way.
 pub(super) async fn is_ours(sql: &mut Connection, source: &Source, witness: Witness) -> Result<bool> {
     let name = &source.slot;
-    let query = format!(
-        "SELECT json_build_array(
-             EXISTS (SELECT FROM pg_replication_slots WHERE {}),
-             EXISTS (SELECT FROM pg_publication WHERE {}))",
-        is_named_in_sql(source),
-        publication::is_ours_in_sql(source)
-    );
-    let (exists, is_marked): (bool, bool) = sql.ask(&query).await?;
+    let query = format!("SELECT to_json(EXISTS (SELECT FROM pg_replication_slots WHERE {}))", is_named_in_sql(source));
+    let (exists, is_marked): (bool, bool) = (sql.ask(&query).await?, publication::vouches(sql, source).await?);
     other_reader(sql, source).await?;
     let is_disputed = source.seen.has_other_reader.fetch_and(exists, Relaxed) && exists;
     let has_proof = is_marked || witness == Witness::Stream;

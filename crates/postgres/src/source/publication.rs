@@ -87,6 +87,11 @@ pub(super) async fn last_servers(sql: &mut Connection, source: &Source) -> Resul
     Ok(named.filter(|named| !named.contains(&this)).unwrap_or_default())
 }
 
+async fn ours(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let query = format!("SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {}))", is_ours_in_sql(source));
+    sql.ask(&query).await
+}
+
 /// The names of those of ours whose comment was written for another. A restore may have yet to add their tables.
 async fn restored(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
     let query = format!(
@@ -97,6 +102,13 @@ async fn restored(sql: &mut Connection, source: &Source) -> Result<Vec<String>> 
         number_in_sql(OID)
     );
     sql.ask(&query).await
+}
+
+/// Whether one of ours says whose the logical slot is. Beside a given publication, a [restored] one outlasts any number of slots.
+pub(super) async fn vouches(sql: &mut Connection, source: &Source) -> Result<bool> {
+    let names = ours(sql, source).await?;
+    let restored = if source.is_given_publication() { restored(sql, source).await? } else { Vec::new() };
+    Ok(names.iter().any(|name| !restored.contains(name)))
 }
 
 /// SQL for whether a row of `pg_publication` is one that a decoder has made.
@@ -131,8 +143,7 @@ pub(crate) async fn recall(sql: &mut Connection, source: &Source, known: Oid) ->
 /// Drops the one that has been [recalled](recall), or else all of ours, and returns their names. Those that are [restored] go
 /// only `for_good`. It waits for a migration that has dropped one of their tables, but holds nothing meanwhile.
 pub(super) async fn drop_ours(sql: &mut Connection, source: &Source, for_good: bool) -> Result<Vec<String>> {
-    let query = format!("SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {}))", is_ours_in_sql(source));
-    let (mut names, recalled): (Vec<String>, _) = (sql.ask(&query).await?, source.seen.publication.lock().clone());
+    let (mut names, recalled) = (ours(sql, source).await?, source.seen.publication.lock().clone());
     names.retain(|name| recalled.as_ref().is_none_or(|recalled| name == recalled));
     names.retain(|name| !source.is_given_publication() || *name != source.publication());
     if recalled.is_none() && !for_good {

@@ -1,6 +1,6 @@
 -- The tables for which $IS_CHOSEN holds and those beneath them: a digest of each one's catalog rows, and its schema
 -- unless that digest is among $KNOWN. Each of their types is described once. Each of those is a row of the answer. It reads only
--- catalogs, and so waits for no lock.
+-- catalogs, and so waits for no lock. It leaves out those for which $IS_IN_PART does not hold.
 WITH RECURSIVE publication AS (
     SELECT oid, xmin, to_jsonb(pg_publication) AS settings, pubname, puballtables, pubviaroot,
            pubinsert AND pubupdate AND pubdelete AND pubtruncate AS is_complete
@@ -80,6 +80,7 @@ WITH RECURSIVE publication AS (
         SELECT sum(hashint8extended(xmin::text::int8, attnum)) AS attributes, bool_or(atttypid >= 16384) AS has_own_types
         FROM pg_attribute WHERE attrelid = oid AND attnum > 0
     ) AS _
+    WHERE $IS_IN_PART
 ), asked AS (
     -- The digest does not cover the types that the database has made for itself.
     SELECT oid FROM digests WHERE has_own_types OR digest NOT IN (SELECT unnest($KNOWN::int8[]))

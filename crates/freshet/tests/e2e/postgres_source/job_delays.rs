@@ -97,6 +97,27 @@ async fn such_a_table_is_decoded_as_it_was_when_its_rows_were_written() {
     trio.assert_returns("t").await;
 }
 
+/// A sender that took the table for a partition already would look for its root, find none, and crash the server.
+#[tokio::test]
+async fn nor_does_the_sender_see_any_other_table_as_it_is_by_now() {
+    let schema =
+        "CREATE TABLE day (id int PRIMARY KEY, b text); CREATE TABLE days (LIKE day INCLUDING ALL) PARTITION BY RANGE (id);
+                  DO $$ BEGIN
+                      EXECUTE format('ALTER TABLE day ALTER b SET DEFAULT %L', string_agg(md5(g::text), '')) FROM generate_series(1, 250) g;
+                  END $$;
+                  CREATE PUBLICATION reports FOR ALL TABLES WITH (publish_via_partition_root)";
+    let flags = ["--read", "pgoutput", "--publication", "reports"];
+    let mut trio = Trio::start_with(&format!("{ORDERS} {schema}"), &flags).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    trio.run("INSERT INTO day VALUES (1); COMMIT; ALTER TABLE days ATTACH PARTITION day DEFAULT").await;
+    let bystander = trio.postgres.connect().await;
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+    sql(&bystander, "INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+}
+
 #[tokio::test]
 async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
     let trio = analyze_a_table_with_a_long_default().await;

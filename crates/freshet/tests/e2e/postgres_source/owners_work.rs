@@ -6,7 +6,10 @@ use tempfile::NamedTempFile;
 
 use super::promises::{PGOUTPUT, allow_for, drop_slots, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for, within};
+use crate::harness::link::{Link, State};
+use crate::harness::{
+    Node, Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for, within,
+};
 
 #[tokio::test]
 async fn a_fresh_copy_does_not_deadlock_with_a_migration_that_drops_tables() {
@@ -94,6 +97,57 @@ async fn a_decoder_that_is_paused_within_a_reading_holds_no_lock_on_a_catalog() 
     trio.decoder.resume();
     trio.run("INSERT INTO orders VALUES (1)").await;
     trio.assert_returns("orders").await;
+}
+
+/// The link stalls while the server sends schemas, until that has finished or has hung up.
+#[tokio::test]
+async fn a_catalog_that_is_larger_than_the_sockets_buffers_is_read_over_a_slow_link() {
+    let columns: String = (0..1000).map(|n| format!(", c{n:060} int")).collect();
+    let tables: String = (0..30).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY{columns});")).collect();
+    let postgres = source_with(&tables).await;
+    let (link, source) = (Link::to(&postgres.address).await, postgres.connect().await);
+    let mut decoder = decoder_at(&link.address, &PGOUTPUT);
+    decoder.start();
+    let readings = "SELECT FROM pg_stat_activity
+                    WHERE application_name = 'freshet' AND state = 'active' AND query ~ 'WITH RECURSIVE publication'";
+    wait_for("the publication to be filled", async || {
+        link.set(if sql(&source, readings).await.is_empty() { State::Open } else { State::CutDownwards });
+        sql(&source, "SELECT FROM pg_publication_rel HAVING count(*) = 30").await.pop()
+    })
+    .await;
+    link.set(State::Open);
+    wait_for_log(&decoder, "the copy is whole").await;
+    sql(&source, "ALTER TABLE t29 ADD note text; INSERT INTO t29 (id, note) VALUES (1, 'new')").await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.assert_returns("t29").await;
+    trio.assert_same("t0").await;
+}
+
+/// The server's own clock says for how long a lock has outlasted its query.
+#[tokio::test]
+async fn one_that_is_paused_as_it_mirrors_a_catalog_holds_that_for_a_second() {
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let source = trio.postgres.connect().await;
+    let holding = "SELECT clock_timestamp() - state_change > '1.8 s' FROM pg_stat_activity JOIN pg_locks USING (pid)
+                   WHERE application_name = 'freshet' AND state = 'idle in transaction' AND relation > 0 AND query ~ 'CURSOR|FETCH'";
+    wait_for("the decoder to be within a catalog", async || {
+        sql(&source, "ALTER TABLE orders ALTER id SET DEFAULT 1").await;
+        for _ in 0..20 {
+            trio.decoder.resume();
+            sql(&source, "SELECT pg_sleep(0.005)").await;
+            trio.decoder.pause();
+            sql(&source, "SELECT pg_sleep(0.02)").await;
+            if !sql(&source, holding).await.is_empty() {
+                return Some(());
+            }
+        }
+        None
+    })
+    .await;
+    while let Some(is_late) = sql(&source, holding).await.pop() {
+        assert_eq!(is_late, "f");
+        sql(&source, "SELECT pg_sleep(0.02)").await;
+    }
 }
 
 /// A constraint that waits for a lock stands in for a table that takes some seconds to load.
@@ -200,6 +254,22 @@ async fn so_can_one_of_the_databases_own_dump() {
     trio.decoder.restart().await;
     trio.wait_on_source("count(*) = 1 FROM pg_publication_rel").await;
     trio.run(statement("ALTER PUBLICATION")).await;
+}
+
+#[tokio::test]
+async fn a_restored_publication_does_not_give_one_clusters_slot_to_another() {
+    let production = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let dump = output_of(Command::new("pg_dump").args([&production.postgres.url(), "-s"]));
+    let statement = |start: &str| dump.lines().rfind(|line| line.starts_with(start)).unwrap();
+    let restored = format!("{ORDERS} {} {}", statement("CREATE PUBLICATION"), statement("COMMENT ON PUBLICATION"));
+    let given = ["--read", "pgoutput", "--publication", "reports"];
+    let mut staging = Trio::start_with(&format!("{restored} CREATE PUBLICATION reports FOR ALL TABLES"), &given).await;
+    staging.catch_up(&staging.replica).await;
+    staging.decoder.kill();
+
+    let mut other = decoder_at(&staging.postgres.address, &given);
+    other.start();
+    wait_for_log(&other, "may be another subscriber's").await;
 }
 
 const LOG_DDL: &str = "

@@ -4,6 +4,7 @@ use std::fs;
 
 use tokio_postgres::error::SqlState;
 
+use super::promises::wait_for_row;
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, Postgres, Shows, Tap, assert_mentions, expect_failure, freshet, output_of, sql, wait_for};
 
@@ -241,11 +242,88 @@ async fn nor_does_one_who_alters_the_procedure() {
 }
 
 #[tokio::test]
+async fn a_table_is_copied_though_its_owner_may_not_use_its_schema_unless_it_could_have_code_run() {
+    let closed = "ALTER TABLE orders SET SCHEMA closed; CREATE ROLE ann; CREATE ROLE team; CREATE ROLE bob IN ROLE team;
+        GRANT USAGE ON SCHEMA closed TO bob;
+        CREATE TABLE closed.notes AS SELECT 1 AS id, 'A' AS note; ALTER TABLE closed.notes ADD PRIMARY KEY (id), OWNER TO ann;
+        CREATE INDEX ON closed.notes (lower(note));
+        CREATE TABLE closed.plans AS SELECT 1 AS id; ALTER TABLE closed.plans ADD PRIMARY KEY (id), OWNER TO team";
+    let trio = Trio::start(&format!("CREATE SCHEMA closed; {} {closed}", climber())).await;
+    trio.assert_same("closed.notes").await;
+    for table in ["closed.orders", "closed.plans"] {
+        assert_mentions(&trio.wait_until_set_aside(table).await, &["rights of its owner", "USAGE"]);
+    }
+    assert_not_spied_on(&trio.postgres);
+}
+
+#[tokio::test]
+async fn so_is_one_on_a_source_without_plpgsql() {
+    let owned =
+        "CREATE ROLE app; ALTER TABLE orders OWNER TO app; INSERT INTO orders VALUES (1); DROP EXTENSION plpgsql";
+    Trio::start(&format!("{ORDERS} {owned}")).await.assert_same("orders").await;
+}
+
+/// With thousands of owners, the server's locks would not suffice to drop a procedure for each at once.
+#[tokio::test]
+async fn a_copy_of_many_owners_tables_has_few_procedures_at_a_time() {
+    let postgres = source_with("").await;
+    let source = postgres.connect().await;
+    let tenants = "DO $$ BEGIN FOR n IN 1..200 LOOP
+        EXECUTE format('CREATE ROLE r%s; CREATE TABLE t%1$s AS SELECT 1 AS id;
+                        ALTER TABLE t%1$s REPLICA IDENTITY FULL, OWNER TO r%1$s', n);
+        COMMIT;
+    END LOOP; END $$";
+    sql(&source, tenants).await;
+    let count = "CREATE FUNCTION count_procedures() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF (SELECT count(*) FROM pg_proc WHERE pronamespace = pg_my_temp_schema()) > 40 THEN RAISE LOG 'piled up'; END IF;
+        END $$;
+        CREATE EVENT TRIGGER counting ON ddl_command_end EXECUTE FUNCTION count_procedures()";
+    sql(&source, count).await;
+    let mut decoder = decoder_at(&postgres.address, &[]);
+    decoder.start();
+    decoder.wait_until("has copied", |status| status.totals.base_backups > 0).await;
+    wait_for_row(&source, "SELECT WHERE NOT EXISTS (SELECT FROM pg_proc WHERE proname ~ '^freshet_reads_as')").await;
+    assert!(!fs::read_to_string(postgres.data.with_file_name("stderr")).unwrap().contains("LOG:  piled up"));
+}
+
+#[tokio::test]
+async fn a_setting_that_an_indexs_function_changes_spoils_no_copied_value() {
+    let table = |name| {
+        format!(
+            "CREATE TABLE {name} AS SELECT 1 AS id, pi() AS x, date '2020-01-02' AS day, 'é' AS word, '\\x5c00'::bytea AS bytes;
+             ALTER TABLE {name} ADD PRIMARY KEY (id); CREATE INDEX ON {name} ((id + careless()));"
+        )
+    };
+    let careless = "CREATE FUNCTION careless() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM set_config('extra_float_digits', '-12', true), set_config('DateStyle', 'SQL, DMY', false),
+            set_config('bytea_output', 'escape', true), set_config('client_encoding', 'LATIN1', true)
+        WHERE current_setting('application_name') = 'freshet';
+        RETURN 1;
+    END $$;";
+    let owned = "CREATE ROLE app; ALTER TABLE theirs OWNER TO app";
+    let trio = Trio::start(&format!("{careless} {} {} {owned}", table("ours"), table("theirs"))).await;
+    trio.assert_same("ours").await;
+    trio.assert_same("theirs").await;
+}
+
+#[tokio::test]
 async fn a_decoder_that_may_only_read_a_table_lends_its_rights_to_no_index() {
     let user =
         "CREATE ROLE ann LOGIN REPLICATION; GRANT SELECT ON orders TO ann; CREATE PUBLICATION reports FOR TABLE orders";
     let flags = ["--read", "pgoutput", "--publication", "reports"];
     let trio = Trio::start_as("ann", &format!("{} {user}", climber()), &flags).await;
+    trio.assert_same("orders").await;
+    expect_failure("planning-a-copy-runs-a-users-function", Shows::Always, async {
+        assert_not_spied_on(&trio.postgres);
+    })
+    .await;
+}
+
+/// The table is that of the decoder's user, and the function another role's.
+#[tokio::test]
+async fn a_copy_has_no_part_of_an_indexs_expression_computed() {
+    let index = "CREATE INDEX ON orders ((id + spy('an index'))); INSERT INTO orders VALUES (1)";
+    let trio = Trio::start(&format!("{SPY} {ORDERS} {index}; CREATE ROLE ann; ALTER FUNCTION spy OWNER TO ann")).await;
     trio.assert_same("orders").await;
     expect_failure("planning-a-copy-runs-a-users-function", Shows::Always, async {
         assert_not_spied_on(&trio.postgres);

@@ -38,11 +38,7 @@ const CALLERS: &str = "
 #[derive(Clone, Deserialize)]
 pub(super) struct Owner(pub Oid, String);
 
-/// SQL for whether the table in a row of `pg_class` is to be read as its owner. A standby can make no procedure, and forced row
-/// security would hide rows.
-pub(crate) const IS_READ_SO: &str =
-    "(NOT pg_has_role(relowner, current_user, 'MEMBER') AND pg_has_role(relowner, 'USAGE')
-    AND NOT pg_is_in_recovery() AND NOT (relrowsecurity AND relforcerowsecurity))";
+pub(crate) const IS_READ_SO: &str = include_str!("is-read-as-owner.sql");
 
 /// For those of these tables that are to be read so.
 pub(super) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Owner>> {

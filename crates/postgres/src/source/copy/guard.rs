@@ -7,6 +7,7 @@
 use postgres_protocol::escape::escape_literal;
 
 use crate::source::catalog::sql_name;
+use crate::source::currency;
 use crate::translate::schema::TableSchema;
 
 /// The SQLSTATE with which [`statement`] fails.
@@ -15,6 +16,26 @@ pub(super) const HAS_CHANGED: &str = "22012";
 /// No lock keeps a schema from being renamed, so views are ruled out altogether, where the server can do that.
 pub(super) const NO_VIEWS: &str = "SELECT set_config('restrict_nonsystem_relation_kind', 'view, foreign-table', false)
                                    WHERE current_setting('restrict_nonsystem_relation_kind', true) IS NOT NULL";
+
+/// Those that change how a value is printed.
+const PRINTING: [&str; 8] = [
+    "client_encoding",
+    "DateStyle",
+    "IntervalStyle",
+    "TimeZone",
+    "bytea_output",
+    "extra_float_digits",
+    "search_path",
+    "quote_all_identifiers",
+];
+
+/// A condition that always holds. Before the first row, it puts back the settings that [a function](super::as_owner) may have
+/// changed while the query was planned.
+pub(super) fn usual_printing(table: &TableSchema) -> String {
+    let resets = PRINTING.map(|name| format!("set_config('{name}', NULL, true)")).join(", ");
+    let hold = |locale| format!(", set_config('{}', {}, true)", currency::SETTING, escape_literal(locale));
+    format!("(SELECT num_nulls({resets}{}) >= 0)", table.money_locale().map(hold).unwrap_or_default())
+}
 
 /// To be run with the table locked. It returns no row. Its functions see the latest catalog, and not the snapshot's.
 pub(super) fn statement(table: &TableSchema) -> String {

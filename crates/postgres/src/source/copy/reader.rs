@@ -46,6 +46,8 @@ const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
 const QUERY_CANCELED: &str = "57014";
+/// The server drops a connection's procedures all at once, with a lock on each. It has room for 64 locks a connection.
+const LENDERS_MAX: usize = 32;
 
 /// A statement that limits its time, and a `SELECT`. Either may be empty.
 type Query<'a> = (&'a str, &'a str);
@@ -121,12 +123,12 @@ impl<'a> Reader<'a> {
         let columns = target.schema.columns.iter().map(|column| format!(", {}", escape_identifier(&column.name)));
         let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
         let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
+        let rest = format!("ctid < '({},0)' AND {}", pages.end, guard::usual_printing(&target.schema));
         let mut last = format!("({},0)", pages.start);
         loop {
             let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
             let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
-            let query =
-                (timeout, &*format!("{select} WHERE ctid > {after} AND ctid < '({},0)' LIMIT {limit}", pages.end));
+            let query = (timeout, &*format!("{select} WHERE ctid > {after} AND {rest} LIMIT {limit}"));
             let mut answer = self.ask(target, query).await;
             if let Err(Interruption::Reconnect(_)) = answer {
                 let wide_turn = self.wide_turn.take();
@@ -205,6 +207,10 @@ impl<'a> Reader<'a> {
         let Some(owner) = &target.owner else { return Ok(None) };
         if !self.lenders.contains_key(&owner.0) {
             self.sql.execute("ROLLBACK").await?;
+            if self.lenders.len() == LENDERS_MAX {
+                self.sql.execute("DISCARD TEMP").await?;
+                self.lenders.clear();
+            }
             self.lenders.insert(owner.0, owner.lend_rights(&mut self.sql).await?);
             begin(&mut self.sql, self.work).await?;
         }

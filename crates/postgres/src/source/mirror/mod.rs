@@ -22,6 +22,7 @@ use std::time::Duration;
 use freshet_types::Lsn;
 use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation, PageId, VIEWS};
 use postgres_protocol::escape::escape_identifier;
+use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, info};
@@ -49,10 +50,15 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(2);
 const PAGES_QUEUED_MAX: usize = 32;
 /// Beside those, when it is time to ask for more.
 const UNSENT_BYTES_MAX: usize = 8 << 20;
-/// If we are paused or cut off, our locks must not stay.
+/// If we are paused or cut off, our locks and our snapshot must not stay.
 const HANG_UP_IF_SILENT: &str = "SET tcp_user_timeout = '1s'; SET idle_in_transaction_session_timeout = '2s'";
+/// Only an open cursor keeps a lock between two messages. The rollback that closes it undoes this too.
+const HANG_UP_IF_LOCKING: &str = "SET LOCAL idle_in_transaction_session_timeout = '1s'";
 const RELATIONS_AT_ONCE: usize = 32;
-const ROWS_AT_ONCE: usize = 2000;
+/// A fetch must cross a slow link within that second. Its number of rows follows from the size of the last one's.
+const FETCH_BYTES: usize = 64 << 10;
+const FETCH_ROWS_FIRST: usize = 16;
+const FETCH_ROWS_MAX: usize = 2000;
 const REGPROC: u32 = 24;
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
@@ -191,7 +197,7 @@ impl Reading<'_> {
     async fn run(mut self) -> Result<Gaps> {
         let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '2ms'; SAVEPOINT clean";
         in_time(self.sql.execute(begin)).await?;
-        for (name, (_, relation)) in &self.sql.ask::<Relations>(RELATIONS).await? {
+        for (name, (_, relation)) in &self.ask::<Relations>(RELATIONS).await? {
             self.read_relation(name, relation).await?;
         }
         let keywords = "pg_catalog.pg_get_keywords";
@@ -202,9 +208,9 @@ impl Reading<'_> {
 
         let listed = "SELECT json_agg(oid::int8 ORDER BY oid) FROM pg_class
                       WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'";
-        let oids: Vec<Oid> = [vec![0], self.sql.ask(listed).await?].concat();
+        let oids: Vec<Oid> = [vec![0], self.ask(listed).await?].concat();
         let digests = include_str!("view-names.sql").replace("$DIGESTS", VIEW_DIGESTS);
-        let before: BTreeMap<String, (i64, String)> = self.sql.ask(&digests).await?;
+        let before: BTreeMap<String, (i64, String)> = self.ask(&digests).await?;
         let mut views = Vec::new();
         let mut batches: Vec<_> = oids.chunks(RELATIONS_AT_ONCE).rev().collect();
         while let Some(batch) = batches.pop() {
@@ -233,12 +239,16 @@ impl Reading<'_> {
         Ok(self.gaps)
     }
 
+    async fn ask<T: DeserializeOwned>(&mut self, query: &str) -> Result<T> {
+        self.sql.ask(&format!("{query}\n; ROLLBACK TO clean")).await
+    }
+
     async fn leave_out_definitions(&mut self, relation: Oid, why: &str) -> Result<()> {
         let mut name = format!("relation {relation}");
         if relation == 0 {
             name = "functions and types".into();
         } else {
-            let query = format!("SELECT {relation}::oid::regclass");
+            let query = format!("SELECT {relation}::oid::regclass; ROLLBACK TO clean");
             attempt(self.sql, &query, |row| row.iter().flatten().for_each(|&it| it.clone_into(&mut name))).await?;
         }
         self.gaps.add(&format!("the definitions of {name}"), why);
@@ -300,19 +310,24 @@ impl Reading<'_> {
         query: &str,
         add: impl Fn(&mut Pages, &[Option<&str>]) -> bool,
     ) -> Result<bool> {
-        let mut statements = format!("DECLARE rows NO SCROLL CURSOR FOR {query}\n; FETCH {ROWS_AT_ONCE} FROM rows");
+        let mut opening = format!("{HANG_UP_IF_LOCKING}; DECLARE rows NO SCROLL CURSOR FOR {query}\n;");
+        let mut wanted = FETCH_ROWS_FIRST;
         loop {
             self.offer_pages()?;
-            let (mut count, mut are_taken, Reading { sql, pages, .. }) = (0, true, &mut *self);
-            let take = |row: &[Option<&str>]| (count, are_taken) = (count + 1, add(pages, row) && are_taken);
+            let statements = format!("{} FETCH {wanted} FROM rows", take(&mut opening));
+            let (mut count, mut bytes, mut are_taken, Reading { sql, pages, .. }) = (0, 0, true, &mut *self);
+            let take = |row: &[Option<&str>]| {
+                bytes += row.iter().map(|value| 4 + value.map_or(0, str::len)).sum::<usize>();
+                (count, are_taken) = (count + 1, add(pages, row) && are_taken);
+            };
             let refusal = attempt(sql, &statements, take).await?;
             self.pages.mirror.has_gaps |= refusal.as_ref().is_some_and(|it| it.code == LOCK_NOT_AVAILABLE);
-            if count < ROWS_AT_ONCE || refusal.is_some() || !are_taken {
+            if count < wanted || refusal.is_some() || !are_taken {
                 in_time(self.sql.execute("ROLLBACK TO clean")).await?;
                 let why = refusal.as_ref().map(|it| &*it.message).or((!are_taken).then_some(TOO_LARGE));
                 return Ok(why.inspect(|why| self.gaps.add(what, why)).is_none());
             }
-            statements = format!("FETCH {ROWS_AT_ONCE} FROM rows");
+            wanted = (count * FETCH_BYTES / bytes.max(1)).clamp(1, FETCH_ROWS_MAX);
         }
     }
 
