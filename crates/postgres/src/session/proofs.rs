@@ -46,6 +46,8 @@ pub(super) struct Proofs {
     segment_bytes: u64,
     /// The end of the last commit for which one was asked. A standby gives none.
     asked_for: Lsn,
+    /// The last landmark of a standby's own for which one was asked. Until that comes, a restart costs a copy.
+    replaced: Lsn,
     env: Env,
     server: Server,
     /// One that is on its way from a standby's primary.
@@ -64,6 +66,7 @@ impl Proofs {
             coming: None,
             segment_bytes: wal::segment_bytes(sql).await?,
             asked_for: Lsn::ZERO,
+            replaced: Lsn::ZERO,
             env: env.clone(),
             server: source.server.clone(),
             detour: None,
@@ -103,7 +106,9 @@ impl Proofs {
         let due = self.next_landmark_at.max(wanted_at);
         let segment = |lsn: Lsn| lsn.0 / self.segment_bytes;
         let is_urgent = segment(position.needed_from()) > segment(position.last_commit.start) && self.asked_for != end;
-        if !is_covered && self.coming.is_none() && (now >= due || is_urgent) {
+        let bare = latest.filter(|it| it.fates.is_empty() && it.lsn != self.replaced && self.detour.is_none());
+        if !is_covered && self.coming.is_none() && (now >= due || is_urgent || bare.is_some()) {
+            self.replaced = bare.map_or(self.replaced, |it| it.lsn);
             self.coming = Some(landmark::leave(sql).await?).filter(|landmark| !landmark.fates.is_empty());
             (self.next_landmark_at, self.asked_for) = (now + LANDMARK_PERIOD_MIN, end);
             if self.coming.is_none() && self.detour.is_none() && self.server.hosts().len() > 1 {

@@ -12,7 +12,7 @@ use super::promises::drop_slots;
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::Link;
-use crate::harness::{Shows, connect, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Shows, connect, expect_failure, sql, wait_for, within};
 
 /// As on a server whose WAL we do not know.
 const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
@@ -114,7 +114,8 @@ async fn a_standbys_landmark_does_not_stand_in_for_the_last_commit() {
     let (source, backup) = (trio.postgres.connect().await, standby.data.with_extension("backup"));
     tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
     sql(&standby.connect().await, "CHECKPOINT").await;
-    output_of(Command::new("cp").arg("-a").args([&standby.data, &backup]));
+    // A temporary file may vanish under it.
+    Command::new("cp").arg("-a").args([&standby.data, &backup]).output().unwrap();
 
     trio.run(&format!("BEGIN; {LOST}; CREATE VIEW notes AS SELECT note FROM orders; CREATE TABLE later (); COMMIT"))
         .await;

@@ -471,7 +471,7 @@ async fn yet_it_is_known_again_after_a_restart() {
     assert_eq!(trio.decoder.status().await.totals.base_backups, 0, "all tables were copied again");
 }
 
-async fn put_back(trio: &mut Trio, backup: &Path) {
+pub(super) async fn put_back(trio: &mut Trio, backup: &Path) {
     trio.postgres.crash();
     fs::remove_dir_all(&trio.postgres.data).unwrap();
     fs::rename(backup, &trio.postgres.data).unwrap();
@@ -668,6 +668,33 @@ async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
         server.restart().await;
     }
     (trio, standby)
+}
+
+/// No commit has followed the copy.
+#[tokio::test]
+async fn a_restart_of_a_standby_costs_no_copy_though_its_primary_is_out_of_reach() {
+    let (trio, mut standby) = follow_a_standby(false).await;
+    trio.catch_up(&trio.replica).await;
+    standby.stop().await;
+    standby.restart().await;
+    let source = trio.postgres.connect().await;
+    trio.run("INSERT INTO orders VALUES (1, 'later')").await;
+    tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+    let is_kept = async { assert_eq!(trio.copies().await, 1) };
+    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Always, is_kept).await;
+}
+
+/// Until then a restart of the standby would cost a copy. With ten seconds between landmarks, these would take fifty.
+#[tokio::test]
+async fn a_standby_is_sent_a_landmark_at_once_after_each_migration() {
+    let (trio, _standby) = follow_a_standby(true).await;
+    let migrate = async {
+        for step in 0..6 {
+            let migration = format!("ALTER TABLE orders ADD step_{step} int; SELECT pg_current_xact_id()");
+            wait_for_a_landmark_after(&trio, &trio.run(&migration).await[0]).await;
+        }
+    };
+    within(45, "a landmark after each", migrate).await;
 }
 
 /// Only a landmark rolls back.

@@ -4,7 +4,6 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
 
 use freshet_net::status::{Duty, Role};
 use rand::rngs::StdRng;
@@ -13,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::copies::FORGETFUL;
 use super::load::{ACCOUNTS, Load};
 use super::promises::wait_for_log;
-use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use super::{ORDERS, Trio, decoder_at, lost_in_restores, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
 use crate::harness::{Node, assert_mentions, connect, output_of, sql, wait_for};
@@ -402,33 +401,39 @@ async fn a_cluster_with_two_decoders_says_which_stands_by() {
 
 #[tokio::test]
 async fn a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost() {
-    let postgres = source_with(ORDERS).await;
-    let [mut decoder, mut standby] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
-    let both = format!("{},{}", decoder.peer_address, standby.peer_address);
-    for node in [&mut decoder, &mut standby] {
-        node.flags.extend(["--decoders".into(), both.clone()]);
-        node.start();
-    }
-    let replica = Node::replica(&[&decoder, &standby], &[]).await;
-    let silent = Node::replica(&[&decoder, &standby], &[]).await;
-    let mut trio = Trio { replica, decoder, postgres };
+    let Pair { mut trio, standby, links, load } = Pair::start().await;
+    let set_source_links = |state| links.iter().for_each(|links| links.source.set(state));
+    load.stop().await;
+    let silent = Node::replica(&[&trio.decoder, &standby], &[]).await;
     let backup = trio.back_up().await;
     trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
     trio.catch_up(&silent).await;
     let reader = trio.catch_up(&trio.replica).await;
+    // That one is sure to have heard of it.
+    let upstream = wait_for("an upstream", async || silent.status().await.upstream).await;
 
-    trio.postgres.crash();
+    set_source_links(State::Reset);
     silent.pause();
-    fs::remove_dir_all(&trio.postgres.data).unwrap();
-    fs::rename(backup, &trio.postgres.data).unwrap();
-    trio.postgres.restart().await;
-    trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender')").await;
+    lost_in_restores::put_back(&mut trio, &backup).await;
+    // So that a session which has done waiting would have no cause to withdraw the stream.
+    trio.run(&many_orders(100)).await;
+    let is_standby = upstream == standby.peer_address;
+    let decoder = if is_standby { &standby } else { &trio.decoder };
+    let earlier = decoder.log().len();
+    links[usize::from(is_standby)].source.set(State::Open);
+    let is_withdrawn_first = wait_for("a verdict", async || {
+        let is_verdict = |line: &&str| line.contains("answer no query") || line.contains("afresh");
+        Some(decoder.log()[earlier..].lines().find(is_verdict)?.contains("answer no query"))
+    });
+    assert!(is_withdrawn_first.await, "it has waited for the silent replica");
+
+    // No session gets as far as its first frame.
+    set_source_links(State::Reset);
     let hides_it = async || {
-        let shown = reader.query("SELECT FROM orders", &[]).await;
+        let shown = reader.query("SELECT FROM orders WHERE note = 'lost'", &[]).await;
         shown.ok().is_none_or(|rows| rows.is_empty()).then_some(())
     };
-    // With no silent peer it takes a tenth of this.
-    tokio::time::timeout(Duration::from_millis(500), wait_for("the withdrawal", hides_it)).await.unwrap();
+    wait_for("the withdrawal", hides_it).await;
 }
 
 /// The standby's own stream ends before the lost commit. A replica that stays silent makes each search for the rest long.
