@@ -6,7 +6,8 @@
   a minute, and only so many. So [the copy could start again for ever](bug-replica-copies-its-store-for-ever.md).
 - **Cause:** [Another fix](bug-lagging-replica-lists-every-spool.md) gave the spools that wait an eighth of `--memory`, at all times.
 - **Fix:** During a copy they have half, since the new store is not yet open. Afterwards the limit comes down with the backlog, as that on bytes does (`crates/replica/src/node.rs`).
-- **Test:** `one_base_backup_is_enough_beside_many_large_transactions` in `crates/freshet/tests/e2e/catching_up.rs`.
+- **Test:** `during_a_base_backup_the_lanes_take_in_more_large_transactions_but_not_any_number`, in the same file. With real processes and a slowed copy, the replica now took in
+  all of 20,000. The second copy itself was never seen: the slowed copy ended, or broke, before the decoder gave anything up.
 - **Cost:** Memory: the peak was 81 MB of 160 after 20,000 such transactions. It was not measured at the new limit, nor beside an old store that still answers.
   **There still is a limit,** as there is for the disk: about 40,000 large transactions during one copy under `--memory 128MB`, and 160,000 under 512MB, fewer if each has many chunks.
   Beyond that and what the upstream keeps, the replica starts again, and needs more `--memory`. Only a table of spools that is on disk would lift it.

@@ -196,3 +196,38 @@ impl Consumer for Node {
         self.admits(&self.spool_limit, self.ask_stream(Stream::spooled_backlog).unwrap_or(0)) && has_memory
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_env::sim::World;
+    use freshet_types::{FrameBuilder, Progress, Record, RecoveryPoint};
+
+    use super::*;
+
+    /// An eighth of this memory lists about 8,000. What the replica does not take in, its upstream gives up.
+    #[test]
+    fn during_a_base_backup_the_lanes_take_in_more_large_transactions_but_not_any_number() {
+        World::run(1, async |world| {
+            let options = ReplicaOptions { memory_bytes: 64_000_000, ..ReplicaOptions::new("/data".into(), vec![]) };
+            let node = Node::new(&world.machine("replica").env(), options, String::new());
+            let stream = node.directory.create_stream(DatabaseId(1), &RecoveryPoint::at(Lsn(1000))).unwrap();
+            node.parts.write().stream = Some(stream.clone());
+            let room_after = |commits, is_copying: bool| {
+                let mut log = FrameBuilder::new(stream.received());
+                for _ in 0..commits {
+                    let xid = Xid(log.append(&Record::Begin));
+                    log.append(&Record::StreamCommit { xid, last: Progress::none(xid) });
+                }
+                stream.append_commits(&[log.finish()]).unwrap();
+                node.activity.lock().base_backup =
+                    is_copying.then_some(CopyProgress { copied_bytes: 0, total_bytes: 1 });
+                [node.has_room_for_commits(), node.has_room_for_chunks()]
+            };
+            assert_eq!(room_after(9000, false), [false; 2]);
+            assert_eq!(room_after(9000, true), [true; 2]);
+            assert_eq!(room_after(1000, false), [true; 2], "the limit counts from where the copy has ended");
+            assert_eq!(room_after(8000, false), [false; 2]);
+            assert_eq!(room_after(5000, true), [false; 2]);
+        });
+    }
+}

@@ -6,14 +6,11 @@ use std::time::Duration;
 use std::{fs, io};
 
 use freshet_net::status::Role;
-use futures::future::join_all;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
-use crate::harness::{
-    Budgets, Chain, LEAST_REPLICA, Node, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
-};
+use crate::harness::{Budgets, Chain, Node, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for};
 
 #[tokio::test]
 async fn followers_whose_role_file_is_damaged_start_and_catch_up() {
@@ -222,33 +219,4 @@ async fn one_base_backup_is_enough_however_much_is_committed_meanwhile() {
 
     replica.catch_up_with(&primary).await;
     assert_eq!(replica.log().matches("copying a base backup").count(), 1, "under a lasting load none would do");
-}
-
-/// What the replica does not take in, the decoder gives up. An eighth of the replica's memory lists about 10,500 of these.
-#[tokio::test]
-async fn one_base_backup_is_enough_beside_many_large_transactions() {
-    let _turn = take_turn().await;
-    let primary = Node::primary(&["--large-transaction", "1kB"]).await;
-    let decoder = Node::decoder(&primary, &["--memory", "64MB"]).await;
-    let client = primary.connect().await;
-    sql(&client, "CREATE TABLE t (id int PRIMARY KEY, pad bytea); CREATE TABLE u (a text)").await;
-    put(&client, 0..1200).await;
-    decoder.catch_up_with(&primary).await;
-
-    let link = Arc::new(SlowCopy::default());
-    let upstream = link.clone().to(decoder.peer_address.clone()).await;
-    let mut replica = Node::new(Role::Replica, &[&["--upstream", &upstream], LEAST_REPLICA].concat());
-    replica.start();
-    replica.wait_until("is copying", |_| link.has_begun.load(SeqCst)).await;
-    let jobs = "BEGIN; INSERT INTO u VALUES (repeat('x', 1500)); COMMIT;".repeat(125);
-    for written in (2000..=12_000).step_by(2000) {
-        join_all((0..16).map(async |_| sql(&primary.connect().await, &jobs).await)).await;
-        replica.wait_until("has taken in the jobs", |status| status.totals.chunks >= written).await;
-    }
-    link.may_end.store(true, SeqCst);
-
-    replica.catch_up_with(&primary).await;
-    assert_eq!(replica.log().matches("copying a base backup").count(), 1, "under a lasting load none would do");
-    assert_eq!(sql(&replica.connect().await, "SELECT count(*) FROM u").await, ["12000"]);
-    replica.watch_memory().await;
 }
