@@ -121,6 +121,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [55](55-thousands-of-jobs.md) The primary under thousands of jobs
 - [56](56-what-sessions-hold.md) What sessions hold
 - [74](74-wide-rows.md) Waiting for wide rows, and not waiting behind reports
+- [215](215-peaks.md) Peak memory at a size, and at four times that
 
 ## Regions
 
