@@ -9,9 +9,9 @@
 - **Mended so far:** A subquery in a select list is moved above the conditions, limits and joins that do not use it (`query/src/bind/postpone.rs`). One that
   stands alone there fails only when a row reads it. A query that fails all the same gets [a second plan](bug-column-of-a-view-fails-for-a-row-that-is-dropped.md),
   in which a failure is a value. That reaches into `WITH` queries, unions, fenced views and outer joins.
-- **What is left:** There is no second plan once rows have been sent, which happens when about a thousand rows or a megabyte are ready. And that plan too
+- **What is left:** There is no second plan once rows have been sent, which happens when about a thousand rows or a megabyte are ready, or as many as a cursor is first asked for. And that plan too
   fails at once in a join's key (`WHERE other.id = note::int`), a key of a sort, a group or a window, the subquery of an `EXISTS` or `IN` in `WHERE`, and a
-  value that a further subquery uses. So does the condition of a subquery with a `LIMIT` in a fenced view. A write's query holds no rows back.
+  value that a further subquery uses. So does the condition of a subquery with a `LIMIT` in a fenced view. A write's query holds no rows back. A query that [acts](bug-second-plan-acts-twice.md) has no second plan.
 - **What a fix needs:** To carry failures in the first plan would compute every expression twice, and hide it from the planner. A key that has failed
   must match every row, and the one way that we found to say so makes the join try each pair.
 - **Test:** `a_subquery_is_not_computed_for_rows_that_a_later_step_removes` and `a_subquery_is_not_computed_for_rows_that_an_outer_join_or_the_reader_of_a_with_query_removes`

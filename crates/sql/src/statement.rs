@@ -90,6 +90,8 @@ pub struct Context {
     pub in_transaction: bool,
     /// Nor must it if its session has cursors that outlast their transactions.
     pub has_cursors: bool,
+    /// How many rows the client has asked for at first. It may never ask for the rest.
+    pub first_rows: usize,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
     pub max_staleness: Option<Duration>,

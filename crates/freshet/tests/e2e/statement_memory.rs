@@ -3,7 +3,8 @@
 use futures::future::join_all;
 
 use crate::harness::{
-    Budgets, LEAST_REPLICA, Node, Pair, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn,
+    Budgets, LEAST_REPLICA, Node, Pair, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
+    take_turn,
 };
 
 const TOO_LARGE: &[&str] = &["53200", "54", "0A000"];
@@ -73,6 +74,26 @@ async fn a_long_first_value_of_a_large_window_fits() {
     let running = total("first_value(s) OVER (ORDER BY id)");
     let (watch, client) = (pair.replica.watch_memory().await, pair.replica.connect().await);
     assert_eq!(watch.during(sql(&client, &running)).await, ["400010000"]);
+}
+
+#[tokio::test]
+async fn long_rows_that_follow_the_first_rows_of_an_answer_fit() {
+    let _turn = take_turn().await;
+    // On one processor the rows are read in order.
+    let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;
+    let short = "CREATE TABLE t (id int PRIMARY KEY, kind int, s text); CREATE TABLE kinds (kind int PRIMARY KEY);
+        INSERT INTO kinds VALUES (1); INSERT INTO t SELECT g, 1, 'y' FROM generate_series(1, 10000) g";
+    pair.write(short).await;
+    pair.write("INSERT INTO t SELECT g, 1, repeat('x', 100000) FROM generate_series(10001, 11500) g").await;
+    let (watch, client) = (pair.replica.watch_memory().await, pair.replica.connect().await);
+    let last_row = |query| format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 11499 IN c; FETCH ALL FROM c; COMMIT");
+    let filtered = last_row("SELECT s FROM (SELECT s FROM t WHERE s <> '') AS filled");
+    assert_eq!(watch.during(sql(&client, &filtered)).await.len(), 1);
+    expect_failure("joins-gather-long-rows-that-follow-short-ones", Shows::Always, async {
+        let joined = last_row("SELECT s FROM t JOIN kinds USING (kind)");
+        assert_eq!(watch.during(sql(&client, &joined)).await.len(), 1);
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@
 //! are used twice, so the caller must have [shared](super::shared) them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType};
@@ -16,9 +16,9 @@ use datafusion::logical_expr::{
 };
 use freshet_types::{SqlError, SqlResult, Type};
 
-use super::guards::{Guards, fails_by_outer_row};
+use super::guards::{Guards, can_fail, fails_by_outer_row, rows_can_fail};
 use super::relation::{build, filtered};
-use super::shared::{ROWS_MAX, as_mark, is_volatile, mark};
+use super::shared::{ROWS_MAX, as_mark, count_nodes, is_volatile, mark};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::error::Explained;
@@ -26,6 +26,9 @@ use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::same::same;
 
 const KEY: &str = "outer value";
+
+/// Outer rows from so many tables are copied whole, since their joins may leave few.
+const WHOLE_TABLES_MAX: usize = 16;
 
 struct Domain {
     /// The outer columns.
@@ -97,7 +100,9 @@ impl Binder<'_> {
             return Ok((inner, vec![lit(true)]));
         }
         refuse(is_volatile(&inner), "random() in a correlated subquery")?;
-        let asking = filtered(outer.clone(), Vec::from_iter((!guards.is_empty()).then(|| guards.around(lit(true)))))?;
+        let read = held.iter().chain(guards.exprs()).flat_map(Expr::column_refs).cloned().collect();
+        let outer = source_of(read, outer, guards.is_empty() && !rows_can_fail(&inner))?;
+        let asking = filtered(outer, Vec::from_iter((!guards.is_empty()).then(|| guards.around(lit(true)))))?;
         let values = held.iter().zip(&ids).map(|(value, id)| value.clone().alias(&id.name));
         let mut values = build(asking, |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
         // DataFusion would move the subquery's conditions down to all the outer rows. It moves none past a limit.
@@ -247,6 +252,34 @@ impl Binder<'_> {
         };
         on.extend(domain.localize_all(join.filter.as_slice(), &keys)?);
         Ok(Keyed { plan: build(left.plan, |plan| plan.join_on(right, join.join_type, on))?, keys })
+    }
+}
+
+/// Rows that have the same values of `ids` as `rows`, or more if `may_widen`. A chain of subqueries would double at each step,
+/// if each had a copy of those before it. So large plans lose the last joins, where those add no such column.
+fn source_of(mut ids: BTreeSet<Column>, rows: &LogicalPlan, may_widen: bool) -> SqlResult<LogicalPlan> {
+    if ids.is_empty() || count_nodes(rows, |node| node.inputs().is_empty()) <= WHOLE_TABLES_MAX {
+        return Ok(rows.clone());
+    }
+    match rows {
+        LogicalPlan::Join(Join { left, join_type, .. })
+            if (*join_type == JoinType::Left || may_widen && *join_type == JoinType::Inner)
+                && ids.iter().all(|id| left.schema().has_column(id)) =>
+        {
+            source_of(ids, left, may_widen)
+        }
+        LogicalPlan::Filter(filter) => {
+            ids.extend(filter.predicate.column_refs().into_iter().cloned());
+            filtered(source_of(ids, &filter.input, false)?, vec![filter.predicate.clone()])
+        }
+        LogicalPlan::Projection(projection) => {
+            let columns = projection.schema.columns().into_iter().zip(&projection.expr);
+            let kept = Vec::from_iter(columns.filter(|(id, _)| ids.contains(id)).map(|(_, value)| value.clone()));
+            let read = kept.iter().flat_map(Expr::column_refs).cloned().collect();
+            let rows = source_of(read, &projection.input, may_widen && !kept.iter().any(can_fail))?;
+            build(rows, |plan| plan.project(kept))
+        }
+        _ => Ok(rows.clone()),
     }
 }
 

@@ -27,7 +27,7 @@ use super::domain::is_key;
 use super::growth::bound_growth;
 use super::guards::{Guards, can_fail, first_known};
 use super::refuse;
-use super::shared::{as_mark, count_nodes, is_volatile};
+use super::shared::{as_mark, count_nodes};
 use crate::error::Explained;
 use crate::functions::attempt::{attempt, no_failure, raised};
 use crate::functions::pinned::opaque;
@@ -36,17 +36,27 @@ use crate::functions::pinned::opaque;
 const FAILURE: &str = " failure";
 const DOUBT: &str = " doubt";
 
-/// For a whole query. It is refused if it would fail just as before.
+/// For a whole query. It is refused if it would fail just as before, or do anything twice.
 pub fn carry_failures(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+    refuse(has_effects(&plan), "a second run of this query")?;
     let mut carrier = Carrier::default();
     let plan = carrier.whole_query(plan).explained()?;
     refuse(!carrier.has_attempts, "a second plan of this query")?;
     bound_growth(plan).explained()
 }
 
-/// Whether its first few rows may come before a failure that the second plan would pass by. What is volatile may be a sleep.
+/// Whether its first few rows may come before a failure that the second plan would pass by.
 pub fn may_fail_late(plan: &LogicalPlan) -> bool {
-    count_nodes(plan, |node| matches!(node, LogicalPlan::Union(_) | LogicalPlan::Join(_))) > 0 && !is_volatile(plan)
+    count_nodes(plan, |node| matches!(node, LogicalPlan::Union(_) | LogicalPlan::Join(_))) > 0
+}
+
+/// Whether a second run of it would find what the first has done.
+fn has_effects(plan: &LogicalPlan) -> bool {
+    let acts = |expr: &Expr| {
+        Ok(matches!(expr, Expr::ScalarFunction(call)
+            if matches!(call.name(), "pg_cancel_backend" | "pg_terminate_backend" | "set_config")))
+    };
+    count_nodes(plan, |node| node.expressions().iter().any(|expr| matches!(expr.exists(acts), Ok(true)))) > 0
 }
 
 #[derive(Default)]

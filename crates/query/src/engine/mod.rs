@@ -19,6 +19,7 @@ mod copied_values;
 mod deferring;
 mod estimate;
 mod few_groups;
+mod gathering;
 mod join_sides;
 mod last_projection;
 mod optimizer;
@@ -70,6 +71,7 @@ use self::cancellation::Cancellation;
 use self::deferring::defer_failures;
 use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
+use self::gathering::gather_by_weight;
 use self::last_projection::slice_last_projection;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
@@ -93,6 +95,7 @@ use crate::scan::table::PARTITION_BYTES_MIN;
 const BATCHES_AHEAD_MAX: usize = 1;
 
 /// So much of an answer is held back until there is more, or no more, if the query may need its second plan.
+/// But never more than its client is waiting for: the rows after those may fail, or never come.
 const HELD_ROWS_MAX: usize = 1024;
 const HELD_BYTES_MAX: usize = 1 << 20;
 
@@ -143,6 +146,7 @@ struct Query {
     read_ahead: Arc<Mutex<Option<ReadAhead>>>,
     out: mpsc::Sender<SqlResult<Option<Output>>>,
     has_given_rows: AtomicBool,
+    first_rows: usize,
 }
 
 struct Output {
@@ -238,7 +242,7 @@ impl Engine {
         MemoryConsumer::new(name).register(&self.shared.template.runtime_env().memory_pool)
     }
 
-    pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>) -> Batches {
+    pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, first_rows: usize) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (shared, cancellation) = (self.shared.clone(), Cancellation::default());
         let (read_ahead, out) = (Arc::default(), sender.clone());
@@ -250,6 +254,7 @@ impl Engine {
             read_ahead,
             out,
             has_given_rows: false.into(),
+            first_rows,
         });
         let task = self.planners.spawn(async move {
             // The query has given up its snapshot by the time that its client hears of the end.
@@ -425,6 +430,7 @@ impl Query {
             .and_then(sequence_subqueries)
             .and_then(charge_windows)
             .and_then(expect_few_groups)
+            .and_then(gather_by_weight)
             .and_then(yield_after_joins)
             .and_then(share_sorts_memory)
             .and_then(|plan| if self.row_reservation.is_for_a_write() { Ok(plan) } else { slice_last_projection(plan) })
@@ -432,7 +438,7 @@ impl Query {
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?.fuse();
         let Some(mut first) = stream.try_next().await.explained()? else { return Ok((None, stream)) };
         let is_small = |rows: &RecordBatch| {
-            rows.num_rows() < HELD_ROWS_MAX
+            rows.num_rows() < HELD_ROWS_MAX.min(self.first_rows)
                 && rows.get_array_memory_size() < HELD_BYTES_MAX
                 && self.row_reservation.claim().is_none()
         };

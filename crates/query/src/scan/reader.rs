@@ -44,7 +44,7 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 
 /// Operators gather rows into batches of a set number. When that many rows weigh more than this, the
 /// number is too high. No one batch of a scan counts for more than half, so a lone huge row is let by.
-const GATHERED_BYTES_MAX: usize = 4 << 20;
+pub const GATHERED_BYTES_MAX: usize = 4 << 20;
 
 /// How scans ask for their query to be started again with smaller batches.
 #[derive(Default)]

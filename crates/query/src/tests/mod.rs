@@ -146,6 +146,23 @@ async fn wide_rows_come_a_few_at_a_time() {
 }
 
 #[tokio::test]
+async fn wide_rows_come_a_few_at_a_time_after_narrow_ones_have_been_sent() {
+    // With so little memory there is one partition, which meets the narrow rows first.
+    let fixture = Fixture::new(31 * MB);
+    let table = fixture.table("t", &[("id", Type::Int4), ("body", Type::Text)], 1);
+    let body = |id| Value::Text("x".repeat(if id < 10_000 { 1 } else { 1 << 20 }));
+    fixture.insert(&table, (0..10_020).map(|id| vec![Value::Int(id), body(id)]));
+    let sql = "SELECT body FROM t WHERE body <> ''";
+    let (mut rows, mut seen) = (fixture.start(sql, &[]).await.unwrap(), 0);
+    while let Some(batch) = rows.next().await.unwrap() {
+        let wide = (seen + batch.len()).saturating_sub(seen.max(10_000));
+        assert!(wide <= 4, "{wide} wide rows at once");
+        seen += batch.len();
+    }
+    assert_eq!(seen, 10_020);
+}
+
+#[tokio::test]
 async fn sorts_groups_and_joins_larger_than_memory_spill() {
     let fixture = events(16 * MB, 300_000);
     let sorted = fixture.query("SELECT note FROM events ORDER BY note").await;

@@ -127,11 +127,12 @@ impl Session<'_> {
                 let may_outlast_locks = self.last_mark > *mark && outset.as_ref().is_some_and(Outset::locks_rows);
                 if is_new && limit.is_some() && may_outlast_locks {
                     *state = State::Stepping;
-                } else if is_new && limit.is_some() && has_rows {
+                } else if let Some(limit) = limit.filter(|_| is_new && has_rows) {
                     if outset.is_none() || !plan.only_reads() {
                         *mark = self.last_mark;
                     }
-                    let open = Cursor::open(plan.clone(), parameters.clone(), outset.take(), transaction, context);
+                    let open =
+                        Cursor::open(plan.clone(), parameters.clone(), outset.take(), limit, transaction, context);
                     let mut cursor = Box::new(Box::pin(open).await?);
                     if plan.only_reads() {
                         cursor.bytes_if_stopped = STOPPED_BYTES + self.settings.bytes_beyond(None);
@@ -208,6 +209,7 @@ impl Cursor {
         plan: Arc<Plan>,
         parameters: Vec<Value>,
         outset: Option<Outset>,
+        limit: u64,
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
@@ -224,6 +226,7 @@ impl Cursor {
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
         context.has_cursors = true;
+        context.first_rows = usize::try_from(limit).unwrap_or(usize::MAX);
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await

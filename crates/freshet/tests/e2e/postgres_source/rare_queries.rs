@@ -2,7 +2,7 @@
 
 use super::Trio;
 use super::right_or_refused::{Answers, ask, assert_right, assert_right_or_refused};
-use crate::harness::{Shows, expect_failure, sql};
+use crate::harness::{Shows, connect, expect_failure, sql};
 
 async fn answers(schema: &str, queries: &[&str]) -> Vec<Answers> {
     Answers::to_each(&Trio::start(schema).await, queries).await
@@ -518,6 +518,66 @@ async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row_and_nor_is_a_colu
         assert_right_or_refused(&answers)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_cursor_gives_its_first_rows_though_later_ones_fail_or_never_come() {
+    let trio = Trio::start(&format!("{SHARES}; {PARTS}")).await;
+    let mut answers = Vec::new();
+    for query in [
+        "WITH RECURSIVE powers (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM powers JOIN wanted ON id = 1) SELECT n FROM powers",
+        "VALUES (1), (2), (3) UNION ALL SELECT count(*) FROM generate_series(1, 9000000000000)",
+    ] {
+        let declare = format!("DECLARE c CURSOR FOR {query}");
+        answers.push(Answers::to(&trio, &["BEGIN", "SET statement_timeout = '30s'", &declare, "FETCH 3 FROM c"]).await);
+    }
+    assert_right(&answers);
+}
+
+#[tokio::test]
+async fn a_short_answer_can_begin_again_whatever_the_conditions_of_its_joins() {
+    let query = "SELECT 199900 UNION ALL SELECT 0 * sum(part) + 199900
+        FROM parts JOIN wanted ON wanted.id = units + 20 AND wanted.id <> parts.id, generate_series(1, 10000)";
+    assert_right(&answers(&format!("{SHARES}; {PARTS}"), &[query; 5]).await);
+}
+
+#[tokio::test]
+async fn a_query_that_ends_a_session_does_not_run_again_without_it() {
+    let trio = Trio::start(&format!("{SHARES}; {PARTS}")).await;
+    trio.catch_up(&trio.replica).await;
+    let other = connect(&trio.replica.url()).await.unwrap();
+    let query = format!(
+        "WITH ended AS (SELECT pg_terminate_backend(pid) AS is_ended FROM pg_stat_activity WHERE pid = {})
+        SELECT count(is_ended), sum(part) FROM ended, parts JOIN wanted ON wanted.id = units + 20",
+        sql(&other, "SELECT pg_backend_pid()").await[0]
+    );
+    match ask(&trio.replica.url(), &[&query]).await.unwrap() {
+        Ok(rows) => assert_eq!(rows, ["1|1000"]),
+        Err(error) => assert!(error.starts_with("22012"), "{error}"),
+    }
+}
+
+#[tokio::test]
+async fn each_of_many_lateral_joins_or_with_queries_has_a_correlated_subquery() {
+    let laterals = |join: &str| {
+        let joins = String::from_iter((1..=12).map(|n| join.replace('#', &n.to_string())));
+        format!("SELECT * FROM shares a {joins} ORDER BY 1")
+    };
+    let stacked = |count: usize| {
+        let last = "(SELECT max(s.id) FROM shares s WHERE s.units = w.units AND s.id < w.id)";
+        let steps = (1..=count).map(|n| format!(", w{n} AS (SELECT *, {last} AS m{n} FROM w{} w)", n - 1));
+        format!("WITH w0 AS (SELECT * FROM shares) {} SELECT * FROM w{count} ORDER BY 1", String::from_iter(steps))
+    };
+    let queries = [
+        laterals(" LEFT JOIN LATERAL (SELECT id FROM shares WHERE id < a.id + # ORDER BY 1 DESC LIMIT 1) l# ON true"),
+        laterals(", LATERAL (SELECT count(*) FROM shares WHERE units = a.units AND id > #) l#"),
+        stacked(7),
+        laterals(", LATERAL (SELECT count(*) FROM shares WHERE id < a.id + #) l#"),
+        stacked(14),
+    ];
+    let answers = answers(SHARES, &queries.each_ref().map(String::as_str)).await;
+    assert_right(&answers[..3]);
+    expect_failure("long-chains-of-subqueries-are-refused", Shows::Always, async { assert_right(&answers[3..]) }).await;
 }
 
 #[tokio::test]
