@@ -85,7 +85,8 @@ impl QueryEngine for Reports {
         row_reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>> {
         let report = bind::bind(statement, parameters, view, context)?;
-        let batches = Some(self.engine.start(report.plan, row_reservation, context.first_rows));
+        let first_rows = context.first_rows.as_ref().and_then(|rows| rows.get().copied()).unwrap_or(usize::MAX);
+        let batches = Some(self.engine.start(report.plan, row_reservation, first_rows));
         Ok(Box::new(Rows { columns: report.columns, explains: report.explains, batches, unread: None }))
     }
 }

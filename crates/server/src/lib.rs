@@ -179,7 +179,7 @@ impl Server {
             read_only: false,
             in_transaction: false,
             has_cursors: false,
-            first_rows: usize::MAX,
+            first_rows: None,
             after: Lsn::ZERO,
             max_staleness: None,
             search_path: Arc::default(),

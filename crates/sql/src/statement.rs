@@ -1,6 +1,6 @@
 //! What a session hands to a running statement, and what it gets back.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -90,8 +90,8 @@ pub struct Context {
     pub in_transaction: bool,
     /// Nor must it if its session has cursors that outlast their transactions.
     pub has_cursors: bool,
-    /// How many rows the client has asked for at first. It may never ask for the rest.
-    pub first_rows: usize,
+    /// How many rows a cursor has been asked for at first. Its client may never ask for the rest.
+    pub first_rows: Option<Arc<OnceLock<usize>>>,
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
     pub max_staleness: Option<Duration>,

@@ -61,7 +61,7 @@ impl Fixture {
             read_only: true,
             in_transaction: false,
             has_cursors: false,
-            first_rows: usize::MAX,
+            first_rows: None,
             after: Lsn::FIRST,
             max_staleness: None,
             search_path: Arc::default(),

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
@@ -127,12 +127,11 @@ impl Session<'_> {
                 let may_outlast_locks = self.last_mark > *mark && outset.as_ref().is_some_and(Outset::locks_rows);
                 if is_new && limit.is_some() && may_outlast_locks {
                     *state = State::Stepping;
-                } else if let Some(limit) = limit.filter(|_| is_new && has_rows) {
+                } else if is_new && limit.is_some() && has_rows {
                     if outset.is_none() || !plan.only_reads() {
                         *mark = self.last_mark;
                     }
-                    let open =
-                        Cursor::open(plan.clone(), parameters.clone(), outset.take(), limit, transaction, context);
+                    let open = Cursor::open(plan.clone(), parameters.clone(), outset.take(), transaction, context);
                     let mut cursor = Box::new(Box::pin(open).await?);
                     if plan.only_reads() {
                         cursor.bytes_if_stopped = STOPPED_BYTES + self.settings.bytes_beyond(None);
@@ -194,6 +193,8 @@ pub struct Cursor {
     rows: VecDeque<Vec<Value>>,
     rests_on: Lsn,
     source: Source,
+    /// Its query has it too, and begins only once it is known.
+    first_rows: Arc<OnceLock<usize>>,
     /// The most that it has been taken to hold.
     bytes_if_stopped: usize,
     tally: Tally,
@@ -209,7 +210,6 @@ impl Cursor {
         plan: Arc<Plan>,
         parameters: Vec<Value>,
         outset: Option<Outset>,
-        limit: u64,
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
@@ -226,13 +226,14 @@ impl Cursor {
         // Each Execute has a deadline of its own, which the session keeps.
         context.interrupt.set_deadline(None);
         context.has_cursors = true;
-        context.first_rows = usize::try_from(limit).unwrap_or(usize::MAX);
+        let first_rows = Arc::new(OnceLock::new());
+        context.first_rows = Some(first_rows.clone());
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await
         });
         let (source, rests_on) = (Source::Running { query, batches }, transaction.rests_on());
-        Ok(Cursor { rows: VecDeque::new(), rests_on, source, bytes_if_stopped: 0, tally: Tally::default() })
+        Ok(Cursor { rows: VecDeque::new(), rests_on, source, first_rows, bytes_if_stopped: 0, tally: Tally::default() })
     }
 
     fn count_at_least(&mut self, bytes: usize, memory: &Memory) -> SqlResult<()> {
@@ -253,6 +254,7 @@ impl Cursor {
     async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink, memory: &Memory) -> SqlResult<Option<Tag>> {
         let mut sent = 0;
         while sent < limit {
+            self.first_rows.get_or_init(|| usize::try_from(limit).unwrap_or(usize::MAX));
             let count = self.rows.len().min(usize::try_from(limit - sent).unwrap_or(usize::MAX));
             match &mut self.source {
                 _ if count > 0 => sink.rows(&self.rows.drain(..count).collect::<Vec<_>>(), self.rests_on).await?,
@@ -312,7 +314,7 @@ impl Held<'_> {
 
     pub fn into_cursor(self, tag: Tag, rests_on: Lsn) -> Cursor {
         let Held { rows, tally, .. } = self;
-        Cursor { rows, rests_on, source: Source::Ended(tag), bytes_if_stopped: 0, tally }
+        Cursor { rows, rests_on, source: Source::Ended(tag), first_rows: Arc::default(), bytes_if_stopped: 0, tally }
     }
 }
 

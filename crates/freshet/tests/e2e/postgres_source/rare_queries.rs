@@ -531,6 +531,10 @@ async fn a_cursor_gives_its_first_rows_though_later_ones_fail_or_never_come() {
         let declare = format!("DECLARE c CURSOR FOR {query}");
         answers.push(Answers::to(&trio, &["BEGIN", "SET statement_timeout = '30s'", &declare, "FETCH 3 FROM c"]).await);
     }
+    // What it is asked for can still begin again.
+    let declare = "DECLARE c CURSOR FOR SELECT 1000 UNION ALL
+        SELECT sum(part) / 10000 FROM parts JOIN wanted ON wanted.id = units + 20, generate_series(1, 10000)";
+    answers.push(Answers::to(&trio, &["BEGIN", declare, "FETCH 3 FROM c"]).await);
     assert_right(&answers);
 }
 
