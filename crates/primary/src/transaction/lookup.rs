@@ -148,6 +148,8 @@ impl<'a> RowLookup<'a> {
             }
             self.read_head(state, head, xid, applied, viewed_below);
         }
+        // If the term has ended meanwhile, replay may have rolled back our own versions.
+        self.node.check_running()?;
         Ok(states)
     }
 
@@ -212,5 +214,24 @@ impl<'a> RowLookup<'a> {
                 self.node.large.get(holder).map(|holder| Blocker::Version { holder, op: version.op, applied });
             state.hold = Hold::Blocked(blocker.unwrap_or(Blocker::Ended));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_env::Env;
+
+    use super::*;
+    use crate::{Primary, PrimaryOptions};
+
+    #[tokio::test]
+    async fn a_lookup_tells_nothing_of_a_store_that_has_passed_to_replay_meanwhile() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = PrimaryOptions { init: true, ..PrimaryOptions::new(directory.path()) };
+        let primary = Primary::start(&Env::system(), options).await.unwrap();
+        let lookup = RowLookup { node: &primary.node, locker: primary.node.new_locker(), table: TableId(7) };
+        let keys = [&b"key"[..]].into_iter().inspect(|_| primary.node.halt());
+        assert!(matches!(lookup.rows(None, keys, None, None), Err(Fault::Stopping)));
+        primary.stop().await;
     }
 }
