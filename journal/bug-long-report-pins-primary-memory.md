@@ -7,9 +7,8 @@
 - **Cause:** As [on a replica](bug-long-report-pins-replica-memory.md), an entry stays until the oldest reader has passed its commit.
 - **Fix:** A primary retires such entries as a replica does, once they pass 1/32 of its store's memory. That gives them a later commit, which is right only
   beside a snapshot. So a statement that follows a row to a new key (`transaction/moves.rs`) now holds a snapshot of how far it has followed it, and tells
-  whether a delete at the new key came before the row's arrival by the order of that key's versions, and not by their commits.
+  whether a delete at the new key came before the row's arrival by its position, and not by its commit.
 - **Test:** `an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transaction` in `crates/freshet/tests/e2e/statement_memory.rs`, which failed without the fix.
-  `crates/primary/tests/primary/old_statements.rs` has three stories of rows that are followed after their movers have been retired.
+  `crates/primary/tests/primary/old_statements.rs` has stories of rows that are followed after their movers have been retired.
 - **Peak:** 127 MiB after 1,280 of those transactions, and 138 after 5,120, of 256 MB (244 MiB).
-- **Cost:** A statement under READ COMMITTED can get `40001` where the store no longer knows the answer: a large transaction has given one of its rows another key, a
-  later one has deleted or moved that row, and while the statement was still running the first has been retired early and its version collected.
+- **Cost:** What an early retired transaction has replaced is collected only by a vacuum. At first a statement under READ COMMITTED [could get `40001`](bug-followed-row-fails-under-read-committed.md), which is mended.

@@ -20,7 +20,7 @@ use crate::PrimaryOptions;
 use crate::footprints::Stamps;
 use crate::permits::BatchPermits;
 
-/// No batch grows further than one change past this, so each fits in a run.
+/// No batch grows further than one change past this, or the two of a row that gets another key, so each fits in a run.
 pub const BATCH_BYTES_MAX: usize = 2 << 20;
 /// What a change or a lock costs beyond its own bytes: an entry in the overlay and one in an index.
 pub const ROW_OVERHEAD_BYTES: usize = 256;

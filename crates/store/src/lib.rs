@@ -55,7 +55,7 @@ mod zones;
 pub use engine::EngineKind;
 pub use horizon_pin::HorizonPin;
 pub use maintenance::StoreStatus;
-pub use newest::{Commit, Head, Newest, Version};
+pub use newest::{Head, Newest, Version};
 pub use segments::fits_in_segment;
 pub use snapshot::Snapshot;
 pub use store::{Handover, Store, StoreOptions};

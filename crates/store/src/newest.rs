@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_types::{Fault, Lsn, Op, TableId, Xid};
 
 use crate::engine::Access;
-use crate::layout::{self, Origin, Stored, Target};
+use crate::layout::{self, Stored, Target};
 use crate::shared::{Shared, VersionCursor};
 use crate::transactions::VersionStatus;
 
@@ -23,23 +23,14 @@ pub struct Version {
     pub row: Vec<u8>,
 }
 
-/// The commit that a version is of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Commit {
-    pub at: Lsn,
-    /// If not, it may have been earlier than `at`, but no snapshot that is held lies in between.
-    pub is_exact: bool,
-    /// Of a large transaction.
-    pub xid: Option<Xid>,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     /// The newest uncut version of an open transaction, which therefore holds the row. It is an
     /// [`Op::Lock`] only if that transaction has no uncut write beneath.
     pub open: Option<(Xid, Version)>,
     /// The newest committed version that is no [`Op::Lock`], and its commit, even if that is not yet
-    /// published. It may not be [exact](Commit::is_exact).
+    /// published. For a large transaction, the LSN may be later than the commit, but no snapshot that is held
+    /// lies in between.
     pub committed: Option<(Lsn, Version)>,
 }
 
@@ -86,15 +77,15 @@ impl Newest {
         Ok(head)
     }
 
-    /// Goes back through the versions of `key` that were committed by `through`, which is a snapshot, for as long as `is_news` holds of
-    /// their commits and positions, and returns the oldest delete, with its commit. For a caller that holds no
+    /// Goes back through the versions of `key` that were committed by the snapshot `through`, for as long as `is_news` holds of
+    /// their commits and positions, and returns the oldest delete. For a caller that holds no
     /// older snapshot, one that is shadowed may have been collected.
     pub fn first_delete(
         &self,
         key: &[u8],
         through: Lsn,
-        mut is_news: impl FnMut(Commit, Lsn) -> bool,
-    ) -> Result<Option<(Commit, Version)>, Fault> {
+        is_news: impl Fn(Lsn, Lsn) -> bool,
+    ) -> Result<Option<Version>, Fault> {
         let (target, mut first) = (Target::new(self.table, key, Lsn::MAX), None);
         let VersionCursor { statuses, cursor } = &mut self.shared.read(Access::Row);
         cursor.seek(target.bytes());
@@ -103,18 +94,13 @@ impl Newest {
             if stored.prefix != target.prefix() {
                 break;
             }
-            if let status @ (VersionStatus::Committed(at) | VersionStatus::Retired(at)) = statuses.of(&stored)
-                && at <= through
-            {
-                let xid = if let Origin::Staged(xid) = stored.origin { Some(xid) } else { None };
-                let commit = Commit { at, is_exact: status == VersionStatus::Committed(at), xid };
-                let Stored { op, position, row, .. } = stored;
-                if !is_news(commit, position) {
-                    break;
+            match statuses.of(&stored) {
+                VersionStatus::Committed(at) | VersionStatus::Retired(at) if at > through => {}
+                VersionStatus::Committed(at) | VersionStatus::Retired(at) if !is_news(at, stored.position) => break,
+                VersionStatus::Committed(_) | VersionStatus::Retired(_) if stored.op == Op::Delete => {
+                    first = Some(Version { op: stored.op, position: stored.position, row: stored.row.to_vec() });
                 }
-                if op == Op::Delete {
-                    first = Some((commit, Version { op, position, row: row.to_vec() }));
-                }
+                _ => {}
             }
             cursor.step();
         }

@@ -4,6 +4,8 @@
 //! [`Op::Lock`], at a savepoint or when there are too many; the usual lock that is followed by a
 //! write never does. So undoing changes is all that it takes to free exactly the right locks, in
 //! memory and in the store alike.
+//!
+//! A batch never ends between the delete and the insert that give a row another key, however long that key is waited for.
 
 use std::sync::Arc;
 
@@ -42,6 +44,8 @@ pub struct Changes {
     open_count: usize,
     /// It has deleted a row, or given one another key.
     removes: bool,
+    /// The last change took a row from its key, and the next is to put it at another.
+    is_moving_row: bool,
     /// What the node's budget has this transaction down for.
     counted_bytes: usize,
     /// The node's budget has asked for the open batch to go.
@@ -64,6 +68,7 @@ impl Changes {
             open_bytes: 0,
             open_count: 0,
             removes: false,
+            is_moving_row: false,
             counted_bytes: 0,
             over_budget: false,
             work: 0,
@@ -111,6 +116,7 @@ impl Changes {
         self.open_bytes += encoded.len();
         self.open_count += 1;
         self.removes |= op == Op::Delete;
+        self.is_moving_row = op == Op::Delete && !row.is_empty();
         self.work += ROW_WORK + encoded.len();
     }
 
@@ -131,6 +137,9 @@ impl Changes {
 
     /// Sends a full batch on its way, and returns once every throttle allows more work.
     pub async fn make_room(&mut self) -> Result<(), Fault> {
+        if self.is_moving_row {
+            return Ok(());
+        }
         if self.bare_locks.is_empty() {
             // The room that a batch's locks took is not counted once they are written.
             self.bare_locks.shrink_to(BARE_LOCKS_KEPT);
@@ -196,7 +205,7 @@ impl Changes {
             (self.open_bytes, self.open_count) = (kept_bytes, writes.open.read().count());
             freed
         };
-        self.checksum = savepoint.checksum;
+        (self.checksum, self.is_moving_row) = (savepoint.checksum, false);
         for row in freed.into_iter().chain(self.take_bare_locks()) {
             self.node.overlay.release(&row, self.locker.id);
         }

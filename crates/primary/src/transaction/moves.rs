@@ -6,11 +6,11 @@
 //! only if a row may have left this key since it was seen.
 //!
 //! The store may have forgotten just when a large transaction committed. So a commit is compared only with a snapshot that is
-//! held, and the versions of one key with each other by their positions.
+//! held, and the versions of one key with each other by their positions. A row's delete and its insert at the new key are
+//! [logged together](super::changes), so whatever made way for it there lies before that delete.
 
-use freshet_store::{Commit, Version};
 use freshet_types::database::View;
-use freshet_types::{Lsn, Op, SqlResult, TableId};
+use freshet_types::{Op, SqlResult, TableId};
 
 use super::OpenTransaction;
 use super::rows::{Seen, Target, concurrent_update};
@@ -29,43 +29,22 @@ impl OpenTransaction {
         node.applied.reached(self.rests_on).await?;
         let snapshot = Box::new(node.store.snapshot());
         let through = snapshot.lsn();
-        let delete = self.first_delete(table, target, through)?;
+        let delete =
+            node.store.newest(table).first_delete(&target.key, through, |at, position| seen.is_before(at, position))?;
         (target.row, target.is_put_down, target.followed_through) = (None, false, Some(snapshot));
         match (delete, newest) {
-            (Some((_, delete)), _) if delete.row.is_empty() => return Ok(false),
-            (Some((commit, delete)), _) => {
+            (Some(delete), _) if delete.row.is_empty() => return Ok(false),
+            (Some(delete), _) => {
                 target.first_key.get_or_insert(std::mem::replace(&mut target.key, delete.row));
-                target.seen = Seen::Arrival { commit, position: delete.position };
+                target.seen = Seen::Arrival(delete.position);
             }
             (None, None) => return Ok(false),
             (None, Some(Op::Update)) => target.seen = Seen::AsOf(through),
-            (None, Some(Op::Insert)) if matches!(seen, Seen::Arrival { .. }) => target.seen = Seen::AsOf(through),
+            (None, Some(Op::Insert)) if matches!(seen, Seen::Arrival(_)) => target.seen = Seen::AsOf(through),
             // There was a delete, and it has been collected, since a statement on one key has no view.
             (None, Some(_)) if matches!(seen, Seen::Version(_)) => return Ok(false),
             (None, Some(_)) => return Err(concurrent_update()),
         }
         Ok(true)
-    }
-
-    /// The first at the target's key since it was seen there.
-    fn first_delete(&self, table: TableId, target: &Target, through: Lsn) -> SqlResult<Option<(Commit, Version)>> {
-        let (newest, seen) = (self.changes.node.store.newest(table), target.seen);
-        let Seen::Arrival { commit: mover @ Commit { xid: Some(_), .. }, position: left } = seen else {
-            return Ok(
-                newest.first_delete(&target.key, through, |commit, position| seen.is_before(commit.at, position))?
-            );
-        };
-        // While a large transaction's row is on its way, another may still be freeing the key. Its versions lie below the mover's.
-        let mut has_met_mover = false;
-        let delete = newest.first_delete(&target.key, through, |commit, position| {
-            let is_movers = commit.xid == mover.xid;
-            has_met_mover |= is_movers && position > left;
-            position > left && (is_movers || position >= mover.at || !mover.is_exact && !has_met_mover)
-        })?;
-        match delete {
-            // The mover's version has been collected, so nothing says whether this came before it or after.
-            Some((_, delete)) if !has_met_mover && delete.position < mover.at => Err(concurrent_update()),
-            delete => Ok(delete),
-        }
     }
 }

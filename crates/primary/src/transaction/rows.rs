@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Weak;
 
-use freshet_store::{Commit, Snapshot};
+use freshet_store::Snapshot;
 use freshet_types::database::{KeyedRow, Qualifies};
 use freshet_types::{Lsn, Op, SqlError, SqlResult, SqlState, TableId};
 
@@ -72,10 +72,7 @@ pub enum Seen {
     /// The version at this position.
     Version(Lsn),
     /// Only that it left another key for this one, by the delete at this position.
-    Arrival {
-        commit: Commit,
-        position: Lsn,
-    },
+    Arrival(Lsn),
 }
 
 impl Seen {
@@ -83,9 +80,7 @@ impl Seen {
         match self {
             Seen::Nothing => false,
             Seen::AsOf(seen) => commit > seen,
-            Seen::Version(seen) => position > seen,
-            // Perhaps not before its arrival: only a trace can tell.
-            Seen::Arrival { position: left, .. } => position > left,
+            Seen::Version(seen) | Seen::Arrival(seen) => position > seen,
         }
     }
 }
@@ -212,7 +207,7 @@ impl OpenTransaction {
                 (target.seen, target.row) = (Seen::Version(newest.position), Some(newest.row.to_vec()));
                 false
             }
-            Seen::Arrival { .. } => return Ok(Action::Trace(Some(newest.op))),
+            Seen::Arrival(_) => return Ok(Action::Trace(Some(newest.op))),
             seen => seen.is_before(newest.at, newest.position),
         };
         if changed && self.snapshot.is_some() {
