@@ -9,8 +9,8 @@
   A write that comes by the simple protocol drops its tree once it is bound, however short it is.
 - **Test:** In `crates/freshet/tests/e2e/voters/crowds.rs`, `twelve_hundred_jobs_that_make_their_own_rows_fit_a_primary`, `twelve_hundred_writes_that_wait_do_not_keep_their_trees` and
   `twelve_hundred_jobs_that_each_make_a_wide_row_fit_a_primary`, which all passed the budget without the fix. The older test there, which never did, has lost its marker.
-- **Cost:** That of the INSERTs' permits. A wide row that needs room is computed twice, and can get `53200` as a read of one can.
-- **Not covered:** A write keeps its tree, of some 30 kB, while it waits for its table's lock, if it has a subquery, or if it is an unnamed prepared statement. The check from outside leaves
+- **Cost:** That of the INSERTs' permits. A wide row that has to wait for room is computed twice, and can get `53200` as a read of one can.
+- **Not covered:** A write [keeps its tree](bug-short-statements-wait-with-their-trees.md), of 30 to 600 kB, while it waits for its table's lock, if it has a subquery, or if it is an unnamed prepared statement. The check from outside leaves
   little to spare: its build, at `opt-level = 1`, had 97 MB of the program's own pages, where 84 are set aside, and with a profiler in it the same run reached 268 MB.
 
 Peaks in MiB, of 256 MB (244 MiB):

@@ -10,4 +10,5 @@
   A second attempt whose sort is still refused is made once more, with batches of 16 rows.
 - **Test:** `a_sort_of_longer_text_by_two_keys_spills` and `a_sort_of_pages_of_text_spills` in `crates/freshet/tests/e2e/postgres_source/locales/collations.rs`. Both failed without the fix.
 - **Peak:** 121 MiB for 250,000 such rows, and 128 for a million, on a replica with 160 MB (153 MiB) of which 32 are for queries.
+- **Not covered:** Sorts still compete. Of 24 large ones, twelve at a time under `--query-memory 64MB`, one got `53200`, where six did before.
 - **Cost:** A sort spills at two thirds of the size at which it did. One by long keys may be begun three times.

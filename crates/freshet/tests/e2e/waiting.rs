@@ -168,6 +168,35 @@ async fn inserts_that_wait_with_a_full_batch_are_counted() {
     ended.take().into_iter().for_each(|outcome| assert_right_or_refused(outcome, &[], &["53200"]));
 }
 
+/// Cursors want the same room, and the holder has a report to insert too.
+#[tokio::test]
+async fn inserts_of_a_report_that_wait_for_one_row_are_not_refused() {
+    let _turn = take_turn().await;
+    let tables = "CREATE TABLE t (id int PRIMARY KEY, body text); CREATE TABLE source (id int PRIMARY KEY, body text);
+        INSERT INTO source SELECT g, repeat(md5(g::text), 6) FROM generate_series(0, 19999) g";
+    let (primary, holder) = least_primary(tables).await;
+    let (watch, reader) = (primary.watch_memory().await, primary.connect().await);
+    let insert = |part: u64| {
+        let id = format!("CASE WHEN id = 0 THEN 0 ELSE id + {part} * 20000 END");
+        format!("INSERT INTO t SELECT {id}, body FROM source WHERE id % 4 = 0 ON CONFLICT DO NOTHING")
+    };
+    sql(&holder, "BEGIN; INSERT INTO t VALUES (0, md5('0'))").await;
+    let inserts = Vec::from_iter((1..=40).map(insert));
+    let waiters = join_all(inserts.iter().map(async |insert| sql(&primary.connect().await, insert).await));
+    let holding = async {
+        primary.wait_until("has them all", |status| status.lock_waits == 40).await;
+        sql(&reader, "BEGIN").await;
+        for name in 0..10 {
+            let report = "SELECT id + 1, upper(body) FROM source WHERE length(body) > 1";
+            sql(&reader, &format!("DECLARE c{name} NO SCROLL CURSOR FOR {report}; FETCH 1 FROM c{name}")).await;
+        }
+        sql(&holder, &format!("{}; COMMIT", insert(0))).await;
+    };
+    watch.during(async { tokio::join!(waiters, holding) }).await;
+    let right = "SELECT count(*) FROM t WHERE body = repeat(md5((id % 20000)::text), 6)";
+    assert_eq!(sql(&holder, right).await, [(41 * 4999).to_string()]);
+}
+
 #[tokio::test]
 async fn a_write_that_is_held_up_again_and_again_changes_each_row_once() {
     let table = "CREATE TABLE t (id int PRIMARY KEY, v int, body text);

@@ -9,7 +9,6 @@
 //! Until a query has given its first row it can start again, and does so for several reasons. A hash join
 //! cannot spill, so one that runs out of memory is tried with joins that sort, and sorts that spill. And DataFusion
 //! sizes its batches in rows, so a scan that meets wide rows asks for smaller ones, and so does a sort by long keys.
-//! So, too, does a write's query that finds no room for the batches that it would keep ready.
 //! And what fails on the data may have been computed for a row that is dropped later, so the query gets [a second plan](carry_failures).
 
 mod admission;
@@ -25,7 +24,6 @@ mod last_projection;
 mod optimizer;
 mod orderings;
 mod projections;
-mod read_ahead;
 mod runtimes;
 mod semi_joins;
 mod slow_orders;
@@ -38,7 +36,6 @@ mod unordered;
 mod watched_window;
 mod window_memory;
 
-use std::iter::once;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
@@ -58,9 +55,8 @@ use datafusion::prelude::SessionConfig;
 use freshet_sql::memory::{Claim, RowReservation};
 use freshet_sql::threads::Background;
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
-use futures::stream::{self, Fuse};
+use futures::stream::Fuse;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -75,7 +71,6 @@ use self::gathering::gather_by_weight;
 use self::last_projection::slice_last_projection;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
-use self::read_ahead::{ReadAhead, ReadAheads, bytes_if_last, bytes_if_more};
 use self::runtimes::Runtimes;
 use self::sort_memory::{is_of_a_sort, share_sorts_memory};
 use self::spill_room::SpillRoom;
@@ -101,8 +96,6 @@ const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// For a query that has run out of memory once. Merging spilled runs takes a batch of each.
 const BATCH_ROWS_FRUGAL: usize = 512;
-/// For a query whose larger batches there is no room to [keep ready](read_ahead).
-const BATCH_ROWS_CROWDED: usize = 128;
 /// A sort that cannot spill frugal batches has long keys, and is given this many times fewer rows.
 const LONG_KEYS_DIVISOR: usize = 32;
 
@@ -133,7 +126,6 @@ struct Shared {
     width_max: usize,
     threads: usize,
     admission: Admission,
-    read_aheads: ReadAheads,
     runtimes: Runtimes,
     /// Apart, so that no number of long queries leaves a brief one to share with them.
     brief_runtimes: Runtimes,
@@ -143,7 +135,6 @@ struct Query {
     shared: Arc<Shared>,
     cancellation: Cancellation,
     row_reservation: Arc<RowReservation>,
-    read_ahead: Arc<Mutex<Option<ReadAhead>>>,
     out: mpsc::Sender<SqlResult<Option<Output>>>,
     has_given_rows: AtomicBool,
     first_rows: usize,
@@ -173,8 +164,6 @@ pub struct Batches {
     place: Option<OwnedSemaphorePermit>,
     keeps_place: bool,
     rows_ahead: usize,
-    /// Its last batches outlast the query.
-    _read_ahead: Arc<Mutex<Option<ReadAhead>>>,
     task: AbortHandle,
     cancellation: Cancellation,
 }
@@ -227,7 +216,6 @@ impl Engine {
             spill_room,
             width_max: threads.min((memory_bytes / PARTITION_MEMORY_BYTES) as usize).max(1),
             threads,
-            read_aheads: ReadAheads::new(memory_bytes as usize - pool_bytes),
             admission: Admission::new(memory_bytes as usize),
             runtimes: Runtimes::new(runtimes_max),
             brief_runtimes: Runtimes::new(runtimes_max),
@@ -245,15 +233,13 @@ impl Engine {
     pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, first_rows: usize) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (shared, cancellation) = (self.shared.clone(), Cancellation::default());
-        let (read_ahead, out) = (Arc::default(), sender.clone());
-        let _read_ahead = Arc::clone(&read_ahead);
+        let (out, has_given_rows) = (sender.clone(), false.into());
         let query = Arc::new(Query {
             shared,
             cancellation: cancellation.clone(),
             row_reservation,
-            read_ahead,
             out,
-            has_given_rows: false.into(),
+            has_given_rows,
             first_rows,
         });
         let task = self.planners.spawn(async move {
@@ -262,16 +248,7 @@ impl Engine {
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
         let task = task.abort_handle();
-        Batches {
-            batches,
-            claim: None,
-            place: None,
-            keeps_place: false,
-            rows_ahead: 0,
-            _read_ahead,
-            task,
-            cancellation,
-        }
+        Batches { batches, claim: None, place: None, keeps_place: false, rows_ahead: 0, task, cancellation }
     }
 }
 
@@ -361,7 +338,7 @@ impl Query {
     ) -> SqlResult<Option<Tuning>> {
         let sizing = Arc::new(BatchSizing::default());
         let started = self.first_batch(&plan, tuning, &sizing).await;
-        let (batch, mut stream) = match (started, sizing.settle()) {
+        let (mut batch, mut stream) = match (started, sizing.settle()) {
             // One partition may have given a batch while another was failing with its request.
             (_, Some(batch_rows)) => return Ok(Some(Tuning { batch_rows, ..tuning })),
             (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
@@ -374,39 +351,16 @@ impl Query {
             }
             (started, _) => started?,
         };
-        let Some(first) = batch else { return Ok(None) };
-        let with_claim = |rows| (rows, self.row_reservation.claim());
-        let (first, mut second) = (with_claim(first), None);
-        if self.row_reservation.is_for_a_write() {
-            let (all, memory) = (&self.shared.read_aheads, self.row_reservation.memory());
-            let mut bytes = bytes_if_more(&first.0, tuning.batch_rows);
-            let mut room = all.try_take(bytes, memory);
-            // Nobody waits with a claim for wide rows, and that counts them.
-            if room.is_none() && first.1.is_none() {
-                second = stream.try_next().await.explained()?.map(with_claim);
-                if second.is_none() {
-                    bytes = bytes_if_last(&first.0);
-                } else if bytes_if_more(&first.0, BATCH_ROWS_CROWDED) < bytes / 2 {
-                    return Ok(Some(Tuning { batch_rows: BATCH_ROWS_CROWDED, ..tuning }));
-                }
-                if second.as_ref().is_none_or(|(_, claim)| claim.is_none()) {
-                    room = Some(all.take(bytes, memory).await?);
-                }
-            }
-            *self.read_ahead.lock() = room;
-        }
-        self.has_given_rows.store(true, Relaxed);
+        self.has_given_rows.store(batch.is_some(), Relaxed);
         // One batch is being read, one waits to be sent, and each partition gathers one.
         let (mut place, rows_ahead) = (Some(place), (BATCHES_AHEAD_MAX + 2 + tuning.width) * tuning.batch_rows);
-        let (mut all, mut last_bytes) =
-            (stream::iter(once(first).chain(second).map(Ok)).chain(stream.map_ok(with_claim)), 0);
-        while let Some((batch, claim)) = all.try_next().await.explained()? {
-            last_bytes = last_bytes.max(bytes_if_last(&batch));
-            if self.out.send(Ok(Some(Output { batch, claim, place: place.take(), rows_ahead }))).await.is_err() {
+        while let Some(rows) = batch {
+            let output = Output { batch: rows, claim: self.row_reservation.claim(), place: place.take(), rows_ahead };
+            if self.out.send(Ok(Some(output))).await.is_err() {
                 break;
             }
+            batch = stream.try_next().await.explained()?;
         }
-        self.read_ahead.lock().iter_mut().for_each(|room| room.shrink_to(last_bytes));
         Ok(None)
     }
 

@@ -15,6 +15,9 @@ use super::rows::{Call, Outcome, RowWriter};
 use super::transaction::Block;
 use crate::client::{Client, attend};
 
+/// A text's later trees are made again in their turn, since an earlier statement may wait, and the shortest has tens of kB.
+const TREES_KEPT_MAX: usize = 2;
+
 enum Step<'t> {
     Templated(Templated<'t>),
     Parsed(Command),
@@ -26,12 +29,20 @@ impl Session<'_> {
         self.portals.remove(&Name::default());
         let claim = self.room_to_parse(text).await?;
         if text.len() <= PARSED_ONCE_BYTES_MAX {
-            let step = |statement| match Templated::recognize(statement, &self.context) {
-                Some(templated) => Ok(Step::Templated(templated)),
-                None => syntax::parse(statement).map(Step::Parsed),
-            };
-            let steps = syntax::statements(text).map(|statement| step(statement?)).collect::<SqlResult<Vec<_>>>()?;
-            return self.run_all(text, steps.len(), steps.into_iter().map(Ok), claim).await;
+            let (mut steps, mut trees) = (Vec::new(), 0);
+            for statement in syntax::statements(text) {
+                let statement = statement?;
+                let step = match Templated::recognize(statement, &self.context) {
+                    Some(templated) => Step::Templated(templated),
+                    None => Step::Parsed(syntax::parse(statement)?),
+                };
+                let is_tree = matches!(step, Step::Parsed(_));
+                trees += usize::from(is_tree);
+                steps.push((statement, (!is_tree || trees <= TREES_KEPT_MAX).then_some(step)));
+            }
+            let in_turn =
+                |(statement, step): (_, Option<_>)| step.map_or_else(|| syntax::parse(statement).map(Step::Parsed), Ok);
+            return self.run_all(text, steps.len(), steps.into_iter().map(in_turn), claim).await;
         }
         let mut commands = syntax::commands(text);
         let first = commands.next();

@@ -54,10 +54,6 @@ impl RowReservation {
         Ok((claim, reader))
     }
 
-    pub fn memory(&self) -> &Memory {
-        &self.memory
-    }
-
     /// Before the statement has sent any rows.
     pub fn is_for_a_write(&self) -> bool {
         self.may_park.load(Relaxed)

@@ -1,6 +1,7 @@
-//! A statement's rows on their way to a client, who may be slow, or to a cursor, which may stay open for days.
+//! A statement's rows on their way to a client, who may be slow, to a cursor, which may stay open for days, or to an INSERT,
+//! which may wait for a lock.
 //!
-//! Invariant: a statement waits for either without bound only while it is counted, at an estimate of what it has read ahead.
+//! Invariant: a statement waits for any of them without bound only while it is counted, at an estimate of what it has read ahead.
 //! One that finds no room goes on instead, and what a client does not take at once goes to a file. That lasts until room
 //! turns up, or the statement holds nothing: a report or a write at its end, and a plain scan after each batch. Only if the
 //! files are full too does it fail.

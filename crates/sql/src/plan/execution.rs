@@ -243,14 +243,26 @@ impl<'a> Execution<'a> {
         self.context.query_engine.run(query, &parameters, view, self.context, self.reservation())
     }
 
+    pub fn new_answer(&mut self, can_rest: bool) -> Answer {
+        Answer::new(self.context.memory.clone(), self.reservation(), can_rest)
+    }
+
     /// Waits until there is memory to read a row of `row_bytes`. A wait costs the permit.
     pub async fn room_for_row(&mut self, row_bytes: usize) -> SqlResult<Arc<RowRoom>> {
-        let mut room = Box::pin(RowRoom::new(self.reservation(), row_bytes));
-        if let Poll::Ready(room) = poll_fn(|cx| Poll::Ready(room.as_mut().poll(cx))).await {
-            return room;
+        if let Some(room) = self.room_if_free(row_bytes).await? {
+            return Ok(room);
         }
         self.return_permit()?;
-        room.await
+        Box::pin(RowRoom::new(self.reservation(), row_bytes)).await
+    }
+
+    /// The same, for a statement that has the row in hand, and so must not wait.
+    pub async fn room_if_free(&mut self, row_bytes: usize) -> SqlResult<Option<Arc<RowRoom>>> {
+        let mut room = Box::pin(RowRoom::new(self.reservation(), row_bytes));
+        match poll_fn(|cx| Poll::Ready(room.as_mut().poll(cx))).await {
+            Poll::Ready(room) => room.map(Some),
+            Poll::Pending => Ok(None),
+        }
     }
 
     /// Lets the writer leave `room` while it waits for a lock. The caller must then be holding no wide row.
@@ -290,7 +302,7 @@ impl<'a> Execution<'a> {
     ) -> SqlResult<()> {
         if self.answer.is_none() && (report.is_some() || !is_slight(rows)) {
             let can_rest = report.is_none() && !self.writes_rows;
-            self.answer = Some(Box::new(Answer::new(self.context.memory.clone(), self.reservation(), can_rest)));
+            self.answer = Some(Box::new(self.new_answer(can_rest)));
         }
         self.reservation.iter().for_each(|reservation| reservation.allow_parking(true));
         match &mut self.answer {

@@ -1,21 +1,23 @@
 //! Builds new rows and inserts them in batches, for INSERT, COPY and a table that is rewritten.
 //!
 //! A batch grows beyond a few rows only under a permit, and is not kept while the next rows, or room for a wide one, are waited for.
-//! Without a permit, a long row needs room too. It is dropped for that wait, and made again.
+//! Without a permit, a long row needs room too. It is dropped if that has to be waited for, and made again.
 
+use async_trait::async_trait;
 use freshet_types::database::KeyedRow;
 use freshet_types::row::Field;
-use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Table, Value};
 
 use super::conflict::{OnConflict, WrittenKeys};
 use super::execution::{Execution, WITHOUT_PERMIT};
 use super::output::Output;
-use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, RowBuilder, duplicate_key, fields, key_of};
+use super::rows::{
+    BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, RowBuilder, UNCLAIMED_ROW_BYTES_MAX, duplicate_key, fields,
+    is_much_computed, key_of,
+};
 use super::select::Selection;
 use crate::scalar::{Expr, Scope, Subquery};
 use crate::statement::RowSink;
-
-const UNCLAIMED_ROW_BYTES_MAX: usize = 32 << 10;
 
 pub struct Inserter<'a> {
     table: &'a Table,
@@ -55,12 +57,17 @@ impl<'a> Inserter<'a> {
 
     /// Adds the row that `values` make of `input`.
     pub async fn add(&mut self, values: &[Expr], input: &[Field<'_>], execution: &mut Execution<'_>) -> SqlResult<()> {
-        let (mut row, mut _room) = (self.build(values, input, execution).await?, None);
-        if self.makes_own_rows && row.len() > UNCLAIMED_ROW_BYTES_MAX && execution.permit_if_free()? == WITHOUT_PERMIT {
-            let row_bytes = std::mem::take(&mut row).len();
-            self.rest(execution).await?;
-            _room = Some(execution.room_for_row(row_bytes).await?);
-            row = self.build(values, input, execution).await?;
+        let (mut row, mut own_room) = (self.build(values, input, execution).await?, None);
+        let is_uncounted = self.makes_own_rows && row.len() > UNCLAIMED_ROW_BYTES_MAX
+            || is_much_computed(&row, values, &Scope { row: input, ..self.scope });
+        if is_uncounted && execution.permit_if_free()? == WITHOUT_PERMIT {
+            own_room = execution.room_if_free(row.len()).await?;
+            if own_room.is_none() {
+                let row_bytes = std::mem::take(&mut row).len();
+                self.rest(execution).await?;
+                own_room = Some(execution.room_for_row(row_bytes).await?);
+                row = self.build(values, input, execution).await?;
+            }
         }
         let key = match self.table.primary_key.is_empty() {
             true => execution.txn.writer()?.new_hidden_key(),
@@ -75,7 +82,7 @@ impl<'a> Inserter<'a> {
         self.batch.push(KeyedRow { key, row });
         let is_beyond_permit =
             WITHOUT_PERMIT.is_filled_by(&self.batch) && execution.permit_if_free()?.is_filled_by(&self.batch);
-        if self.batch.is_full() || is_beyond_permit || in_the_way_bytes > 0 {
+        if self.batch.is_full() || is_beyond_permit || own_room.is_some() || in_the_way_bytes > 0 {
             let room = if in_the_way_bytes > 0 { Some(execution.room_for_row(in_the_way_bytes).await?) } else { None };
             execution.lend(room.as_ref())?;
             self.flush(execution).await?;
@@ -137,14 +144,14 @@ impl<'a> Inserter<'a> {
         values: &[Expr],
         execution: &mut Execution<'_>,
     ) -> SqlResult<()> {
-        let mut answer = execution.start_query(&query.statement).await?;
-        while let Some(rows) = answer.next().await? {
-            self.add_all(values, &rows, execution).await?;
-            self.rest(execution).await?;
-            // The query may be slow, or wait for memory.
-            execution.return_permit()?;
+        let (mut report, mut answer) = (execution.start_query(&query.statement).await?, execution.new_answer(false));
+        let mut sink = Inserting { inserter: self, values, execution };
+        report.keep_place(true);
+        while let Some(rows) = report.next().await? {
+            answer.send(&rows, Some(&mut report), &mut sink, Lsn::ZERO).await?;
         }
-        Ok(())
+        drop(report);
+        answer.finish(&mut sink, Lsn::ZERO).await
     }
 
     async fn rest(&mut self, execution: &mut Execution<'_>) -> SqlResult<()> {
@@ -184,4 +191,23 @@ impl<'a> Inserter<'a> {
         self.flush(execution).await?;
         self.output.flush(execution).await
     }
+}
+
+/// Takes a report's rows as a cursor does, so they are counted while it waits, or else lie in a file.
+struct Inserting<'s, 'a, 'e> {
+    inserter: &'s mut Inserter<'a>,
+    values: &'s [Expr],
+    execution: &'s mut Execution<'e>,
+}
+
+#[async_trait]
+impl RowSink for Inserting<'_, '_, '_> {
+    async fn rows(&mut self, rows: &[Vec<Value>], _rests_on: Lsn) -> SqlResult<()> {
+        self.inserter.add_all(self.values, rows, self.execution).await?;
+        self.inserter.rest(self.execution).await?;
+        // The query may be slow, or wait for memory.
+        self.execution.return_permit()
+    }
+
+    fn notice(&mut self, _message: String) {}
 }

@@ -10,10 +10,12 @@ use super::access::Access;
 use super::ahead::{Ahead, Outcome, Work};
 use super::assignment::Assignments;
 use super::cursor::Cursor;
-use super::execution::{Execution, Portion};
+use super::execution::{Execution, Portion, WITHOUT_PERMIT};
 use super::filter::Filter;
 use super::output::{Output, bind_returning};
-use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, RowBuilder, duplicate_key, fields, key_of};
+use super::rows::{
+    BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, RowBuilder, duplicate_key, fields, is_much_computed, key_of,
+};
 use super::simple_query::Named;
 use super::target::relation;
 use super::{Tag, refuse};
@@ -171,11 +173,23 @@ impl<'a> Updater<'a> {
         output: &mut Output<'_>,
         execution: &mut Execution<'_>,
     ) -> SqlResult<Option<Vec<u8>>> {
-        let row = self.builder.build(self.table, &assignments.values, scope)?;
+        let (mut row, mut room) = (self.builder.build(self.table, &assignments.values, scope)?, None);
+        // A wait for the new key would cost the permit.
+        if is_much_computed(&row, &assignments.values, scope)
+            && (assignments.touches_key || execution.permit_if_free()? == WITHOUT_PERMIT)
+        {
+            room = execution.room_if_free(row.len()).await?;
+            if room.is_none() {
+                let row_bytes = std::mem::take(&mut row).len();
+                self.flush(output, execution).await?;
+                room = Some(execution.room_for_row(row_bytes).await?);
+                row = self.builder.build(self.table, &assignments.values, scope)?;
+            }
+        }
         let new_key = assignments.touches_key.then(|| key_of(self.table, &row)).transpose()?;
         let Some(new_key) = new_key.filter(|new_key| *new_key != key) else {
             self.batch.push(KeyedRow { key, row });
-            if self.batch.is_full() {
+            if self.batch.is_full() || room.is_some() {
                 self.flush(output, execution).await?;
             }
             return Ok(None);

@@ -8,11 +8,14 @@ use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, key};
 use freshet_value::format::write_text;
 use freshet_value::locale::Locale;
 
+use crate::memory::footprint;
 use crate::scalar::{Expr, Scope};
 
 /// A batch closes at whichever comes first.
 pub const BATCH_ROWS_MAX: usize = 256;
 pub const BATCH_BYTES_MAX: usize = 1 << 20;
+/// A statement that has no permit needs room for a longer row of its own making.
+pub const UNCLAIMED_ROW_BYTES_MAX: usize = 32 << 10;
 
 /// One field for each column. Nothing is copied.
 pub fn fields<'a>(columns: &'a [Column], row: &'a [u8]) -> SqlResult<Vec<Field<'a>>> {
@@ -70,6 +73,21 @@ impl RowBuilder {
         self.last_bytes = row.len();
         Ok(row)
     }
+}
+
+/// Whether much of a row that `values` have made was computed. What they only pass on is counted where it came from.
+pub fn is_much_computed(row: &[u8], values: &[Expr], scope: &Scope<'_>) -> bool {
+    fn given_bytes(value: &Expr, scope: &Scope<'_>) -> usize {
+        match value {
+            Expr::Cast { value, .. } => given_bytes(value, scope),
+            Expr::Constant(_) | Expr::Parameter(_) | Expr::Column(_) => {
+                value.value(scope).map_or(0, |it| footprint(&it))
+            }
+            _ => 0,
+        }
+    }
+    row.len() > UNCLAIMED_ROW_BYTES_MAX
+        && row.len() > UNCLAIMED_ROW_BYTES_MAX + values.iter().map(|value| given_bytes(value, scope)).sum::<usize>()
 }
 
 /// Rows on their way to or from the store.

@@ -119,6 +119,8 @@ async fn answer(
     execution: &mut Execution<'_>,
 ) -> SqlResult<Vec<Value>> {
     let (mut answer, mut values) = (execution.start_query(&subquery.statement).await?, Vec::new());
+    // Its batches are not counted. Only one statement at a time waits for room for its values.
+    answer.keep_place(true);
     while let Some(rows) = answer.next().await? {
         for mut row in rows {
             let value = match usage {
