@@ -14,7 +14,7 @@ use freshet_types::{Lsn, Table, TableState, Type};
 
 use super::Node;
 use crate::source::Connection;
-use crate::source::catalog::schemas;
+use crate::source::catalog::schemas_over_any_link;
 use crate::source::copy::{Copied, Copier, Failure, Target};
 use crate::source::slot::SlotSnapshot;
 use crate::translate::Catalog;
@@ -104,7 +104,7 @@ async fn check_types(source: &Source, then: &TableSchema) -> Result<()> {
     if columns.is_empty() {
         return Ok(());
     }
-    let schemas = schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
+    let schemas = schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
     let now = schemas.iter().filter(|it| it.oid == then.oid).flat_map(|it| it.columns.iter());
     let is_unchanged = |then: &&Attribute| {
         now.clone()

@@ -44,6 +44,18 @@ pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec
     schemas_keeping_off(sql, source, &KeptOff::default()).await
 }
 
+/// The same outside a transaction, for a command that has no second try. If the answer is lost, it connects again and asks in parts.
+pub(crate) async fn schemas_over_any_link(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
+    let was_in_parts = source.seen.has_lost_schemas.load(Relaxed);
+    match schemas(sql, source).await {
+        Err(_) if !was_in_parts && source.seen.has_lost_schemas.load(Relaxed) => {
+            *sql = Connection::for_sql(&source.server).await?;
+            schemas(sql, source).await
+        }
+        read => read,
+    }
+}
+
 pub(crate) async fn schemas_keeping_off(
     sql: &mut Connection,
     source: &Source,

@@ -22,7 +22,7 @@ pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
     let mut sql = Connection::for_sql(&source.server).await?;
     let mut problems = server_problems(&mut sql, source).await?;
     problems.extend(connection_problems(&mut sql, source).await?);
-    let tables = catalog::schemas(&mut sql, source).await?;
+    let tables = catalog::schemas_over_any_link(&mut sql, source).await?;
     problems.extend(publication_problems(&mut sql, source).await?);
     problems.extend(misspellings(source, &tables));
     let tables: Vec<_> = tables.into_iter().map(|table| (table.name(), table.obstacle)).collect();
@@ -38,7 +38,7 @@ pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
 
 /// The columns whose values replicas would hold only as text, each with its type.
 pub async fn opaque_columns(source: &Source) -> Result<Vec<String>> {
-    let tables = catalog::schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
+    let tables = catalog::schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
     let columns = tables.iter().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
     let opaque = columns.filter(|(_, column)| matches!(column.ty(), Type::Opaque(_)));
     Ok(opaque.map(|(table, column)| format!("{}.{} ({})", table.name(), column.name, type_name(column.ty()))).collect())
@@ -47,7 +47,7 @@ pub async fn opaque_columns(source: &Source) -> Result<Vec<String>> {
 /// The roles that could have code run with the user's rights as a table is copied, each with what it owns.
 pub async fn roles_to_trust(source: &Source) -> Result<Vec<String>> {
     let mut sql = Connection::for_sql(&source.server).await?;
-    let tables = array(catalog::schemas(&mut sql, source).await?.iter().map(|table| table.oid));
+    let tables = array(catalog::schemas_over_any_link(&mut sql, source).await?.iter().map(|table| table.oid));
     let query = include_str!("roles-to-trust.sql").replace("$IS_READ_AS_OWNER", as_owner::IS_READ_SO);
     sql.ask_names(&query.replace("$TABLES", &format!("{tables}::oid[]"))).await
 }

@@ -89,7 +89,7 @@ impl SettingsWatch {
 
 /// For each collation that is in use and for each default, what a replica on this machine would not do as the source does.
 pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
-    let tables = catalog::schemas(&mut Connection::for_sql(&source.server).await?, source).await?;
+    let tables = catalog::schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
     let mut in_use: BTreeMap<&str, Vec<String>> = [(CollationDefinition::DEFAULT, Vec::new())].into();
     for table in &tables {
         for column in table.columns.iter() {

@@ -123,6 +123,23 @@ async fn a_catalog_that_is_larger_than_the_sockets_buffers_is_read_over_a_slow_l
     trio.assert_same("t0").await;
 }
 
+#[tokio::test]
+async fn so_is_it_by_the_check() {
+    let columns: String = (0..1000).map(|n| format!(", c{n:060} int")).collect();
+    let tables: String = (0..30).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY{columns});")).collect();
+    let postgres = source_with(&tables).await;
+    let (link, source) = (Link::to(&postgres.address).await, postgres.connect().await);
+    let url = format!("postgres://freshet@{}/postgres", link.address);
+    let check = tokio::task::spawn_blocking(move || output_of(freshet().args(["source", "check", "--source", &url])));
+    let readings = "SELECT FROM pg_stat_activity
+                    WHERE application_name = 'freshet' AND state = 'active' AND query ~ 'WITH RECURSIVE publication'";
+    while !check.is_finished() {
+        link.set(if sql(&source, readings).await.is_empty() { State::Open } else { State::CutDownwards });
+        sql(&source, "SELECT pg_sleep(0.01)").await;
+    }
+    assert_mentions(&check.await.unwrap(), &["would replicate: 30"]);
+}
+
 /// The server's own clock says for how long a lock has outlasted its query.
 #[tokio::test]
 async fn one_that_is_paused_as_it_mirrors_a_catalog_holds_that_for_a_second() {
