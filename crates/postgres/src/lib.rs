@@ -81,7 +81,6 @@ pub struct Seen {
         parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, source::last_commit::Sighting)>>,
     /// A session could not look for it.
     lacks_a_second_sender: AtomicBool,
-    presences: source::presence::Presences,
 }
 
 impl Seen {

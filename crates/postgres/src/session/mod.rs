@@ -139,9 +139,7 @@ impl Shown {
         check_is_same(database, self.database)?;
         let latest = source.seen.note_timeline(Some(self.position.timeline));
         match timeline.filter(|&timeline| timeline >= latest).zip(self.lineage.as_ref()) {
-            Some((timeline, lineage)) => {
-                history::judge_by_sql(&mut sql, source, timeline, lineage, self.position).await
-            }
+            Some((timeline, lineage)) => history::judge_by_sql(&mut sql, timeline, lineage, self.position).await,
             None => Ok(Verdict::Continues),
         }
     }
@@ -373,8 +371,7 @@ impl Session {
         };
         *self.status.phase.lock() = Phase::Streaming;
 
-        let (mut gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
-        gatherer.presence = self.source.seen.presences.of(self.source.server.pin());
+        let (gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
         let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
         let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());

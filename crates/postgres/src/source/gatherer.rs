@@ -7,14 +7,12 @@
 
 use std::mem::take;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Connection;
-use super::presence::Presence;
 use crate::Result;
 
 /// Of the messages that the translator has not taken. One read more may hold the largest row twice over.
@@ -29,7 +27,6 @@ pub(crate) struct Gatherer {
     gathered: Vec<Bytes>,
     gathered_bytes: usize,
     waiting_bytes_max: usize,
-    pub presence: Arc<Presence>,
     /// It ends when that message is dropped.
     wide: Option<oneshot::Receiver<()>>,
 }
@@ -48,8 +45,8 @@ impl AsRef<[u8]> for Watched {
 impl Gatherer {
     pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
         let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
-        let (queued_bytes, gathered, gathered_bytes, presence, wide) = Default::default();
-        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, presence, wide }, arrived)
+        let (queued_bytes, gathered, gathered_bytes, wide) = Default::default();
+        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, wide }, arrived)
     }
 
     pub fn is_full(&self) -> bool {
@@ -95,7 +92,6 @@ impl Gatherer {
             }
             next = connection.buffered()?;
         }
-        self.gathered.last().inspect(|message| self.presence.note_message(message));
         Ok(ControlFlow::Continue(()))
     }
 }

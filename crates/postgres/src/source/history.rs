@@ -10,19 +10,18 @@
 //! | the server has not restarted | a reconnect, or the loss of the slot |
 //! | a landmark follows the last commit | anything, if the commits had paused |
 //! | its WAL, or its standby's, has the [last commit](super::last_commit) | anything, until that WAL is recycled |
-//! | the last commit that it replayed is [the old primary's](super::presence) | a failover under a running decoder |
 //! | the slot sends the last commit again | a restart, or a failover that keeps the slot, unless that commit may have an origin |
 //!
 //! A later timeline proves nothing, since it may have begun after a restore. Nor does the place of a slot, since anybody
-//! can move that.
+//! can move that, nor the time of the last commit replayed, since a copy may have run beside the old primary.
 
-use freshet_types::{CommitRecord, Lsn, SourcePosition};
+use freshet_types::{Lsn, SourcePosition};
 
 use super::last_commit::Sighting;
 use super::slot::Slot;
-use super::{Connection, in_time, landmark, last_commit, presence, wal};
+use super::{Connection, in_time, landmark, last_commit, wal};
 use crate::translate::lineage::{Landmark, Lineage, Loss};
-use crate::{Interruption, Result, Source};
+use crate::{Interruption, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -51,7 +50,7 @@ pub(crate) async fn judge(
     position: SourcePosition,
     is_slot_read: bool,
 ) -> Result<Verdict> {
-    let (source, sql) = (slot.source, &mut slot.connection);
+    let sql = &mut slot.connection;
     let shared_wal = in_time(shared_wal(sql, slot.timeline, position.timeline)).await?;
     let found = in_time(Findings::of(sql, lineage, shared_wal)).await?;
     if let Some(verdict) = found.verdict(lineage, position) {
@@ -59,9 +58,6 @@ pub(crate) async fn judge(
     }
     let commit = position.last_commit;
     let mut sighting = last_commit::look_for(slot, commit).await?;
-    if sighting != Sighting::Replaced && found.has_replayed(source, lineage, commit) {
-        return Ok(Verdict::Continues);
-    }
     if sighting == Sighting::Recycled
         && slot.timeline != position.timeline
         && last_commit::is_on_a_standby(slot, commit).await?
@@ -87,15 +83,13 @@ pub(crate) async fn judge(
 /// The same for a primary that gives us no sender. Neither the WAL nor the slot can be read there.
 pub(crate) async fn judge_by_sql(
     sql: &mut Connection,
-    source: &Source,
     timeline: u32,
     lineage: &Lineage,
     position: SourcePosition,
 ) -> Result<Verdict> {
     let shared_wal = if timeline == position.timeline { wal::flushed(sql).await? } else { Lsn::MAX };
     let found = Findings::of(sql, lineage, Some(shared_wal)).await?;
-    let replayed = || found.has_replayed(source, lineage, position.last_commit).then_some(Verdict::Continues);
-    Ok(found.verdict(lineage, position).or_else(replayed).unwrap_or(Verdict::Broken(Loss::Unproved)))
+    Ok(found.verdict(lineage, position).unwrap_or(Verdict::Broken(Loss::Unproved)))
 }
 
 /// What a server says when it is asked for a lineage.
@@ -105,15 +99,11 @@ struct Findings {
     shared_wal: Option<Lsn>,
     landmark: Option<bool>,
     spare_landmark: Option<bool>,
-    /// The time of the last commit that it has replayed as a standby, or zero.
-    last_replayed: u64,
 }
 
 impl Findings {
     async fn of(sql: &mut Connection, lineage: &Lineage, shared_wal: Option<Lsn>) -> Result<Findings> {
-        let last_replayed = presence::micros_in_sql("pg_last_xact_replay_timestamp()");
         Ok(Findings {
-            last_replayed: sql.ask(&format!("SELECT to_json(greatest({last_replayed}, 0))")).await?,
             database: database(sql).await?,
             server_start: sql.server_start().await?,
             shared_wal,
@@ -138,13 +128,6 @@ impl Findings {
             || self.landmark == Some(true) && follows(&lineage.landmark)
             || self.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
         is_proved.then_some(Verdict::Continues)
-    }
-
-    /// A copy that ran beside the old primary has commits of those times too. So no landmark may be missing, however late.
-    fn has_replayed(&self, source: &Source, lineage: &Lineage, commit: CommitRecord) -> bool {
-        self.landmark == Some(true)
-            && self.spare_landmark != Some(false)
-            && source.seen.presences.of(Some(&lineage.server_start)).has_written(self.last_replayed, commit)
     }
 }
 

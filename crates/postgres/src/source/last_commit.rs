@@ -14,7 +14,6 @@ use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 use tracing::info;
 
-use super::presence::RESTORE_MICROS_MIN;
 use super::slot::Slot;
 use super::walsender::Sender;
 use super::{Connection, hosts, in_time, landmark, wal};
@@ -22,6 +21,8 @@ use crate::translate::lineage::Landmark;
 use crate::translate::push_wal;
 use crate::{Result, Source};
 
+/// No server is stopped, put back, started and written to in so short a time.
+const RESTORE_MICROS_MIN: u64 = 20_000;
 /// Replicas may be showing lost commits meanwhile.
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 /// A promotion goes unnoticed meanwhile.

@@ -27,7 +27,6 @@ mod parents;
 pub(crate) mod poller;
 pub(crate) mod position_limit;
 pub(crate) mod preflight;
-pub(crate) mod presence;
 pub(crate) mod prober;
 pub(crate) mod publication;
 mod publication_names;

@@ -18,7 +18,7 @@ use tracing::warn;
 
 use super::catalog::SNAPSHOT;
 use super::slot::{self, SILENCE_BEFORE_TAKEOVER};
-use super::{Connection, claim, presence, wal, wal_limit};
+use super::{Connection, claim, wal, wal_limit};
 use crate::translate::SourceSnapshot;
 use crate::{Interruption, Result, Source};
 
@@ -86,23 +86,19 @@ pub(crate) async fn run(
         "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
                                  CASE WHEN active_pid = {holder} THEN true
                                       ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
-                                 {SNAPSHOT}, {IS_NAMED_AS_STANDBY},
-                                 json_build_array({clock}, NOT pg_is_in_recovery(),
-                                                  EXISTS (SELECT FROM pg_replication_origin)))
+                                 {SNAPSHOT}, {IS_NAMED_AS_STANDBY})
          FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
-        clock = presence::micros_in_sql("clock_timestamp()"),
         holder = holder.unwrap_or(0),
         name = slot::name_in_sql(source, source.front_end),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
-    let (mut sender_seen_at, presence) = (Instant::now(), source.seen.presences.of(source.server.pin()));
+    let mut sender_seen_at = Instant::now();
     loop {
         let (instant, time) = (Instant::now(), env.clock.now());
-        let (inserted, flushed, retained, is_held, snapshot, is_named, (clock, is_primary, has_origins)) =
-            sql.ask::<(String, String, Option<u64>, bool, _, bool, _)>(&query).await?;
-        presence.note_probe(clock, is_primary, has_origins);
+        let (inserted, flushed, retained, is_held, snapshot, is_named): (String, String, Option<u64>, bool, _, bool) =
+            sql.ask(&query).await?;
         if is_named && holder.is_some() {
             return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
         }

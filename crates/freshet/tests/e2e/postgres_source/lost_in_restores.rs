@@ -337,7 +337,8 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.resume();
     trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
-    assert_goes_on_answering(&trio).await;
+    expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::Sometimes, assert_goes_on_answering(&trio))
+        .await;
 }
 
 /// The decoder sees nothing of the standby before it is the primary, nor of the old primary after that.
@@ -364,7 +365,8 @@ async fn nor_does_a_switchover_behind_one_address_that_moves() {
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     address.move_to(&trio.postgres.address);
     trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
-    assert_goes_on_answering(&trio).await;
+    expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::Sometimes, assert_goes_on_answering(&trio))
+        .await;
 }
 
 /// All that `server` has so far. It is the source, or a standby of that.
