@@ -644,6 +644,30 @@ async fn so_does_one_whose_standby_has_come_back_unfit() {
     until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
+#[tokio::test]
+async fn and_one_whose_url_does_not_ask_for_that_standby() {
+    let (mut trio, mut standby) = restore_a_standby_with_its_primary().await;
+    standby.restart_with("hot_standby_feedback=off").await;
+    trio.decoder.flags[1] = format!("postgres://freshet@{}/postgres", standby.address);
+    let assert_withdrawn = async |replica: &Node| {
+        let withdrawn = within(3, "the lost order to go", until_lost_order_is_withdrawn(replica));
+        expect_failure("unfit-standby-hides-a-restore", Shows::Always, withdrawn).await;
+    };
+    trio.decoder.start();
+    trio.decoder.wait_until("measures the slot", |status| status.disk.source_retained_bytes.is_some()).await;
+    assert_withdrawn(&trio.replica).await;
+
+    // The same with room on its disk.
+    trio.decoder.kill();
+    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, "hot_standby_feedback").await;
+    assert_withdrawn(&trio.replica).await;
+
+    standby.restart_with("hot_standby_feedback=on").await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
 /// The decoder is down afterwards, and its last flags make its disk full.
 async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
     let (mut trio, mut standby) = follow_a_standby(true).await;

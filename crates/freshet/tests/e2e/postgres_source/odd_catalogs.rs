@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, sql, take_turn, wait_for};
+use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -131,6 +131,25 @@ async fn a_name_with_no_unicode_equivalent_stops_no_other_table() {
     wait_for_answer(&trio.replica, COUNT, "1").await;
     sql(&source, &with_name("ALTER TABLE shops RENAME %I TO 円", r"\251\241")).await;
     wait_for_answer(&trio.replica, "SELECT count(円) FROM shops", "0").await;
+}
+
+/// The write is in the name's transaction, so it comes before the table can be withdrawn.
+#[tokio::test]
+async fn a_write_with_such_a_name_or_value_has_no_other_table_copied() {
+    for write in ["ALTER TABLE shops ADD %I text; INSERT INTO shops VALUES (1)", "INSERT INTO shops VALUES (1, %L)"] {
+        let postgres = source_with("CREATE DATABASE legacy ENCODING EUC_JP LOCALE 'C' TEMPLATE template0").await;
+        let source = log_in(&postgres, "freshet", "legacy").await;
+        sql(&source, &format!("{ORDERS} CREATE TABLE shops (id int PRIMARY KEY, name text)")).await;
+        let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+        wait_for_answer(&trio.replica, "SELECT count(*) FROM shops", "0").await;
+        sql(&source, &with_name(write, r"\251\241")).await;
+        sql(&source, "INSERT INTO orders VALUES (1)").await;
+        wait_for_answer(&trio.replica, COUNT, "1").await;
+        let state = "SELECT state FROM freshet_tables WHERE table_name = 'shops'";
+        wait_for_answer(&trio.replica, state, "set aside").await;
+        let copies = trio.copies().await;
+        expect_failure("euc-write-costs-a-copy-of-all", Shows::Always, async { assert_eq!(copies, 1) }).await;
+    }
 }
 
 #[tokio::test]

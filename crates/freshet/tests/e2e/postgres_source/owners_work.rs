@@ -274,6 +274,26 @@ async fn so_can_one_of_the_databases_own_dump() {
 }
 
 #[tokio::test]
+async fn a_restored_publication_fails_no_update_beside_a_decoder_that_makes_none() {
+    let production = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let dump = output_of(Command::new("pg_dump").args([&production.postgres.url(), "-s"]));
+    let statement = |start: &str| dump.lines().rfind(|line| line.starts_with(start)).unwrap();
+    let restored = ["CREATE PUBLICATION", "COMMENT ON PUBLICATION", "ALTER PUBLICATION"].map(statement).concat();
+    let given = "CREATE TABLE shops (id int PRIMARY KEY); CREATE PUBLICATION reports FOR TABLE shops";
+    let update = "UPDATE orders SET note = ''";
+    for flags in [&["--read", "wal"][..], &["--read", "pgoutput", "--publication", "reports"]] {
+        let staging = Trio::start_with(&format!("{ORDERS} {restored} {given}"), flags).await;
+        staging.run("ALTER TABLE orders DROP CONSTRAINT orders_pkey").await;
+        staging.catch_up(&staging.replica).await;
+        let source = staging.postgres.connect().await;
+        let updated = wait_for("an update", async || source.simple_query(update).await.ok().map(drop));
+        expect_failure("restored-publication-fails-updates", Shows::Always, within(3, "an update", updated)).await;
+
+        staging.run(&format!("DROP PUBLICATION \"{}\"; {update}", production.publication().await)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_restored_publication_does_not_give_one_clusters_slot_to_another() {
     let production = Trio::start_with(ORDERS, &PGOUTPUT).await;
     let dump = output_of(Command::new("pg_dump").args([&production.postgres.url(), "-s"]));

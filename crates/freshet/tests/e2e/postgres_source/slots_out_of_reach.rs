@@ -5,10 +5,10 @@ use std::process::Command;
 use freshet_net::status::{Duty, Role};
 use tokio_postgres::Client;
 
-use super::promises::{PGOUTPUT, allow_for, follow, follow_database, wait_for_log, wait_for_row};
+use super::promises::{PGOUTPUT, allow_for, drop_slots, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, output_of, sql, wait_for, within};
+use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for, within};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
@@ -98,6 +98,34 @@ async fn so_does_a_carried_slot_beside_a_given_publication_unless_it_is_a_strang
 
     sql(&source, "SELECT pg_stat_reset_replication_slot('freshet')").await;
     wait_for_row(&source, HAS_NO_SLOT).await;
+}
+
+/// The crash resets the statistics that show that the slot has been read.
+#[tokio::test]
+async fn a_later_clusters_slot_on_the_upgraded_server_outlasts_a_crash() {
+    let mut old = source_with(&format!("{ORDERS} CREATE PUBLICATION reports FOR ALL TABLES")).await;
+    let address = Link::to(&old.address).await;
+    let mut forgotten = decoder_at(&address.address, &GIVEN);
+    forgotten.restart().await;
+    wait_for_log(&forgotten, "the copy is whole").await;
+    let upgraded = old.upgraded().await;
+    drop_slots(&upgraded).await;
+
+    let mut later = follow(upgraded, &["--read", "pgoutput", "--publication", "reports"]).await;
+    later.run("INSERT INTO orders VALUES (1)").await;
+    later.assert_returns("orders").await;
+    later.wait_on_source("EXISTS (SELECT FROM pg_stat_replication_slots WHERE total_txns > 0)").await;
+    later.decoder.kill();
+    later.postgres.crash();
+    later.postgres.restart().await;
+    let source = later.postgres.connect().await;
+    pass_the_cap(&source).await;
+    assert!(sql(&source, HAS_NO_SLOT).await.is_empty());
+
+    address.move_to(&later.postgres.address);
+    // So long a wait goes with the marker: the bug must show on a busy machine too.
+    let is_dropped = allow_for(60, wait_for_row(&source, HAS_NO_SLOT)).await;
+    expect_failure("old-decoder-drops-a-later-clusters-slot", Shows::Always, async { assert!(!is_dropped) }).await;
 }
 
 #[tokio::test]
