@@ -10,5 +10,6 @@
   A scan among the equal rows of a table with no key can now let go of its page too.
 - **Test:** `slow_readers_of_a_long_table_all_get_their_rows` and `long_scans_beside_idle_cursors_do_not_keep_a_short_one_waiting` in `crates/freshet/tests/e2e/waiting.rs`, which fail without the fix.
   `a_scan_that_rests_among_equal_rows_gives_each_as_often_as_it_is_there` in `crates/store/tests/store/reading.rs` guards the answers.
+- **Attack:** Crowds of 60 cursors on a primary and on replicas gave each row once: forwards, backwards and among equal rows, beside their own and others' later writes, and a source's `ALTER TABLE` and `TRUNCATE`.
 - **Cost:** Under such a crowd a scan seeks again for each batch, and what its client does not take at once passes through a file.
 - **Not covered:** With no room in memory and none on disk, a scan can still get `53200` though its client is reading.

@@ -11,7 +11,9 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{DEADLINE, Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
+use crate::harness::{
+    DEADLINE, Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, take_turn, within,
+};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -417,6 +419,31 @@ async fn reports_that_lengthen_their_rows_fit() {
     let (watch, report) = (primary.watch_memory().await, "SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1");
     let mut sockets = watch.during(stop_reading(&primary, report, 8)).await;
     assert_eq!(watch.during(read_on(&mut sockets[0])).await.len(), 20000);
+}
+
+#[tokio::test]
+async fn unions_that_lengthen_their_rows_fit() {
+    let _turn = take_turn().await;
+    let (primary, _client) = least_primary(LONG_TABLE).await;
+    let watch = primary.watch_memory().await;
+    let report = "SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1 UNION ALL SELECT 0, ''";
+    let mut sockets = watch.during(stop_reading(&primary, report, 8)).await;
+    let mut ids = watch.during(read_on(&mut sockets[0])).await;
+    ids.sort();
+    assert!(ids.into_iter().eq(0..=20000));
+}
+
+#[tokio::test]
+async fn writes_whose_queries_lengthen_their_rows_fit() {
+    let _turn = take_turn().await;
+    let (primary, _client) = least_primary(&format!("{LONG_TABLE}; CREATE TABLE u (id int, s text)")).await;
+    let watch = primary.watch_memory().await;
+    let clients = join_all((0..8).map(|_| primary.connect())).await;
+    let write = "INSERT INTO u SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1";
+    expect_failure("rows-computed-in-whole-batches-exceed-memory", Shows::Sometimes, async {
+        watch.during(join_all(clients.iter().map(|client| sql(client, write)))).await;
+    })
+    .await;
 }
 
 /// Logs in, and sends only the five bytes that begin a query of 30 MB.

@@ -9,9 +9,11 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::union::UnionExec;
 use futures::{TryStreamExt, stream};
 
 use super::tap::Tap;
+use super::unordered::Unordered;
 
 const SLICE_ROWS_MAX: usize = 256;
 
@@ -19,7 +21,8 @@ pub fn slice_last_projection(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Exe
     if plan.downcast_ref::<ProjectionExec>().is_some_and(may_lengthen) {
         return Ok(plan.map_children(|input| Ok(Transformed::yes(sliced(input))))?.data);
     }
-    if !plan.is::<CoalescePartitionsExec>() {
+    let passes_batches_on = plan.is::<CoalescePartitionsExec>() || plan.is::<UnionExec>() || plan.is::<Unordered>();
+    if !passes_batches_on {
         return Ok(plan);
     }
     Ok(plan.map_children(|input| slice_last_projection(input).map(Transformed::yes))?.data)
