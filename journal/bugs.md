@@ -42,6 +42,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [With `pgoutput`, a commit that had a replication origin could hide a restore, for good](bug-commit-with-an-origin-hides-a-restore.md)
 - Fixed: [If the slot's WAL had been deleted, or the sender failed on a row, the decoder reconnected for ever](bug-deleted-wal-stops-the-decoder-for-good.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](bug-malformed-copy-input-is-loaded.md)
+- Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](bug-standbys-landmark-hides-a-restore.md)
 
 ## Wrong answers
 
@@ -133,6 +134,20 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [An ISO interval differed by a microsecond](bug-iso-interval-is-rounded-otherwise.md)
 - Fixed: [The search for the last commit could wait 30 s, while replicas showed what the source had lost](bug-search-for-the-last-commit-waits-30-s.md)
 - Fixed: [`id>-1` was refused](bug-sign-after-an-operator-is-refused.md)
+- Fixed: [A CASE with a dozen branches of subqueries was refused](bug-case-of-a-dozen-subqueries-is-refused.md)
+- Fixed: [A computed column of a view failed for a row that a join drops](bug-column-of-a-view-fails-for-a-row-that-is-dropped.md)
+- Fixed: [A driver could not read an opaque column through `FETCH` or `EXECUTE`](bug-cursors-refuse-opaque-columns-to-drivers.md)
+- Fixed: [DDL in a schema that does not exist gave `42P01`, not `3F000`](bug-ddl-blames-the-table-for-a-missing-schema.md)
+- Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](bug-followed-row-fails-under-read-committed.md)
+- Fixed: [A decoder with a full disk took no notice of a restore if its source was a standby](bug-full-disk-hides-a-restore-of-a-standby.md)
+- Fixed: [A setting that a function in an index had changed spoiled the copied values](bug-index-function-changes-copied-values.md)
+- **Open:** [A long chain of correlated subqueries is refused](bug-long-chains-of-subqueries-are-refused.md)
+- Fixed: [The parser read some rare forms otherwise than PostgreSQL](bug-parser-reads-rare-forms-otherwise.md)
+- Fixed: [A second plan ran a query again that had already acted](bug-second-plan-acts-twice.md)
+- Fixed: [A short answer had no second plan if a join's condition was more than equalities](bug-short-answer-of-some-joins-has-no-second-plan.md)
+- Fixed: [A copy that ran beside the source could pass for its promoted standby](bug-twin-passes-for-a-clean-failover.md)
+- Fixed: [`-+2^2` was -4](bug-two-signs-before-a-power.md)
+- **Open:** [Replicas go on showing lost commits while a restored standby is unfit, unless the URL asks for a standby](bug-unfit-standby-hides-a-restore.md)
 
 ## Security
 
@@ -181,6 +196,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [With `--publication`, a slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-a-nameless-slot-past-the-cap.md)
 - Fixed: [A decoder's first start dropped the publication that a restore was filling](bug-first-start-drops-a-restored-publication.md)
 - Fixed: [A decoder that was paused within a reading of the schemas kept its locks on system catalogs for ten seconds](bug-paused-reading-holds-the-catalog.md)
+- **Open:** [After `pg_upgrade`, a decoder of the old server can drop another cluster's slot on the new one](bug-old-decoder-drops-a-later-clusters-slot.md)
+- Fixed: [A decoder that was paused as it mirrored a catalog kept that locked for two seconds](bug-paused-mirror-holds-a-catalog.md)
+- **Open:** [With `--read wal` or `--publication`, a restored publication of ours fails updates of a table that loses its key](bug-restored-publication-fails-updates.md)
+- Fixed: [Beside a given publication, a restored one let a second cluster take the first one's slot](bug-restored-publication-vouches-for-a-slot.md)
+- Fixed: [A query in the sender's session made it decode with today's catalog, and crashed the source](bug-senders-cache-crashes-the-source.md)
 
 ## Crashes and hangs
 
@@ -253,7 +273,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [What a waiting session took from its client could fill the disk for everybody](bug-waiting-input-takes-the-reserve.md)
 - Fixed: [`voters add` of a voter that had stopped for good waited for ever](bug-adding-a-stopped-voter-waits-for-ever.md)
 - Fixed: [A failed sync of the WAL's `synced` file halted the node only a moment later](bug-failed-sync-beside-the-wal-halts-late.md)
-- **Open:** [A failover that loses nothing stops replicas during the copy, if the decoder was not there to see it](bug-failover-that-leaves-no-proof-stops-replicas.md)
+- **Open:** [A failover that loses nothing stops replicas during the copy, if it leaves no proof of that](bug-failover-that-leaves-no-proof-stops-replicas.md)
 - Fixed: [The copy of all tables never began beside overlapping transactions that roll back savepoints](bug-first-copy-starves-beside-savepoints.md)
 - Fixed: [A leader whose entries reached nobody went on leading, and no write ever committed](bug-leader-that-cannot-send-entries-stays.md)
 - Fixed: [Jobs that have been rolled back fill the decoder's disk again and again](bug-rolled-back-jobs-fill-the-disk-again.md)
@@ -262,10 +282,22 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A wide row is never copied from a table whose lock is always wanted](bug-wide-row-of-a-busy-table-is-never-copied.md)
 - Fixed: [An emptied decoder that finds no slot begins a new stream, and every node gives up its own](bug-emptied-decoder-without-a-slot-begins-anew.md)
 - Fixed: [A standby that took the slot from a decoder paused in its first copy could then wait for that decoder](bug-takeover-of-a-first-copy-may-wait.md)
-- **Open:** [In a SQL_ASCII database, a name that is not UTF-8 stops every table](bug-bad-byte-in-a-name-stops-every-table.md)
+- Fixed: [In a SQL_ASCII database, a name that is not UTF-8 stopped every table](bug-bad-byte-in-a-name-stops-every-table.md)
 - Fixed: [A session that chained its transactions never learned of a new collation](bug-chained-session-misses-a-new-collation.md)
 - Fixed: [Long values that have been rolled back to a savepoint are spilled again and again](bug-rolled-back-savepoints-fill-the-disk-again.md)
 - Fixed: [A standby decoder emptied a stream that replicas could have continued](bug-standby-empties-a-stream-that-replicas-could-continue.md)
+- Fixed: [A replica stopped its lanes during a base backup, and so could need another](bug-base-backup-starts-again-beside-large-transactions.md)
+- Fixed: [Over a slow link, `source check` failed on a large catalog](bug-check-fails-over-a-slow-link.md)
+- Fixed: [A cursor waited for rows that nobody had asked for, and failed with them](bug-cursor-waits-for-rows-that-nobody-wants.md)
+- Fixed: [A replica whose stagers had been held back threw its store away](bug-held-back-stagers-cost-a-base-backup.md)
+- Fixed: [To read tables as their owners stopped copies that had worked](bug-owners-rights-stop-a-copy.md)
+- Fixed: [Beside many answers, readers of a table were refused, or waited for the longest to end](bug-readers-of-long-tables-are-refused.md)
+- **Open:** [A restart of the source stops replicas and costs a fresh copy, where no proof of its history can be had](bug-restart-that-leaves-no-proof-costs-a-copy.md)
+- Fixed: [A session panicked as its leader stepped down](bug-session-panics-as-its-leader-steps-down.md)
+- Fixed: [Over a slow link, a large catalog was never read](bug-slow-link-never-reads-a-large-catalog.md)
+- Fixed: [A small decoder of PostgreSQL could end because it starts its program again](bug-small-decoder-fails-to-start-again.md)
+- Fixed: [A standby decoder never got past a large transaction over a thin link](bug-standby-never-fills-over-a-thin-link.md)
+- Fixed: [An answer that could not be read back from its file went on from the wrong place](bug-unread-piece-of-an-answer-ends-the-node.md)
 
 ## Memory and delay
 
@@ -320,3 +352,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [A lock on a table that is a column's type holds up all commits](bug-row-type-makes-commits-wait-for-a-lock.md)
 - **Open:** [Rows of many megabytes take a decoder of PostgreSQL over a small budget](bug-wide-rows-exceed-postgres-decoder-memory.md)
 - Fixed: [Hundreds of jobs that insert the rows of a query take a primary over `--memory`](bug-writes-keep-their-queries-batches.md)
+- Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](bug-computed-wide-rows-are-not-counted.md)
+- **Open:** [In an EUC database, a write with a character that has no Unicode equivalent costs a copy of all tables](bug-euc-write-costs-a-copy-of-all.md)
+- Fixed: [A filter gathered thousands of long rows if they followed short ones](bug-filter-gathers-long-rows-that-follow-short-ones.md)
+- Fixed: [A statement could get `53200` without having waited for memory](bug-gatherer-inherits-an-old-wait-in-vain.md)
+- **Open:** [A join gathers thousands of long rows if they follow short ones](bug-joins-gather-long-rows-that-follow-short-ones.md)
+- Fixed: [A write that waited kept the trees of all the statements after it](bug-later-statements-wait-with-their-trees.md)
+- Fixed: [A job's spilled row was read and written again for every few kilobytes of its next one](bug-parked-row-is-spilled-again-and-again.md)
+- Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](bug-reports-that-lengthen-rows-exceed-memory.md)
+- **Open:** [Long rows that are computed for a write, or beneath a join, take a node over its budget](bug-rows-computed-in-whole-batches-exceed-memory.md)
+- **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](bug-short-statements-wait-with-their-trees.md)
+- Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](bug-waiting-inserts-of-reports-are-refused.md)
+- Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](bug-wide-garbage-leaves-pieces-on-disk.md)
