@@ -4,7 +4,7 @@ Someone who had written none of the code held an optimised build of `87b896bf` a
 scripts, new seeds, every node its own process, and only the clients' record judged. A stricter judge of P5 and the requests behind the known memory bugs were added beside the old ones.
 
 **No acknowledged commit was lost. B7, G8, P5, P9 and P19 were seen broken.** Four to six runs at a time shared 32 cores with other work, at a load of 35 to 185.
-"Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** Later commits were not checked here.
+"Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** A later commit was checked [below](#again-at-75e6f485).
 
 ## The twenty runs of before
 
@@ -80,3 +80,23 @@ These promise less than they did, as the price of a fix. Each refuses, waits or 
 
 These admit what was so before, but had not been said: [a subquery can fail for a dropped row](bug-subquery-fails-for-a-row-that-is-dropped.md);
 voters whose disks are all old take writes until a follower reaches them; `SET EXPRESSION` fails on a published table; and [a copy can run a user's function](bug-planning-a-copy-runs-a-users-function.md).
+
+## Again, at `75e6f485`
+
+The same 26 runs on an optimised build, with the seeds 7401 to 7426, four at a time, at a load of 80 to 320. None was run twice.
+**No acknowledged commit was lost. G9, G19, P5, P6, P9 and P17 were seen broken.** Later commits were not checked.
+
+| Seeds | Verdict |
+|---|---|
+| 7401 to 7404, 7406, 7407, 7412 to 7419, 7421, 7422, 7426 | kept |
+| 7405 | **G9, G19**: [a session panicked as its leader stepped down](bug-session-panics-as-its-leader-steps-down.md). Fixed since |
+| 7408, 7409, 7420 | **P5**, by the strict judge: [before a decoder had connected](bug-documented-lost-commits-after-restore.md), and up to 0.15 s after |
+| 7410 | **P5**, by the strict judge: the same, and once 1.10 s after, with no other fault beside it |
+| 7411 | **P17**, as documented: PostgreSQL 15's sender failed three times with "unexpected duplicate for tablespace 0, relfilenode 19076", and all tables were copied |
+| 7423, 7425 | **P9**: beside rows of 15 MB a decoder held 122 and 108 MB of 64, which is a known open bug |
+| 7424 | **P6**: [a reconnect beside 1.5 million savepoints stalled the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md) |
+
+In 7410 the active decoder found the loss within 0.1 s. The late replica seems to have followed the standby decoder, which had just been refused and followed again only 0.7 s later.
+That is a guess from the logs. Neither it nor what made the sender fail in 7411 has been reproduced, and neither has a test.
+
+Of the two stories, the paused reading was kept. That of first cursors was not: twenty sessions with cursors on a join took a replica to 171 MB of 160.

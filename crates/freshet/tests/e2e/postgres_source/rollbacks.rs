@@ -3,8 +3,9 @@
 use tokio_postgres::Client;
 
 use super::promises::WAL;
+use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, sql, take_turn, wait_for};
+use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -211,4 +212,20 @@ async fn a_standby_decoder_that_a_job_has_filled_is_in_sync_again_once_the_job_i
     trio.assert_same("orders").await;
     let received = trio.decoder.status().await.received;
     standby.wait_until("has caught up", |status| status.ready && status.received >= received).await;
+}
+
+/// The sender slows with each of those files, so a million hold up every commit for far longer than the job took.
+#[tokio::test]
+async fn a_reconnect_does_not_make_the_source_spill_each_savepoint_of_a_job() {
+    let trio = Trio::start_with("CREATE TABLE numbers (id int PRIMARY KEY, note text)", &PGOUTPUT).await;
+    let each =
+        "BEGIN INSERT INTO numbers VALUES (id, repeat('x', 1500)); EXCEPTION WHEN unique_violation THEN NULL; END";
+    let _job = trio.begin(&format!("DO $$ BEGIN FOR id IN 1 .. 3000 LOOP {each}; END LOOP; END $$")).await;
+    trio.run("INSERT INTO numbers VALUES (0)").await;
+    trio.reconnect().await;
+    let spilled = trio.run("SELECT coalesce(sum(spill_txns), 0) FROM pg_stat_replication_slots").await;
+    expect_failure("reconnect-beside-many-savepoints-stalls-the-stream", Shows::Sometimes, async {
+        assert!(spilled[0].parse::<u64>().unwrap() < 100, "the source has spilled {spilled:?} savepoints")
+    })
+    .await;
 }
