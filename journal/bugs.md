@@ -364,3 +364,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](bug-short-statements-wait-with-their-trees.md)
 - Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](bug-waiting-inserts-of-reports-are-refused.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](bug-wide-garbage-leaves-pieces-on-disk.md)
+- **Open:** [A reconnect beside a job of very many savepoints stalls the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md)
