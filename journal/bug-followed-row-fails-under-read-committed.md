@@ -10,5 +10,5 @@
 - **Test:** In `crates/primary/tests/primary/old_statements.rs`, `a_row_is_followed_through_a_key_whose_versions_have_been_collected`, `a_row_that_waited_for_its_key_and_moved_on_is_followed` and
   `old_statements_and_snapshots_are_right_however_rows_have_moved`, which all got `40001` without the fix.
   The older stories there check that fewer than five entries are left, where about ten may be. That held only if no flush fell among their thirty transactions, and with this fix one did.
-  They now hold the horizon until all thirty are flushed, and keep their limit.
+  They now hold the horizon until the store has flushed all thirty of its own accord, and keep their limit.
 - **Cost:** A full batch waits with its transaction for the new key, and may be one delete longer.

@@ -10,5 +10,6 @@
 - **Test:** `a_silent_replica_does_not_keep_another_showing_what_a_restore_has_lost` in `crates/freshet/tests/e2e/postgres_source/takeover.rs`, and the one after it.
   It first allowed 500 ms from the first sender on the source, which took in the decoder's logins, and once failed on a loaded machine. It now holds the order of
   events: the stream is withdrawn during the wait, and the replica obeys that with the source cut off, and so with no frame.
+  That does not measure the delay. Its two timers, the session's and that of progress reports, are held to 250 ms each at compile time.
 - **Cost:** A decoder that is behind, and finds the source restarted, may lack a proof that a peer has. Replicas then refuse until the next session has caught up.
   Where only the slot can tell, a loss still shows until that is read.

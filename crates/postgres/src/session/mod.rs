@@ -60,6 +60,7 @@ use wal_feed::WalFeed;
 const PROBES_QUEUED_MAX: usize = 1024;
 /// The node answers sooner, unless it waits for a peer or has much to fetch.
 const NODE_PATIENCE: Duration = Duration::from_millis(50);
+const _: () = assert!(NODE_PATIENCE.as_millis() <= 250, "replicas may show lost commits for this long");
 
 /// What sessions and the rest of the node tell each other.
 #[derive(Default)]

@@ -37,7 +37,7 @@ async fn crowd(primary: &Primary) {
         txn.remove("other", key, None).await.unwrap();
         txn.commit().await.unwrap();
     }
-    primary.store().flush().unwrap();
+    tokio::time::sleep(Duration::from_secs(60)).await;
     drop(horizon);
     tokio::time::sleep(Duration::from_secs(60)).await;
 }

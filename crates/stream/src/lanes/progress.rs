@@ -12,6 +12,7 @@ use super::send::while_served;
 use crate::Stream;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const _: () = assert!(REPORT_INTERVAL.as_millis() <= 250, "a withdrawal waits for the next report");
 
 impl Stream {
     /// As a decoder gives it.

@@ -12,7 +12,7 @@ use super::promises::drop_slots;
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::Link;
-use crate::harness::{connect, sql, wait_for, within};
+use crate::harness::{connect, sql, wait_for};
 
 /// As on a server whose WAL we do not know.
 const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
@@ -72,7 +72,7 @@ async fn or_has_something_else_in_the_place_of_the_last_commit() {
 #[tokio::test]
 async fn nor_does_it_pass_with_neither() {
     let (trio, _rest) = move_to_a_twin(false, true).await;
-    within(5, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica)).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 /// In a job, which is streamed, the sender does not mention an origin that is taken up late.
