@@ -446,6 +446,22 @@ async fn writes_whose_queries_lengthen_their_rows_fit() {
     .await;
 }
 
+#[tokio::test]
+async fn a_lock_holder_waits_only_a_minute_for_the_memory_of_its_waiters_subqueries() {
+    let tables = "CREATE TABLE bills (id int PRIMARY KEY, v int); INSERT INTO bills VALUES (1, 0);
+        CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 26000)";
+    let (primary, holder) = least_primary(tables).await;
+    sql(&holder, "BEGIN; UPDATE bills SET v = 1").await;
+    let update = "UPDATE bills SET v = v + 1 WHERE md5(id::text) IN (SELECT md5(id::text) FROM t)";
+    start_waiters(&primary, 60, update).await;
+    sleep(3 * TIME_TO_QUEUE).await;
+    expect_failure("gatherers-wait-longer-than-a-minute", Shows::Sometimes, async {
+        let outcome = within(75, "the holder's rows or a refusal", holder.batch_execute(update)).await;
+        assert!(outcome.err().is_none_or(|error| error.code().is_some_and(|state| state.code() == "53200")));
+    })
+    .await;
+}
+
 /// Logs in, and sends only the five bytes that begin a query of 30 MB.
 async fn begin_a_long_message(node: &Node) -> TcpStream {
     let mut socket = log_in(node).await;
