@@ -298,6 +298,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A small decoder of PostgreSQL could end because it starts its program again](bug-small-decoder-fails-to-start-again.md)
 - Fixed: [A standby decoder never got past a large transaction over a thin link](bug-standby-never-fills-over-a-thin-link.md)
 - Fixed: [An answer that could not be read back from its file went on from the wrong place](bug-unread-piece-of-an-answer-ends-the-node.md)
+- **Open:** [A reconnect beside a job of very many savepoints stalls the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md)
 
 ## Memory and delay
 
@@ -364,4 +365,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](bug-short-statements-wait-with-their-trees.md)
 - Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](bug-waiting-inserts-of-reports-are-refused.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](bug-wide-garbage-leaves-pieces-on-disk.md)
-- **Open:** [A reconnect beside a job of very many savepoints stalls the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md)
+- **Open:** [A statement can wait two minutes for memory for its subquery, where one is promised](bug-gatherers-wait-longer-than-a-minute.md)
