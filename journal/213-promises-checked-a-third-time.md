@@ -4,7 +4,7 @@ Someone who had written none of the code held an optimised build of `87b896bf` a
 scripts, new seeds, every node its own process, and only the clients' record judged. A stricter judge of P5 and the requests behind the known memory bugs were added beside the old ones.
 
 **No acknowledged commit was lost. B7, G8, P5, P9 and P19 were seen broken.** Four to six runs at a time shared 32 cores with other work, at a load of 35 to 185.
-"Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** A later commit was checked [below](#again-at-75e6f485).
+"Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** Two later commits were checked, [`75e6f485`](#again-at-75e6f485) and [`79c44665`](#again-at-79c44665).
 
 ## The twenty runs of before
 
@@ -84,7 +84,7 @@ voters whose disks are all old take writes until a follower reaches them; `SET E
 ## Again, at `75e6f485`
 
 The same 26 runs on an optimised build, with the seeds 7401 to 7426, four at a time, at a load of 80 to 320. None was run twice.
-**No acknowledged commit was lost. G9, G19, P5, P6, P9 and P17 were seen broken.** Later commits were not checked.
+**No acknowledged commit was lost. G9, G19, P5, P6, P9 and P17 were seen broken.**
 
 | Seeds | Verdict |
 |---|---|
@@ -100,3 +100,27 @@ In 7410 the active decoder found the loss within 0.1 s. The late replica seems t
 That is a guess from the logs. Neither it nor what made the sender fail in 7411 has been reproduced, and neither has a test.
 
 Of the two stories, the paused reading was kept. That of first cursors was not: twenty sessions with cursors on a join took a replica to 171 MB of 160.
+
+## Again, at `79c44665`
+
+The same 26 runs on an optimised build, with the seeds 7501 to 7526, seven at a time, at a load of 80 to 210. None was run twice.
+**No acknowledged commit was lost. G8, P5, P6, P9 and P18 were seen broken.** Later commits were not checked.
+
+| Seeds | Verdict |
+|---|---|
+| 7501 to 7506, 7509, 7511 to 7517, 7521, 7522, 7526 | kept |
+| 7508, 7518, 7519 | **P5**, by the strict judge: [before a decoder had connected](bug-documented-lost-commits-after-restore.md), and up to 0.15 s after |
+| 7507 | **P5**, by both judges: the same, and once 1.20 s after. The decoder that had connected had lost its stream, and the other was paused |
+| 7510 | **P5**, by both judges: the same, and once 0.29 s after, which was not traced. One read came 3.26 s after, as a paused replica went on |
+| 7520 | **P18**: the source failed one `VACUUM FULL` with "missing chunk number 0 for toast value" |
+| 7523, 7525 | **P9**: beside [rows of 15 MB](bug-wide-rows-exceed-postgres-decoder-memory.md) a decoder held 131 and 108 MB of 64. In 7525 **a replica held 163 MB of 160** |
+| 7524 | **P6**: the decoder was killed [beside 1.5 million savepoints](bug-reconnect-beside-many-savepoints-stalls-the-stream.md), and the stream stalled |
+
+Of the two stories, the paused reading was kept, and that of first cursors broke **G8** again. These three had no open bug and no test when they were seen:
+
+- **Open cursors on a join** of 20,000 rows of 1 kB took a replica to 167 MB of 160. With more sessions it passed 160 at the fourth and stayed at 174 from the thirteenth; from the eighteenth they got `53200`.
+  Sixty that each closed before the next began reached 154. So the excess comes with the cursors that stay open. What it is that goes uncounted was not traced.
+- **The replica of 7525** reached its peak as it caught up after a pause, before any wide row was asked for. In 7423, 7425 and 7523 a replica held 158, 160 and 156 MB,
+  so [the fix for wide rows](bug-wide-rows-exceed-follower-memory.md) leaves no slack under this load.
+- **The failure in 7520** was [seen before](203-judging-the-wal.md), and has the symptom of PostgreSQL's bug 18351. It came with `--read wal`, eleven seconds after the last fault and amid copies of tables.
+  Whether the decoder's snapshots had a part in it is [still not known](214-suspicions.md).
