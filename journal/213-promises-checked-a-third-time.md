@@ -118,9 +118,9 @@ The same 26 runs on an optimised build, with the seeds 7501 to 7526, seven at a 
 
 Of the two stories, the paused reading was kept, and that of first cursors broke **G8** again. These three had no open bug and no test when they were seen:
 
-- **Open cursors on a join** of 20,000 rows of 1 kB took a replica to 167 MB of 160. With more sessions it passed 160 at the fourth and stayed at 174 from the thirteenth; from the eighteenth they got `53200`.
+- **[Open cursors on a join](bug-cursors-on-a-join-exceed-memory.md)** of 20,000 rows of 1 kB took a replica to 167 MB of 160. With more sessions it passed 160 at the fourth and stayed at 174 from the thirteenth; from the eighteenth they got `53200`.
   Sixty that each closed before the next began reached 154. So the excess comes with the cursors that stay open. What it is that goes uncounted was not traced.
-- **The replica of 7525** reached its peak as it caught up after a pause, before any wide row was asked for. In 7423, 7425 and 7523 a replica held 158, 160 and 156 MB,
+- **[The replica of 7525](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md)** reached its peak as it caught up after a pause, before any wide row was asked for. In 7423, 7425 and 7523 a replica held 158, 160 and 156 MB,
   so [the fix for wide rows](bug-wide-rows-exceed-follower-memory.md) leaves no slack under this load.
 - **The failure in 7520** was [seen before](203-judging-the-wal.md), and has the symptom of PostgreSQL's bug 18351. It came with `--read wal`, eleven seconds after the last fault and amid copies of tables.
   Whether the decoder's snapshots had a part in it is [still not known](214-suspicions.md).

@@ -366,3 +366,5 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](bug-waiting-inserts-of-reports-are-refused.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](bug-wide-garbage-leaves-pieces-on-disk.md)
 - **Open:** [A statement can wait two minutes for memory for its subquery, where one is promised](bug-gatherers-wait-longer-than-a-minute.md)
+- **Open:** [Open cursors on a join take a small replica over its budget](bug-cursors-on-a-join-exceed-memory.md)
+- **Open:** [A small replica that catches up with the widest rows can pass its budget](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md)

@@ -367,6 +367,43 @@ async fn after_rows_of_15_mb(decoder_flags: &[&str]) -> Trio {
 }
 
 #[tokio::test]
+async fn a_replica_fits_as_it_catches_up_with_rows_of_15_mb() {
+    let _turn = take_turn().await;
+    let (trio, mut file) =
+        (with_small_replica("CREATE TABLE files (id int PRIMARY KEY, body bytea)").await, vec![0; 15_000_000]);
+    rand::rng().fill_bytes(&mut file);
+    trio.catch_up(&trio.replica).await;
+    trio.replica.pause();
+    let jobs = join_all((0..4).map(|_| trio.begin(""))).await;
+    for (id, job) in (0..20).zip(jobs.iter().cycle()) {
+        job.execute("INSERT INTO files VALUES ($1, $2)", &[&id, &file]).await.unwrap();
+    }
+    join_all(jobs.iter().map(|job| sql(job, "COMMIT"))).await;
+    trio.replica.resume();
+    let reader = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&reader, "SELECT count(*) FROM files").await, ["20"]);
+    let fits = assert_fits(&trio.replica, async {});
+    expect_failure("replica-that-catches-up-with-wide-rows-exceeds-memory", Shows::Sometimes, fits).await;
+}
+
+#[tokio::test]
+async fn a_replica_fits_beside_open_cursors_on_a_join() {
+    let _turn = take_turn().await;
+    let trio = with_small_replica("CREATE TABLE t (id int PRIMARY KEY, body text)").await;
+    trio.run("INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g").await;
+    let mut sessions = Vec::new();
+    for _ in 0..14 {
+        let session = trio.catch_up(&trio.replica).await;
+        let open = "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t a JOIN t b USING (id); FETCH 1 FROM c";
+        let refusal = rows_or_refusal(&session, open).await.err();
+        assert!(refusal.as_ref().is_none_or(|it| it.starts_with("53200")), "{refusal:?}");
+        sessions.push(session);
+    }
+    let fits = assert_fits(&trio.replica, async {});
+    expect_failure("cursors-on-a-join-exceed-memory", Shows::Sometimes, fits).await;
+}
+
+#[tokio::test]
 async fn a_decoder_fits_in_176_mb_beside_rows_of_15_mb() {
     let _turn = take_turn().await;
     assert_fits(&after_rows_of_15_mb(&with_memory(PGOUTPUT, "176MB")).await.decoder, async {}).await;
