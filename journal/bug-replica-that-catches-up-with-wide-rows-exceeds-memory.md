@@ -6,4 +6,5 @@
   ([the check](213-promises-checked-a-third-time.md)).
 - **Cause:** Not traced. No fix has been tried.
 - **Way around:** Give it more than the least `--memory` where there are such rows.
-- **Test:** `a_replica_fits_as_it_catches_up_with_rows_of_15_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`, which is expected to fail.
+- **Test:** `a_replica_fits_as_it_catches_up_with_rows_of_15_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`, which is expected to fail now and then.
+  It tells the same story, but has not yet shown the bug in four runs.

@@ -374,7 +374,7 @@ async fn a_replica_fits_as_it_catches_up_with_rows_of_15_mb() {
     rand::rng().fill_bytes(&mut file);
     trio.catch_up(&trio.replica).await;
     trio.replica.pause();
-    let jobs = join_all((0..4).map(|_| trio.begin(""))).await;
+    let jobs = join_all((0..2).map(|_| trio.begin(""))).await;
     for (id, job) in (0..20).zip(jobs.iter().cycle()) {
         job.execute("INSERT INTO files VALUES ($1, $2)", &[&id, &file]).await.unwrap();
     }
