@@ -108,7 +108,7 @@ async fn vacuum_table(
     if is_counted && work.transactions.is_empty() && work.estimates.iter().all(|it| it.since > settled_below) {
         return Ok(());
     }
-    let compacts = work.garbage_bytes >= COMPACTED_BYTES_MIN.max(span_bytes / EFFORT_MAX);
+    let compacts = is_worth_compacting(work.garbage_bytes, span_bytes);
 
     work.estimates.extend(access.with(|shared| Ok(shared.metadata_writer().start_vacuum(table)))?);
     let mut left = Left::default();
@@ -120,17 +120,30 @@ async fn vacuum_table(
         if compacts {
             step(access, |shared| shared.engine.compact(&slice)).await?;
         }
-        let (mut rest, mut tombstones) = (slice.clone(), 0);
+        let (mut rest, mut deleted) = (slice.clone(), Deleted::default());
         while !rest.is_empty() {
-            tombstones += step(access, |shared| delete_garbage(shared, table, &mut rest, &mut left)).await?;
+            step(access, |shared| delete_garbage(shared, table, &mut rest, &mut left, &mut deleted)).await?;
         }
-        if tombstones >= TOMBSTONES_MAX {
+        // What is deleted by name keeps its room until a compaction comes, and in a quiet store none does.
+        let slice_bytes = access.with(|shared| Ok(shared.engine.rows.span_bytes(&slice)))?;
+        if deleted.versions >= TOMBSTONES_MAX || is_worth_compacting(deleted.bytes, slice_bytes) {
             step(access, |shared| shared.engine.compact(&slice)).await?;
         }
     }
     work.transactions.retain(|xid| !left.held.contains(xid));
     tracing::debug!(table = table.0, span_bytes, work.garbage_bytes, compacts, "vacuumed a table");
     access.with(|shared| shared.metadata_writer().finish_vacuum(table, &work.transactions, left.markers, bounds))
+}
+
+fn is_worth_compacting(garbage_bytes: u64, span_bytes: u64) -> bool {
+    garbage_bytes >= COMPACTED_BYTES_MIN.max(span_bytes / EFFORT_MAX)
+}
+
+/// The garbage that a vacuum deleted by name.
+#[derive(Default)]
+struct Deleted {
+    versions: usize,
+    bytes: u64,
 }
 
 /// The garbage that a vacuum met too early.
@@ -149,14 +162,20 @@ struct Row {
     spent_marker: Option<Vec<u8>>,
 }
 
-/// Deletes the garbage of the first rows of `rest`, and moves it on. Returns how many versions went.
-fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut Left) -> Result<usize, Fault> {
+/// Deletes the garbage of the first rows of `rest`, and moves it on.
+fn delete_garbage(
+    shared: &Shared,
+    table: TableId,
+    rest: &mut Span,
+    left: &mut Left,
+    deleted: &mut Deleted,
+) -> Result<(), Fault> {
     let mut collector = shared.visibility.collector(VersionsSeen::All);
     let (mut cursor, segments) = shared.engine.capture(Access::Bulk(&rest.end));
     let (mut pieces, mut reach) = (segments.of(table).iter().peekable(), None);
     cursor.seek(&rest.start);
     rest.start.clone_from(&rest.end);
-    let (mut versions, mut markers, mut row, mut deleted) = (Batch::default(), Batch::default(), Row::default(), 0);
+    let (mut versions, mut markers, mut row) = (Batch::default(), Batch::default(), Row::default());
     for visited in 0.. {
         let Some(entry) = cursor.entry()? else { break };
         let version = Stored::decode(entry)?;
@@ -178,7 +197,10 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
             disposition => disposition,
         };
         match disposition {
-            Disposition::Void | Disposition::Shadowed if row.needs_vacuum => versions.delete(entry.0),
+            Disposition::Void | Disposition::Shadowed if row.needs_vacuum => {
+                versions.delete(entry.0);
+                deleted.bytes += entry.1.len() as u64;
+            }
             Disposition::SpentMarker => row.spent_marker = Some(entry.0.to_vec()),
             Disposition::Marker(at) => {
                 let marker = Change { op: Op::Delete, table, key: version.key(), row: version.row };
@@ -198,7 +220,7 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
             Disposition::Keep | Disposition::Void | Disposition::Shadowed => {}
         }
         if versions.len() == STEP_ENTRIES {
-            deleted += versions.len();
+            deleted.versions += versions.len();
             shared.engine.write(take(&mut versions))?;
         }
         cursor.step();
@@ -207,10 +229,10 @@ fn delete_garbage(shared: &Shared, table: TableId, rest: &mut Span, left: &mut L
 
     // Two writes, since a cursor may see part of one: a marker gone too soon brings its row back.
     for batch in [versions, markers].into_iter().filter(|batch| !batch.is_empty()) {
-        deleted += batch.len();
+        deleted.versions += batch.len();
         shared.engine.write(batch)?;
     }
-    Ok(deleted)
+    Ok(())
 }
 
 async fn retire(access: &TaskAccess) -> Result<(), Fault> {

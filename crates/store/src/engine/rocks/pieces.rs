@@ -91,9 +91,9 @@ impl<'a> Piece<'a> {
         may_have_pieces(head_key).then_some(Piece { head_key, id, index: u32::from_be_bytes(index) })
     }
 
-    /// Takes in the pieces of its value, and nothing else.
+    /// Takes in the pieces of its value and their head, which keeps them until its deletion has sunk to it.
     pub fn span_of_all(&self) -> Span {
-        [self.head_key, &self.id].concat()..[self.head_key, &self.id, &u32::MAX.to_be_bytes()].concat()
+        self.head_key.to_vec()..[self.head_key, &self.id, &u32::MAX.to_be_bytes()].concat()
     }
 }
 
