@@ -155,9 +155,11 @@ fn parts_cover_their_range_and_are_of_like_size_however_the_keys_cluster() {
             parts.iter().map(Vec::len).collect::<Vec<_>>()
         };
         assert_eq!(part_sizes(&history, &KeyRange::default()), [0]);
-        history.small(insert(0..4_000, &"x".repeat(100)));
+        // All 4,000 would fill the memtable, and in a file they are too small to be split.
+        history.small(insert(0..2_000, &"x".repeat(100)));
         assert!(part_sizes(&history, &KeyRange::default()).len() > 1, "rows in a memtable are split too");
 
+        history.small(insert(2_000..4_000, &"x".repeat(100)));
         history.small(insert(1 << 60..(1 << 60) + 36_000, &"x".repeat(100)));
         history.collect().await;
         let sizes = part_sizes(&history, &KeyRange::default());
