@@ -15,5 +15,4 @@
 - **Cost:** A restart of the source just after a job, or a commit with an origin, as a subscription's have, costs a fresh copy if its WAL cannot be read.
   So does one after any commit with an origin, if the
   source is a standby whose clock is behind its primary's by 20 ms more than its lag. In format 7, two fields of the source position that `pgoutput` left zero now have that time, and whether there may be an origin.
-- **Not changed:** For such a commit the search in the WAL relies on the source's clock. By the code, and not tried, it is misled if the restore also sets that back to before the lost commit was sent,
-  and a commit with the same origin's time then falls in the very same place.
+- **Not changed:** For such a commit the search in the WAL relies on the source's clock, which [a restore may set back](bug-clock-set-back-hides-a-restore.md).

@@ -11,4 +11,4 @@
   comment names the old server, and none the new one.
 - **Test:** `a_restore_can_add_its_tables_to_the_publication_after_a_decoders_first_start` in `crates/freshet/tests/e2e/postgres_source/owners_work.rs`, which also counts the
   publications after a start on an empty disk, and `so_can_one_of_the_databases_own_dump`.
-- **Cost:** One more `COMMENT` for each publication. A restored one stays, and so does one that `pg_upgrade` has carried. With `--read wal` or `--publication` [nobody empties it](bug-restored-publication-fails-updates.md), and the log names it.
+- **Cost:** One more `COMMENT` for each publication. A restored one stays, and so does one that `pg_upgrade` has carried. With `--read wal` or `--publication` [nobody emptied it](bug-restored-publication-fails-updates.md), until a later fix.

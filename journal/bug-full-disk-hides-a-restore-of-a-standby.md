@@ -9,4 +9,4 @@
 - **Test:** `a_decoder_with_a_full_disk_withdraws_what_a_standby_has_lost_and_nothing_else` and `so_does_one_whose_standby_has_come_back_unfit` in
   `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`.
 - **Cost:** One login more for each such look. Replicas refuse queries if that standby restarts meanwhile, and only the slot could give proof. An unfit standby that the URL
-  does not ask for with `target_session_attrs` is [still not judged](bug-unfit-standby-hides-a-restore.md) until it is fit: it cannot be told from an old primary that is catching up.
+  does not ask for with `target_session_attrs` was [still not judged](bug-unfit-standby-hides-a-restore.md), until a later fix.

@@ -55,7 +55,8 @@ pub struct Record<'a> {
     /// Only the first record of a subtransaction has this.
     pub top_xid: Option<Xid>,
     pub(crate) version: Version,
-    pub(crate) previous: Lsn,
+    /// The start of the record before it. The first that `initdb` or `pg_resetwal` writes has zero.
+    pub previous: Lsn,
     pub(crate) manager: u8,
     /// Its kind among the manager's, and flags.
     pub(crate) info: u8,

@@ -45,7 +45,7 @@ use released::Released;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::session::{self, Phase, SessionStatus};
+use crate::session::{self, Phase, Prospect, SessionStatus};
 use crate::source::ownership::Witness;
 use crate::source::{choose_host, former_databases, prober, wal_limit};
 use crate::translate::{Budget, Spill};
@@ -362,7 +362,6 @@ impl Node {
         let measure = async {
             loop {
                 if let Ok(source) = choose_host(&self.source).await {
-                    session::judge_in_passing(&source, &self.status, &shown).await;
                     let Err(_) =
                         prober::run(&self.shell.env, &source, mpsc::channel(1).0, &self.status.slot, None, None).await;
                 }
@@ -370,9 +369,19 @@ impl Node {
                 sleep(SETUP_PAUSE_MIN).await;
             }
         };
+        let judge = async {
+            loop {
+                let chosen = choose_host(&self.source).await.ok();
+                let (source, has_partner) = (chosen.as_ref().unwrap_or(&self.source), !self.decoders.is_empty());
+                let prospect = chosen.is_some().then_some(Prospect::WaitsForAPerson);
+                session::judge_in_passing(source, &self.status, &shown, prospect, has_partner).await;
+                sleep(SETUP_PAUSE_MIN).await;
+            }
+        };
         tokio::select! {
             biased;
             () = self.shell.env.room.wait() => {}
+            () = judge => {}
             () = measure => {}
             never = self.make_room(stream) => match never {},
         }

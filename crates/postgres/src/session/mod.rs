@@ -2,13 +2,15 @@
 //! the tables unless the stream can go on from where it stands, and then streams until something interrupts it.
 //!
 //! Invariant: once a session has found that history broken, replicas are told. Its first frame disowns the rows. Where
-//! none can leave at once, the stream is [withdrawn](SessionStatus::withdrawn).
+//! none can leave at once, the stream is [withdrawn](SessionStatus::withdrawn). However a session ends before it has its
+//! verdict, the server is judged [in passing](passing).
 //!
 //! It writes no files. It hands batches to the node, and hears which source position has become durable.
 
 mod copying;
 mod jobs;
 mod outlet;
+mod passing;
 mod proofs;
 mod sender_failures;
 mod streaming;
@@ -28,6 +30,7 @@ use futures::future::maybe_done;
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
+pub(crate) use passing::{Prospect, Shown};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
 use tracing::warn;
@@ -46,7 +49,7 @@ use crate::source::settings::SettingsWatch;
 use crate::source::slot::{self, Slot};
 use crate::source::traces::{self, Traces};
 use crate::source::{Connection, claim, hosts, in_time, last_commit, preflight, prober, standby_slots, walsender};
-use crate::translate::lineage::{Lineage, Loss};
+use crate::translate::lineage::Loss;
 use crate::translate::pgoutput::Oid;
 use crate::translate::protections::KeptOff;
 use crate::translate::{Budget, Catalog, Sequencer, Translator, failover};
@@ -82,6 +85,7 @@ pub(crate) struct SessionStatus {
     pub jobs: jobs::Jobs,
     pub budget: Budget,
     sender_failures: SenderFailures,
+    judge: passing::Judge,
 }
 
 impl SessionStatus {
@@ -102,45 +106,12 @@ impl SessionStatus {
     }
 }
 
-/// What our stream has, and so replicas may show.
-pub(crate) struct Shown {
-    pub database: DatabaseId,
-    pub tip: Tip,
-    pub position: SourcePosition,
-    pub lineage: Option<Lineage>,
-}
-
 impl Shown {
     async fn hold_against(&self, slot: &mut Slot<'_>, is_slot_read: bool) -> Result<Verdict> {
         check_is_same(slot.database, self.database)?;
         slot.check_is_not_replaced(self.position.timeline)?;
         match &self.lineage {
             Some(lineage) => history::judge(slot, lineage, self.position, is_slot_read).await,
-            None => Ok(Verdict::Continues),
-        }
-    }
-
-    /// A standby is judged as a session would, unless it fails the check and the URL asks for none: that may merely be behind.
-    async fn hold_against_in_passing(&self, source: &Source) -> Result<Verdict> {
-        let is_followed = source.server.wants_standby() || connect(source.clone()).await.is_ok();
-        let mut slot = match in_time(Slot::claim(source)).await {
-            Ok(slot) => slot,
-            Err(why) if in_time(Connection::for_replication(&source.server)).await.is_ok() => return Err(why),
-            Err(_) => return in_time(self.hold_against_without_a_sender(source)).await,
-        };
-        match !is_followed && slot.connection.ask("SELECT to_json(pg_is_in_recovery())").await? {
-            true => Ok(Verdict::Continues),
-            false => self.hold_against(&mut slot, false).await,
-        }
-    }
-
-    async fn hold_against_without_a_sender(&self, source: &Source) -> Result<Verdict> {
-        let mut sql = Connection::for_sql(&source.server).await?;
-        let (database, timeline) = slot::identify_by_sql(&mut sql, source).await?;
-        check_is_same(database, self.database)?;
-        let latest = source.seen.note_timeline(Some(self.position.timeline));
-        match timeline.filter(|&timeline| timeline >= latest).zip(self.lineage.as_ref()) {
-            Some((timeline, lineage)) => history::judge_by_sql(&mut sql, timeline, lineage, self.position).await,
             None => Ok(Verdict::Continues),
         }
     }
@@ -217,13 +188,20 @@ async fn claim<'a>(sql: &mut Connection, source: &'a Source) -> Result<(Slot<'a>
     Ok((slot, position_limit))
 }
 
-/// Where no session can begin: the server is unfit, or our disk is full. `source` is at the host that has been chosen.
-pub(crate) async fn judge_in_passing(source: &Source, status: &SessionStatus, shown: &Shown) {
-    if shown.lineage.is_some()
-        && let Ok(verdict) = shown.hold_against_in_passing(source).await
-    {
-        status.heed(shown.tip, verdict);
-    }
+/// `source` is at the host that has been chosen, or with no `prospect` has all of them.
+pub(crate) async fn judge_in_passing(
+    source: &Source,
+    status: &SessionStatus,
+    shown: &Shown,
+    prospect: Option<Prospect>,
+    has_partner: bool,
+) {
+    let loss = match prospect {
+        _ if *status.withdrawn.lock() == Some(shown.tip) => None,
+        Some(prospect) => status.judge.chosen(source, shown, prospect, has_partner).await,
+        None => status.judge.each_host(source, shown).await,
+    };
+    loss.inspect(|&loss| status.withdraw(shown.tip, loss));
 }
 
 /// `wait_for_node` is called once the slot is ours, with what the source has of earlier sessions.
@@ -231,21 +209,42 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     env: Env,
     source: &Source,
     status: Arc<SessionStatus>,
-    mut shown: Shown,
+    shown: Shown,
     has_partner: bool,
     wait_for_node: impl FnOnce(Traces) -> F,
 ) -> Result<Infallible> {
     let chosen = hosts::choose_host(source).await;
     if chosen.is_err() {
-        last_commit::look_on_standbys(source, shown.position.last_commit).await;
+        tokio::join!(
+            last_commit::look_on_standbys(source, shown.position.last_commit),
+            judge_in_passing(source, &status, &shown, None, has_partner)
+        );
     }
     let source = chosen?;
     *status.host.lock() = Some(source.server.to_string());
-    let connected = connect(source.clone()).await;
-    if let Err(Interruption::Setup(_)) = connected {
-        judge_in_passing(&source, &status, &shown).await;
+    let (sql, mut unjudged) = (Connection::for_sql(&source.server).await?, None);
+    let Err(why) = run_at(env, (sql, &source), &status, shown, &mut unjudged, has_partner, wait_for_node).await;
+    if let Some(shown) = unjudged {
+        let is_unfit = matches!(why, Interruption::Setup(_));
+        let prospect = if is_unfit { Prospect::WaitsForAPerson } else { Prospect::MayGetThrough };
+        judge_in_passing(&source, &status, &shown, Some(prospect), has_partner).await;
     }
-    let (mut sql, source) = connected?;
+    Err(why)
+}
+
+/// `unjudged` has what replicas may show, for as long as there is no verdict on that.
+async fn run_at<F: Future<Output = Option<Resumption>>>(
+    env: Env,
+    (mut sql, source): (Connection, &Source),
+    status: &Arc<SessionStatus>,
+    mut shown: Shown,
+    unjudged: &mut Option<Shown>,
+    has_partner: bool,
+    wait_for_node: impl FnOnce(Traces) -> F,
+) -> Result<Infallible> {
+    *unjudged = Some(shown.clone());
+    preflight::check_server(&mut sql, source).await?;
+    let source = hosts::pin(source.clone(), &mut sql).await?;
     if shown.lineage.as_ref().is_some_and(|lineage| Some(&*lineage.server_start) != source.server.pin()) {
         last_commit::look_beforehand(&mut sql, &source, shown.position.last_commit).await?;
     }
@@ -269,16 +268,20 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     while timeout(NODE_PATIENCE, node.as_mut()).await.is_err() {
         shown = status.fetched.lock().take().unwrap_or(shown);
         if judged.replace(shown.tip) != Some(shown.tip) {
+            *unjudged = Some(shown.clone());
             status.heed(shown.tip, shown.hold_against(&mut slot, true).await?);
         }
     }
     shown = status.fetched.lock().take().unwrap_or(shown);
     let Some(resumption) = node.take_output().flatten() else {
         // A partner may yet read the slot.
-        status.heed(shown.tip, shown.hold_against(&mut slot, has_partner).await.unwrap_or(Verdict::Continues));
+        let verdict = shown.hold_against(&mut slot, has_partner).await.unwrap_or(Verdict::ContinuesIfTheSlotAgrees);
+        status.heed(shown.tip, verdict);
+        *unjudged = (verdict == Verdict::ContinuesIfTheSlotAgrees).then_some(shown);
         return Err(Interruption::Reconnect("the decoder has given up the slot".into()));
     };
     let Resumption { shown, catalog, durable, must_copy, witness, kept_off, term, deliveries } = resumption;
+    *unjudged = Some(shown.clone());
     slot.check_is_not_replaced(shown.position.timeline)?;
     traces::rename_slot(&mut sql, &source).await?;
     let mut whereabouts = catalog.whereabouts.clone();
@@ -326,6 +329,8 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     };
     let is_unreleased = *session.durable.borrow() == shown.position;
     loss.filter(|_| is_unreleased).inspect(|&loss| status.withdraw(shown.tip, loss));
+    let has_slot_answered = session.durable.borrow().passed != shown.position.passed;
+    unjudged.take_if(|_| verdict != Verdict::ContinuesIfTheSlotAgrees || has_slot_answered);
     ended
 }
 

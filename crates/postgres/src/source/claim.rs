@@ -51,6 +51,10 @@ pub(super) fn from_others(source: &Source) -> String {
     )
 }
 
+pub(crate) async fn is_taken(sql: &mut Connection, source: &Source) -> Result<bool> {
+    sql.ask(&format!("SELECT to_json(EXISTS (SELECT {}))", from_others(source))).await
+}
+
 /// Returns the server's process for the connection.
 pub(super) async fn take(replication: &mut Connection, source: &Source) -> Result<u32> {
     let is_free = format!("NOT EXISTS (SELECT {})", from_others(source));

@@ -21,7 +21,7 @@ use super::last_commit::Sighting;
 use super::slot::Slot;
 use super::{Connection, in_time, landmark, last_commit, wal};
 use crate::translate::lineage::{Landmark, Lineage, Loss};
-use crate::{Interruption, Result};
+use crate::{Interruption, Result, Source};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
@@ -30,6 +30,18 @@ pub(crate) enum Verdict {
     ContinuesIfTheSlotAgrees,
     /// It has lost commits, or we cannot tell.
     Broken(Loss),
+}
+
+/// What can be said without the slot.
+#[derive(Clone, Copy)]
+pub(crate) enum Impression {
+    Continues,
+    Broken(Loss),
+    Unproved,
+    /// A standby has come only so far, and may hold the rest.
+    Replays(Lsn),
+    /// One has asked its primary for the rest, and has not got it. It may merely be behind.
+    Lacks,
 }
 
 /// The lineage of rows that have just been copied, or proved, through this connection.
@@ -57,17 +69,10 @@ pub(crate) async fn judge(
         return Ok(verdict);
     }
     let commit = position.last_commit;
-    let mut sighting = last_commit::look_for(slot, commit).await?;
-    if sighting == Sighting::Recycled
-        && slot.timeline != position.timeline
-        && last_commit::is_on_a_standby(slot, commit).await?
-    {
-        sighting = Sighting::Found;
-    }
-    match sighting {
-        Sighting::Replaced => return Ok(Verdict::Broken(Loss::Commits)),
-        Sighting::Found if commit.end >= lineage.landmark.lsn => return Ok(Verdict::Continues),
-        _ => {}
+    let sighting = last_commit::look_for(slot, commit).await?;
+    let sighting = found.weigh(sighting, &mut slot.connection, slot.source, slot.timeline, position).await?;
+    if let Some(verdict) = verdict_of(sighting, lineage, position) {
+        return Ok(verdict);
     }
     // The physical WAL has a commit for all that a landmark stands for. And pgoutput is asked only for one that ends after it.
     let covers_catalog = found.landmark.is_some() || slot.reads_wal() || commit.end > lineage.landmark.lsn;
@@ -80,16 +85,59 @@ pub(crate) async fn judge(
     }
 }
 
-/// The same for a primary that gives us no sender. Neither the WAL nor the slot can be read there.
-pub(crate) async fn judge_by_sql(
+/// The same for any server that lets us log in. With a `sender` its WAL can be read too.
+pub(crate) async fn judge_without_the_slot(
     sql: &mut Connection,
+    mut sender: Option<Connection>,
+    source: &Source,
     timeline: u32,
     lineage: &Lineage,
     position: SourcePosition,
-) -> Result<Verdict> {
-    let shared_wal = if timeline == position.timeline { wal::flushed(sql).await? } else { Lsn::MAX };
-    let found = Findings::of(sql, lineage, Some(shared_wal)).await?;
-    Ok(found.verdict(lineage, position).unwrap_or(Verdict::Broken(Loss::Unproved)))
+) -> Result<Impression> {
+    let mut shared = Some(Lsn::MAX);
+    if let Some(replication) = sender.as_mut().filter(|_| timeline != position.timeline) {
+        shared = in_time(shared_wal(replication, timeline, position.timeline)).await?;
+    }
+    if shared < Some(position.passed) {
+        return Ok(Impression::Broken(Loss::Commits));
+    }
+    if let Some(impression) = lag(sql, position.passed.max(lineage.landmark.lsn)).await? {
+        return Ok(impression);
+    }
+    let shared = shared.min(Some(wal::flushed(sql).await?));
+    let found = Findings::of(sql, lineage, shared).await?;
+    let mut verdict = found.verdict(lineage, position);
+    if let Some(replication) = sender.filter(|_| verdict.is_none()) {
+        let sighting = last_commit::look_through(replication, source, position.last_commit).await?;
+        verdict = verdict_of(found.weigh(sighting, sql, source, timeline, position).await?, lineage, position);
+    }
+    Ok(match verdict {
+        Some(Verdict::Continues) => Impression::Continues,
+        Some(Verdict::Broken(loss)) => Impression::Broken(loss),
+        Some(Verdict::ContinuesIfTheSlotAgrees) | None => Impression::Unproved,
+    })
+}
+
+/// `None` unless it is a standby that has yet to replay so far. After a start it asks for more only once it has replayed its own.
+async fn lag(sql: &mut Connection, needed: Lsn) -> Result<Option<Impression>> {
+    let query = format!(
+        "SELECT json_build_array(replayed, (pg_last_wal_receive_lsn() < '{needed}') IS TRUE)
+         FROM pg_last_wal_replay_lsn() AS replayed WHERE pg_is_in_recovery() AND replayed < '{needed}'"
+    );
+    Ok(match sql.ask::<Option<(String, bool)>>(&query).await? {
+        Some((_, true)) => Some(Impression::Lacks),
+        Some((replayed, false)) => Some(Impression::Replays(replayed.parse()?)),
+        None => None,
+    })
+}
+
+/// `None` if it does not settle it.
+fn verdict_of(sighting: Sighting, lineage: &Lineage, position: SourcePosition) -> Option<Verdict> {
+    match sighting {
+        Sighting::Replaced => Some(Verdict::Broken(Loss::Commits)),
+        Sighting::Found if position.last_commit.end >= lineage.landmark.lsn => Some(Verdict::Continues),
+        _ => None,
+    }
 }
 
 /// What a server says when it is asked for a lineage.
@@ -129,6 +177,34 @@ impl Findings {
             || self.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
         is_proved.then_some(Verdict::Continues)
     }
+
+    /// What the server's own WAL has shown, with what its standbys and these findings add.
+    async fn weigh(
+        &self,
+        mut sighting: Sighting,
+        sql: &mut Connection,
+        source: &Source,
+        timeline: u32,
+        position: SourcePosition,
+    ) -> Result<Sighting> {
+        let is_same_timeline = timeline == position.timeline;
+        if sighting == Sighting::Recycled && !is_same_timeline {
+            sighting = last_commit::look_on_its_standbys(sql, &source.server, position.last_commit).await?;
+        }
+        // A likeness rests on the clock. So nothing may show that the server has gone back, in its history or in time.
+        let has_started_too_soon = is_same_timeline && micros_of(&self.server_start) <= position.last_commit.sent_at;
+        Ok(match sighting {
+            Sighting::Likeness if has_started_too_soon || self.spare_landmark == Some(false) => Sighting::Impossible,
+            Sighting::Likeness => Sighting::Found,
+            other => other,
+        })
+    }
+}
+
+/// Since 2000, as the times of commits are.
+fn micros_of(server_start: &str) -> u64 {
+    const SECONDS_TO_2000: f64 = 946_684_800.0;
+    server_start.parse().map_or(0, |seconds: f64| ((seconds - SECONDS_TO_2000) * 1e6) as u64)
 }
 
 /// How far the WAL of a server on `timeline` can be that of the one that we `followed`. `None` if that is no ancestor.

@@ -11,7 +11,7 @@ use freshet_types::{CommitRecord, Lsn};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::slot::Slot;
@@ -19,7 +19,7 @@ use super::walsender::Sender;
 use super::{Connection, hosts, in_time, landmark, wal};
 use crate::translate::lineage::Landmark;
 use crate::translate::push_wal;
-use crate::{Result, Source};
+use crate::{Interruption, Result, Source};
 
 /// No server is stopped, put back, started and written to in so short a time.
 const RESTORE_MICROS_MIN: u64 = 20_000;
@@ -27,16 +27,27 @@ const RESTORE_MICROS_MIN: u64 = 20_000;
 const STANDBY_PATIENCE: Duration = Duration::from_secs(10);
 /// A promotion goes unnoticed meanwhile.
 const GLANCE_MAX: Duration = Duration::from_secs(2);
+/// For each try at reading the WAL. A server that fails them all is taken for one that sends none, which may cost a copy.
+const READING_SECONDS_MAX: [u64; 3] = [10, 10, 30];
+const READING_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sighting {
     /// So the server's history has all that came before it, too.
     Found,
+    /// A commit is there that has the same time of an origin, and was made before ours was sent, unless the clock was set back.
+    Likeness,
     /// Something else is in its place.
     Replaced,
     Recycled,
     /// There is no commit to look for, or the server sends no physical WAL that we know.
     Impossible,
+}
+
+impl Sighting {
+    fn may_be_ours(self) -> bool {
+        matches!(self, Sighting::Found | Sighting::Likeness)
+    }
 }
 
 /// The server's WAL must be flushed that far. With no second sender a session fails, and the next [looks first](look_beforehand).
@@ -45,9 +56,20 @@ pub(super) async fn look_for(slot: &mut Slot<'_>, commit: CommitRecord) -> Resul
     if let Some(sighting) = server.pin().and_then(|start| recall(source, server, commit, start)) {
         return Ok(sighting);
     }
-    match look(&mut slot.connection, server, commit).await {
-        Err(_) if server.pin().is_none() => Ok(Sighting::Impossible),
-        looked => looked.inspect_err(|_| source.seen.lacks_a_second_sender.store(true, Relaxed)),
+    let looked = look(&mut slot.connection, server, commit).await;
+    looked.inspect_err(|_| source.seen.lacks_a_second_sender.store(true, Relaxed))
+}
+
+/// The same in one try, by a sender that has no other use.
+pub(super) async fn look_through(
+    mut replication: Connection,
+    source: &Source,
+    commit: CommitRecord,
+) -> Result<Sighting> {
+    match source.server.pin().and_then(|start| recall(source, &source.server, commit, start)) {
+        Some(sighting) => Ok(sighting),
+        None if is_readable(&mut replication, commit).await? => in_time(read_through(replication, commit)).await,
+        None => Ok(Sighting::Impossible),
     }
 }
 
@@ -64,13 +86,23 @@ pub(crate) async fn look_beforehand(sql: &mut Connection, source: &Source, commi
     Ok(())
 }
 
+async fn is_readable(sql: &mut Connection, commit: CommitRecord) -> Result<bool> {
+    Ok(commit.start < commit.end && sql.ask("SELECT to_json(version() ~ '64-bit')").await?)
+}
+
 async fn look(sql: &mut Connection, server: &Server, commit: CommitRecord) -> Result<Sighting> {
-    let is_readable = "SELECT to_json(version() ~ '64-bit')";
-    if commit.start == commit.end || !in_time(sql.ask::<bool>(is_readable)).await? {
+    if !is_readable(sql, commit).await? {
         return Ok(Sighting::Impossible);
     }
-    let replication = in_time(Connection::for_replication(server)).await?;
-    Ok(in_time(read_through(replication, commit)).await.unwrap_or(Sighting::Impossible))
+    for seconds in READING_SECONDS_MAX {
+        let replication = in_time(Connection::for_replication(server)).await?;
+        match timeout(Duration::from_secs(seconds), read_through(replication, commit)).await {
+            Ok(Ok(sighting)) => return Ok(sighting),
+            Ok(Err(Interruption::Setup(_))) => break,
+            Ok(Err(_)) | Err(_) => sleep(READING_PAUSE).await,
+        }
+    }
+    Ok(Sighting::Impossible)
 }
 
 /// While no host is the primary. One that archives ends its file of the WAL as it stops, so its successor's first checkpoint
@@ -79,12 +111,13 @@ pub(crate) async fn look_on_standbys(source: &Source, commit: CommitRecord) {
     let look = async |server: Server| -> Result<()> {
         let (host, mut sql) = (server.to_string(), Connection::for_sql(&server).await?);
         let start = sql.server_start().await?;
-        if recall(source, &server, commit, &start) != Some(Sighting::Found)
+        if !recall(source, &server, commit, &start).is_some_and(Sighting::may_be_ours)
             && wal::flushed(&mut sql).await? >= commit.end
-            && read(&server.pinned(start.clone()), commit).await? == Sighting::Found
+            && let sighting = read(&server.pinned(start.clone()), commit).await?
+            && sighting.may_be_ours()
         {
             info!("{host} has the last commit");
-            source.seen.sightings.lock().insert(host, (commit, start, Sighting::Found));
+            source.seen.sightings.lock().insert(host, (commit, start, sighting));
         }
         Ok(())
     };
@@ -100,24 +133,35 @@ fn recall(source: &Source, server: &Server, commit: CommitRecord, start: &str) -
 
 /// After a switchover the old primary still has our slot, and so that WAL. If it replays a landmark that is left on the
 /// new one now, the two have one history.
-pub(super) async fn is_on_a_standby(slot: &mut Slot<'_>, commit: CommitRecord) -> Result<bool> {
-    let others = hosts::rivals(&slot.source.server);
+pub(super) async fn look_on_its_standbys(
+    sql: &mut Connection,
+    server: &Server,
+    commit: CommitRecord,
+) -> Result<Sighting> {
+    let others = hosts::rivals(server);
     if others.is_empty() {
-        return Ok(false);
+        return Ok(Sighting::Recycled);
     }
-    let left = in_time(landmark::leave(&mut slot.connection)).await?;
-    let answers: FuturesUnordered<_> = others.into_iter().map(|other| has_both(other, commit, &left)).collect();
-    let is_on_any = answers.any(async |answer| answer.unwrap_or(false));
-    Ok(timeout(STANDBY_PATIENCE, is_on_any).await.unwrap_or(false))
+    let left = in_time(landmark::leave(sql)).await?;
+    let mut answers: FuturesUnordered<_> = others.into_iter().map(|other| read_after(other, commit, &left)).collect();
+    let first_to_have_it = async {
+        loop {
+            if let Some(sighting) = answers.next().await?.ok().flatten().filter(|it| it.may_be_ours()) {
+                return Some(sighting);
+            }
+        }
+    };
+    Ok(timeout(STANDBY_PATIENCE, first_to_have_it).await.ok().flatten().unwrap_or(Sighting::Recycled))
 }
 
-async fn has_both(server: Server, commit: CommitRecord, left: &Landmark) -> Result<bool> {
+/// `None` unless it is a standby that has that landmark.
+async fn read_after(server: Server, commit: CommitRecord, left: &Landmark) -> Result<Option<Sighting>> {
     let mut sql = Connection::for_sql(&server).await?;
     let server = server.pinned(sql.server_start().await?);
-    if !sql.ask::<bool>("SELECT to_json(pg_is_in_recovery())").await? {
-        return Ok(false);
+    match sql.ask("SELECT to_json(pg_is_in_recovery())").await? && landmark::await_on_standby(&mut sql, left).await? {
+        true => read(&server, commit).await.map(Some),
+        false => Ok(None),
     }
-    Ok(landmark::await_on_standby(&mut sql, left).await? && read(&server, commit).await? == Sighting::Found)
 }
 
 async fn read(server: &Server, commit: CommitRecord) -> Result<Sighting> {
@@ -140,9 +184,7 @@ async fn read_through(mut replication: Connection, commit: CommitRecord) -> Resu
             Err(Error::Unknown(_)) => return Ok(Sighting::Impossible),
         };
         return Ok(match Event::of(&record) {
-            Ok(Some(Event::Commit(ending))) if record.start == commit.start && is_ours(&ending, commit) => {
-                Sighting::Found
-            }
+            Ok(Some(Event::Commit(ending))) if record.start == commit.start => compare(&ending, commit),
             Ok(_) => Sighting::Replaced,
             Err(_) => Sighting::Impossible,
         });
@@ -151,9 +193,15 @@ async fn read_through(mut replication: Connection, commit: CommitRecord) -> Resu
 }
 
 /// Many commits may have the same time of an origin. The record has the server's own too.
-fn is_ours(ending: &Ending, commit: CommitRecord) -> bool {
+fn compare(ending: &Ending, commit: CommitRecord) -> Sighting {
     let has_its_origin = ending.origin_time.is_some_and(|time| time == commit.time || !commit.has_time());
-    ending.time == commit.time || has_its_origin && ending.time <= commit.sent_at.saturating_add(RESTORE_MICROS_MIN)
+    if ending.time == commit.time {
+        Sighting::Found
+    } else if has_its_origin && ending.time <= commit.sent_at.saturating_add(RESTORE_MICROS_MIN) {
+        Sighting::Likeness
+    } else {
+        Sighting::Replaced
+    }
 }
 
 /// Of the WAL in a sender's message.

@@ -62,6 +62,8 @@ pub(crate) struct Mailbox {
     pub changed: Notify,
     /// The tables that the source has refused to publish.
     pub unpublished: Mutex<BTreeMap<Oid, Obstacle>>,
+    /// A restored publication lists a table, and the decoder has none of its own.
+    has_strays: Notify,
 }
 
 impl Mailbox {
@@ -135,6 +137,7 @@ impl<'a> CatalogPoller<'a> {
     pub async fn run(self) -> Result<Infallible> {
         tokio::select! {
             ended = publication::maintain(self.source, self.schemas.subscribe(), &self.mailbox.unpublished) => ended,
+            never = publication::empty_strays(self.source, &self.mailbox.has_strays) => match never {},
             ended = self.poll() => ended,
         }
     }
@@ -209,6 +212,9 @@ impl<'a> CatalogPoller<'a> {
         let (flushed, after, entries): (String, _, _) = sql.ask_each(&opening).await?;
         if publication::oid(sql, source).await? != self.publication {
             return Err(Interruption::Recopy("the publication has been dropped".into()));
+        }
+        if publication::has_strays(sql, source).await? {
+            self.mailbox.has_strays.notify_one();
         }
         let kept_off = KeptOff::among(self.schemas.borrow().values());
         let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;

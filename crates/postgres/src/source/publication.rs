@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tracing::{debug, warn};
 
 use super::catalog::sql_name;
@@ -31,6 +31,9 @@ use crate::{Interruption, Result, Source};
 /// Marks a publication as ours to alter and drop.
 pub(super) const COMMENT: &str = "Made by Freshet. `freshet source remove` drops it.";
 const SERVER: &str = " Server: ";
+/// SQL for the number that follows it, which has no sign.
+const SYSTEM: &str =
+    "(SELECT (system_identifier + 18446744073709551616) % 18446744073709551616 FROM pg_control_system())";
 const OID: &str = ", oid ";
 /// The lock is not held while the commit is flushed. Nothing rests on that commit until the stream has passed it.
 const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_commit = off";
@@ -94,14 +97,55 @@ async fn ours(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
 
 /// The names of those of ours whose comment was written for another. A restore may have yet to add their tables.
 async fn restored(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
-    let query = format!(
-        "SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {} AND ({} <> '{}' OR {} <> oid::text)))",
+    sql.ask(&format!("SELECT to_json(ARRAY(SELECT pubname FROM pg_publication WHERE {}))", is_restored_in_sql(source)))
+        .await
+}
+
+fn is_restored_in_sql(source: &Source) -> String {
+    format!(
+        "({} AND ({}::numeric <> {SYSTEM} OR {} <> oid::text))",
         is_ours_in_sql(source),
         number_in_sql(SERVER),
-        system(sql).await?,
         number_in_sql(OID)
-    );
-    sql.ask(&query).await
+    )
+}
+
+/// SQL for the rows of `pg_publication` that a decoder which makes none keeps empty.
+fn is_stray_in_sql(source: &Source) -> String {
+    let given = if source.is_given_publication() { source.publication() } else { String::new() };
+    format!(
+        "{} AND pubname <> {} AND pg_has_role(pubowner, 'USAGE') AND NOT pg_is_in_recovery()",
+        is_restored_in_sql(source),
+        escape_literal(&given)
+    )
+}
+
+/// Whether there is work for [`empty_strays`].
+pub(super) async fn has_strays(sql: &mut Connection, source: &Source) -> Result<bool> {
+    let is_any = format!("SELECT to_json(EXISTS (SELECT FROM pg_publication WHERE {}))", is_ours_in_sql(source));
+    Ok(!source.owns_publication()
+        && sql.ask(&is_any).await?
+        && !listed(sql, &is_stray_in_sql(source)).await?.is_empty())
+}
+
+/// For a decoder that makes no publication. It has a connection for this only while it has been `wanted`.
+pub(super) async fn empty_strays(source: &Source, wanted: &Notify) -> Infallible {
+    let withdraw_all = async || -> Result<bool> {
+        let (mut sql, mut is_done) = (Connection::for_sql(&source.server).await?, true);
+        for withdrawal in alterations("", &listed(&mut sql, &is_stray_in_sql(source)).await?, &BTreeMap::new()) {
+            is_done &= alter(&mut sql, &withdrawal).await?.is_none();
+        }
+        sql.close().await;
+        Ok(is_done)
+    };
+    loop {
+        wanted.notified().await;
+        let mut pause = PAUSE_MIN;
+        while withdraw_all().await != Ok(true) {
+            tokio::time::sleep(pause).await;
+            pause = (pause * 3 / 2).min(PAUSE_MAX);
+        }
+    }
 }
 
 /// Whether one of ours says whose the logical slot is. Beside a given publication, a [restored] one outlasts any number of slots.
@@ -223,7 +267,7 @@ pub(super) async fn maintain(
     let (mut sql, mut pause, name) = (Connection::for_sql(&source.server).await?, PAUSE_MIN, source.publication());
     loop {
         tables.mark_unchanged();
-        let listed = listed(&mut sql, source).await?;
+        let listed = listed(&mut sql, &is_ours_in_sql(source)).await?;
         let (alterations, mut is_done) = (alterations(&name, &listed, &tables.borrow()), true);
         for alteration in alterations {
             let refusal = alter(&mut sql, &alteration).await?;
@@ -245,11 +289,11 @@ pub(super) async fn maintain(
 /// A publication's name, and the oid and name of a table that it lists.
 type Listing = (String, Oid, String);
 
-async fn listed(sql: &mut Connection, source: &Source) -> Result<Vec<Listing>> {
+/// `which` is SQL for a row of `pg_publication`.
+async fn listed(sql: &mut Connection, which: &str) -> Result<Vec<Listing>> {
     sql.ask_names(&format!(
         "SELECT coalesce(json_agg(json_build_array(pubname, prrelid::int8, prrelid::regclass)), '[]')
-         FROM (SELECT oid, pubname FROM pg_publication WHERE {} OFFSET 0) AS ours JOIN pg_publication_rel ON prpubid = ours.oid",
-        is_ours_in_sql(source)
+         FROM (SELECT oid, pubname FROM pg_publication WHERE {which} OFFSET 0) AS ours JOIN pg_publication_rel ON prpubid = ours.oid"
     ))
     .await
 }

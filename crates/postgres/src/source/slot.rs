@@ -258,9 +258,13 @@ pub(crate) async fn identify(connection: &mut Connection, source: &Source) -> Re
     Ok((database_id(source, system, &name), timeline))
 }
 
-/// The same for an ordinary connection. A standby does not tell its timeline there.
-pub(crate) async fn identify_by_sql(sql: &mut Connection, source: &Source) -> Result<(DatabaseId, Option<u32>)> {
-    let fields = format!("system_identifier, current_database(), {}", wal::PRIMARYS_TIMELINE);
+/// The same for an ordinary connection. A standby tells there only a timeline that it has come to, and may have left.
+pub(crate) async fn identify_by_sql(sql: &mut Connection, source: &Source) -> Result<(DatabaseId, u32)> {
+    let fields = format!(
+        "system_identifier, current_database(), coalesce({},
+             (SELECT greatest(timeline_id, min_recovery_end_timeline) FROM pg_control_checkpoint(), pg_control_recovery()))",
+        wal::PRIMARYS_TIMELINE
+    );
     let (system, name, timeline): (i64, String, _) =
         sql.ask(&format!("SELECT json_build_array({fields}) FROM pg_control_system()")).await?;
     Ok((database_id(source, system as u64, &name), timeline))

@@ -12,10 +12,10 @@ use super::promises::drop_slots;
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::Link;
-use crate::harness::{connect, sql, wait_for};
+use crate::harness::{Shows, connect, expect_failure, output_of, sql, wait_for};
 
 /// As on a server whose WAL we do not know.
-const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
+pub(super) const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
     CREATE FUNCTION pg_catalog.version() RETURNS text LANGUAGE sql AS $$SELECT '32-bit'$$;";
 
 /// A snapshot is started beside the running source, and both are written to. Then it fails over, and is given the address.
@@ -133,4 +133,50 @@ async fn a_standbys_landmark_does_not_stand_in_for_the_last_commit() {
     trio.run(&many_orders(100)).await;
     trio.decoder.restart().await;
     trio.assert_returns("orders").await;
+}
+
+/// As when a machine's snapshot is put back. The commit that takes the lost one's place seems older than that.
+async fn restore_and_set_the_clock_back(has_landmark: bool, restarts_again: bool) -> Trio {
+    let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.run("SELECT pg_replication_origin_create('app')").await;
+    let backup = trio.back_up().await;
+    trio.decoder.kill();
+    commit_with_an_origin_in_a_new_file(&trio, LOST).await;
+    let xid = &trio.run("SELECT xmin FROM orders").await[0];
+    trio.decoder.start();
+    if has_landmark {
+        wait_for_a_landmark_after(&trio, xid).await;
+    }
+    trio.restore(&backup).await;
+
+    let library = trio.postgres.data.with_extension("so").display().to_string();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/postgres_source/slow_clock.c");
+    output_of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]));
+    trio.postgres.variables.push(("LD_PRELOAD", library));
+    trio.postgres.restart().await;
+    commit_with_an_origin_in_a_new_file(&trio, "INSERT INTO orders VALUES (2, 'kept')").await;
+    trio.run(&many_orders(100)).await;
+    if restarts_again {
+        trio.postgres.variables.pop();
+        trio.postgres.restart().await;
+    }
+    trio.decoder.restart().await;
+    trio
+}
+
+#[tokio::test]
+async fn a_clock_that_is_set_back_does_not_hide_the_loss_of_a_commit_with_an_origin() {
+    restore_and_set_the_clock_back(false, false).await.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn nor_if_it_is_put_right_and_the_server_restarts_again() {
+    restore_and_set_the_clock_back(true, true).await.assert_returns("orders").await;
+}
+
+/// On a slow machine a landmark is left anyway.
+#[tokio::test]
+async fn not_even_if_no_landmark_is_lost_with_that_commit() {
+    let trio = restore_and_set_the_clock_back(false, true).await;
+    expect_failure("two-restarts-and-a-clock-hide-a-restore", Shows::Sometimes, trio.assert_returns("orders")).await;
 }

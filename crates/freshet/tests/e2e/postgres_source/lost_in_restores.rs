@@ -473,6 +473,28 @@ async fn yet_it_is_known_again_after_a_restart() {
     assert_eq!(trio.decoder.status().await.totals.base_backups, 0, "all tables were copied again");
 }
 
+/// The first sender that is asked for the size of a file of the WAL fails. The slot is no proof for such a commit.
+#[tokio::test]
+async fn even_if_the_first_try_at_reading_it_fails() {
+    let trap = "CREATE SEQUENCE tries START 2; ALTER FUNCTION pg_catalog.pg_size_bytes RENAME TO real_size_bytes;
+        CREATE FUNCTION pg_catalog.pg_size_bytes(size text) RETURNS int8 LANGUAGE plpgsql AS $$BEGIN
+            IF pg_backend_pid() NOT IN (SELECT pid FROM pg_stat_replication) THEN RETURN real_size_bytes(size); END IF;
+            IF nextval('public.tries') = 1 THEN RAISE query_canceled; END IF;
+            RETURN real_size_bytes(size);
+        END$$;";
+    let mut trio = Trio::start_with(&format!("{ORDERS} {trap}"), &PGOUTPUT).await;
+    trio.run("SELECT pg_replication_origin_create('app')").await;
+    commit_with_an_origin_in_a_new_file(&trio, "INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    trio.postgres.restart().await;
+    trio.run("SELECT setval('tries', 1, false)").await;
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (2, 'later')").await;
+    trio.assert_returns("orders").await;
+    assert_eq!(trio.copies().await, 0, "all tables were copied again");
+}
+
 pub(super) async fn put_back(trio: &mut Trio, backup: &Path) {
     trio.postgres.crash();
     fs::remove_dir_all(&trio.postgres.data).unwrap();
@@ -646,30 +668,20 @@ async fn so_does_one_whose_standby_has_come_back_unfit() {
 
 #[tokio::test]
 async fn and_one_whose_url_does_not_ask_for_that_standby() {
-    let (mut trio, mut standby) = restore_a_standby_with_its_primary().await;
-    standby.restart_with("hot_standby_feedback=off").await;
-    trio.decoder.flags[1] = format!("postgres://freshet@{}/postgres", standby.address);
-    let assert_withdrawn = async |replica: &Node| {
-        let withdrawn = within(3, "the lost order to go", until_lost_order_is_withdrawn(replica));
-        expect_failure("unfit-standby-hides-a-restore", Shows::Always, withdrawn).await;
-    };
-    trio.decoder.start();
-    trio.decoder.wait_until("measures the slot", |status| status.disk.source_retained_bytes.is_some()).await;
-    assert_withdrawn(&trio.replica).await;
-
-    // The same with room on its disk.
-    trio.decoder.kill();
-    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
-    trio.decoder.start();
-    wait_for_log(&trio.decoder, "hot_standby_feedback").await;
-    assert_withdrawn(&trio.replica).await;
-
-    standby.restart_with("hot_standby_feedback=on").await;
-    until_lost_order_is_withdrawn(&trio.replica).await;
+    for has_room in [false, true] {
+        let (mut trio, mut standby) = restore_a_standby_with_its_primary().await;
+        standby.restart_with("hot_standby_feedback=off").await;
+        trio.decoder.flags[1] = format!("postgres://freshet@{}/postgres", standby.address);
+        if has_room {
+            trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+        }
+        trio.decoder.start();
+        until_lost_order_is_withdrawn(&trio.replica).await;
+    }
 }
 
 /// The decoder is down afterwards, and its last flags make its disk full.
-async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
+pub(super) async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
     let (mut trio, mut standby) = follow_a_standby(true).await;
     let backup = standby.data.with_extension("backup");
     trio.catch_up(&trio.replica).await;

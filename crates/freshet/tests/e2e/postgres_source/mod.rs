@@ -54,6 +54,7 @@ mod table_copies;
 mod takeover;
 mod tools;
 mod types;
+mod unjudged;
 mod upheaval;
 mod users_code;
 mod verdicts;

@@ -286,10 +286,13 @@ async fn a_restored_publication_fails_no_update_beside_a_decoder_that_makes_none
         staging.run("ALTER TABLE orders DROP CONSTRAINT orders_pkey").await;
         staging.catch_up(&staging.replica).await;
         let source = staging.postgres.connect().await;
-        let updated = wait_for("an update", async || source.simple_query(update).await.ok().map(drop));
-        expect_failure("restored-publication-fails-updates", Shows::Always, within(3, "an update", updated)).await;
+        wait_for("an update", async || source.simple_query(update).await.ok()).await;
 
-        staging.run(&format!("DROP PUBLICATION \"{}\"; {update}", production.publication().await)).await;
+        // So it is if the restore adds the table later. The publication that was given is left as it is.
+        staging.run(statement("ALTER PUBLICATION")).await;
+        wait_for("an update", async || source.simple_query(update).await.ok()).await;
+        let published = staging.run("SELECT prrelid::regclass FROM pg_publication_rel").await;
+        assert_eq!(published, ["shops"]);
     }
 }
 

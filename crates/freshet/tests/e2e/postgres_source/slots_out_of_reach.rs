@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 use super::promises::{PGOUTPUT, allow_for, drop_slots, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, Shows, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Node, output_of, sql, wait_for, within};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
@@ -123,9 +123,8 @@ async fn a_later_clusters_slot_on_the_upgraded_server_outlasts_a_crash() {
     assert!(sql(&source, HAS_NO_SLOT).await.is_empty());
 
     address.move_to(&later.postgres.address);
-    // So long a wait goes with the marker: the bug must show on a busy machine too.
-    let is_dropped = allow_for(60, wait_for_row(&source, HAS_NO_SLOT)).await;
-    expect_failure("old-decoder-drops-a-later-clusters-slot", Shows::Always, async { assert!(!is_dropped) }).await;
+    wait_for_log(&forgotten, "it is not the database").await;
+    assert!(!allow_for(4, wait_for_row(&source, HAS_NO_SLOT)).await);
 }
 
 #[tokio::test]
