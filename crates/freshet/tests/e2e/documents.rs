@@ -1,4 +1,5 @@
-//! Every link from a document to another file, or to a heading, leads somewhere, and the known issues are the open bugs.
+//! Every link from a document to another file, or to a heading, leads somewhere, every test that the guarantees name
+//! exists, and the known issues are the open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -66,4 +67,32 @@ fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
         let are_open = [line.contains("**Open:**"), fs::read_to_string(&path).unwrap().contains("**Open.**")];
         assert_eq!(are_open, [marked.contains(&bug); 2], "whether {bug} is open, by the index and by its file");
     }
+}
+
+/// The path, and all below it.
+fn paths_under(path: PathBuf) -> Vec<PathBuf> {
+    let entries = fs::read_dir(&path).into_iter().flatten();
+    entries.flat_map(|entry| paths_under(entry.unwrap().path())).chain([path]).collect()
+}
+
+#[test]
+fn every_test_that_the_guarantees_name_exists() {
+    let read = |path: &str| fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
+    let tree = ["crates", "tools", "scripts"].map(|directory| paths_under(Path::new(ROOT).join(directory))).concat();
+    let fault_suite = read("tools/audit/src/check/mod.rs");
+    // A name is the end of a path, a checker's file of the simulator's, or one of the fault suite's promises.
+    let exists = |name: &str| {
+        tree.iter().any(|path| path.ends_with(name) || path.ends_with(format!("sim/src/checks/{name}.rs")))
+            || fault_suite.contains(&format!("\n    {name},\n"))
+    };
+
+    let guarantees = read("docs/guarantees.md");
+    let lists = between(&guarantees, "- *Tests.*", "\n\n");
+    let table = between(&guarantees, "| Tests |", "\n\n").collect::<String>();
+    let cells = table.lines().filter_map(|row| Some(row.rsplit('|').nth(1)?.to_owned()));
+    let text = lists.chain(cells).collect::<String>();
+    let names: BTreeSet<_> = text.split('`').skip(1).step_by(2).filter(|&name| name != "VmHWM").collect();
+    assert!(names.len() > 40, "too few were found: {names:?}");
+    let missing: Vec<_> = names.into_iter().filter(|name| !exists(name)).collect();
+    assert!(missing.is_empty(), "{missing:?}");
 }
