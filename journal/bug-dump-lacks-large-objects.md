@@ -12,4 +12,4 @@
   Without the fix it gave up waiting for the replica to notice a change.
 - **Cost:** One more row for each fingerprint, and a reading of the mirror whenever the source's oldest large object
   goes.
-- **Attack:** The gap of a few seconds is real, and is [an open bug of its own](bug-dump-lacks-a-new-large-object.md).
+- **Attack:** The gap of a few seconds was real, and [has been closed since](bug-dump-lacks-a-new-large-object.md).

@@ -10,6 +10,6 @@
   `Connection::open`. Every second a new connection looks where the address leads, and ends the session if that is another server.
 - **Test:** `an_address_that_moves_is_followed_although_open_connections_stay` in
   `crates/freshet/tests/e2e/postgres_source/switchover.rs`. Without the fix the replica never got the new primary's row.
-- **Cost:** One login a second on the source, which `log_connections` shows, and one more round trip for each connection.
+- **Cost:** One login a second on the source, which `log_connections` shows and which takes a ninth connection, and one more round trip for each connection.
 - **Attack:** An address with a login of over 3 s was never seen to move. Now it has 12 s
   (`an_address_that_moves_and_is_slow_to_connect_to_is_followed_too`, which failed before).

@@ -6,7 +6,8 @@
   went on answering, rightly, at one old commit until that ended.
 - **Cause:** It is what is left of [a wider bug](bug-endless-migrations-hold-replicas-back.md). At every reading, a commit that may have made an object is in the WAL and does not
   show yet, while a later one does. So no place has a catalog that is proved. A commit with a temporary table, with over three savepoints that wrote, or with a
-  replication origin has as long a record, and counts too if other migrations never pause or `track_counts` is off.
+  replication origin has as long a record, and counts too if other migrations never pause or `track_counts` is off. `TRUNCATE`, `ANALYZE`, `VACUUM` and temporary tables are no migrations,
+  unless a table's namesake, even a temporary one, has lately been dropped.
 - **What a fix needs:** To know what such a commit has made. Its locks show relations, but no function, cast or type. `--read wal` is held back only if the commit that overtakes changes the catalog too.
 - **Tried:** To show the place just before the first such commit that a reading has missed, if none of the later ones that it saw can have changed the catalog. That passed every test that there was, and
   is wrong: `pgoutput` does not send a commit that only drops a view, so the reading may have seen one. A replica showed rows of the view's time without the view, as

@@ -8,7 +8,7 @@
 - **Fix:** if anything but Describe, Close or its own Execute follows the Bind of a query, its view and its search path are first
   taken for it. That depends on the messages alone, and not on when they arrive. It still runs at Execute. `FOR UPDATE` then leaves
   out the rows that its own transaction has changed since, and writes take their snapshot at Execute, both as in PostgreSQL.
-- **Test:** the six named `a_portal_…` in `crates/server/tests/sql/snapshots.rs`. Without a fix, the first showed a later insert
+- **Test:** `a_portal_shows_nothing_that_its_transaction_does_after_the_bind` and the five after it, in `crates/server/tests/sql/snapshots.rs`. Without a fix, the first showed a later insert
   and the last missed a row. Those between them failed with earlier forms of this one.
 - **Cost:** nothing for the usual Bind and Execute. Otherwise `FOR UPDATE` reads each row once more, and is `0A000` if its own
   transaction has replaced the table meanwhile.

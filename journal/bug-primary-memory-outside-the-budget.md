@@ -17,6 +17,7 @@
 - **Cost:** With 256MB, sets of over about 720,000 integers get `53200`, and so do savepoints beyond 36 MB. An upsert out of key order looks each conflicting row up once more.
   Rows of over 5 MB are written more slowly, since their pages are fetched anew each time: of 7 MB, two or three times. Where the store is small they also wait for it, on replicas too.
   Each read of a file looks its top index up in the cache; that was not measured.
+  Where a list of keys becomes a range, the other conditions are asked of rows that the list leaves out, and can fail there.
   One more dependency, `tikv-jemalloc-ctl`.
 
 Peaks in MiB with `--memory 256MB`, which is 244 MiB:

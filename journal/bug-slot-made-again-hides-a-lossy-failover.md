@@ -11,4 +11,5 @@
   `crates/freshet/tests/e2e/postgres_source/switchover.rs`, which kept the lost row without the fix. Beside it,
   `a_standby_that_was_promoted_under_its_reader_costs_no_copy_after_a_restart_of_both` had a needless copy.
 - **Cost:** With a standby as the source, a second replication connection, and a round trip for each reading that finds more WAL.
+  If no sender is free for that, its promotion costs a fresh copy.
 - **Attack:** Only read, against a promotion under a standby's reader and a slot that is past the switch. Nothing was found.

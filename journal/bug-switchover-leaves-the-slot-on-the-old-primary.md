@@ -14,4 +14,4 @@
 - **Cost:** One more connection to each other host, with one query a second.
 - **Attack:** Only read, for slots that it might take from others. None was found. A slot that is marked as synced cannot be dropped on a
   standby, and there `source check` says to set `sync_replication_slots`, which moves it on.
-  A server that the URL does not reach [still keeps the slot](bug-moved-address-leaves-the-slot-behind.md).
+  A server that the URL does not reach kept the slot, which [has been mended since](bug-moved-address-leaves-the-slot-behind.md).

@@ -9,7 +9,7 @@
 - **Fix:** `source/new_slot.rs` compares the catalog before the slot with that at its snapshot. If they differ, the copy takes the
   snapshot of a later, temporary slot, and ours is moved on to that, so no sender ever reads its beginning. Later migrations do
   not matter, so this ends. Copying the changed tables later would not have stopped the sender from failing.
-- **Test:** All of `crates/freshet/tests/e2e/postgres_source/new_slot.rs`. Without the fix they had a row missing, a wrong row, or
+- **Test:** `a_table_that_is_published_while_the_slot_is_made_gets_its_later_rows` and the five after it, in `crates/freshet/tests/e2e/postgres_source/new_slot.rs`. Without the fix they had a row missing, a wrong row, or
   two copies. Those about migrations that never pause guard the fix: its first form, with room for one slot, never finished.
 - **Cost:** Two readings of the catalog for each copy of all tables. After a migration, a second wait for open transactions, and a
   second slot during the copy. With no second slot free, the slot is made up to three times. Then it is moved on, which may take

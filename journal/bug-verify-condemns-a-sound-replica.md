@@ -11,6 +11,6 @@
 - **Test:** `verify_finds_no_fault_when_the_table_that_a_regclass_names_is_renamed` and `verify_finds_no_fault_when_a_type_is_altered_after_its_snapshot`
   in `crates/freshet/tests/e2e/postgres_source/verdicts.rs`. Without the fix, each report said that the replica differs.
   `a_change_that_the_stream_cannot_reveal_is_found` had used a `regclass`. It makes the same rename under a type of its own that prints like one.
-- **Cost:** `verify` reads the source's catalog once more for each table that has a composite. The checksum of a table with a `regclass` differs
+- **Cost:** `verify` reads the source's catalog once more for each table that has a composite, and gives up if that type is altered meanwhile. The checksum of a table with a `regclass` differs
   between this build and earlier ones.
 - **Attack:** Tables with a composite, an array of enums, a row type and a `regconfig` agreed, also after `ALTER TYPE … ADD VALUE`.

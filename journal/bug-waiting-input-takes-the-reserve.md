@@ -6,5 +6,5 @@
   sessions' writes were refused with `53100`.
 - **Cause:** [The files for such input](bug-printed-url-drops-a-waiting-copy.md) could take a quarter of all that was free, the reserve included.
 - **Fix:** They may take a quarter of what is free beyond the reserve.
-- **Test:** `what_clients_send_ahead_leaves_the_reserve_alone` in `crates/server/src/client/inbox.rs`.
+- **Test:** `what_clients_send_ahead_leaves_the_reserve_alone` in `crates/sql/src/memory/backlog.rs`.
 - **Cost:** On a disk that is nearly full, a waiting session's window closes sooner.
