@@ -8,6 +8,7 @@ use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
 use super::copy::as_owner;
+use super::copy::planned_code::PlannedCode;
 use super::{Connection, array, catalog, ownership, prober, publication, publication_names, slot_names, wal};
 use crate::translate::Catalog;
 use crate::translate::pgoutput::Oid;
@@ -25,7 +26,10 @@ pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
     let tables = catalog::schemas_over_any_link(&mut sql, source).await?;
     problems.extend(publication_problems(&mut sql, source).await?);
     problems.extend(misspellings(source, &tables));
-    let tables: Vec<_> = tables.into_iter().map(|table| (table.name(), table.obstacle)).collect();
+    let mut planned = PlannedCode::find(&mut sql).await?.obstacles;
+    let owners = as_owner::owners(&mut sql, planned.keys().copied()).await?;
+    planned.retain(|table, _| !owners.contains_key(table));
+    let tables = Vec::from_iter(tables.into_iter().map(|it| (it.name(), it.obstacle.or(planned.remove(&it.oid)))));
     if !problems.is_empty() {
         for (name, Obstacle { reason, remedy }) in tables.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))) {
             problems.push(format!("table {name} would be set aside, because {reason}: {remedy}"));

@@ -5,7 +5,7 @@ use std::fs;
 use tokio_postgres::error::SqlState;
 
 use super::promises::wait_for_row;
-use super::{ORDERS, Trio, decoder_at, source_with};
+use super::{ORDERS, Trio, decoder_as, decoder_at, source_with};
 use crate::harness::{Node, Postgres, Shows, Tap, assert_mentions, expect_failure, freshet, output_of, sql, wait_for};
 
 /// It says in the server's log when one of the decoder's sessions calls it.
@@ -306,17 +306,17 @@ async fn a_setting_that_an_indexs_function_changes_spoils_no_copied_value() {
     trio.assert_same("theirs").await;
 }
 
+const READER: &str = "CREATE ROLE ann LOGIN REPLICATION; GRANT SELECT ON ALL TABLES IN SCHEMA public TO ann;
+                      CREATE PUBLICATION reports FOR ALL TABLES";
+const REPORTS: [&str; 4] = ["--read", "pgoutput", "--publication", "reports"];
+
 #[tokio::test]
 async fn a_decoder_that_may_only_read_a_table_lends_its_rights_to_no_index() {
-    let user =
-        "CREATE ROLE ann LOGIN REPLICATION; GRANT SELECT ON orders TO ann; CREATE PUBLICATION reports FOR TABLE orders";
-    let flags = ["--read", "pgoutput", "--publication", "reports"];
-    let trio = Trio::start_as("ann", &format!("{} {user}", climber()), &flags).await;
-    trio.assert_same("orders").await;
-    expect_failure("planning-a-copy-runs-a-users-function", Shows::Always, async {
-        assert_not_spied_on(&trio.postgres);
-    })
-    .await;
+    let trio = Trio::start_as("ann", &format!("{} {READER}", climber()), &REPORTS).await;
+    assert_mentions(&trio.wait_until_set_aside("orders").await, &["public.climb(text)", "belongs to app"]);
+    trio.run("DROP FUNCTION climb CASCADE").await;
+    trio.assert_returns("orders").await;
+    assert_not_spied_on(&trio.postgres);
 }
 
 /// The table is that of the decoder's user, and the function another role's.
@@ -324,11 +324,90 @@ async fn a_decoder_that_may_only_read_a_table_lends_its_rights_to_no_index() {
 async fn a_copy_has_no_part_of_an_indexs_expression_computed() {
     let index = "CREATE INDEX ON orders ((id + spy('an index'))); INSERT INTO orders VALUES (1)";
     let trio = Trio::start(&format!("{SPY} {ORDERS} {index}; CREATE ROLE ann; ALTER FUNCTION spy OWNER TO ann")).await;
-    trio.assert_same("orders").await;
-    expect_failure("planning-a-copy-runs-a-users-function", Shows::Always, async {
-        assert_not_spied_on(&trio.postgres);
-    })
-    .await;
+    let remedy = "ALTER FUNCTION public.spy(text) OWNER TO freshet";
+    assert_mentions(&trio.wait_until_set_aside("orders").await, &["orders_expr_idx", remedy]);
+    let check = output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]));
+    assert_mentions(&check, &["would set aside", remedy]);
+    assert_not_spied_on(&trio.postgres);
+    trio.run(remedy).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn nor_does_one_behind_a_standby() {
+    let mut primary = source_with(&climber()).await;
+    let standby = primary.standby().await;
+    let check = output_of(freshet().args(["source", "check", "--source", &standby.url()]));
+    assert_mentions(&check, &["would set aside", "public.climb(text)"]);
+}
+
+#[tokio::test]
+async fn only_a_table_whose_planning_would_run_anothers_code_is_set_aside() {
+    let functions = "
+        CREATE FUNCTION inlined(int) RETURNS int IMMUTABLE LANGUAGE sql AS $$ SELECT $1 + public.spy('inlining') $$;
+        CREATE FUNCTION parsed(int) RETURNS int IMMUTABLE RETURN $1 + spy('a parsed body');
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN $1 * 2;
+        CREATE FUNCTION ignoring(text) RETURNS text IMMUTABLE RETURN 'an ignored column';
+        CREATE FUNCTION padded(int, int = spy('a default')) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        CREATE FUNCTION pathed(int) RETURNS int IMMUTABLE LANGUAGE sql SET search_path = public AS $$ SELECT spy('a path') $$;
+        CREATE FUNCTION defined() RETURNS int IMMUTABLE SECURITY DEFINER RETURN 1;
+        CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = spy); CREATE DOMAIN checked AS int CHECK (spy('a domain') = 1);";
+    let index = |on: &str| format!("CREATE INDEX ON $TABLE {on}");
+    let running = [
+        index("(id) WHERE id > spy('a predicate')"),
+        index("(inlined(id))"),
+        index("(parsed(id))"),
+        index("(spy(ignoring(note)))"),
+        index("(spy(note), (id + spy('a second call')))"),
+        index("(spy(note || nullif('', '')))"),
+        index("(padded(id))"),
+        index("((id + (### 'an operator')))"),
+        index("((id::checked + 1))"),
+        "CREATE STATISTICS ours ON (id + spy('statistics')) FROM $TABLE".into(),
+    ];
+    let harmless = [
+        index("(lower(note)) WHERE id > abs(-1)"),
+        index("(spy(note), spy(lower(note)), spy(short), spy(upper(short)))"),
+        index("(twice(id), pathed(id), (id + defined()))"),
+        index("(id) WHERE m = 'a'"),
+    ];
+    let table = |(number, ddl): (usize, &String)| {
+        let columns = "(id int PRIMARY KEY, note text, short varchar(9), m mood)";
+        format!("CREATE TABLE $TABLE {columns}; INSERT INTO $TABLE VALUES (1, 'a', 'b', 'a'); {ddl};")
+            .replace("$TABLE", &format!("t{number}"))
+    };
+    let tables: String = running.iter().chain(&harmless).enumerate().map(table).collect();
+    let app = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app";
+    let trio = Trio::start_as("ann", &format!("{app}; {SPY} {functions} {tables} RESET ROLE; {READER}"), &REPORTS).await;
+    for number in 0..running.len() {
+        assert_mentions(&trio.wait_until_set_aside(&format!("t{number}")).await, &["belongs to app"]);
+    }
+    for number in running.len()..running.len() + harmless.len() {
+        trio.assert_same(&format!("t{number}")).await;
+    }
+    assert_not_spied_on(&trio.postgres);
+}
+
+/// The reader has looked at the catalog, and waits for the table.
+#[tokio::test]
+async fn an_index_that_is_made_just_before_a_query_does_not_get_our_rights_either() {
+    let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
+    let app = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app";
+    let postgres = source_with(&format!("{app}; {SPY} {ORDERS} {wide}; RESET ROLE; {READER}")).await;
+    let tap = Tap::to(&postgres.address).await;
+    let mut decoder = decoder_as("ann", &tap.address, &REPORTS);
+    decoder.start();
+    tap.allow(5_000_000);
+    let (source, owner) = (postgres.connect().await, postgres.connect().await);
+    let readers = "SELECT FROM pg_stat_activity WHERE application_name = 'freshet' AND query LIKE '%orders%ctid%'";
+    wait_for_row(&source, readers).await;
+    sql(&owner, "SET ROLE app; BEGIN; LOCK orders; CREATE INDEX ON orders ((id + spy('a late index')))").await;
+    tap.allow(1 << 30);
+    wait_for_row(&source, &format!("{readers} AND wait_event_type = 'Lock'")).await;
+    sql(&owner, "COMMIT").await;
+    decoder.wait_until("has copied", |status| status.totals.base_backups > 0).await;
+    expect_failure("planning-a-copy-runs-a-users-function", Shows::Sometimes, async { assert_not_spied_on(&postgres) })
+        .await;
 }
 
 #[tokio::test]

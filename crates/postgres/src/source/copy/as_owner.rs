@@ -36,12 +36,12 @@ const CALLERS: &str = "
 
 /// A role's oid, and its name as SQL spells it.
 #[derive(Clone, Deserialize)]
-pub(super) struct Owner(pub Oid, String);
+pub(crate) struct Owner(pub Oid, String);
 
 pub(crate) const IS_READ_SO: &str = include_str!("is-read-as-owner.sql");
 
 /// For those of these tables that are to be read so.
-pub(super) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Owner>> {
+pub(crate) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Owner>> {
     let query = format!(
         "SELECT json_build_array(oid::int8, json_build_array(relowner::int8, relowner::regrole)) FROM pg_class
          WHERE oid = ANY ({}::oid[]) AND {IS_READ_SO}",

@@ -7,6 +7,7 @@ pub(super) mod as_owner;
 mod generated;
 mod guard;
 mod lookout;
+pub(super) mod planned_code;
 mod reader;
 
 use std::collections::VecDeque;

@@ -23,6 +23,7 @@ use tokio::sync::SemaphorePermit;
 
 use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
+use super::planned_code::PlannedCode;
 use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, beginning_at, generated, guard};
 use crate::source::catalog::sql_name;
 use crate::source::wire::Refusal;
@@ -60,6 +61,7 @@ pub(super) struct Reader<'a> {
     pub page_bytes: u64,
     /// For each owner that has been met, whether that connection can read with its rights.
     lenders: BTreeMap<Oid, bool>,
+    planned_code: Option<PlannedCode>,
     /// The table that was read last, and how many of its rows to ask for.
     limit: (u32, usize),
     scratch: Scratch,
@@ -102,6 +104,7 @@ impl<'a> Reader<'a> {
             process,
             page_bytes,
             lenders: BTreeMap::new(),
+            planned_code: None,
             limit: (0, 0),
             scratch: Scratch::default(),
             lookout: None,
@@ -217,6 +220,16 @@ impl<'a> Reader<'a> {
         Ok(self.lenders[&owner.0].then_some(owner))
     }
 
+    /// What keeps us from querying the table with our own rights.
+    async fn planned_code(&mut self, table: Oid) -> Result<Option<Obstacle>> {
+        if !self.planned_code.as_ref().is_some_and(PlannedCode::is_recent) {
+            self.sql.execute("ROLLBACK").await?;
+            self.planned_code = Some(PlannedCode::find(&mut self.sql).await?);
+            begin(&mut self.sql, self.work).await?;
+        }
+        Ok(self.planned_code.as_ref().and_then(|it| it.obstacles.get(&table).cloned()))
+    }
+
     /// `patience` is a statement that limits the wait for the table's lock, or none.
     async fn try_once(
         &mut self,
@@ -225,6 +238,12 @@ impl<'a> Reader<'a> {
         (timeout, select): Query<'_>,
     ) -> Result<Result<Answer, Failure>> {
         let owner = if select.is_empty() { None } else { self.borrow_rights(target).await? };
+        if !select.is_empty()
+            && owner.is_none()
+            && let Some(obstacle) = self.planned_code(target.schema.oid).await?
+        {
+            return Ok(Err(Failure::Unfit(obstacle)));
+        }
         let query = owner.map_or_else(|| select.to_owned(), |owner| owner.run(select));
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
         let statements = format!(
