@@ -372,6 +372,7 @@ impl Session {
             let (connection, feed) = WalFeed::start(self, slot, &mut outlet.sql, position, confirmed).await?;
             (connection, Reader::Wal(feed.into()))
         } else {
+            self.status.slot.sender_room.give(&mut slot.connection, &self.source, slot.holder).await?;
             let connection = slot.start(translator.resume_at(confirmed), failures.allow_streaming()).await?;
             (connection, Reader::Pgoutput(Default::default()))
         };

@@ -30,6 +30,7 @@ pub(crate) mod preflight;
 pub(crate) mod prober;
 pub(crate) mod publication;
 mod publication_names;
+mod sender_room;
 pub(crate) mod settings;
 pub(crate) mod slot;
 mod slot_names;

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tracing::warn;
 
 use super::catalog::SNAPSHOT;
+use super::sender_room::SenderRoom;
 use super::slot::{self, SILENCE_BEFORE_TAKEOVER};
 use super::{Connection, claim, wal, wal_limit};
 use crate::translate::SourceSnapshot;
@@ -47,6 +48,7 @@ pub(crate) struct SlotStatus {
     pub retained_bytes: AtomicU64,
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
     pub is_held_back: AtomicBool,
+    pub sender_room: SenderRoom,
     /// It was ours at some moment after this.
     held_at: Mutex<Option<Instant>>,
 }
@@ -124,6 +126,7 @@ pub(crate) async fn run(
             };
             slot.is_held_back
                 .store(sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM {waiting}))")).await?, Relaxed);
+            slot.sender_room.check(&mut sql, source, holder.unwrap_or(0)).await?;
             sender_seen_at = instant;
         }
         slot.retained_bytes.store(retained, Relaxed);

@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 use super::promises::WAL;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{Machine, Node, Setting, sql, take_turn, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -214,18 +214,27 @@ async fn a_standby_decoder_that_a_job_has_filled_is_in_sync_again_once_the_job_i
     standby.wait_until("has caught up", |status| status.ready && status.received >= received).await;
 }
 
-/// The sender slows with each of those files, so a million hold up every commit for far longer than the job took.
+/// A sender before 17 that spilled each of them would slow with every one, and need many minutes.
 #[tokio::test]
-async fn a_reconnect_does_not_make_the_source_spill_each_savepoint_of_a_job() {
-    let trio = Trio::start_with("CREATE TABLE numbers (id int PRIMARY KEY, note text)", &PGOUTPUT).await;
-    let each =
-        "BEGIN INSERT INTO numbers VALUES (id, repeat('x', 1500)); EXCEPTION WHEN unique_violation THEN NULL; END";
-    let _job = trio.begin(&format!("DO $$ BEGIN FOR id IN 1 .. 3000 LOOP {each}; END LOOP; END $$")).await;
+async fn a_reconnect_beside_a_job_of_very_many_savepoints_does_not_stall_the_stream() {
+    let _turn = take_turn().await;
+    let trio = Trio::start_with(&format!("{ORDERS} CREATE TABLE numbers (id int PRIMARY KEY)"), &PGOUTPUT).await;
+    let each = "BEGIN INSERT INTO numbers VALUES (id); EXCEPTION WHEN unique_violation THEN NULL; END";
+    let job = trio.begin(&format!("DO $$ BEGIN FOR id IN 1 .. 250000 LOOP {each}; END LOOP; END $$")).await;
     trio.run("INSERT INTO numbers VALUES (0)").await;
+    let copies = trio.copies().await;
     trio.reconnect().await;
-    let spilled = trio.run("SELECT coalesce(sum(spill_txns), 0) FROM pg_stat_replication_slots").await;
-    expect_failure("reconnect-beside-many-savepoints-stalls-the-stream", Shows::Sometimes, async {
-        assert!(spilled[0].parse::<u64>().unwrap() < 100, "the source has spilled {spilled:?} savepoints")
+    assert_eq!(trio.read("SELECT count(*) FROM numbers").await, ["1"]);
+    sql(&job, "COMMIT").await;
+    assert_eq!(trio.read("SELECT count(*) FROM numbers").await, ["250001"]);
+
+    // Once the slot has moved on, which takes a record of the running transactions, a small job is staged again.
+    trio.run("CHECKPOINT").await;
+    let _job = trio.begin(&many_orders(1)).await;
+    wait_for("the job to be staged", async || {
+        trio.run("CHECKPOINT").await;
+        trio.replica.status().await.open_transactions.iter().any(|it| it.staged_bytes > 0).then_some(())
     })
     .await;
+    assert_eq!(trio.copies().await, copies);
 }
