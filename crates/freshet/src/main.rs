@@ -61,11 +61,10 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<ExitCode> {
-    let cli: Cli = settings::parse(std::env::args_os().collect())?;
+    let (cli, piped_config) = settings::parse::<Cli>(std::env::args_os().collect())?;
     cli.logging.start()?;
-    // A pipe could not be read a second time.
-    if cli.command.is_cramped() && cli.config.as_ref().is_none_or(|path| path.is_file()) {
-        node::process::free_all_blocks_at_once();
+    if cli.command.is_cramped() {
+        node::process::free_all_blocks_at_once(piped_config.as_deref());
     }
     cli.command.run()
 }

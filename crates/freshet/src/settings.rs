@@ -18,20 +18,26 @@ use clap::{Arg, ArgAction, ArgMatches, Command, Parser};
 use toml::Value;
 
 pub const VARIABLE_PREFIX: &str = "FRESHET_";
+/// A program that starts again in its own place says here where it has left the text of a `--config` that was a pipe.
+pub const CONFIG_COPY: &str = "_FRESHET_CONFIG_COPY";
 
-/// Exits, as clap does, on `--help` or a bad flag.
-pub fn parse<P: Parser>(mut words: Vec<OsString>) -> anyhow::Result<P> {
-    let command = with_variables(P::command());
+/// Also returns the text of the `--config`, if that cannot be read again. Exits, as clap does, on `--help` or a bad flag.
+pub fn parse<P: Parser>(mut words: Vec<OsString>) -> anyhow::Result<(P, Option<String>)> {
+    let (command, mut piped) = (with_variables(P::command()), None);
     check_variables(&command)?;
     if let Ok(given) = command.clone().ignore_errors(true).try_get_matches_from(&words) {
         let mut built = command.clone();
         built.build();
         let (verb, given) = innermost(&built, &given);
         if let Some(path) = given.get_one::<PathBuf>("config") {
-            words.extend(flags_from_file(path, verb, given)?);
+            let text = fs::read_to_string(std::env::var_os(CONFIG_COPY).unwrap_or(path.into()))
+                .with_context(|| format!("cannot read {}; check the path after --config", path.display()))?;
+            words.extend(flags_from_file(path, &text, verb, given)?);
+            piped = Some(text).filter(|_| !path.is_file());
         }
     }
-    Ok(P::from_arg_matches(&command.try_get_matches_from(words).unwrap_or_else(|error| hide_passwords(error).exit()))?)
+    let given = command.try_get_matches_from(words).unwrap_or_else(|error| hide_passwords(error).exit());
+    Ok((P::from_arg_matches(&given)?, piped))
 }
 
 fn hide_passwords(mut error: clap::Error) -> clap::Error {
@@ -85,10 +91,8 @@ fn innermost<'a>(command: &'a Command, given: &'a ArgMatches) -> (&'a Command, &
 }
 
 /// The file's settings as flags, less those that a flag or a variable has given.
-fn flags_from_file(path: &Path, verb: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+fn flags_from_file(path: &Path, text: &str, verb: &Command, given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
     let file = path.display();
-    let text =
-        fs::read_to_string(path).with_context(|| format!("cannot read {file}; check the path after --config"))?;
     let table: toml::Table = text.parse().map_err(|error: toml::de::Error| {
         let line = 1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|&it| it == b'\n').count();
         anyhow!("{file} is not valid TOML: {}; correct line {line}", error.message().trim_end())

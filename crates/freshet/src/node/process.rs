@@ -2,13 +2,18 @@
 
 use std::convert::Infallible;
 use std::ffi::OsStr;
+use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::{env, fs, hint, io, panic, process, thread};
 
+use rustix::fs::{MemfdFlags, memfd_create};
 use signal_hook::consts::SIGPIPE;
 use tikv_jemalloc_ctl::background_thread;
+
+use crate::settings::CONFIG_COPY;
 
 /// From this size on, by `.cargo/config.toml`, the allocator serves blocks from an arena of their own.
 const HUGE_BYTES: usize = 2 << 20;
@@ -32,25 +37,34 @@ pub fn free_huge_blocks_at_once() {
 
 /// The same for blocks of every size, which is slower. Safe code can tell the allocator so only as a process starts, so this
 /// starts the program again in its place. It returns if that has been done, or cannot be.
-pub fn free_all_blocks_at_once() {
+pub fn free_all_blocks_at_once(piped_config: Option<&str>) {
     let given = env::var(ALLOCATOR_SETTINGS).unwrap_or_default();
     if given.contains(DECAY) {
         return;
     }
     let settings = if given.is_empty() { format!("{DECAY}:0") } else { format!("{given},{DECAY}:0") };
-    let Err(cause) = start_again_with(&settings);
+    let Err(cause) = start_again_with(&settings, piped_config);
     tracing::warn!("freed memory will stay resident for a moment; set {ALLOCATOR_SETTINGS}={DECAY}:0: {cause}");
 }
 
-fn start_again_with(allocator_settings: &str) -> io::Result<Infallible> {
+fn start_again_with(allocator_settings: &str, piped_config: Option<&str>) -> io::Result<Infallible> {
     // As the kernel had them. The program that it started may be the dynamic loader, which hides its own.
     let line = fs::read("/proc/self/cmdline")?;
     let mut words = line.strip_suffix(&[0]).unwrap_or(&line).split(|&byte| byte == 0).map(OsStr::from_bytes);
     let (mut program, name) = (process::Command::new(env::current_exe()?), words.next().unwrap_or_default());
+    let config_copy = piped_config.map(file_in_memory).transpose()?;
+    program.envs(config_copy.iter().map(|file| (CONFIG_COPY, format!("/proc/self/fd/{}", file.as_raw_fd()))));
     let cause = program.arg0(name).args(words).env(ALLOCATOR_SETTINGS, allocator_settings).exec();
     // The attempt has made that signal deadly again.
     signal_hook::flag::register(SIGPIPE, Arc::default())?;
     Err(cause)
+}
+
+/// It stays open in the next program. The text may have a password, which must reach neither a disk nor the environment.
+fn file_in_memory(text: &str) -> io::Result<fs::File> {
+    let mut file = fs::File::from(memfd_create("config", MemfdFlags::empty())?);
+    file.write_all(text.as_bytes())?;
+    Ok(file)
 }
 
 /// Any other thread is part of the log or the store. A node without it would look alive and do

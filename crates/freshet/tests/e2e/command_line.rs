@@ -192,6 +192,25 @@ async fn a_small_decoder_starts_also_through_the_dynamic_loader() {
 }
 
 #[tokio::test]
+async fn a_small_decoder_whose_config_is_a_pipe_starts_again_with_what_that_held() {
+    let decoder = Node::new(Role::Decoder, &["--memory", "64MB"]);
+    let (config, mut pipe) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut pipe, b"source = 'postgres://nobody:sesame@127.0.0.1:1/none'").unwrap();
+    drop(pipe);
+    let mut launcher = freshet();
+    launcher.args(decoder.command().get_args()).args(["--config", "/dev/stdin"]).stdin(config);
+    let mut process = tokio::process::Command::from(launcher).kill_on_drop(true).spawn().unwrap();
+    wait_for("the decoder to answer", async || {
+        assert_eq!(process.try_wait().unwrap(), None);
+        decoder.get("/status").await
+    })
+    .await;
+    let shown = |file| fs::read(format!("/proc/{}/{file}", process.id().unwrap())).unwrap();
+    let shown = String::from_utf8_lossy(&[shown("environ"), shown("cmdline")].concat()).into_owned();
+    assert!(shown.contains("dirty_decay_ms:0") && !shown.contains("sesame"));
+}
+
+#[tokio::test]
 async fn a_small_decoder_whose_program_has_been_deleted_outlives_a_broken_pipe() {
     let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     fs::hard_link(freshet().get_program(), directory.path().join("freshet")).unwrap();
