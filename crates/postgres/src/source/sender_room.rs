@@ -87,7 +87,11 @@ impl Look {
         );
         let found: Option<(String, String, u64, u64)> = sql.ask(&query).await?;
         let Some((restart, flushed, transactions, bytes)) = found else { return Ok(None) };
-        Ok(Some(Look { restart: restart.parse()?, flushed: flushed.parse()?, spilled: Spilled { transactions, bytes } }))
+        Ok(Some(Look {
+            restart: restart.parse()?,
+            flushed: flushed.parse()?,
+            spilled: Spilled { transactions, bytes },
+        }))
     }
 }
 
@@ -115,9 +119,11 @@ impl Room {
         spilling.note(look.spilled);
         let has_many = self.steps > 0 || spilling.transactions > SPILLS_HARMLESS;
         let interruption = match ROOMS_MB.get(self.steps) {
-            Some(megabytes) if has_many && spilling.looks >= LOOKS_BEFORE_MORE_ROOM => Interruption::Reconnect(format!(
-                "its sender is spilling very many savepoints, ever more slowly; the next may take {megabytes} MB for them"
-            )),
+            Some(megabytes) if has_many && spilling.looks >= LOOKS_BEFORE_MORE_ROOM => {
+                Interruption::Reconnect(format!(
+                    "its sender is spilling very many savepoints, ever more slowly; the next may take {megabytes} MB for them"
+                ))
+            }
             None if spilling.looks >= LOOKS_BEFORE_COPY => {
                 Interruption::Recopy("its sender would take too long to read so many savepoints again".into())
             }

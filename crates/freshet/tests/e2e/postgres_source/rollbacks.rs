@@ -228,12 +228,14 @@ async fn a_reconnect_beside_a_job_of_very_many_savepoints_does_not_stall_the_str
     sql(&job, "COMMIT").await;
     assert_eq!(trio.read("SELECT count(*) FROM numbers").await, ["250001"]);
 
-    // Once the slot has moved on, which takes a record of the running transactions, a small job is staged again.
-    trio.run("CHECKPOINT").await;
-    let _job = trio.begin(&many_orders(1)).await;
-    wait_for("the job to be staged", async || {
+    // Once the slot has moved on, which takes a record of the running transactions, a small job is streamed again.
+    wait_for("an open job to reach the replica", async || {
         trio.run("CHECKPOINT").await;
-        trio.replica.status().await.open_transactions.iter().any(|it| it.staged_bytes > 0).then_some(())
+        let job = trio.begin(&many_orders(1)).await;
+        trio.catch_up(&trio.replica).await;
+        let open = trio.replica.status().await.open_transactions;
+        sql(&job, "ROLLBACK").await;
+        (!open.is_empty()).then_some(())
     })
     .await;
     assert_eq!(trio.copies().await, copies);

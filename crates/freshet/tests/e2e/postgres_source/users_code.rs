@@ -314,7 +314,7 @@ const REPORTS: [&str; 4] = ["--read", "pgoutput", "--publication", "reports"];
 async fn a_decoder_that_may_only_read_a_table_lends_its_rights_to_no_index() {
     let trio = Trio::start_as("ann", &format!("{} {READER}", climber()), &REPORTS).await;
     assert_mentions(&trio.wait_until_set_aside("orders").await, &["public.climb(text)", "belongs to app"]);
-    trio.run("DROP FUNCTION climb CASCADE").await;
+    trio.run("DROP FUNCTION climb CASCADE; INSERT INTO orders VALUES (0)").await;
     trio.assert_returns("orders").await;
     assert_not_spied_on(&trio.postgres);
 }
@@ -329,16 +329,24 @@ async fn a_copy_has_no_part_of_an_indexs_expression_computed() {
     let check = output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]));
     assert_mentions(&check, &["would set aside", remedy]);
     assert_not_spied_on(&trio.postgres);
-    trio.run(remedy).await;
+    trio.run(&format!("{remedy}; INSERT INTO orders VALUES (2)")).await;
     trio.assert_returns("orders").await;
 }
 
 #[tokio::test]
-async fn nor_does_one_behind_a_standby() {
-    let mut primary = source_with(&climber()).await;
-    let standby = primary.standby().await;
-    let check = output_of(freshet().args(["source", "check", "--source", &standby.url()]));
-    assert_mentions(&check, &["would set aside", "public.climb(text)"]);
+async fn nor_has_a_copy_from_a_standby() {
+    let mut primary = Postgres::start_at_least(16, &["wal_level=logical"]).await;
+    sql(&primary.connect().await, &format!("{} {READER}", climber())).await;
+    let (standby, source) = (primary.standby().await, primary.connect().await);
+    let mut decoder = decoder_at(&standby.address, &REPORTS);
+    decoder.start();
+    wait_for("the decoder to be ready", async || {
+        sql(&source, "SELECT pg_log_standby_snapshot()").await;
+        decoder.status().await.ready.then_some(())
+    })
+    .await;
+    assert_not_spied_on(&standby);
+    wait_for("the reason", async || decoder.log().contains("climb(text), which belongs to app").then_some(())).await;
 }
 
 #[tokio::test]
@@ -378,7 +386,8 @@ async fn only_a_table_whose_planning_would_run_anothers_code_is_set_aside() {
     };
     let tables: String = running.iter().chain(&harmless).enumerate().map(table).collect();
     let app = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app";
-    let trio = Trio::start_as("ann", &format!("{app}; {SPY} {functions} {tables} RESET ROLE; {READER}"), &REPORTS).await;
+    let trio =
+        Trio::start_as("ann", &format!("{app}; {SPY} {functions} {tables} RESET ROLE; {READER}"), &REPORTS).await;
     for number in 0..running.len() {
         assert_mentions(&trio.wait_until_set_aside(&format!("t{number}")).await, &["belongs to app"]);
     }

@@ -48,10 +48,8 @@ pub(crate) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oi
         array(tables)
     );
     let mut owners = BTreeMap::new();
-    let freed_locks = std::mem::replace(&mut sql.frees_locks, true);
-    let asked = sql.ask_rows_of_names(&query, |(table, owner)| drop(owners.insert(table, owner))).await;
-    sql.frees_locks = freed_locks;
-    asked.map(|()| owners)
+    sql.ask_rows_of_names(&query, |(table, owner)| drop(owners.insert(table, owner))).await?;
+    Ok(owners)
 }
 
 impl Owner {

@@ -23,7 +23,10 @@ SELECT DISTINCT ON (relid) json_build_array(
         'to copy it, the source would run %s, which belongs to %s, with the rights of Freshet''s user, for the sake of %s',
         pg_proc.oid::regprocedure, proowner::regrole, pg_describe_object(from_class, from_oid, 0)
     ),
-    format('if you trust that function, run ALTER FUNCTION %s OWNER TO %I', pg_proc.oid::regprocedure, current_user)
+    format(
+        'if you trust that function, run ALTER FUNCTION %s OWNER TO %I; the table returns at its next write, or with freshet source recopy',
+        pg_proc.oid::regprocedure, current_user
+    )
 )
 FROM a_column, reached JOIN pg_proc ON class = 'pg_proc'::regclass AND pg_proc.oid = reached.oid
 JOIN pg_language ON pg_language.oid = prolang

@@ -113,7 +113,10 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn owners(&mut self, targets: &[Target]) -> Result<BTreeMap<Oid, Owner>> {
-        as_owner::owners(&mut self.sql, targets.iter().map(|target| target.schema.oid)).await
+        self.sql.frees_locks = true;
+        let owners = as_owner::owners(&mut self.sql, targets.iter().map(|target| target.schema.oid)).await;
+        self.sql.frees_locks = false;
+        owners
     }
 
     /// The table's size in pages.
