@@ -12,7 +12,6 @@
 - **Test:** `a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`.
 - **Cost:** With the least budget a copy's queries are half as large, and rows of over 64 kB are copied by one reader at a time. Under 128MB the pages of every large buffer are fetched
   anew: in one run each on a busy machine, the decoder's processor time went from 1.8 to 2.8 s for a million narrow rows, and from 19 to 35 s for the sixty jobs.
-  A decoder whose `--config` is a pipe cannot start again, and needs `MALLOC_CONF=dirty_decay_ms:0` from whoever starts it.
   [Rows of several megabytes](bug-wide-rows-exceed-postgres-decoder-memory.md) are another bug.
 
 | Peak in MiB under `--memory 64MB` | Before | Now | At four times that |

@@ -412,7 +412,8 @@ async fn an_index_that_is_made_just_before_a_query_does_not_get_our_rights_eithe
     wait_for_row(&source, readers).await;
     sql(&owner, "SET ROLE app; BEGIN; LOCK orders; CREATE INDEX ON orders ((id + spy('a late index')))").await;
     tap.allow(1 << 30);
-    wait_for_row(&source, &format!("{readers} AND wait_event_type = 'Lock'")).await;
+    let waiting = "SELECT FROM pg_stat_activity WHERE application_name = 'freshet' AND wait_event_type = 'Lock'";
+    wait_for_row(&source, waiting).await;
     sql(&owner, "COMMIT").await;
     decoder.wait_until("has copied", |status| status.totals.base_backups > 0).await;
     expect_failure("planning-a-copy-runs-a-users-function", Shows::Sometimes, async { assert_not_spied_on(&postgres) })
