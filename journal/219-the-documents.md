@@ -30,11 +30,11 @@ These stay. Each is under "What the fixes cost" or "Now refused" in [the changel
 | P24 | A default of over 20 bytes, or a change of `lc_monetary`, can cost a table's copy | [Defaults](bug-toasted-default-halts-every-replica.md), [`money`](bug-lc-monetary-change-leaves-old-rows.md) |
 | P25, P30 | A join of the catalog with a table may get `55006`. `verify` gives up beside `ALTER TYPE` | [The catalog](bug-catalog-older-than-the-tables-it-is-read-with.md), [`verify`](bug-verify-condemns-a-sound-replica.md) |
 
-The other new refusals of SQL, with `0A000`, stand where an answer was wrong, and P26 allows them. Four bugs' files had not named a cost that is in this table, and now do.
+The other new refusals of SQL, with `0A000`, stand where an answer was wrong, and P26 allows them. Four bugs' files had left out a cost that the documents gave, and now have it.
 
 ## They excused an open bug
 
-The promise has its words again, and the sentence now calls the bug a known issue.
+The promise has its words again, and the sentence now calls the bug a known issue, or has gone with the bug's fix.
 
 | Promise | What had been said | The bug |
 |---|---|---|
@@ -52,13 +52,13 @@ The promise has its words again, and the sentence now calls the bug a known issu
 |---|---|---|
 | G7 | A write that waits for a new key "can be in a deadlock that PostgreSQL would not have" | Tried, and true of an `UPDATE` of keys. [A bug](bug-update-of-keys-deadlocks-over-a-later-row.md) |
 | G7 | `COPY` gives `42P01` for a missing schema | [A bug](bug-copy-blames-the-table-for-a-missing-schema.md) |
-| B5, P7 | A base backup may start again beside very many large transactions | [Its file](bug-base-backup-starts-again-beside-large-transactions.md) says what became of that |
-| P9 | A small decoder whose `--config` is a pipe cannot set `MALLOC_CONF` | [So does this one](bug-copying-wide-rows-exceeds-least-memory.md) |
+| B5, P7 | A base backup may start again beside very many large transactions | [A bug](bug-base-backup-starts-again-beside-large-transactions.md), whose file says how far it is mended |
+| P9 | A small decoder whose `--config` is a pipe cannot set `MALLOC_CONF` | [Fixed](bug-piped-config-exceeds-least-memory.md) |
 
 ## They are no weaker
 
 - Some are what is left of a wider limit of `f6fbb40`: a write of one key that acts as if it had come later, a subquery that reads its own tables unasked, the order of `VALUES`
-  outside a `LIMIT`, and two restores that [meet by chance](bug-wait-for-lsn-between-two-restores.md). The last two can still give another answer than PostgreSQL's, or a wrong wait, and have no test.
+  outside a `LIMIT`, and two restores that [meet by chance](bug-wait-for-lsn-between-two-restores.md). That last can still pass a wait wrongly, and has no test.
 - Voters whose disks are *all* old take writes until a follower reaches them. The promises were always for one bad disk.
 - `AND CHAIN` keeps the modes of a failed transaction, which is what PostgreSQL's manual says of it.
 
@@ -69,9 +69,10 @@ Each machine's name stood for an address on one loopback. PostgreSQL was 18, and
 | | |
 |---|---|
 | Run as written | `freshet demo`, and every block of the README, `running.md`, `security.md`, `monitoring.md`, `sql.md`, `tools.md` and the four pages on PostgreSQL, but for those below. That takes in seventeen nodes with credentials, a change of voters and the loss of the home region |
-| Run smaller | SCRIPTS |
+| Run smaller | `freshet-audit record`, `deep_cut`, the simulator, and each script of the benchmarks but `whole-night.sh`. `pressure.sh processor` failed twice, since on a busy machine its replica never lagged by the half second at which a cause is named. `regions.sh` was cut off as it cleaned up |
+| From `CONTRIBUTING.md` | `make deny`, the lints, and the three uses of `RECORD=1` |
 | Run in part | The unit's three commands with the files of `etc/`, but not under systemd |
-| Not run | Docker, for lack of a daemon. The benchmarks at their sizes, on separate machines or with older builds. `make test` and the long runs, which have entries of their own |
+| Not run | Docker, for lack of a daemon. The benchmarks at their sizes, on separate machines or with older builds. `make test`, the long runs and the fuzzers |
 
 The metrics that the documents and the alert rules name were all served, and the flags that they name are all in `--help`. The changelog's steps for an upgrade were taken from a cluster of `f6fbb40`, with each way of reading.
 
