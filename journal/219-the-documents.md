@@ -69,10 +69,10 @@ Each machine's name stood for an address on one loopback. PostgreSQL was 18, and
 | | |
 |---|---|
 | Run as written | `freshet demo`, and every block of the README, `running.md`, `security.md`, `monitoring.md`, `sql.md`, `tools.md` and the four pages on PostgreSQL, but for those below. That takes in seventeen nodes with credentials, a change of voters and the loss of the home region |
-| Run smaller | `freshet-audit record`, `deep_cut`, the simulator, and each script of the benchmarks but `whole-night.sh`. `pressure.sh processor` failed twice, since on a busy machine its replica never lagged by the half second at which a cause is named. `regions.sh` was cut off as it cleaned up |
+| Run smaller | `freshet-audit record`, `deep_cut`, the simulator, and each script of the benchmarks but `whole-night.sh`. `pressure.sh processor` failed twice, naming no cause. The machine was busy, and in the larger run the replica's lag stayed under the half second at which one is named. `regions.sh` met our time limit just after its `verify` |
 | From `CONTRIBUTING.md` | `make deny`, the lints, and the three uses of `RECORD=1` |
 | Run in part | The unit's three commands with the files of `etc/`, but not under systemd |
-| Not run | Docker, for lack of a daemon. The benchmarks at their sizes, on separate machines or with older builds. `make test`, the long runs and the fuzzers |
+| Not run | Docker, for lack of a daemon. The benchmarks at their sizes, on separate machines or with older builds. `make build` and `make test` themselves, the long runs and the fuzzers |
 
 The metrics that the documents and the alert rules name were all served, and the flags that they name are all in `--help`. The changelog's steps for an upgrade were taken from a cluster of `f6fbb40`, with each way of reading.
 

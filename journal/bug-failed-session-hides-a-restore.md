@@ -10,6 +10,6 @@
 - **Cause:** A server was judged without a session only if it failed the check, or the disk was full. That judgement took the slot's lock, and passed any standby that gave no sender.
 - **Fix:** However a session ends without a verdict, the server is judged in passing, and so is each host while none can be chosen (`session/passing.rs`). That takes only a login.
   Evidence of a loss is heeded at once. A lack of proof is heeded only from the chosen host, after five seconds if the next session may get through, and never while a partner has the slot.
-- **Test:** The first five in `crates/freshet/tests/e2e/postgres_source/unjudged.rs`. Without the fix each waited in vain for the lost order to go.
+- **Test:** `lost_commits_are_withdrawn_while_others_have_all_the_senders` and the four after it, in `crates/freshet/tests/e2e/postgres_source/unjudged.rs`. Without the fix each waited in vain for the lost order to go.
 - **Cost:** Up to two more logins a second at each host while sessions fail. If they fail for five seconds after a restart of the source that left no landmark, and its WAL cannot be read,
   replicas refuse queries until one succeeds. Nothing is deleted. A decoder that cannot log in knows nothing, [as one that is down](bug-documented-lost-commits-after-restore.md).
