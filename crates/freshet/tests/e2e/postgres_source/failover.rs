@@ -5,8 +5,12 @@ use std::mem::swap;
 use freshet_net::status::{Duty, Role};
 
 use super::load::{ACCOUNTS, Load};
+use super::promises::{WAL, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, many_orders};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::link::{Link, State};
+use crate::harness::{
+    Node, Postgres, Shows, assert_mentions, error_of, expect_failure, freshet, output_of, sql, wait_for,
+};
 
 /// A primary, and its standby.
 pub(super) async fn servers(version: u32) -> (Postgres, Postgres) {
@@ -111,6 +115,34 @@ async fn commits_that_the_standby_never_got_leave_the_replicas_too() {
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
     assert_mentions(&trio.decoder.log(), &["has lost commits that it had sent"]);
+}
+
+/// The new timeline begins where that record did, which is before the end of what the standby had flushed.
+#[tokio::test]
+async fn a_failover_to_a_standby_that_has_half_of_a_record_costs_no_copy() {
+    let (mut primary, mut other) = servers(17).await;
+    primary.restart_with("synchronized_standby_slots=standby").await;
+    let link = Link::to(&primary.address).await;
+    other.restart_with(&format!("primary_conninfo=postgres://freshet@{}/postgres", link.address)).await;
+    let decoder = decoder_at(&hosts(&primary, &other), &WAL);
+    let mut trio = follow(primary, decoder).await;
+    wait_for_row(&other.connect().await, "SELECT FROM pg_replication_slots WHERE slot_name ~ '_wal_'").await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.assert_same("orders").await;
+
+    link.set(State::Thin(300_000));
+    let start = trio.run("SELECT pg_current_wal_lsn()").await.remove(0);
+    trio.run("SELECT pg_logical_emit_message(true, 'test', repeat('x', 20000000))").await;
+    let slot = "FROM pg_replication_slots WHERE slot_name = 'standby'";
+    trio.wait_on_source(&format!("restart_lsn - '{start}' > 1000000 {slot}")).await;
+    trio.postgres.crash();
+    link.set(State::Reset);
+    trio.promote(&mut other).await;
+    trio.run("INSERT INTO orders VALUES (2, 'on the new one')").await;
+    trio.assert_returns("orders").await;
+
+    let copies = trio.copies().await;
+    expect_failure("failover-inside-a-record-costs-a-copy", Shows::Sometimes, async { assert_eq!(copies, 1) }).await;
 }
 
 #[tokio::test]

@@ -2,10 +2,13 @@
 
 use std::time::Instant;
 
+use freshet_net::status::Role;
+
 use super::failover::follow;
 use super::right_or_refused::PGOUTPUT;
-use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Postgres, Shows, expect_failure, sql, take_turn, wait_for, within};
+use super::{ORDERS, Trio, decoder_at, many_orders};
+use crate::harness::link::{Link, State};
+use crate::harness::{Node, Postgres, Shows, expect_failure, freshet, output_of, sql, take_turn, wait_for, within};
 
 /// The wait grows with the job. So it is held against the time that the job took, and the job can be small.
 #[tokio::test]
@@ -125,4 +128,28 @@ async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
     trio.catch_up(&trio.replica).await;
     let staged = within(3, "the job to be staged", trio.wait_for_staging());
     expect_failure("long-default-ends-streaming", Shows::Sometimes, staged).await;
+}
+
+/// The link needs minutes for the copy, and some seconds for the job.
+#[tokio::test]
+async fn a_job_does_not_wait_for_the_copy_of_another_table() {
+    let noise = "(SELECT string_agg(md5(g || ' ' || n), '') FROM generate_series(1, 30) n)";
+    let lines = format!(
+        "CREATE TABLE lines (id int PRIMARY KEY, note text);
+                         INSERT INTO lines SELECT g, {noise} FROM generate_series(1, 40000) g"
+    );
+    let trio = Trio::start(&format!("{ORDERS} {lines}")).await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    let mut far = Node::new(Role::Replica, &["--upstream", &link.address]);
+    far.restart().await;
+    trio.catch_up(&far).await;
+    link.set(State::Thin(200_000));
+    output_of(freshet().args(["source", "recopy", "lines", &trio.decoder.http_address]));
+    wait_for("the copy", async || (trio.copies_of("lines") > 0).then_some(())).await;
+    trio.run("INSERT INTO orders VALUES (-1)").await;
+    trio.assert_same_on(&far, "orders").await;
+
+    trio.run(&many_orders(0)).await;
+    let arrives = within(30, "the job", trio.assert_same_on(&far, "orders"));
+    expect_failure("job-waits-behind-another-tables-copy", Shows::Sometimes, arrives).await;
 }

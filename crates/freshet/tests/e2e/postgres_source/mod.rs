@@ -14,6 +14,7 @@ mod harm;
 mod hosts;
 mod job_delays;
 mod keys;
+mod late_withdrawals;
 mod later_changes;
 mod load;
 mod locales;

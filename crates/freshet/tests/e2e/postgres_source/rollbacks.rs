@@ -110,6 +110,24 @@ async fn a_migration_that_the_sender_cannot_stream_is_sent_whole_and_streaming_t
     assert_eq!(trio.copies().await, 0, "no copy since the restart");
 }
 
+/// The second migration's rows of `pg_class` take the places of the first one's. The sender of PostgreSQL 15.18 then sees them
+/// too early, and fails whether it streams or not. That of 18.7 does not.
+#[tokio::test]
+async fn a_migration_that_is_rolled_back_vacuumed_and_done_again_costs_no_copy_of_all() {
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    trio.assert_same("orders").await;
+    let (vacuum, rename) =
+        ("VACUUM (INDEX_CLEANUP ON) pg_class", "ALTER TABLE orders RENAME TO o; ALTER TABLE o RENAME TO orders");
+    trio.run(vacuum).await;
+    let migration = trio.begin(&format!("SAVEPOINT s; {rename}; ROLLBACK TO s")).await;
+    trio.run(vacuum).await;
+    sql(&migration, &format!("CREATE SCHEMA other; INSERT INTO orders VALUES (1); {rename}; COMMIT")).await;
+    trio.assert_returns("orders").await;
+
+    let copies = trio.copies().await;
+    expect_failure("migration-done-again-costs-a-copy-of-all", Shows::Sometimes, async { assert_eq!(copies, 1) }).await;
+}
+
 /// An open transaction that has written 80 MB.
 async fn fill(trio: &Trio, decoder: &Node) -> Client {
     let noise = ["md5(random()::text)"; 32].join(" || ");

@@ -1,0 +1,83 @@
+//! A decoder has reached a source that has lost commits. Replicas that can hear it must stop showing them, whatever else they wait for.
+
+use freshet_net::status::{Duty, Role};
+
+use super::lost_in_restores::{LOST, recycle_wal};
+use super::promises::wait_for_log;
+use super::right_or_refused::until_lost_order_is_withdrawn;
+use super::{ORDERS, Trio, decoder_at, source_with};
+use crate::harness::link::{Link, State};
+use crate::harness::{Node, Shows, expect_failure, sql, within};
+
+const BYTES_PER_SECOND: u32 = 50_000;
+
+/// A second replica, that shows the lost order and has some minutes of later commits yet to fetch.
+async fn fall_behind(trio: &Trio) -> (Node, Link) {
+    let link = Link::to(&trio.decoder.peer_address).await;
+    let mut behind = Node::new(Role::Replica, &["--upstream", &link.address]);
+    behind.restart().await;
+    trio.run(LOST).await;
+    trio.assert_same_on(&behind, "orders").await;
+    link.set(State::Thin(BYTES_PER_SECOND));
+    let source = trio.postgres.connect().await;
+    for id in 2..1500 {
+        let noise = "string_agg(md5(random()::text), '') FROM generate_series(1, 600)";
+        sql(&source, &format!("INSERT INTO orders SELECT {id}, {noise}")).await;
+    }
+    (behind, link)
+}
+
+/// The restored source has more WAL than ever, so the session's first frame can leave at once.
+#[tokio::test]
+async fn a_replica_that_is_behind_stops_showing_lost_commits_before_it_has_fetched_the_rest() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let (behind, _link) = fall_behind(&trio).await;
+    trio.restore(&backup).await;
+    for _ in 0..3 {
+        recycle_wal(&trio).await;
+    }
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, "has lost commits").await;
+
+    let withdrawn = within(10, "the lost order to go", until_lost_order_is_withdrawn(&behind));
+    expect_failure("lagging-replica-shows-lost-commits", Shows::Sometimes, withdrawn).await;
+}
+
+/// The stream is withdrawn, but in a term that the replica has yet to come to.
+#[tokio::test]
+async fn so_does_one_that_is_a_whole_session_behind() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let (behind, _link) = fall_behind(&trio).await;
+    trio.reconnect().await;
+    trio.restore(&backup).await;
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, "answer no query").await;
+
+    let withdrawn = within(10, "the lost order to go", until_lost_order_is_withdrawn(&behind));
+    expect_failure("lagging-replica-shows-lost-commits", Shows::Sometimes, withdrawn).await;
+}
+
+#[tokio::test]
+async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withdraw_lost_commits() {
+    let postgres = source_with(ORDERS).await;
+    let [mut decoder, mut partner] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let both = format!("{},{}", decoder.peer_address, partner.peer_address);
+    [&mut decoder, &mut partner].into_iter().for_each(|node| node.flags.extend(["--decoders".into(), both.clone()]));
+    decoder.restart().await;
+    partner.restart().await;
+    partner.wait_until("stands by", |status| status.duty == Some(Duty::Standby)).await;
+    let mut trio = Trio { replica: Node::replica(&[&decoder, &partner], &[]).await, decoder, postgres };
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.assert_returns("orders").await;
+    partner.kill();
+    trio.restore(&backup).await;
+    trio.decoder.wipe();
+    trio.decoder.start();
+
+    // It waits for the partner for 30 s.
+    let withdrawn = within(15, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
+    expect_failure("emptied-decoder-leaves-lost-commits-shown", Shows::Sometimes, withdrawn).await;
+}
