@@ -20,6 +20,9 @@ The search at `f6fbb40` left things that were seen once, or only read in the cod
 | Segments pile up until no file can be opened | [Fixed](bug-segments-use-up-open-files.md) |
 | An open spool fills a follower's disk | It can, since a commit needs all of it. [The follower goes on](bug-rolled-back-job-leaves-replica-full-for-good.md) after a rollback, or once it has room |
 | A column of another table's row type makes commits wait | [Open](bug-row-type-makes-commits-wait-for-a-lock.md), with `pgoutput` |
+| A needless copy after a failover | [It happens](bug-failover-inside-a-record-costs-a-copy.md) with `--read wal`, if the standby has half of a record |
+| A large commit waits behind another table's copy | [It does](bug-job-waits-behind-another-tables-copy.md). The documents said so, but the promises do not |
+| We make PostgreSQL's "missing chunk" in `VACUUM FULL` likelier | [We do](bug-copy-can-fail-a-vacuum-full.md): a copy's snapshot is enough. It also happens with no Freshet |
 
 ## They did not happen
 
@@ -28,16 +31,22 @@ The search at `f6fbb40` left things that were seen once, or only read in the cod
 | A label that is added between Bind and Execute gives an error | 16 forms, in and out of a transaction, all answered as the source. A portal [takes its snapshot at Bind](bug-portal-takes-its-snapshot-late.md), and that has the old labels |
 | The check for a virtual column, as a table is published, had no test | It holds, and has one: `a_table_that_gains_a_virtual_column_just_before_it_is_published_is_left_out` |
 | At 20 kB/s a job never arrives | It had been seen through a proxy. Over TCP, shaped to that rate with queues of 1 and 5 s, 535 kB took 27 s, which is the least possible |
+| The internal error in a `FULL JOIN`'s condition ([171](171-what-the-long-runs-found.md)) | 560 outer joins with subqueries within subqueries in their conditions gave none. 390 had the source's answer, 72 got `0A000`, and 98 were answered that the source cannot plan. The first query is lost |
+| A replica at 308 MB of 256 under reports | The same run, on `9e84e1cc`, kept every promise, and that replica held 139 MB. [Overlapping segments](bug-overlapping-segments-exceed-replica-memory.md) would fit, and are fixed |
 
-## Unsettled
+## It is the load of the machine
+
+Two runs with `debug_logical_replication_streaming = immediate` did not catch up in 120 s. That setting is for PostgreSQL's developers, and has the sender stream each change by itself.
+Of [two more](218-the-promises-at-the-end.md), at a load of over 300 on 32 cores, one caught up in 6.4 s and the other again did not. That one had not stopped. It was 24 s behind as the faults ended and 76 s two minutes later, so it moved at over half of real time.
+The sender was at work when looked at, and the decoder ran for 13% of the time and waited for a core for 63%. Earlier, 50,000 rows and 2,000 commits had shown within 0.1 s of the last with that setting.
+
+## Seen once, with no record left
+
+None of these could be made to happen, so none has a test. That is no proof that they cannot.
 
 | Suspicion | What is known |
 |---|---|
-| One duplicate key | 2.4 million further transactions gave none. A duplicate is reported only if a version of that very key is found, and the keys were random, with about one chance in 300 of a true collision. The seed is lost |
-| One lone voter stayed down after a full disk | Some 700 fillings did not repeat it. [A node that was started with no room did halt](bug-start-over-a-quota-halts.md), which would fit, but the log is lost |
-| A replica at 308 MB of 256 under reports | [Overlapping segments](bug-overlapping-segments-exceed-replica-memory.md) would fit, and are fixed. That run was not repeated |
-| A needless copy after a failover | By reading, it can happen if the new primary's WAL ends inside a record that the stream had passed. It errs on the safe side. It was not provoked |
-| Two runs with `debug_logical_replication_streaming = immediate` did not catch up | With that setting, 50,000 rows and 2,000 commits showed within 0.1 s of the last. Those runs had overloaded cores, and were not repeated |
-| A large commit waits behind another table's copy | It does, by design, and [the documents say so](../docs/postgres-rows.md). It has no test, and no fix was tried |
-| We make PostgreSQL's "missing chunk" in `VACUUM FULL` likelier | It takes an old snapshot that ends meanwhile, and ours do, so probably. But none failed of 849 with no decoder, 711 beside one, and 665 beside one that kept publishing new tables |
-| The thin link's two runs ([191](191-a-thin-link-again.md)); the TLS fault test's one failure; the error in a `FULL JOIN`'s condition ([171](171-what-the-long-runs-found.md)) | Nothing new here |
+| One duplicate key | The keys were random, with about one chance in 300 of a true collision, and the seed is lost. 2.4 million further transactions gave none. The key was small enough for an `int`, so 288,012 keys were tried that differ from such a one only in sign or in higher bits, its own included. None was refused, and each of 24,001 true duplicates was |
+| One lone voter stayed down after a full disk | Some 700 fillings did not repeat it. [A node that was started with no room did halt](bug-start-over-a-quota-halts.md), which would fit, and is fixed. The log is lost |
+| The thin link's two runs ([191](191-a-thin-link-again.md)) | They had a window that has since been replaced, and three runs with that window put back all ended. They were probably only slow |
+| The TLS fault test's one failure | It left no output. The test is still in every `make test` |

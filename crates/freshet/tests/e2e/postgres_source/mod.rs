@@ -23,6 +23,7 @@ mod lost_in_failovers;
 mod lost_in_restores;
 mod migrations;
 mod mirror_trouble;
+mod missing_chunks;
 mod new_slot;
 mod odd_catalogs;
 mod old_disks;

@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 use super::promises::WAL;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, sql, take_turn, wait_for};
+use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
