@@ -9,5 +9,4 @@
 - **Test:** `during_a_base_backup_the_lanes_take_in_more_large_transactions_but_not_any_number`, in the same file. With real processes and a slowed copy, the replica now took in
   all of 20,000. The second copy itself was never seen: the slowed copy ended, or broke, before the decoder gave anything up.
 - **Cost:** Memory: the peak was 81 MB of 160 after 20,000 such transactions. It was not measured at the new limit, nor beside an old store that still answers.
-  **There still is a limit,** as there is for the disk: about 40,000 large transactions during one copy under `--memory 128MB`, and 160,000 under 512MB, fewer if each has many chunks.
-  Beyond that and what the upstream keeps, the replica starts again, and needs more `--memory`. Only a table of spools that is on disk would lift it.
+  That left a limit of about 40,000 large transactions during one copy under `--memory 128MB`, which [has been lifted](bug-base-backup-starts-again-beyond-what-memory-lists.md).

@@ -55,6 +55,9 @@ pub(crate) struct Node {
     spool_limit: BacklogLimit,
     commit_memory_limit: BacklogLimit,
     spool_memory_limit: BacklogLimit,
+    /// These count what a lane has put aside too.
+    commit_aside_limit: BacklogLimit,
+    spool_aside_limit: BacklogLimit,
     /// When the snapshot last moved. The primary's heartbeats keep it moving.
     pub moved_at: Mutex<Instant>,
     pub slow_commits: Mutex<SlowCommits>,
@@ -141,6 +144,8 @@ impl Node {
             spool_limit: BacklogLimit::default(),
             commit_memory_limit: BacklogLimit::default(),
             spool_memory_limit: BacklogLimit::default(),
+            commit_aside_limit: BacklogLimit::default(),
+            spool_aside_limit: BacklogLimit::default(),
             moved_at: Mutex::new(Instant::now()),
             slow_commits: Mutex::default(),
             staleness: Staleness::default(),
@@ -174,6 +179,12 @@ impl Node {
         }
         limit.admits(bytes, bytes_max) && bytes < COPY_MEMORY_FACTOR * bytes_max
     }
+
+    /// A lane begins to put frames aside only during a base backup, and goes on until it has caught up with them.
+    fn may_put_aside(&self, limit: &BacklogLimit, aside_bytes: u64, backlog_bytes: impl FnOnce() -> u64) -> bool {
+        let is_due = aside_bytes > 0 || self.activity.lock().base_backup.is_some();
+        is_due && self.admits(limit, aside_bytes + backlog_bytes()) && self.env.room.check().is_ok()
+    }
 }
 
 impl Consumer for Node {
@@ -195,12 +206,28 @@ impl Consumer for Node {
         let has_memory = self.has_memory(&self.spool_memory_limit, Stream::chunks_memory);
         self.admits(&self.spool_limit, self.ask_stream(Stream::spooled_backlog).unwrap_or(0)) && has_memory
     }
+
+    fn may_put_commits_aside(&self, bytes: u64) -> bool {
+        self.may_put_aside(&self.commit_aside_limit, bytes, || self.unapplied_bytes.load(Relaxed))
+    }
+
+    fn may_put_chunks_aside(&self, bytes: u64) -> bool {
+        self.may_put_aside(&self.spool_aside_limit, bytes, || self.ask_stream(Stream::spooled_backlog).unwrap_or(0))
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
     use freshet_env::sim::World;
-    use freshet_types::{FrameBuilder, Progress, Record, RecoveryPoint};
+    use freshet_net::peer;
+    use freshet_store::EngineKind;
+    use freshet_stream::RestartPositions;
+    use freshet_stream::lanes::Follower;
+    use freshet_types::{Change, FrameBuilder, Located, Op, Progress, Record, RecoveryPoint, Run, TableId};
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -228,6 +255,85 @@ mod tests {
             assert_eq!(room_after(1000, false), [true; 2], "the limit counts from where the copy has ended");
             assert_eq!(room_after(8000, false), [false; 2]);
             assert_eq!(room_after(5000, true), [false; 2]);
+        });
+    }
+
+    /// A thousand large transactions, of which two have a chunk. Returns those, and how far they go.
+    fn commit_a_thousand(stream: &Stream) -> Vec<(Xid, Progress)> {
+        let mut written = Vec::new();
+        for _ in 0..2 {
+            let mut log = FrameBuilder::new(stream.received());
+            for _ in 1..500 {
+                let xid = Xid(log.append(&Record::Begin));
+                log.append(&Record::StreamCommit { xid, last: Progress::none(xid) });
+            }
+            let xid = Xid(log.append(&Record::Begin));
+            let (row, mut changes) =
+                (Vec::from_iter((0..20_000).flat_map(|it| (xid.0.0 * it).to_le_bytes())), Vec::new());
+            Change { op: Op::Insert, table: TableId(9), key: b"key", row: &row }.encode(&mut changes);
+            let run = Run::pack(&changes).unwrap();
+            let spool = stream.spool(xid).unwrap();
+            stream
+                .append_records(&spool, &[Located { start: log.end(), record: Record::Changes { xid, run } }])
+                .unwrap();
+            let last = spool.progress();
+            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last } });
+            stream.append_commits(&[log.finish()]).unwrap();
+            written.push((xid, last));
+        }
+        stream.release();
+        written
+    }
+
+    /// Half of this memory lists about 32,000, and the upstream keeps 8,000 for a follower.
+    #[test]
+    fn a_base_backup_outlasts_more_large_transactions_than_can_be_listed() {
+        World::run(1, async |world| {
+            let point = RecoveryPoint::at(Lsn(1000));
+            let start = |host| {
+                let defaults = ReplicaOptions::new("/data".into(), vec![]);
+                let options = ReplicaOptions { memory_bytes: 64_000_000, engine: EngineKind::Simulated, ..defaults };
+                let node = Arc::new(Node::new(&world.machine(host).env(), options, String::new()));
+                let stream = node.directory.create_stream(DatabaseId(1), &point).unwrap();
+                (*node.database.lock(), node.parts.write().stream) = (Some(DatabaseId(1)), Some(stream.clone()));
+                (node, stream)
+            };
+            let ((upstream, theirs), (node, ours)) = (start("upstream"), start("replica"));
+            let _server =
+                peer::serve(&upstream.env, upstream.env.network.listen("upstream:1").unwrap(), upstream.clone());
+            let write = async || {
+                let (written, end) = (commit_a_thousand(&theirs), theirs.received());
+                theirs.checkpoint(RestartPositions { needed: end, resume: end }).unwrap();
+                sleep(Duration::from_secs(1)).await;
+                assert!(ours.commits_memory(Lsn::ZERO) < 34_000_000 || node.activity.lock().base_backup.is_none());
+                written
+            };
+            let story = async {
+                let mut written = Vec::new();
+                node.activity.lock().base_backup = Some(CopyProgress { copied_bytes: 0, total_bytes: 1 });
+                for _ in 0..45 {
+                    written.extend(write().await);
+                }
+                let store = node.directory.create_store(&node.directory.next_store(DatabaseId(1)), &point).unwrap();
+                (node.parts.write().store, node.activity.lock().base_backup) = (Some(store.clone()), None);
+                // The store is slow to begin, and more comes meanwhile.
+                for _ in 0..10 {
+                    written.extend(write().await);
+                }
+                for _ in 0..20 {
+                    let whole = ours.holdings().whole;
+                    store.publish(whole, whole).unwrap();
+                    sleep(Duration::from_secs(1)).await;
+                }
+                assert_eq!(store.applied(), theirs.received());
+                assert!(written.iter().all(|&(xid, last)| ours.spool(xid).unwrap().progress() == last));
+            };
+            let follower = Follower::new(&ours, node.clone());
+            tokio::select! {
+                () = story => {}
+                Err(broken) = follower.commits("upstream:1") => panic!("{broken}"),
+                Err(broken) = follower.spools("upstream:1") => panic!("{broken}"),
+            }
         });
     }
 }

@@ -6,16 +6,20 @@ use std::sync::Arc;
 
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
 use freshet_net::trace::{Stage, Trace};
-use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip};
+use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip, Xid};
 use parking_lot::Mutex;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::aside::Aside;
 use super::keep_listening;
 use super::pieces::Joiner;
 use crate::Stream;
 
 /// The commit lane asks for room again after this much, which may list a spool for every twenty bytes.
 const PORTION_BYTES: usize = 32 << 10;
+/// To ask for room takes a look at every spool that waits. The bulk lane spends only one part in so many of its time on that.
+const ASKING_DIVISOR: u32 = 8;
 
 /// The follower's say in how fast the lanes run.
 pub trait Consumer: Send + Sync + 'static {
@@ -31,6 +35,15 @@ pub trait Consumer: Send + Sync + 'static {
     fn has_room_for_commits(&self) -> bool;
 
     fn has_room_for_chunks(&self) -> bool;
+
+    /// Whether the commit lane, which has no room and has put this many bytes [aside](super::aside), may go on with that.
+    fn may_put_commits_aside(&self, _bytes: u64) -> bool {
+        false
+    }
+
+    fn may_put_chunks_aside(&self, _bytes: u64) -> bool {
+        false
+    }
 }
 
 type Ended = Result<Infallible, Broken>;
@@ -54,13 +67,14 @@ impl Follower {
         let request = Request::Commits { after: held.lsn, tip: self.stream.tip(), follower: self.consumer.address() };
         let mut link = self.dial(address, request).await?;
         let receiving = async {
+            let (receiver, aside) = (&mut link.receiver, Aside::new(&self.stream));
+            let mut arrivals = Arrivals { follower: self, address, receiver, end: held.lsn, aside };
             loop {
-                self.await_room().await;
-                let expect = |trace| self.stream.traces().expect(trace, address);
-                let mut frames = receive_frames(&mut link.receiver, held.lsn, expect).await?;
+                arrivals.await_room().await?;
+                let mut frames = arrivals.next().await?;
                 while let Some(count) = first_portion(&frames) {
                     held = self.append(held, frames.drain(..count).collect())?;
-                    self.await_room().await;
+                    arrivals.await_room().await?;
                 }
                 held = self.append(held, frames)?;
             }
@@ -68,12 +82,6 @@ impl Follower {
         tokio::select! {
             ended = receiving => ended,
             ended = keep_listening(&mut link.sender) => ended,
-        }
-    }
-
-    async fn await_room(&self) {
-        while !self.consumer.has_room_for_commits() {
-            sleep(PING_INTERVAL).await;
         }
     }
 
@@ -120,6 +128,52 @@ impl Follower {
         self.consumer.on_commits(bytes(&frames));
         self.stream.release();
         Ok(self.stream.tip_at(end))
+    }
+}
+
+/// The frames of one commit lane.
+struct Arrivals<'a> {
+    follower: &'a Follower,
+    address: &'a str,
+    receiver: &'a mut Receiver,
+    /// Of the last that has arrived.
+    end: Lsn,
+    aside: Aside,
+}
+
+impl Arrivals<'_> {
+    async fn await_room(&mut self) -> Result<(), Broken> {
+        let consumer = &self.follower.consumer;
+        while !consumer.has_room_for_commits() {
+            match consumer.may_put_commits_aside(self.aside.bytes()) {
+                true => self.receive().await?.iter().try_for_each(|frame| self.aside.put(Xid(Lsn::ZERO), frame))?,
+                false => sleep(PING_INTERVAL).await,
+            }
+        }
+        Ok(())
+    }
+
+    async fn next(&mut self) -> Result<Vec<Frame>, Broken> {
+        if self.aside.is_empty() {
+            return self.receive().await;
+        }
+        // The upstream must still hear that we are listening.
+        yield_now().await;
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        while bytes < PORTION_BYTES
+            && let Some((_, frame)) = self.aside.take()?
+        {
+            bytes += frame.payload.len();
+            frames.push(frame);
+        }
+        Ok(frames)
+    }
+
+    async fn receive(&mut self) -> Result<Vec<Frame>, Broken> {
+        let expect = |trace| self.follower.stream.traces().expect(trace, self.address);
+        let frames = receive_frames(self.receiver, self.end, expect).await?;
+        self.end = frames.last().map_or(self.end, |last| last.end);
+        Ok(frames)
     }
 }
 
@@ -174,14 +228,27 @@ pub fn continuing(held: Lsn, frame: Frame) -> Result<Frame, Broken> {
 
 async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer) -> Ended {
     let (mut pinged, mut satisfied, mut pieces) = (Instant::now(), Instant::now(), Joiner::default());
+    let append = |xid, frame| stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame));
+    let (mut aside, mut has_room, mut puts_aside, mut ask_at) = (Aside::new(stream), false, false, Instant::now());
     loop {
+        let now = Instant::now();
+        if now >= ask_at || !(has_room || puts_aside) {
+            has_room = consumer.has_room_for_chunks();
+            puts_aside = !has_room && consumer.may_put_chunks_aside(aside.bytes());
+            ask_at = now + (now.elapsed() * ASKING_DIVISOR).min(PING_INTERVAL);
+        }
         let reply = tokio::select! {
             biased;
             () = sleep_until(pinged + PING_INTERVAL) => {
                 pinged = Instant::now();
                 Message::Ping
             }
-            message = link.receiver.receive(2 * STALE_AFTER), if consumer.has_room_for_chunks() => match message? {
+            () = yield_now(), if has_room && !aside.is_empty() => {
+                aside.take()?.map_or(Ok(()), |(xid, frame)| append(xid, frame))?;
+                satisfied = Instant::now();
+                continue;
+            }
+            message = link.receiver.receive(2 * STALE_AFTER), if puts_aside || has_room && aside.is_empty() => match message? {
                 Message::Interruption => {
                     pieces.on_interruption()?;
                     continue;
@@ -195,13 +262,13 @@ async fn receive_chunks(stream: &Stream, mut link: Link, consumer: &dyn Consumer
                 Message::Chunk { xid, frame } => {
                     let frame = pieces.on_chunk(frame);
                     stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
-                    stream.spool(xid).map_or(Ok(()), |spool| stream.append_chunk(&spool, frame))?;
+                    if puts_aside { aside.put(xid, &frame) } else { append(xid, frame) }?;
                     satisfied = Instant::now();
                     Message::Receipt
                 }
                 // An upstream may have the newest commits, and still lack their rows.
                 Message::Ping => {
-                    if !stream.lacks_committed_chunks() {
+                    if !aside.is_empty() || !stream.lacks_committed_chunks() {
                         satisfied = Instant::now();
                     } else if satisfied.elapsed() > 2 * STALE_AFTER {
                         return Err(Broken::Peer("it does not have the rows of a committed transaction yet".into()));

@@ -2,6 +2,7 @@
 //! own threads, so that a commit never waits behind bulk; and the progress report by which a replica chooses
 //! whose lanes to take.
 
+mod aside;
 mod follow;
 mod look_ahead;
 mod pieces;
