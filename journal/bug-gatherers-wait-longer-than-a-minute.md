@@ -1,10 +1,12 @@
-# A statement can wait two minutes for memory for its subquery, where one is promised
+# A statement could wait two minutes for memory for its subquery, where one is promised
 
-**Open.**
+**Fixed.**
 
 - **How it showed:** On a primary with 256 MB, 60 `UPDATE`s with subqueries of 26,000 values wanted rows that one transaction had locked. Those that had found room waited with their values.
   The lock's holder then ran a statement with a subquery of its own, which ended after 117 s. Meanwhile 43 of the others got `53200`: 26 after one minute, and the rest later. No row was wrong.
-- **Cause:** By the code, and not traced: [time in the queue](bug-gatherers-wait-one-after-another.md) counts only directly behind a statement that has waited in vain, and only for one shortage.
-  Behind one that finds room and then waits for the lock, the next begins a whole minute again.
-- **What a fix needs:** A wait that is measured from when a statement that had room last gave it back. It was not tried.
-- **Test:** `a_lock_holder_waits_only_a_minute_for_the_memory_of_its_waiters_subqueries` in `crates/freshet/tests/e2e/waiting.rs` is expected to fail. It depends on the order of the queue.
+- **Cause:** [Time in the queue](bug-gatherers-wait-one-after-another.md) counted only directly behind a statement that had waited in vain, and only for one shortage.
+  Behind one that found room and then waited for the lock, the next began a whole minute again.
+- **Fix:** All of a statement's waiting counts, since a statement that had found room last gave it back (`crates/sql/src/memory/tally.rs`).
+- **Test:** `nobody_waits_over_a_minute_to_gather_while_nothing_is_given_back` in `crates/sql/src/memory/tests.rs`, to the second, on a paused clock. The test beside it holds that statements which fit only one at a time still all get their turn.
+  `a_lock_holder_waits_only_a_minute_for_the_memory_of_its_waiters_subqueries` in `crates/freshet/tests/e2e/waiting.rs` has lost its marker, and with it the limit of 75 s, which a busy machine could pass.
+- **Cost:** A statement behind one that keeps its values for most of a minute can get `53200` where a second minute would have served it. Each that fails still gathers once more first, which adds to the wait of those behind it.

@@ -37,7 +37,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 pub use self::backlog::{Backlog, Backlogs};
 pub use self::held::Reservation;
@@ -91,8 +93,8 @@ pub struct Memory {
     pub answer_turns: Arc<Semaphore>,
     /// Its holder is the one statement that may wait for its tally to grow. True if the last such wait was in vain.
     growing: Arc<tokio::sync::Mutex<bool>>,
-    /// Each statement that has gathered much has a reference to this.
-    gatherers: Arc<()>,
+    /// Each statement that has gathered much has a reference to this. It is when the last that had found room gave that back.
+    gatherers: Arc<Mutex<Option<Instant>>>,
 }
 
 /// Dropping it gives the memory back.

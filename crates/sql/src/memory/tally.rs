@@ -1,12 +1,14 @@
 //! What a statement or a session gathers bit by bit: sets, lists of keys, savepoints. Nobody knows beforehand how much.
 //!
 //! Two that waited for more, each with what it had, might wait for each other. So only one at a time may, and not for
-//! ever. Any other that finds no room drops what it has, and begins again when it is that one. If the one before it has
-//! waited in vain, then so has it, and that time counts.
+//! ever. Any other that finds no room drops what it has, and begins again when it is that one. All its waiting counts,
+//! in the queue and for earlier shortages too, but for what came before a statement that had found room gave that back. If the one
+//! before it has waited in vain, then so has it, and even that counts.
 
 use std::sync::Arc;
 
 use freshet_types::SqlResult;
+use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
@@ -24,10 +26,20 @@ pub struct Tally {
     bytes: usize,
     held: Option<Held>,
     turn: Option<OwnedMutexGuard<bool>>,
-    /// How long it has waited for that behind others that found no room.
-    stalls_queued: u32,
+    /// How long it has waited, for that or for room.
+    stalls: u32,
+    /// It lacks the room that it last asked for.
+    is_short: bool,
     has_given_way: bool,
-    gatherer: Option<Arc<()>>,
+    gatherer: Option<Arc<Mutex<Option<Instant>>>>,
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        if let Some(given_back) = self.gatherer.as_ref().filter(|_| !self.is_short) {
+            *given_back.lock() = Some(Instant::now());
+        }
+    }
 }
 
 impl Tally {
@@ -63,6 +75,7 @@ impl Tally {
     }
 
     async fn wait_to_add(&mut self, bytes: usize, memory: &Memory) -> bool {
+        self.is_short = true;
         // Connections have some of the share, whoever else gives theirs back.
         if self.bytes + bytes > memory.share.bytes_max(Use::Gathered) / 32 * 31 {
             return false;
@@ -71,17 +84,25 @@ impl Tally {
         self.has_given_way = self.turn.is_none();
         let is_added = !self.has_given_way && self.wait_in_turn(bytes, memory).await;
         self.turn.iter_mut().for_each(|was_in_vain| **was_in_vain = !is_added);
+        self.is_short = !is_added;
+        self.forget_waits_that_have_paid(memory);
         is_added
+    }
+
+    fn forget_waits_that_have_paid(&mut self, memory: &Memory) {
+        self.stalls =
+            memory.gatherers.lock().map_or(self.stalls, |given_back| self.stalls.min(stalls_since(given_back)));
     }
 
     async fn wait_in_turn(&mut self, bytes: usize, memory: &Memory) -> bool {
         let has_company = |ours: bool| Arc::strong_count(&memory.gatherers) > 1 + usize::from(ours);
-        for stalls in std::mem::take(&mut self.stalls_queued)..PATIENT_STALLS_MAX {
-            if stalls >= STALLS_MAX && !has_company(self.gatherer.is_some()) {
+        while self.stalls < PATIENT_STALLS_MAX {
+            if self.stalls >= STALLS_MAX && !has_company(self.gatherer.is_some()) {
                 // The last of the others may only just have ended.
                 return self.try_add(bytes, memory);
             }
             tokio::time::sleep(STALL).await;
+            self.stalls += 1;
             if self.try_add(bytes, memory) {
                 return true;
             }
@@ -94,12 +115,13 @@ impl Tally {
         self.turn = None;
         let has_given_way = self.has_given_way;
         if has_given_way {
-            *self = Tally::default();
+            let stalls = std::mem::take(self).stalls;
             let (queued_at, mut was_in_vain) = (Instant::now(), memory.growing.clone().lock_owned().await);
-            if std::mem::take(&mut *was_in_vain) {
-                self.stalls_queued = queued_at.elapsed().div_duration_f64(STALL).round() as u32;
+            self.stalls = stalls + stalls_since(queued_at);
+            if !std::mem::take(&mut *was_in_vain) {
+                self.forget_waits_that_have_paid(memory);
             }
-            self.turn = Some(was_in_vain);
+            (self.turn, self.gatherer) = (Some(was_in_vain), Some(memory.gatherers.clone()));
         }
         has_given_way
     }
@@ -108,6 +130,10 @@ impl Tally {
         self.bytes = self.bytes.min(bytes);
         self.held.iter_mut().for_each(|held| held.shrink_to(in_steps(self.bytes)));
     }
+}
+
+fn stalls_since(then: Instant) -> u32 {
+    then.elapsed().div_duration_f64(STALL).round() as u32
 }
 
 fn in_steps(bytes: usize) -> usize {

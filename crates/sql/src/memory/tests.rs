@@ -106,6 +106,43 @@ async fn time_in_the_queue_behind_a_statement_that_found_room_is_no_wait_in_vain
     tokio::join!(last.add(2 * MB, &memory), after(1).map(|()| drop(savepoints))).0.unwrap();
 }
 
+/// Gathers that many megabytes, one at a time, as a write does for its subquery.
+async fn gather(memory: &Memory, megabytes: usize) -> SqlResult<Tally> {
+    let mut tally = Tally::default();
+    loop {
+        let gathering = async {
+            for _ in 0..megabytes {
+                tally.add(MB, memory).await?;
+            }
+            Ok(())
+        };
+        let gathered: SqlResult<()> = gathering.await;
+        if !tally.begins_again(memory).await {
+            return gathered.map(|()| tally);
+        }
+    }
+}
+
+/// Those that find room keep it, as they would while they wait for a lock. A small one finds it where a large one has not.
+#[tokio::test(start_paused = true)]
+async fn nobody_waits_over_a_minute_to_gather_while_nothing_is_given_back() {
+    let ((memory, _), began) = (memory(), tokio::time::Instant::now());
+    let _first = gather(&memory, 12).await.unwrap();
+    let outcomes = futures::future::join_all([8, 2, 8, 2, 8].map(|megabytes| gather(&memory, megabytes))).await;
+    assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), [false, true, false, true, false]);
+    assert_eq!(began.elapsed().as_secs(), 60);
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_that_fit_only_one_at_a_time_take_turns_for_as_long_as_they_need() {
+    let (memory, _) = memory();
+    let write = async |_| {
+        let _values = gather(&memory, 12).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(50)).await;
+    };
+    futures::future::join_all((0..10).map(write)).await;
+}
+
 #[test]
 fn claims_that_fit_pass_one_that_does_not_but_never_put_it_off() {
     let queue = Queue::new(100);
