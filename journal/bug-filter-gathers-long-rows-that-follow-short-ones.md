@@ -1,6 +1,6 @@
 # A filter gathered thousands of long rows if they followed short ones
 
-**Fixed.** [A join still does](bug-joins-gather-long-rows-that-follow-short-ones.md).
+**Fixed.** [A join did the same](bug-joins-gather-long-rows-that-follow-short-ones.md).
 
 - **How it showed:** `wide_rows_come_a_few_at_a_time` failed once in some 730 runs. With 30,000 short rows before 500 of 1 MB, a report with `WHERE body <> ''`
   took a replica to 1,111 MB under `--query-memory 64MB`.

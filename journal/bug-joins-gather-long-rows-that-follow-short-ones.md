@@ -1,10 +1,11 @@
-# A join gathers thousands of long rows if they follow short ones
+# A join gathered thousands of long rows if they followed short ones
 
-**Open.**
+**Fixed.**
 
-- **How it shows:** With 30,000 short rows before 500 of 1 MB, a join that gives them all to its client took a replica to 1,106 MB under `--query-memory 64MB`.
+- **How it showed:** With 30,000 short rows before 500 of 1 MB, a join that gives them all to its client took a replica to 1,106 MB under `--query-memory 64MB`.
 - **Cause:** That of [the filter's bug](bug-filter-gathers-long-rows-that-follow-short-ones.md). A join gathers 4,096 rows, and once the query has given some, nobody can ask for fewer.
-- **What a fix needs:** DataFusion's joins, and its operator that deals rows to partitions, must gather by weight. Unlike a filter, they cannot be told not to gather: the same number
-  says how many rows they match at a time. A scan could charge the pool for what they may hold, but would then refuse joins that drop the long rows. Neither has been tried.
-- **Way around:** With an `ORDER BY` that needs a sort, all rows are read before the first is given, so the query begins again in time.
-- **Test:** `long_rows_that_follow_the_first_rows_of_an_answer_fit` in `crates/freshet/tests/e2e/statement_memory.rs`, whose last part is marked as expected to fail.
+- **Fix:** A join that may run after the first row, and gives text, bytes or numerics, matches 32 rows at a time, or fewer if a table has wide rows. Its inputs keep their batches, and its output is gathered
+  by weight. So is that of the operator that deals rows to partitions (`query/src/engine/gathering.rs`).
+- **Test:** `long_rows_that_follow_the_first_rows_of_an_answer_fit` in `crates/freshet/tests/e2e/statement_memory.rs`, whose last part has lost its marker, and
+  `a_join_gives_wide_rows_a_few_at_a_time_after_narrow_ones_have_been_sent` in `crates/query/src/tests/mod.rs`.
+- **Cost:** Such a join takes more steps, and copies its rows once more. One below a sort or an aggregate that reads all its input first is as it was.

@@ -8,4 +8,4 @@
 - **Test:** `reports_that_lengthen_their_rows_fit` in `crates/freshet/tests/e2e/waiting.rs`, which fails without the fix.
 - **Cost:** Such a report hands over more and smaller batches.
 - **Attack:** With `UNION ALL SELECT 0, ''` at its end, the same report took the primary to 420 MiB. The branches of a last union are now given slices too, and `unions_that_lengthen_their_rows_fit` fails without that.
-  [What is computed beneath a join, or for a write](bug-rows-computed-in-whole-batches-exceed-memory.md), still has whole batches.
+  [What is computed beneath a join, or for a write](bug-rows-computed-in-whole-batches-exceed-memory.md), was mended later.

@@ -38,7 +38,7 @@ use async_trait::async_trait;
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::execution::memory_pool::MemoryReservation;
 use freshet_sql::memory::{Reservation, RowReservation};
-use freshet_sql::statement::{Context, OutputColumn, QueryEngine, QueryRows, Signature};
+use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature};
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlResult, Type, Value};
 use sqlparser::ast;
@@ -120,8 +120,8 @@ impl QueryRows for Rows {
         &self.columns
     }
 
-    fn rows_ahead(&self) -> usize {
-        self.batches.as_ref().map_or(0, Batches::rows_ahead)
+    fn ahead(&self) -> Ahead {
+        self.batches.as_ref().map(Batches::ahead).unwrap_or_default()
     }
 
     fn keep_place(&mut self, keeps: bool) {

@@ -206,13 +206,21 @@ pub trait QueryEngine: Send + Sync {
     ) -> SqlResult<Box<dyn QueryRows>>;
 }
 
+/// About what a running query has in memory that no pool counts.
+#[derive(Clone, Copy, Default)]
+pub struct Ahead {
+    pub rows: usize,
+    /// Beside those.
+    pub bytes: usize,
+}
+
 /// A running query's answer. Dropping it stops the query.
 #[async_trait]
 pub trait QueryRows: Send {
     fn columns(&self) -> &[OutputColumn];
 
-    /// About how many rows it has in memory that no pool counts, once it has given some.
-    fn rows_ahead(&self) -> usize;
+    /// Known once it has given some rows.
+    fn ahead(&self) -> Ahead;
 
     /// Unless it is told to keep it, a query gives up its place among the running ones with its first rows.
     fn keep_place(&mut self, keeps: bool);

@@ -89,11 +89,19 @@ async fn long_rows_that_follow_the_first_rows_of_an_answer_fit() {
     let last_row = |query| format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 11499 IN c; FETCH ALL FROM c; COMMIT");
     let filtered = last_row("SELECT s FROM (SELECT s FROM t WHERE s <> '') AS filled");
     assert_eq!(watch.during(sql(&client, &filtered)).await.len(), 1);
-    expect_failure("joins-gather-long-rows-that-follow-short-ones", Shows::Always, async {
-        let joined = last_row("SELECT s FROM t JOIN kinds USING (kind)");
-        assert_eq!(watch.during(sql(&client, &joined)).await.len(), 1);
-    })
-    .await;
+    let joined = last_row("SELECT s FROM t JOIN kinds USING (kind)");
+    assert_eq!(watch.during(sql(&client, &joined)).await.len(), 1);
+}
+
+#[tokio::test]
+async fn long_values_that_are_computed_within_an_expression_fit() {
+    let _turn = take_turn().await;
+    let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;
+    pair.write("CREATE TABLE t (id int PRIMARY KEY, s text)").await;
+    pair.write("INSERT INTO t SELECT g, repeat(md5(g::text), 28) FROM generate_series(1, 5000) g").await;
+    let query = "SELECT max(length(repeat(s, 34))) FROM t WHERE length(s) > 1";
+    let fits = assert_fits(&pair.replica, query, "30464");
+    expect_failure("values-within-expressions-exceed-memory", Shows::Always, fits).await;
 }
 
 #[tokio::test]

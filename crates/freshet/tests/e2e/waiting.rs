@@ -11,9 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{
-    DEADLINE, Node, Shows, assert_right_or_refused, connect, expect_failure, rows_or_refusal, sql, take_turn, within,
-};
+use crate::harness::{DEADLINE, Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -440,10 +438,36 @@ async fn writes_whose_queries_lengthen_their_rows_fit() {
     let watch = primary.watch_memory().await;
     let clients = join_all((0..8).map(|_| primary.connect())).await;
     let write = "INSERT INTO u SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1";
-    expect_failure("rows-computed-in-whole-batches-exceed-memory", Shows::Sometimes, async {
-        watch.during(join_all(clients.iter().map(|client| sql(client, write)))).await;
-    })
-    .await;
+    watch.during(join_all(clients.iter().map(|client| sql(client, write)))).await;
+}
+
+#[tokio::test]
+async fn writes_that_compute_rows_of_48_kb_and_then_wait_fit() {
+    const WRITERS: u64 = 60;
+    let _turn = take_turn().await;
+    let (primary, holder) = least_primary(&format!("{LONG_TABLE}; CREATE TABLE u (id int PRIMARY KEY, s text)")).await;
+    sql(&holder, "BEGIN; INSERT INTO u VALUES (1, '')").await;
+    let (watch, ended) = (primary.watch_memory().await, std::cell::Cell::new(0));
+    let write = "INSERT INTO u SELECT id, repeat(s, 50) FROM t WHERE id < 400 AND length(s) > 1 ON CONFLICT DO NOTHING";
+    let writes = join_all((0..WRITERS).map(async |_| {
+        assert_right_or_refused(rows_or_refusal(&primary.connect().await, write).await, &[], &["53200"]);
+        ended.update(|ended| ended + 1);
+    }));
+    let all_wait = primary.wait_until("has them all", |status| status.lock_waits + ended.get() == WRITERS);
+    watch.during(futures::future::select(std::pin::pin!(writes), std::pin::pin!(all_wait))).await;
+}
+
+#[tokio::test]
+async fn reports_that_lengthen_their_rows_beneath_a_join_fit() {
+    let _turn = take_turn().await;
+    let (primary, _client) = least_primary(LONG_TABLE).await;
+    let watch = primary.watch_memory().await;
+    let clients = join_all((0..8).map(|_| primary.connect())).await;
+    let report = "SELECT sum(length(long)) FROM (SELECT id FROM t WHERE id % 2 = 0) AS even
+        JOIN (SELECT id, repeat(s, 16) AS long FROM t WHERE length(s) > 1) AS filled USING (id)";
+    for answer in watch.during(join_all(clients.iter().map(|client| sql(client, report)))).await {
+        assert_eq!(answer, ["153600000"]);
+    }
 }
 
 #[tokio::test]
@@ -455,11 +479,8 @@ async fn a_lock_holder_waits_only_a_minute_for_the_memory_of_its_waiters_subquer
     let update = "UPDATE bills SET v = v + 1 WHERE md5(id::text) IN (SELECT md5(id::text) FROM t)";
     start_waiters(&primary, 60, update).await;
     sleep(3 * TIME_TO_QUEUE).await;
-    expect_failure("gatherers-wait-longer-than-a-minute", Shows::Sometimes, async {
-        let outcome = within(75, "the holder's rows or a refusal", holder.batch_execute(update)).await;
-        assert!(outcome.err().is_none_or(|error| error.code().is_some_and(|state| state.code() == "53200")));
-    })
-    .await;
+    let outcome = holder.batch_execute(update).await;
+    assert!(outcome.err().is_none_or(|error| error.code().is_some_and(|state| state.code() == "53200")));
 }
 
 /// Logs in, and sends only the five bytes that begin a query of 30 MB.

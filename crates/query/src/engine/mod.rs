@@ -14,6 +14,7 @@
 mod admission;
 mod cancel;
 mod cancellation;
+mod computed_rows;
 mod copied_values;
 mod deferring;
 mod estimate;
@@ -53,6 +54,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use freshet_sql::memory::{Claim, RowReservation};
+use freshet_sql::statement::Ahead;
 use freshet_sql::threads::Background;
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::stream::Fuse;
@@ -64,15 +66,16 @@ use tokio::time::Instant;
 use self::admission::Admission;
 use self::cancel::yield_after_joins;
 use self::cancellation::Cancellation;
+use self::computed_rows::compute_in_slices;
 use self::deferring::defer_failures;
 use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
-use self::gathering::gather_by_weight;
+use self::gathering::{MatchedRows, gather_by_weight};
 use self::last_projection::slice_last_projection;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
-use self::sort_memory::{is_of_a_sort, share_sorts_memory};
+use self::sort_memory::{Spills, is_of_a_sort, share_sorts_memory};
 use self::spill_room::SpillRoom;
 use self::spilling_sorts::let_sorts_spill;
 use self::subquery_order::sequence_subqueries;
@@ -98,6 +101,9 @@ const HELD_BYTES_MAX: usize = 1 << 20;
 const BATCH_ROWS_FRUGAL: usize = 512;
 /// A sort that cannot spill frugal batches has long keys, and is given this many times fewer rows.
 const LONG_KEYS_DIVISOR: usize = 32;
+
+/// A query whose sorts have spilled has about this much beside what the pool sees: the buffers of their runs, and its operators' batches.
+const MERGING_BYTES: usize = 12 << 20;
 
 /// The budget that pays for each partition of a query.
 const PARTITION_MEMORY_BYTES: u64 = 16 << 20;
@@ -146,7 +152,7 @@ struct Output {
     claim: Option<Arc<Claim>>,
     /// Only the first has it.
     place: Option<OwnedSemaphorePermit>,
-    rows_ahead: usize,
+    ahead: Ahead,
 }
 
 #[derive(Clone, Copy)]
@@ -154,6 +160,7 @@ struct Tuning {
     width: usize,
     batch_rows: usize,
     hash_joins: bool,
+    matched_rows: MatchedRows,
 }
 
 /// A running query. Dropping it stops the query.
@@ -163,7 +170,7 @@ pub struct Batches {
     claim: Option<Arc<Claim>>,
     place: Option<OwnedSemaphorePermit>,
     keeps_place: bool,
-    rows_ahead: usize,
+    ahead: Ahead,
     task: AbortHandle,
     cancellation: Cancellation,
 }
@@ -173,14 +180,14 @@ impl Batches {
     pub async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {
         self.claim = None;
         let output = self.batches.recv().await.unwrap_or_else(|| Err(Fault::Stopping.into()))?;
-        let Some(Output { batch, claim, place, rows_ahead }) = output else { return Ok(None) };
-        (self.claim, self.rows_ahead) = (claim, rows_ahead);
+        let Some(Output { batch, claim, place, ahead }) = output else { return Ok(None) };
+        (self.claim, self.ahead) = (claim, ahead);
         self.place = self.place.take().or(place).filter(|_| self.keeps_place);
         Ok(Some(batch))
     }
 
-    pub fn rows_ahead(&self) -> usize {
-        self.rows_ahead
+    pub fn ahead(&self) -> Ahead {
+        self.ahead
     }
 
     pub fn keep_place(&mut self, keeps: bool) {
@@ -248,7 +255,7 @@ impl Engine {
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
         });
         let task = task.abort_handle();
-        Batches { batches, claim: None, place: None, keeps_place: false, rows_ahead: 0, task, cancellation }
+        Batches { batches, claim: None, place: None, keeps_place: false, ahead: Ahead::default(), task, cancellation }
     }
 }
 
@@ -269,7 +276,8 @@ impl Query {
         let Shared { template, admission, spill_room, .. } = &*self.shared;
         let plan = Arc::new(self.cancellation.watch(self.optimize_in_turn(plan, carries_failures).await?).explained()?);
         let estimate = Estimate::of(&plan)?;
-        let mut next = Some(Tuning { width: self.width(estimate), batch_rows: BATCH_ROWS_MAX, hash_joins: true });
+        let (width, matched_rows) = (self.width(estimate), MatchedRows::new(estimate.row_bytes_max));
+        let mut next = Some(Tuning { width, batch_rows: BATCH_ROWS_MAX, hash_joins: true, matched_rows });
         while let Some(tuning) = next {
             let place = match tuning.hash_joins {
                 true => admission.first_attempt(estimate, self.row_reservation.in_transaction).await,
@@ -336,15 +344,15 @@ impl Query {
         tuning: Tuning,
         place: OwnedSemaphorePermit,
     ) -> SqlResult<Option<Tuning>> {
-        let sizing = Arc::new(BatchSizing::default());
-        let started = self.first_batch(&plan, tuning, &sizing).await;
+        let (sizing, spills) = (Arc::new(BatchSizing::default()), Arc::new(Spills::default()));
+        let started = self.first_batch(&plan, tuning, &sizing, &spills).await;
         let (mut batch, mut stream) = match (started, sizing.settle()) {
             // One partition may have given a batch while another was failing with its request.
             (_, Some(batch_rows)) => return Ok(Some(Tuning { batch_rows, ..tuning })),
             (Err(error), None) if error.state == SqlState::OUT_OF_MEMORY && tuning.hash_joins => {
                 // In one partition DataFusion plans only hash joins.
                 let batch_rows = tuning.batch_rows.min(BATCH_ROWS_FRUGAL);
-                return Ok(Some(Tuning { width: 2, batch_rows, hash_joins: false }));
+                return Ok(Some(Tuning { width: 2, batch_rows, hash_joins: false, ..tuning }));
             }
             (Err(error), None) if is_of_a_sort(&error) && tuning.batch_rows > BATCH_ROWS_FRUGAL / LONG_KEYS_DIVISOR => {
                 return Ok(Some(Tuning { batch_rows: tuning.batch_rows.div_ceil(LONG_KEYS_DIVISOR), ..tuning }));
@@ -353,9 +361,10 @@ impl Query {
         };
         self.has_given_rows.store(batch.is_some(), Relaxed);
         // One batch is being read, one waits to be sent, and each partition gathers one.
-        let (mut place, rows_ahead) = (Some(place), (BATCHES_AHEAD_MAX + 2 + tuning.width) * tuning.batch_rows);
+        let rows = (BATCHES_AHEAD_MAX + 2 + tuning.width) * tuning.batch_rows;
+        let (mut place, ahead) = (Some(place), Ahead { rows, bytes: if spills.has_any() { MERGING_BYTES } else { 0 } });
         while let Some(rows) = batch {
-            let output = Output { batch: rows, claim: self.row_reservation.claim(), place: place.take(), rows_ahead };
+            let output = Output { batch: rows, claim: self.row_reservation.claim(), place: place.take(), ahead };
             if self.out.send(Ok(Some(output))).await.is_err() {
                 break;
             }
@@ -369,11 +378,14 @@ impl Query {
         plan: &LogicalPlan,
         tuning: Tuning,
         sizing: &Arc<BatchSizing>,
+        spills: &Arc<Spills>,
     ) -> SqlResult<(Option<RecordBatch>, Fuse<SendableRecordBatchStream>)> {
         let mut planner = self.shared.template.clone();
         let config = planner.config_mut();
         *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
         config.set_extension(sizing.clone());
+        config.set_extension(spills.clone());
+        config.set_extension(Arc::new(tuning.matched_rows));
         config.set_extension(self.row_reservation.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
@@ -388,6 +400,7 @@ impl Query {
             .and_then(yield_after_joins)
             .and_then(share_sorts_memory)
             .and_then(|plan| if self.row_reservation.is_for_a_write() { Ok(plan) } else { slice_last_projection(plan) })
+            .and_then(compute_in_slices)
             .explained()?;
         let mut stream = execute_stream(physical, planner.task_ctx()).explained()?.fuse();
         let Some(mut first) = stream.try_next().await.explained()? else { return Ok((None, stream)) };

@@ -9,6 +9,8 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -24,6 +26,16 @@ use crate::pool::Pool;
 
 /// A merge holds each row and its keys, as its sort allowed for. But the keys' encoding adds up to one part in so many.
 const ENCODING_DIVISOR: usize = 8;
+
+/// Whether any of a query's sorts has been refused memory, and so has spilled.
+#[derive(Debug, Default)]
+pub struct Spills(AtomicBool);
+
+impl Spills {
+    pub fn has_any(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
 
 pub fn share_sorts_memory(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let shared = plan.transform_up(|node| match node.downcast_ref::<SortExec>() {
@@ -42,7 +54,8 @@ pub fn is_of_a_sort(error: &SqlError) -> bool {
 fn with_share(task: Arc<TaskContext>) -> Arc<TaskContext> {
     let (config, mut resources) = (task.session_config().clone(), (*task.runtime_env()).clone());
     let pool = config.get_extension::<Pool>().expect("every query has the pool");
-    resources.memory_pool = Arc::new(SortPool { pool, usage: Mutex::default() });
+    let spills = config.get_extension().unwrap_or_default();
+    resources.memory_pool = Arc::new(SortPool { pool, spills, usage: Mutex::default() });
     let (scalar, higher_order, aggregate, window) = Default::default();
     Arc::new(TaskContext::new(
         None,
@@ -60,6 +73,7 @@ fn with_share(task: Arc<TaskContext>) -> Arc<TaskContext> {
 #[derive(Debug)]
 struct SortPool {
     pool: Arc<Pool>,
+    spills: Arc<Spills>,
     usage: Mutex<Usage>,
 }
 
@@ -153,7 +167,7 @@ impl MemoryPool for SortPool {
             share.grow(bytes);
         } else {
             let spare = if is_needed { 0 } else { total / 2 };
-            share.try_grow(bytes + spare)?;
+            share.try_grow(bytes + spare).inspect_err(|_| self.spills.0.store(true, Relaxed))?;
             share.shrink(spare);
         }
         if part == Part::Sort {

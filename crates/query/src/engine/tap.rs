@@ -13,9 +13,10 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::stream::BoxStream;
 
-type Wrap = fn(SendableRecordBatchStream, &TaskContext) -> BoxStream<'static, Result<RecordBatch>>;
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+type Wrap = Arc<dyn Fn(SendableRecordBatchStream, &TaskContext) -> Batches + Send + Sync>;
 
-#[derive(Debug)]
+#[derive(Clone)]
 pub struct Tap {
     input: Arc<dyn ExecutionPlan>,
     name: &'static str,
@@ -27,8 +28,12 @@ pub struct Tap {
 }
 
 impl Tap {
-    pub fn on(input: Arc<dyn ExecutionPlan>, name: &'static str, wrap: Wrap) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Tap { input, name, wrap, equip: identity, properties: None })
+    pub fn on(
+        input: Arc<dyn ExecutionPlan>,
+        name: &'static str,
+        wrap: fn(SendableRecordBatchStream, &TaskContext) -> Batches,
+    ) -> Arc<dyn ExecutionPlan> {
+        Arc::new(Tap { input, name, wrap: Arc::new(wrap), equip: identity, properties: None })
     }
 
     /// Changes only what each partition of `input` runs with.
@@ -37,13 +42,28 @@ impl Tap {
         name: &'static str,
         equip: fn(Arc<TaskContext>) -> Arc<TaskContext>,
     ) -> Arc<dyn ExecutionPlan> {
-        Arc::new(Tap { input, name, wrap: |batches, _| Box::pin(batches), equip, properties: None })
+        Arc::new(Tap { input, name, wrap: Arc::new(|batches, _| Box::pin(batches)), equip, properties: None })
     }
 
     /// For an `input` that gives the same rows as `original`, in the same order and partitions.
     pub fn in_place_of(original: &dyn ExecutionPlan, input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+        Tap::computing(original, input, |batches, _| Box::pin(batches))
+    }
+
+    /// For an `input` of which `wrap` makes those rows.
+    pub fn computing(
+        original: &dyn ExecutionPlan,
+        input: Arc<dyn ExecutionPlan>,
+        wrap: impl Fn(SendableRecordBatchStream, &TaskContext) -> Batches + Send + Sync + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
         let properties = Some(original.properties().clone());
-        Arc::new(Tap { input, name: "InPlace", wrap: |batches, _| Box::pin(batches), equip: identity, properties })
+        Arc::new(Tap { input, name: "InPlace", wrap: Arc::new(wrap), equip: identity, properties })
+    }
+}
+
+impl fmt::Debug for Tap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple(self.name).field(&self.input).finish()
     }
 }
 
@@ -67,7 +87,7 @@ impl ExecutionPlan for Tap {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Arc::new(Tap { input: children.remove(0), properties: self.properties.clone(), ..*self }))
+        Ok(Arc::new(Tap { input: children.remove(0), ..Tap::clone(&self) }))
     }
 
     fn apply_expressions(

@@ -75,7 +75,7 @@ impl BatchSizing {
 }
 
 /// Weighs the rows that an operator might gather into one batch.
-struct BatchGauge {
+pub struct BatchGauge {
     sizing: Arc<BatchSizing>,
     batch_rows: usize,
     rows: usize,
@@ -83,7 +83,12 @@ struct BatchGauge {
 }
 
 impl BatchGauge {
-    fn add(&mut self, rows: usize, bytes: usize) -> SqlResult<()> {
+    pub fn new(config: &SessionConfig) -> BatchGauge {
+        let sizing = config.get_extension().unwrap_or_default();
+        BatchGauge { sizing, batch_rows: config.batch_size(), rows: 0, bytes: 0 }
+    }
+
+    pub fn add(&mut self, rows: usize, bytes: usize) -> SqlResult<()> {
         if self.rows >= self.batch_rows {
             (self.rows, self.bytes) = (0, 0);
         }
@@ -130,12 +135,7 @@ pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> Sen
         required: plan.required.clone(),
         lookups_max: plan.lookups_max,
         pool: config.get_extension().filter(|_| config.batch_size() == BATCH_ROWS_MAX),
-        gauge: BatchGauge {
-            sizing: config.get_extension().unwrap_or_default(),
-            batch_rows: config.batch_size(),
-            rows: 0,
-            bytes: 0,
-        },
+        gauge: BatchGauge::new(config),
         batch_rows: BATCH_ROWS_FIRST,
         rows_left: plan.limit.unwrap_or(usize::MAX),
         wide: row_reservation.map(|row_reservation| (row_reservation, row_bytes_max)),

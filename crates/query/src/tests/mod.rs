@@ -163,6 +163,27 @@ async fn wide_rows_come_a_few_at_a_time_after_narrow_ones_have_been_sent() {
 }
 
 #[tokio::test]
+async fn a_join_gives_wide_rows_a_few_at_a_time_after_narrow_ones_have_been_sent() {
+    let fixture = Fixture::new(31 * MB);
+    let (table, kinds) = (
+        fixture.table("t", &[("id", Type::Int4), ("kind", Type::Int4), ("body", Type::Text)], 1),
+        fixture.table("kinds", &[("kind", Type::Int4)], 1),
+    );
+    let body = |id| Value::Text("x".repeat(if id < 10_000 { 1 } else { 100_000 }));
+    fixture.insert(&table, (0..10_300).map(|id| vec![Value::Int(id), Value::Int(1), body(id)]));
+    fixture.insert(&kinds, (1..3).map(|kind| vec![Value::Int(kind)]));
+    for join in ["JOIN kinds USING (kind)", "LEFT JOIN kinds USING (kind)", "JOIN kinds ON t.kind < kinds.kind"] {
+        let (mut rows, mut seen) = (fixture.start(&format!("SELECT body FROM t {join}"), &[]).await.unwrap(), 0);
+        while let Some(batch) = rows.next().await.unwrap() {
+            let wide = batch.iter().filter(|row| row[0] != body(0)).count();
+            assert!(wide <= 100, "{wide} wide rows at once from {join}");
+            seen += batch.len();
+        }
+        assert_eq!(seen, 10_300);
+    }
+}
+
+#[tokio::test]
 async fn sorts_groups_and_joins_larger_than_memory_spill() {
     let fixture = events(16 * MB, 300_000);
     let sorted = fixture.query("SELECT note FROM events ORDER BY note").await;

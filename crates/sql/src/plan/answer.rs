@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX};
 use crate::memory::{Backlog, Claim, Memory, RowReservation, RowRoom, footprint, out_of_memory};
-use crate::statement::{QueryRows, RowSink};
+use crate::statement::{Ahead, QueryRows, RowSink};
 
 /// Rows come back from a file in pieces that end with the row that takes them past this.
 const PIECE_BYTES: usize = 16 << 10;
@@ -104,7 +104,7 @@ impl Answer {
         sink: &mut dyn RowSink,
         rests_on: Lsn,
     ) -> SqlResult<()> {
-        let (bytes, estimate) = self.estimate(rows, report.as_ref().map(|report| report.rows_ahead()));
+        let (bytes, estimate) = self.estimate(rows, report.as_ref().map(|report| report.ahead()));
         if !self.count(estimate, self.unclaimed_bytes) {
             self.unclaimed_bytes += if self.can_rest { 0 } else { bytes };
             let may_wait = report.is_some() || self.try_turn();
@@ -136,11 +136,11 @@ impl Answer {
     }
 
     /// The rows' footprint, and what their statement is taken to hold with them. Wide ones may have a claim of their own.
-    fn estimate(&self, rows: &[Row], rows_ahead: Option<usize>) -> (usize, usize) {
+    fn estimate(&self, rows: &[Row], ahead: Option<Ahead>) -> (usize, usize) {
         let (has_claim, all) = (self.reservation.claim().is_some(), rows.iter().map(weigh).sum());
         let bytes: usize = rows.iter().map(weigh).filter(|&size| !has_claim || size <= ORDINARY_ROW_BYTES_MAX).sum();
-        let ahead = match rows_ahead {
-            Some(count) => SCAN_BYTES + bytes / rows.len().max(1) * count,
+        let ahead = match ahead {
+            Some(ahead) => SCAN_BYTES + ahead.bytes + bytes / rows.len().max(1) * ahead.rows,
             None if rows.len() < BATCH_ROWS_MAX && all < BATCH_BYTES_MAX => 0,
             None => SCAN_BYTES,
         };

@@ -382,6 +382,11 @@ async fn a_replica_fits_as_it_catches_up_with_rows_of_15_mb() {
     trio.replica.resume();
     let reader = trio.catch_up(&trio.replica).await;
     assert_eq!(sql(&reader, "SELECT count(*) FROM files").await, ["20"]);
+    // Once more, now that a report reads such rows meanwhile.
+    trio.replica.pause();
+    trio.run("INSERT INTO files SELECT id + 20, body FROM files").await;
+    trio.replica.resume();
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM files", "40").await;
     let fits = assert_fits(&trio.replica, async {});
     expect_failure("replica-that-catches-up-with-wide-rows-exceeds-memory", Shows::Sometimes, fits).await;
 }
@@ -399,8 +404,7 @@ async fn a_replica_fits_beside_open_cursors_on_a_join() {
         assert!(refusal.as_ref().is_none_or(|it| it.starts_with("53200")), "{refusal:?}");
         sessions.push(session);
     }
-    let fits = assert_fits(&trio.replica, async {});
-    expect_failure("cursors-on-a-join-exceed-memory", Shows::Sometimes, fits).await;
+    assert_fits(&trio.replica, async {}).await;
 }
 
 #[tokio::test]
