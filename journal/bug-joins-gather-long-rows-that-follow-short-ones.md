@@ -8,4 +8,5 @@
   by weight. So is that of the operator that deals rows to partitions (`query/src/engine/gathering.rs`).
 - **Test:** `long_rows_that_follow_the_first_rows_of_an_answer_fit` in `crates/freshet/tests/e2e/statement_memory.rs`, whose last part has lost its marker, and
   `a_join_gives_wide_rows_a_few_at_a_time_after_narrow_ones_have_been_sent` in `crates/query/src/tests/mod.rs`.
-- **Cost:** Such a join takes more steps, and copies its rows once more. One below a sort or an aggregate that reads all its input first is as it was.
+- **Cost:** Such a join takes more steps, and copies its rows once more. A build at `opt-level = 1` took twice the processor time of the last full build for a plain join of 400,000 rows,
+  and seven times for one whose second condition drops nearly all of 3.6 million matches. One below a sort or an aggregate that reads all its input first is as it was.
