@@ -237,6 +237,8 @@ fn a_wide_value_that_is_garbage_deleted_or_replaced_gives_its_room_back() {
         engine.write(batch).unwrap();
         engine.flush().unwrap();
         engine.compact(&span).unwrap();
+        // One of RocksDB's own compactions may have parted a head from its last pieces meanwhile.
+        engine.sweep().unwrap();
         assert_eq!(values_from(engine.cursor(Access::Until(&span.end)), &span.start), ["short"]);
         assert!(engine.span_bytes(&span) < 100_000, "{} bytes are left", engine.span_bytes(&span));
         early.seek(&old[1].0);
