@@ -147,7 +147,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](bug-short-answer-of-some-joins-has-no-second-plan.md)
 - Fixed: [A copy that ran beside the source could pass for its promoted standby](bug-twin-passes-for-a-clean-failover.md)
 - Fixed: [`-+2^2` was -4](bug-two-signs-before-a-power.md)
-- **Open:** [Replicas go on showing lost commits while a restored standby is unfit, unless the URL asks for a standby](bug-unfit-standby-hides-a-restore.md)
+- Fixed: [Replicas went on showing lost commits while a restored standby was unfit, unless the URL asked for a standby](bug-unfit-standby-hides-a-restore.md)
+- Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](bug-clock-set-back-hides-a-restore.md)
+- **Open:** [`COPY` blames the table for a missing schema](bug-copy-blames-the-table-for-a-missing-schema.md)
+- **Open:** [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md)
+- Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](bug-failed-session-hides-a-restore.md)
+- **Open:** [With `--read wal`, a failover to a standby that has half of a record is taken for a loss of commits](bug-failover-inside-a-record-costs-a-copy.md)
+- **Open:** [A replica that was behind went on showing lost commits, and more of them, after the decoder had found the loss](bug-lagging-replica-shows-lost-commits.md)
+- **Open:** [A restore with its clock set back, and then a second restart, can hide the loss of a commit that has a replication origin](bug-two-restarts-and-a-clock-hide-a-restore.md)
 
 ## Security
 
@@ -196,11 +203,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [With `--publication`, a slot that `pg_upgrade` had carried to a new server kept WAL without a cap](bug-upgrade-carries-a-nameless-slot-past-the-cap.md)
 - Fixed: [A decoder's first start dropped the publication that a restore was filling](bug-first-start-drops-a-restored-publication.md)
 - Fixed: [A decoder that was paused within a reading of the schemas kept its locks on system catalogs for ten seconds](bug-paused-reading-holds-the-catalog.md)
-- **Open:** [After `pg_upgrade`, a decoder of the old server can drop another cluster's slot on the new one](bug-old-decoder-drops-a-later-clusters-slot.md)
+- Fixed: [After `pg_upgrade`, a decoder of the old server could drop another cluster's slot on the new one](bug-old-decoder-drops-a-later-clusters-slot.md)
 - Fixed: [A decoder that was paused as it mirrored a catalog kept that locked for two seconds](bug-paused-mirror-holds-a-catalog.md)
-- **Open:** [With `--read wal` or `--publication`, a restored publication of ours fails updates of a table that loses its key](bug-restored-publication-fails-updates.md)
+- Fixed: [With `--read wal` or `--publication`, a restored publication of ours failed updates of a table that lost its key](bug-restored-publication-fails-updates.md)
 - Fixed: [Beside a given publication, a restored one let a second cluster take the first one's slot](bug-restored-publication-vouches-for-a-slot.md)
 - Fixed: [A query in the sender's session made it decode with today's catalog, and crashed the source](bug-senders-cache-crashes-the-source.md)
+- **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](bug-copy-can-fail-a-vacuum-full.md)
 
 ## Crashes and hangs
 
@@ -298,7 +306,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A small decoder of PostgreSQL could end because it starts its program again](bug-small-decoder-fails-to-start-again.md)
 - Fixed: [A standby decoder never got past a large transaction over a thin link](bug-standby-never-fills-over-a-thin-link.md)
 - Fixed: [An answer that could not be read back from its file went on from the wrong place](bug-unread-piece-of-an-answer-ends-the-node.md)
-- **Open:** [A reconnect beside a job of very many savepoints stalls the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md)
+- Fixed: [A reconnect beside a job of very many savepoints stalls the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md)
+- Fixed: [Beside tens of thousands of large transactions, a base backup still began again](bug-base-backup-starts-again-beyond-what-memory-lists.md)
+- **Open:** [An `UPDATE` of keys can be in a deadlock that PostgreSQL would not have](bug-update-of-keys-deadlocks-over-a-later-row.md)
 
 ## Memory and delay
 
@@ -357,14 +367,20 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [In an EUC database, a write with a character that has no Unicode equivalent costs a copy of all tables](bug-euc-write-costs-a-copy-of-all.md)
 - Fixed: [A filter gathered thousands of long rows if they followed short ones](bug-filter-gathers-long-rows-that-follow-short-ones.md)
 - Fixed: [A statement could get `53200` without having waited for memory](bug-gatherer-inherits-an-old-wait-in-vain.md)
-- **Open:** [A join gathers thousands of long rows if they follow short ones](bug-joins-gather-long-rows-that-follow-short-ones.md)
+- Fixed: [A join gathered thousands of long rows if they followed short ones](bug-joins-gather-long-rows-that-follow-short-ones.md)
 - Fixed: [A write that waited kept the trees of all the statements after it](bug-later-statements-wait-with-their-trees.md)
 - Fixed: [A job's spilled row was read and written again for every few kilobytes of its next one](bug-parked-row-is-spilled-again-and-again.md)
 - Fixed: [Eight reports that computed rows of 4 kB took a primary to 440 MB of 256](bug-reports-that-lengthen-rows-exceed-memory.md)
-- **Open:** [Long rows that are computed for a write, or beneath a join, take a node over its budget](bug-rows-computed-in-whole-batches-exceed-memory.md)
+- Fixed: [Long rows that were computed for a write, or beneath a join, took a node over its budget](bug-rows-computed-in-whole-batches-exceed-memory.md)
 - **Open:** [Hundreds of short but intricate writes that wait for a lock take a primary over `--memory`](bug-short-statements-wait-with-their-trees.md)
 - Fixed: [Of twenty `INSERT ... SELECT` that waited for one row, six got `53200`](bug-waiting-inserts-of-reports-are-refused.md)
 - Fixed: [Pieces of wide rows that were garbage stayed on the disk for ever](bug-wide-garbage-leaves-pieces-on-disk.md)
-- **Open:** [A statement can wait two minutes for memory for its subquery, where one is promised](bug-gatherers-wait-longer-than-a-minute.md)
-- **Open:** [Open cursors on a join take a small replica over its budget](bug-cursors-on-a-join-exceed-memory.md)
-- **Open:** [A small replica that catches up with the widest rows can pass its budget](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md)
+- Fixed: [A statement could wait two minutes for memory for its subquery, where one is promised](bug-gatherers-wait-longer-than-a-minute.md)
+- Fixed: [Open cursors on a join took a small replica over its budget](bug-cursors-on-a-join-exceed-memory.md)
+- **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md)
+- Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](bug-garbage-deleted-by-name-keeps-its-room.md)
+- **Open:** [A job, and every commit after it, waits behind the copy of another table](bug-job-waits-behind-another-tables-copy.md)
+- **Open:** [A migration that is rolled back to a savepoint and done again can cost a copy of all tables](bug-migration-done-again-costs-a-copy-of-all.md)
+- Fixed: [One error while the last commit was read in the WAL stopped replicas, and cost a copy of all tables](bug-one-failed-reading-costs-a-copy.md)
+- Fixed: [A small decoder whose `--config` was a pipe could pass its budget](bug-piped-config-exceeds-least-memory.md)
+- **Open:** [Long values that are computed within an expression take a node over its budget](bug-values-within-expressions-exceed-memory.md)
