@@ -51,7 +51,7 @@ use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 pub use readings::{
     CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
 };
-use relation::Relation;
+use relation::{Codecs, Relation};
 use rustc_hash::{FxHashMap, FxHashSet};
 use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
@@ -97,6 +97,7 @@ pub struct Translator {
     pub tables: Tables,
     stretches: Stretches,
     relations: FxHashMap<Oid, Relation>,
+    codecs: Codecs,
     /// The sender has sent every commit up to here in the source's WAL.
     sent: Lsn,
     /// The transaction whose changes are arriving, and whether it is streamed.
@@ -129,6 +130,7 @@ impl Translator {
             tables,
             stretches,
             relations,
+            codecs: Codecs::default(),
             sent,
             current,
             streams,
@@ -282,15 +284,14 @@ impl Translator {
     fn describe(&mut self, description: &Description) {
         let (transaction, is_streamed) = self.current.as_mut().expect("a description comes within a transaction");
         // The sender repeats itself after every rollback, and a job may have thousands.
-        let reader = transaction.used().rfind(|used| used.description.oid == description.oid);
-        let reader = reader.filter(|used| used.description == *description && !used.is_confirmed()).cloned();
-        let relation = Relation { description: description.clone(), reader };
+        let relation = Relation::new(description, transaction.used().rfind(|used| used.oid == description.oid));
         if *is_streamed { &mut transaction.relations } else { &mut self.relations }.insert(description.oid, relation);
     }
 
     fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
         let run_bytes = self.run_bytes();
-        let Translator { log, tables, statuses, races, scratch, .. } = self;
+        let Translator { log, tables, statuses, races, scratch, codecs, .. } = self;
+        log.put_away_columns();
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted {
             return Ok(None);
@@ -337,7 +338,7 @@ impl Translator {
         let Some(id) = transaction.destination(oid, id) else { return Ok(None) };
         let described = transaction.relations.get(&oid).or(self.relations.get(&oid)).ok_or(OUT_OF_TURN)?;
         let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
-            let earlier = transaction.used().rfind(|used| used.description.oid == oid).cloned();
+            let earlier = transaction.used().rfind(|used| used.oid == oid).cloned();
             let described = transaction.relations.get_mut(&oid).or(self.relations.get_mut(&oid))?;
             described.renew_reader(table.version, &tables.schemas(table), &log.catalog().choices, earlier.as_deref());
             described.reader.clone()
@@ -349,7 +350,7 @@ impl Translator {
         if !reader.is_confirmed() && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &reader)) {
             transaction.note(TableEvent::Used(reader.clone()));
         }
-        let (codec, out) = (&reader.codec, transaction.pending_for(id));
+        let (codec, out) = (codecs.of(&reader, self.budget.share_bytes), transaction.pending_for(id));
         let encoded = match edit {
             Edit::Insert(_, new) => codec.insert(id, &new.row(), scratch, out),
             Edit::Update(_, old, new) => codec.update(id, (old.map(|old| old.row()), new.row()), scratch, out),
@@ -383,6 +384,7 @@ impl Translator {
     ) -> Result<()> {
         let run_bytes = self.run_bytes();
         let Translator { log, tables, races, scratch, .. } = self;
+        log.put_away_columns();
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
             return Ok(());
@@ -524,10 +526,11 @@ impl Translator {
         let Translator { log, tables, races, .. } = self;
         for event in transaction.events() {
             let oid = match event {
-                TableEvent::Used(reader) => reader.description.oid,
+                TableEvent::Used(reader) => reader.oid,
                 TableEvent::Truncated(oid, _) | TableEvent::Spoiled(oid, _) => *oid,
                 TableEvent::Skipped => continue,
             };
+            log.put_away_columns();
             let Some(table) = tables.receiving(log, oid, transaction) else { continue };
             match event {
                 TableEvent::Skipped => {}

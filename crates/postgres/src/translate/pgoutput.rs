@@ -9,6 +9,7 @@
 
 use freshet_types::wire::Cursor;
 use freshet_types::{CommitRecord, Lsn, Malformed};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// A transaction or a subtransaction, as the source numbers them.
@@ -34,7 +35,7 @@ pub enum Message<'a> {
     Remark,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
     pub oid: Oid,
     pub columns: Vec<DescribedColumn>,
@@ -44,7 +45,7 @@ pub struct Description {
     pub logs_whole_rows: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DescribedColumn {
     pub name: String,
     pub type_oid: Oid,

@@ -173,7 +173,7 @@ impl Transaction {
                 has_committed |= rows.has_changes(log);
                 rows.commit(log, races);
             } else {
-                self.events.retain(|(_, event)| !matches!(event, TableEvent::Used(it) if it.description.oid == oid));
+                self.events.retain(|(_, event)| !matches!(event, TableEvent::Used(it) if it.oid == oid));
                 rows.abort(log);
             }
         }

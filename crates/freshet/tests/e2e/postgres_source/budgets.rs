@@ -305,33 +305,60 @@ async fn a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns()
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
-async fn with_columns_that_all_differ() -> Trio {
+async fn with_columns_that_all_differ(front_end: [&'static str; 2]) -> Trio {
     let postgres = source_with("").await;
     let source = postgres.connect().await;
     for table in 0..120 {
         let columns: String = (0..1500).map(|n| format!(", measure_{table}_{n} int")).collect();
         sql(&source, &format!("CREATE TABLE t{table} (id int PRIMARY KEY {columns})")).await;
     }
-    follow(postgres, &with_memory(PGOUTPUT, "64MB")).await
+    follow(postgres, &with_memory(front_end, "64MB")).await
 }
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_behind_columns_that_all_differ_and_after_a_restart() {
     let _turn = take_turn().await;
-    let mut trio = with_columns_that_all_differ().await;
+    let mut trio = with_columns_that_all_differ(PGOUTPUT).await;
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
     trio.decoder.restart().await;
     trio.run("ALTER TABLE t7 ADD extra int DEFAULT 5; INSERT INTO t7 (id, measure_7_9) VALUES (1, 9)").await;
     assert_fits(&trio.decoder, wait_for_answer(&trio.replica, "SELECT measure_7_9 + extra FROM t7", "14")).await;
 }
 
+/// In one transaction, and then again each in its own.
+async fn write_all_those_columns(front_end: [&'static str; 2]) {
+    let _turn = take_turn().await;
+    let trio = with_columns_that_all_differ(front_end).await;
+    trio.run(&String::from_iter((0..120).map(|table| format!("INSERT INTO t{table} VALUES (1);")))).await;
+    trio.run(&String::from_iter((0..120).map(|n| format!("BEGIN; UPDATE t{n} SET measure_{n}_9 = {n}; COMMIT;"))))
+        .await;
+    trio.catch_up(&trio.replica).await;
+    assert_fits(&trio.decoder, async {}).await;
+    for table in ["t0", "t60", "t119"] {
+        trio.assert_same(table).await;
+    }
+}
+
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_while_all_those_columns_are_written() {
+    write_all_those_columns(PGOUTPUT).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_reads_their_rows_from_the_wal() {
+    write_all_those_columns(WAL).await;
+}
+
+#[tokio::test]
+async fn a_decoder_fits_its_least_budget_behind_thousands_of_tables() {
     let _turn = take_turn().await;
-    let trio = with_columns_that_all_differ().await;
-    trio.run(&String::from_iter((0..120).map(|table| format!("INSERT INTO t{table} VALUES (1);")))).await;
-    trio.catch_up(&trio.replica).await;
-    expect_failure("many-columns-overrun-decoder-memory", Shows::Always, assert_fits(&trio.decoder, async {})).await;
+    let postgres = source_with("CREATE TABLE p (day int PRIMARY KEY) PARTITION BY LIST (day)").await;
+    let source = postgres.connect().await;
+    for day in 0..4000 {
+        sql(&source, &format!("CREATE TABLE p{day} PARTITION OF p FOR VALUES IN ({day})")).await;
+    }
+    let trio = follow(postgres, &with_memory(PGOUTPUT, "64MB")).await;
+    expect_failure("many-columns-overrun-decoder-memory", Shows::Sometimes, assert_fits(&trio.decoder, async {})).await;
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use super::buffer::{Buffered, Kind};
 use super::chunks::Chunks;
 use super::open::Open;
 use crate::translate::pgoutput::{Datum, Oid, Row};
+use crate::translate::relation::COLUMN_BYTES;
 use crate::translate::schema::{MISSING_BYTES_MAX, TableSchema};
 use crate::translate::{Codec, Layout, Scratch, Sequencer, Translator};
 use crate::{Interruption, Result};
@@ -22,6 +23,8 @@ pub(super) struct RowReaders {
     catalog_version: Option<u64>,
     /// By tablespace and number. A table's reader is made for its first row.
     files: FxHashMap<(Oid, u32), (Oid, Option<RowReader>)>,
+    /// Of the readers that have been made.
+    columns: usize,
 }
 
 struct RowReader {
@@ -50,6 +53,7 @@ impl RowReaders {
         if self.catalog_version.replace(log.catalog_version()) != Some(log.catalog_version()) {
             let schemas = log.catalog().tables.values().map(|table| &table.schema);
             self.files = schemas.filter_map(|schema| Some((schema.place()?, (schema.oid, None)))).collect();
+            self.columns = 0;
         }
     }
 
@@ -64,6 +68,10 @@ impl RowReaders {
                 chunks.add(change.new);
                 continue;
             }
+            if self.columns * 2 * COLUMN_BYTES > translator.budget.share_bytes {
+                self.files.values_mut().for_each(|(_, reader)| *reader = None);
+                self.columns = 0;
+            }
             let named = self.files.get_mut(&(change.file.tablespace, change.file.number));
             if let Some((oid, reader)) =
                 named.filter(|_| !matches!(change.kind, Kind::Withdrawal | Kind::Creation | Kind::Pages))
@@ -72,7 +80,11 @@ impl RowReaders {
                     if change.kind == Kind::Update && change.old.is_none() {
                         updated_without_key.insert(schema.oid);
                     }
-                    reader.get_or_insert_with(|| RowReader::new(schema)).encode(&change, chunks, id, scratch, out)
+                    let reader = reader.get_or_insert_with(|| {
+                        self.columns += usize::from(schema.columns_numbered);
+                        RowReader::new(schema)
+                    });
+                    reader.encode(&change, chunks, id, scratch, out)
                 })?;
             }
             // An update deletes the chunks of its old values after it has inserted the new.
