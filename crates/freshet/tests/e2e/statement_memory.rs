@@ -94,6 +94,18 @@ async fn long_rows_that_follow_the_first_rows_of_an_answer_fit() {
 }
 
 #[tokio::test]
+async fn a_last_select_list_that_computes_rows_of_200_kb_fits() {
+    let _turn = take_turn().await;
+    let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
+        INSERT INTO t SELECT g, repeat('z', 1000) FROM generate_series(1, 1000) g";
+    let pair = least_replica(table).await;
+    let (watch, client) = (pair.replica.watch_memory().await, pair.replica.connect().await);
+    let query = "SELECT repeat(s, 200) FROM t WHERE length(s) > 1 UNION ALL SELECT ''";
+    let last_row = format!("BEGIN; DECLARE c CURSOR FOR {query}; MOVE 1000 IN c; FETCH ALL FROM c");
+    assert_eq!(watch.during(sql(&client, &last_row)).await.len(), 1);
+}
+
+#[tokio::test]
 async fn long_values_that_are_computed_within_an_expression_fit() {
     let _turn = take_turn().await;
     let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;

@@ -16,7 +16,6 @@ use datafusion::physical_plan::projection::{ProjectionExec, ProjectionExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::gathering::may_be_long;
-use super::last_projection::SLICES;
 use super::tap::Tap;
 use crate::error::external;
 use crate::scan::reader::BatchGauge;
@@ -29,9 +28,7 @@ const INPUT_BYTES_MAX: usize = 1 << 20;
 
 pub fn compute_in_slices(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let sliced = plan.transform_up(|node| match node.downcast_ref::<ProjectionExec>() {
-        Some(list) if list.input().name() != SLICES && !long_columns(list).is_empty() => {
-            Ok(Transformed::yes(in_slices(list)))
-        }
+        Some(list) if !long_columns(list).is_empty() => Ok(Transformed::yes(in_slices(list))),
         _ => Ok(Transformed::no(node)),
     });
     Ok(sliced?.data)

@@ -16,8 +16,6 @@ use super::tap::Tap;
 use super::unordered::Unordered;
 
 const SLICE_ROWS_MAX: usize = 256;
-/// The name of the operator that gives them.
-pub const SLICES: &str = "Slices";
 
 pub fn slice_last_projection(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     if plan.downcast_ref::<ProjectionExec>().is_some_and(may_lengthen) {
@@ -37,7 +35,7 @@ fn may_lengthen(projection: &ProjectionExec) -> bool {
 }
 
 fn sliced(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-    Tap::on(input, SLICES, |batches, _| {
+    Tap::on(input, "Slices", |batches, _| {
         let slices = batches.map_ok(|batch| {
             let starts = (0..batch.num_rows()).step_by(SLICE_ROWS_MAX);
             stream::iter(starts.map(move |start| Ok(batch.slice(start, SLICE_ROWS_MAX.min(batch.num_rows() - start)))))
