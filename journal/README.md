@@ -95,6 +95,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [190](190-gaps-between-keys.md) Gaps between keys, and what else a small transaction costs
 - [75](75-sharing-a-backlog.md) Sharing a replica's backlog among threads
 - [95](95-what-following-costs.md) What following costs, thread by thread
+- [220](220-what-the-fixes-cost.md) What the fixes since `f6fbb40` cost: commits, a job, lag, TPC-H and a failover
 
 ## SQL
 
