@@ -4,21 +4,30 @@
 //! obeyed. That is most likely fed by an old primary.
 //!
 //! Invariant: once a decoder has withdrawn our stream, no query is answered until a later session has caught up with the
-//! source. That one has either proved the history, or copied all tables. So it is too once an upstream that is in a later
+//! source, or has disowned our rows. One that has caught up has either proved the history, or copied all tables. So it is too once an upstream that is in a later
 //! session cannot continue our stream: we would never hear what that session has found, and it may never have had ours.
+//!
+//! A replica that is a whole session behind cannot tell whether the stream that is withdrawn is its own. It stops answering
+//! once for each, until it has caught up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use freshet_net::peer::{Broken, ProgressReport};
 use freshet_store::Store;
 use freshet_stream::Stream;
-use freshet_types::{Comparison, SourcePosition, Tip};
+use freshet_types::database::View;
+use freshet_types::{Comparison, Lsn, SourcePosition, Tip};
 use tokio::sync::watch;
+
+const REMEMBERED_MAX: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct SourceHistory {
     timelines: watch::Sender<Timelines>,
+    /// It is no further than our own log was then, since a later session may have gone on from there.
     withdrawn: watch::Sender<Option<Tip>>,
+    /// The withdrawals that upstreams have reported, latest first. A change is signalled for one that is a session ahead of us.
+    reported: watch::Sender<VecDeque<Tip>>,
 }
 
 #[derive(Default)]
@@ -79,8 +88,20 @@ impl SourceHistory {
             self.hear_of(timeline)?;
         }
         self.check_upstream(address)?;
-        if let Some(tip) = report.withdrawn.filter(|&tip| stream.compare(tip) == Comparison::Same) {
-            self.withdraw(tip);
+        let Some(tip) = report.withdrawn else { return Ok(()) };
+        let (ours, comparison) = (stream.tip(), stream.compare(tip));
+        if comparison != Comparison::Forked {
+            self.reported.send_if_modified(|known| {
+                let is_news = !known.contains(&tip);
+                if is_news {
+                    known.push_front(tip);
+                    known.truncate(REMEMBERED_MAX);
+                }
+                is_news && comparison == Comparison::Unknown && ours.lsn < tip.lsn
+            });
+        }
+        if comparison == Comparison::Same {
+            self.withdraw(if ours.lsn < tip.lsn { ours } else { tip });
         }
         Ok(())
     }
@@ -120,21 +141,42 @@ impl SourceHistory {
     /// For a store that is being replaced. Nobody is watched meanwhile, and positions may begin again.
     pub fn forget_stream(&self) {
         self.withdrawn.send_replace(None);
+        self.reported.send_if_modified(|known| {
+            known.clear();
+            false
+        });
         self.timelines.send_modify(|known| known.of_upstreams.clear());
     }
 
+    /// For our own followers.
     pub fn withdrawn(&self) -> Option<Tip> {
-        *self.withdrawn.borrow()
+        let reported = self.reported.borrow().front().copied();
+        reported.into_iter().chain(*self.withdrawn.borrow()).max_by_key(|tip| tip.lsn)
     }
 
     /// Whether a log that ends at `tip` has had no session since it was withdrawn.
     pub fn is_withdrawn(&self, tip: Tip) -> bool {
-        self.withdrawn().is_some_and(|withdrawn| tip.term.is_none_or(|term| term.start < withdrawn.lsn))
+        self.withdrawn.borrow().is_some_and(|withdrawn| tip.term.is_none_or(|term| term.start < withdrawn.lsn))
     }
 
-    /// Returns once a withdrawal that comes after this call bears on the store.
+    /// Whether a session since the last withdrawal has disowned the store's rows, so that it shows none until a fresh copy.
+    pub fn has_disowned(&self, store: &Store) -> bool {
+        let (Some(term), Some(withdrawn)) = (store.tip().term, self.withdrawn()) else { return false };
+        let snapshot = store.snapshot();
+        (withdrawn.lsn..snapshot.lsn()).contains(&term.start)
+            && matches!(SourcePosition::of(&snapshot), Ok(Some(position)) if position.passed == Lsn::ZERO)
+    }
+
+    /// Returns once a withdrawal that comes after this call bears on the store, or may.
     pub fn next_withdrawal(&self, store: &Store) -> impl Future<Output = ()> {
-        let mut withdrawn = self.withdrawn.subscribe();
-        async move { while withdrawn.changed().await.is_ok() && !self.is_withdrawn(store.tip()) {} }
+        let (mut withdrawn, mut reported) = (self.withdrawn.subscribe(), self.reported.subscribe());
+        async move {
+            let of_ours = async { while withdrawn.changed().await.is_ok() && !self.is_withdrawn(store.tip()) {} };
+            tokio::select! {
+                biased;
+                () = of_ours => {}
+                _ = reported.changed() => {}
+            }
+        }
     }
 }

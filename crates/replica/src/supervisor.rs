@@ -249,6 +249,7 @@ async fn sample_positions(node: Arc<Node>, stream: Stream, store: Store) -> Resu
 async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
     let mut fork = stream.watch_fork();
     let tracking = async {
+        let mut has_answered = false;
         loop {
             let withdrawal = node.source_history.next_withdrawal(&store);
             if node.source_history.is_withdrawn(store.tip()) {
@@ -260,7 +261,9 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
                 _ = fork.wait_for(Option::is_some) => {}
                 () = withdrawal => {}
                 never = become_ready(&node, &stream, &store) => match never {},
+                never = resume_once_disowned(&node, &store), if has_answered => match never {},
             }
+            has_answered = fork.borrow().is_none() && (has_answered || node.parts.read().is_ready);
             node.parts.write().stop_answering();
             let _ = fork.wait_for(Option::is_none).await;
         }
@@ -275,6 +278,19 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
     };
     let detecting = stream.detect_forks(&ask);
     tokio::join!(tracking, detecting).0
+}
+
+/// Clients can then see why no table is read, as they can if that frame comes before the withdrawal.
+async fn resume_once_disowned(node: &Node, store: &Store) -> Infallible {
+    let mut applied = store.watch_applied();
+    while !node.parts.read().is_ready {
+        if node.source_history.has_disowned(store) {
+            node.parts.write().is_ready = true;
+        } else if applied.changed().await.is_err() {
+            break;
+        }
+    }
+    std::future::pending().await
 }
 
 async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible {

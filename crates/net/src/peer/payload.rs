@@ -39,7 +39,7 @@ pub struct ProgressReport {
     pub is_relaying: bool,
     /// Behind PostgreSQL, the source's timeline at the end of what it holds.
     pub timeline: Option<u32>,
-    /// A decoder has found that the source may lack some of this, and could send no frame to say so.
+    /// A decoder has found that the source may lack some of this. The frame that says so may be long in coming.
     pub withdrawn: Option<Tip>,
     /// Where the last term of what it holds begins.
     pub term_start: Lsn,

@@ -60,19 +60,25 @@ impl Node {
         });
         let storing = async move {
             let Ok(mut traces) = claimed.await else { return Ok(Verdict::GoOn) };
+            // While the slot is ours, no session can be feeding the replicas.
+            let wait = async |verdict| {
+                self.doubt_replicas_without_a_stream().await;
+                Ok(verdict)
+            };
             traces.confirmed.take_if(|_| self.succeeds_a_first_copy(files));
             match self.catch_up(files, traces.confirmed, was_partner_silent).await? {
                 Verdict::GoOn => {}
-                other => return Ok(other),
+                Verdict::BeginFromPartner => return Ok(Verdict::BeginFromPartner),
+                other => return wait(other).await,
             }
             let recollection = self.ask_replicas(files, &traces).await;
             if self.has_forgotten(files, &traces, recollection.is_some())? {
-                return Ok(Verdict::MightExpose);
+                return wait(Verdict::MightExpose).await;
             }
             let witness = self.latest_witness(files, recollection.as_ref());
             let kept_off = match self.inherit_protections(files, recollection)? {
                 Ok(kept_off) => kept_off,
-                Err(why) => return Ok(Verdict::WouldExpose(why)),
+                Err(why) => return wait(Verdict::WouldExpose(why)).await,
             };
             if !files.is_usable() && (traces.confirmed.is_some() || files.last_protections()?.is_some()) {
                 info!(

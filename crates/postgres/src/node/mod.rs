@@ -25,6 +25,7 @@ mod rivals;
 mod serving;
 mod takeover;
 mod verify;
+mod withdrawals;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -101,6 +102,7 @@ struct Node {
     current_at: watch::Sender<Option<Instant>>,
     unmet: Mutex<Option<serving::UnmetRequests>>,
     copies: AtomicU64,
+    withdrawals: withdrawals::Withdrawals,
 }
 
 /// `options.sources` only names the source to people. `decoders` has the peer address of a partner that is given the
@@ -138,6 +140,7 @@ pub fn start_decoder(
         current_at: watch::Sender::default(),
         unmet: Mutex::default(),
         copies: AtomicU64::default(),
+        withdrawals: Default::default(),
     };
     Decoder::start_with(node, peers)
 }
@@ -309,6 +312,7 @@ impl Node {
         (*self.followed.lock(), *self.gate.lock()) = (Some(address.clone()), ReleaseGate::default());
         let ended = tokio::select! {
             never = self.rehearse(files.stream.database()) => match never {},
+            never = self.hear_withdrawals(&address) => match never {},
             ended = self.follow(files, &address, Request::Partner(request), end) => ended,
         };
         *self.followed.lock() = None;

@@ -1,8 +1,8 @@
 //! One connection's story. A session takes the slot, holds the server's [`history`] against what replicas show, copies
 //! the tables unless the stream can go on from where it stands, and then streams until something interrupts it.
 //!
-//! Invariant: once a session has found that history broken, replicas are told. Its first frame disowns the rows. Where
-//! none can leave at once, the stream is [withdrawn](SessionStatus::withdrawn). However a session ends before it has its
+//! Invariant: once a session has found that history broken, replicas are told. Its first frame disowns the rows. That may be
+//! long in coming, so the stream is also [withdrawn](SessionStatus::withdrawn). However a session ends before it has its
 //! verdict, the server is judged [in passing](passing).
 //!
 //! It writes no files. It hands batches to the node, and hears which source position has become durable.
@@ -16,6 +16,7 @@ mod sender_failures;
 mod streaming;
 mod table_copies;
 mod wal_feed;
+mod waymarks;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -78,10 +79,12 @@ pub(crate) struct SessionStatus {
     /// The tables that the operator wants copied again. A session looks whenever it wakes, as for each probe.
     pub recopies: Mutex<BTreeSet<Oid>>,
     /// The end of a stream that may have what the source lacks. Replicas hear of it in every progress report, and
-    /// answer no query until they have caught up with a later session.
+    /// answer no query until a later session has disowned their rows, or they have caught up with one.
     pub withdrawn: Mutex<Option<Tip>>,
     /// What the stream has come to, by what the node has fetched from its peers while a session waits for it.
     pub fetched: Mutex<Option<Shown>>,
+    /// The start and the timeline of the server on which a session last took the slot.
+    pub met: Mutex<(Option<String>, u32)>,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
     sender_failures: SenderFailures,
@@ -262,6 +265,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     }
     let traces = Traces::find(&mut sql, &source, slot.confirmed().await?).await?;
     *status.fetched.lock() = None;
+    *status.met.lock() = (source.server.pin().map(str::to_owned), slot.timeline);
     let mut node = pin!(maybe_done(wait_for_node(traces)));
     // A peer may have the proof that we lack. But replicas show nothing unproved for as long as we wait for one.
     let mut judged = None;
@@ -299,8 +303,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     log.catalog_mut().choices.take_up(source.choices());
     log.catalog_mut().kept_off_before.0.extend(kept_off.0);
     let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
-    // The source's WAL must first be pushed as far as our positions, which takes long or is refused.
-    loss.filter(|_| position_limit.limit() < received).inspect(|&loss| status.withdraw(shown.tip, loss));
+    status.heed(shown.tip, verdict);
 
     let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
@@ -327,8 +330,6 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         ended = prober::run(&env, &source, probes, &status.slot, holder, signs_of_life) => ended,
         ended = following => ended,
     };
-    let is_unreleased = *session.durable.borrow() == shown.position;
-    loss.filter(|_| is_unreleased).inspect(|&loss| status.withdraw(shown.tip, loss));
     let has_slot_answered = session.durable.borrow().passed != shown.position.passed;
     unjudged.take_if(|_| verdict != Verdict::ContinuesIfTheSlotAgrees || has_slot_answered);
     ended

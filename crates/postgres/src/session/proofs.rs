@@ -11,6 +11,7 @@ use freshet_types::Lsn;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::{Instant, timeout};
 
+use super::waymarks::Waymarks;
 use crate::source::{Connection, landmark, wal};
 use crate::translate::Sequencer;
 use crate::translate::lineage::Landmark;
@@ -52,31 +53,36 @@ pub(super) struct Proofs {
     server: Server,
     /// One that is on its way from a standby's primary.
     detour: Option<(Task, oneshot::Receiver<Landmark>)>,
+    /// If the session has begun on a standby.
+    waymarks: Option<Waymarks>,
 }
 
 impl Proofs {
     pub async fn start(env: &Env, source: &Source, log: &Sequencer, sql: &mut Connection) -> Result<Proofs> {
         let (now, position) = (Instant::now(), log.source_position());
         let unproved = source.server.pin().map(|start| (start.to_owned(), position.passed));
+        let segment_bytes = wal::segment_bytes(sql).await?;
+        let is_standby: bool = sql.ask("SELECT to_json(pg_is_in_recovery())").await?;
         Ok(Proofs {
             unproved,
             last_commit: (position.last_commit.end, now),
             next_landmark_at: now,
             covered_at: now,
             coming: None,
-            segment_bytes: wal::segment_bytes(sql).await?,
+            segment_bytes,
             asked_for: Lsn::ZERO,
             replaced: Lsn::ZERO,
             env: env.clone(),
             server: source.server.clone(),
             detour: None,
+            waymarks: is_standby.then(|| Waymarks::new(env, &source.server, segment_bytes, position.passed)),
         })
     }
 
     pub async fn tend(&mut self, log: &mut Sequencer, sql: &mut Connection) -> Result<()> {
         let (now, position) = (Instant::now(), log.source_position());
         if let Some((server_start, _)) = self.unproved.take_if(|(_, began)| *began < position.passed)
-            && let Some(lineage) = log.lineage_mut()
+            && let Some(lineage) = &mut log.catalog_mut().lineage
         {
             lineage.server_start = server_start;
             // A restore may have lost that, and no commit.
@@ -115,6 +121,9 @@ impl Proofs {
                 self.detour = Some(self.send_through_primary());
             }
             self.keep_coming(log);
+        }
+        if let Some(waymarks) = self.waymarks.as_mut().filter(|_| !is_covered && self.unproved.is_none()) {
+            waymarks.tend(log);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@
 //! | the server has not restarted | a reconnect, or the loss of the slot |
 //! | a landmark follows the last commit | anything, if the commits had paused |
 //! | its WAL, or its standby's, has the [last commit](super::last_commit) | anything, until that WAL is recycled |
+//! | its WAL has a later [commit of anybody's](crate::translate::lineage::Waymark) | the same, if the source is a standby |
 //! | the slot sends the last commit again | a restart, or a failover that keeps the slot, unless that commit may have an origin |
 //!
 //! A later timeline proves nothing, since it may have begun after a restore. Nor does the place of a slot, since anybody
@@ -47,7 +48,7 @@ pub(crate) enum Impression {
 /// The lineage of rows that have just been copied, or proved, through this connection.
 pub(crate) async fn lineage(sql: &mut Connection, landmark: Landmark) -> Result<Lineage> {
     let (database, server_start) = (database(sql).await?, sql.server_start().await?);
-    Ok(Lineage { database, server_start, landmark, spare_landmark: None, coming_landmarks: Vec::new() })
+    Ok(Lineage { database, server_start, landmark, spare_landmark: None, coming_landmarks: Vec::new(), waymark: None })
 }
 
 async fn database(sql: &mut Connection) -> Result<u32> {
@@ -69,6 +70,11 @@ pub(crate) async fn judge(
         return Ok(verdict);
     }
     let commit = position.last_commit;
+    if let Some(waymark) = lineage.waymark_after(commit)
+        && last_commit::look(&mut slot.connection, &slot.source.server, waymark).await == Ok(Sighting::Found)
+    {
+        return Ok(Verdict::Continues);
+    }
     let sighting = last_commit::look_for(slot, commit).await?;
     let sighting = found.weigh(sighting, &mut slot.connection, slot.source, slot.timeline, position).await?;
     if let Some(verdict) = verdict_of(sighting, lineage, position) {
@@ -107,6 +113,14 @@ pub(crate) async fn judge_without_the_slot(
     let shared = shared.min(Some(wal::flushed(sql).await?));
     let found = Findings::of(sql, lineage, shared).await?;
     let mut verdict = found.verdict(lineage, position);
+    if let Some(waymark) = lineage.waymark_after(position.last_commit).filter(|_| verdict.is_none())
+        && let Some(replication) = sender.take()
+    {
+        if last_commit::look_through(replication, source, waymark).await? == Sighting::Found {
+            return Ok(Impression::Continues);
+        }
+        sender = Connection::for_replication(&source.server).await.ok();
+    }
     if let Some(replication) = sender.filter(|_| verdict.is_none()) {
         let sighting = last_commit::look_through(replication, source, position.last_commit).await?;
         verdict = verdict_of(found.weigh(sighting, sql, source, timeline, position).await?, lineage, position);

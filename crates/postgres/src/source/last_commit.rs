@@ -1,5 +1,6 @@
 //! Looks for the stream's last commit in a server's physical WAL. That takes no slot, and no privilege that we lack.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tracing::info;
 use super::slot::Slot;
 use super::walsender::Sender;
 use super::{Connection, hosts, in_time, landmark, wal};
-use crate::translate::lineage::Landmark;
+use crate::translate::lineage::{Landmark, Waymark};
 use crate::translate::push_wal;
 use crate::{Interruption, Result, Source};
 
@@ -90,7 +91,7 @@ async fn is_readable(sql: &mut Connection, commit: CommitRecord) -> Result<bool>
     Ok(commit.start < commit.end && sql.ask("SELECT to_json(version() ~ '64-bit')").await?)
 }
 
-async fn look(sql: &mut Connection, server: &Server, commit: CommitRecord) -> Result<Sighting> {
+pub(super) async fn look(sql: &mut Connection, server: &Server, commit: CommitRecord) -> Result<Sighting> {
     if !is_readable(sql, commit).await? {
         return Ok(Sighting::Impossible);
     }
@@ -168,10 +169,40 @@ async fn read(server: &Server, commit: CommitRecord) -> Result<Sighting> {
     read_through(Connection::for_replication(server).await?, commit).await
 }
 
-async fn read_through(mut replication: Connection, commit: CommitRecord) -> Result<Sighting> {
+/// The first commit that `serves`, in a stretch of WAL that begins and ends with a record.
+pub(crate) async fn find_any(
+    server: &Server,
+    stretch: Range<Lsn>,
+    serves: impl Fn(&Waymark) -> bool,
+) -> Result<Option<Waymark>> {
+    let (mut pages, mut sender) = start_reading(Connection::for_replication(server).await?, stretch.start).await?;
+    while let Some(message) = sender.next_message().await? {
+        let has_all = end_of(&message) >= Some(stretch.end);
+        push_wal(&mut pages, message)?;
+        while let Some(record) = pages.next_record().transpose() {
+            let Some(record) = record.ok().filter(|record| record.end <= stretch.end) else { return Ok(None) };
+            if let Ok(Some(Event::Commit(ending))) = Event::of(&record)
+                && let waymark = (Waymark { start: record.start, end: record.end, time: ending.time })
+                && serves(&waymark)
+            {
+                return Ok(Some(waymark));
+            }
+        }
+        if has_all {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+async fn start_reading(mut replication: Connection, from: Lsn) -> Result<(Pages, Sender)> {
     let (format, timeline) = (wal::format(&mut replication).await?, wal::identify(&mut replication).await?.timeline);
-    let mut pages = Pages::new(format.version, format.segment_bytes, commit.start);
-    let mut sender = Sender::physical(replication, "", timeline, commit.start).await?;
+    let pages = Pages::new(format.version, format.segment_bytes, from);
+    Ok((pages, Sender::physical(replication, "", timeline, from).await?))
+}
+
+async fn read_through(replication: Connection, commit: CommitRecord) -> Result<Sighting> {
+    let (mut pages, mut sender) = start_reading(replication, commit.start).await?;
     while let Some(message) = sender.next_message().await? {
         let has_all = end_of(&message) >= Some(commit.end);
         push_wal(&mut pages, message)?;

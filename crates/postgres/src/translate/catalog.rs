@@ -31,6 +31,8 @@ pub struct Catalog {
     pub is_whole: bool,
     /// `None` while replicas show no rows.
     pub lineage: Option<Lineage>,
+    /// Where the stream ended before the last session that disowned the rows. A replica that is further back may show lost commits.
+    pub disowned_after: Option<Lsn>,
     /// The one that the slot has been read through since then.
     pub publication: Oid,
     /// The operator's, as the last session had them.
@@ -115,7 +117,8 @@ impl Catalog {
     pub fn protections(&self) -> Protections {
         let mut kept_off = self.kept_off_before.clone();
         kept_off.0.extend(KeptOff::among(self.tables.values().map(|table| &table.schema)).0);
-        Protections { choices: self.choices.clone(), kept_off }
+        let server_start = self.lineage.as_ref().map(|lineage| lineage.server_start.clone());
+        Protections { choices: self.choices.clone(), kept_off, server_start }
     }
 
     /// The tables of the replicas' catalog, by name. One in transition also holds the name that it is about to have.

@@ -44,8 +44,8 @@ fn forget_coming_landmarks(log: &mut Sequencer) {
 /// Replicas may show rows that the source does not have, so they must answer for no table until the next copy is whole.
 /// Returns what is to be said of that.
 pub fn disown_rows(log: &mut Sequencer, loss: Loss) -> Interruption {
-    let catalog = log.catalog_mut();
-    (catalog.is_whole, catalog.lineage) = (false, None);
+    let (after, catalog) = (log.began_after(), log.catalog_mut());
+    (catalog.is_whole, catalog.lineage, catalog.disowned_after) = (false, None, Some(after));
     let with_rows = catalog.tables.values_mut().filter(|table| table.schema.file.is_some());
     with_rows.for_each(|table| table.rows = Rows::Stale(loss.to_string()));
     log.restart_at(Lsn::ZERO);

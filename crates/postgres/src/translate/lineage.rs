@@ -4,7 +4,7 @@
 //! Invariant: it is kept until the rows are disowned, or a fresh copy is whole. Each change of the catalog that has ended
 //! on the replicas, and each copy that they show, lies before its landmark.
 
-use freshet_types::Lsn;
+use freshet_types::{CommitRecord, Lsn};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
@@ -19,9 +19,17 @@ pub struct Lineage {
     pub spare_landmark: Option<Landmark>,
     /// Of the changes and copies that the stream has yet to pass. Only the server that left them is sure to have them.
     pub coming_landmarks: Vec<Landmark>,
+    pub waymark: Option<Waymark>,
 }
 
 impl Lineage {
+    /// If it follows all that replicas show. A source may lack it, and still have all that.
+    pub fn waymark_after(&self, last_commit: CommitRecord) -> Option<CommitRecord> {
+        let Waymark { start, end, time } =
+            self.waymark.filter(|it| it.end >= last_commit.end.max(self.landmark.lsn))?;
+        Some(CommitRecord { start, end, time, ..CommitRecord::default() })
+    }
+
     /// The stream has come to this place in the source's WAL. Returns whether that changes anything.
     #[inline]
     pub fn pass(&mut self, lsn: Lsn) -> bool {
@@ -44,6 +52,15 @@ pub struct Landmark {
     pub lsn: Lsn,
     /// Each id, and whether it committed. A standby has none to give.
     pub fates: Vec<(u64, bool)>,
+}
+
+/// Anybody's commit, as it was in the physical WAL of a standby that had proved its history. The stream has passed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Waymark {
+    pub start: Lsn,
+    pub end: Lsn,
+    /// By the server's own clock, even if it has an origin.
+    pub time: u64,
 }
 
 /// Why the rows are not to be shown any more.

@@ -37,6 +37,7 @@ mod types;
 mod wal;
 pub mod whereabouts;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use budget::Budget;
@@ -76,6 +77,9 @@ const DEPTH_ASKED_MIN: usize = 16;
 /// Beyond this many, the statuses that have been learned are forgotten before the next. One batch of messages has fewer.
 const STATUSES_KEPT_MAX: usize = 5 * ASKED_MAX;
 
+/// Beyond this many, each takes the place of the last.
+const RECORD_ENDS_MAX: usize = 1024;
+
 const OUT_OF_TURN: Malformed = Malformed("a message comes out of turn");
 
 #[derive(Debug, PartialEq, Eq)]
@@ -100,6 +104,9 @@ pub struct Translator {
     codecs: Codecs,
     /// The sender has sent every commit up to here in the source's WAL.
     sent: Lsn,
+    /// What that has been in the physical WAL, from the last that a reading covers. A standby may have flushed half of a record,
+    /// and its timeline would then begin before that. So only these are passed.
+    record_ends: VecDeque<Lsn>,
     /// The transaction whose changes are arriving, and whether it is streamed.
     current: Option<(Transaction, bool)>,
     /// The other streamed ones.
@@ -132,6 +139,7 @@ impl Translator {
             relations,
             codecs: Codecs::default(),
             sent,
+            record_ends: VecDeque::from([sent]),
             current,
             streams,
             races: Races::new(budget.clone()),
@@ -211,9 +219,21 @@ impl Translator {
 
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
     fn pass(&mut self) {
-        let lsn = self.sent.min(self.tables.readings.latest.flushed);
+        let flushed = self.tables.readings.latest.flushed;
+        let lsn =
+            if self.log.catalog().choices.reads_wal { self.last_record_end(flushed) } else { self.sent.min(flushed) };
         self.advance(lsn, |moment| lsn <= moment.flushed);
         self.log.pass(lsn);
+    }
+
+    fn last_record_end(&mut self, flushed: Lsn) -> Lsn {
+        let ends = &mut self.record_ends;
+        if ends.back() != Some(&self.sent) {
+            ends.truncate(RECORD_ENDS_MAX - 1);
+            ends.push_back(self.sent);
+        }
+        ends.drain(..ends.partition_point(|&end| end <= flushed).saturating_sub(1));
+        if ends[0] <= flushed { ends[0] } else { Lsn::ZERO }
     }
 
     fn advance(&mut self, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {

@@ -15,6 +15,8 @@ use super::schema::{ColumnNumber, TableSchema};
 pub struct Protections {
     pub choices: Choices,
     pub kept_off: KeptOff,
+    /// That of the [lineage](super::lineage::Lineage). By this a decoder that has no stream knows that nothing can have been lost.
+    pub server_start: Option<String>,
 }
 
 /// The columns that earlier schemas exclude. They stay excluded whatever their tables are called now.

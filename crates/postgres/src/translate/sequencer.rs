@@ -57,6 +57,8 @@ pub struct Sequencer {
     frame: FrameBuilder,
     next: Lsn,
     open: BTreeMap<Xid, Progress>,
+    /// Where the stream ended before this session.
+    after: Lsn,
     source_position: SourcePosition,
     catalog: Catalog,
     catalog_version: u64,
@@ -83,6 +85,7 @@ impl Sequencer {
             frame,
             next: first,
             open,
+            after,
             source_position,
             sent_catalog: EncodedCatalog::of(&catalog),
             catalog,
@@ -102,6 +105,10 @@ impl Sequencer {
     /// A source that has been restored has the same positions given out again. This tells the two histories apart.
     pub fn begin_term(&mut self, id: u64) {
         self.append(Record::Term { id });
+    }
+
+    pub fn began_after(&self) -> Lsn {
+        self.after
     }
 
     pub fn position(&self) -> Lsn {

@@ -6,11 +6,10 @@ use freshet_net::status::{Duty, Role};
 
 use super::load::{ACCOUNTS, Load};
 use super::promises::{WAL, wait_for_row};
+use super::right_or_refused::ask;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, error_of, expect_failure, freshet, output_of, sql, wait_for,
-};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 /// A primary, and its standby.
 pub(super) async fn servers(version: u32) -> (Postgres, Postgres) {
@@ -105,13 +104,13 @@ async fn commits_that_the_standby_never_got_leave_the_replicas_too() {
     // It keeps the copy from beginning.
     let job = trio.begin("INSERT INTO orders VALUES (3)").await;
     trio.decoder.start();
-    let replica = trio.replica.connect().await;
+    // Between the withdrawal and the frame that follows it, the replica takes no query at all.
+    let read = async |query| wait_for("an answer", async || ask(&trio.replica.url(), &[query]).await).await.unwrap();
     wait_for("the lost row to be withdrawn", async || {
-        let state = sql(&replica, "SELECT state FROM freshet_tables WHERE table_name = 'orders'").await;
-        (state != ["streaming"]).then_some(())
+        (read("SELECT state FROM freshet_tables WHERE table_name = 'orders'").await != ["streaming"]).then_some(())
     })
     .await;
-    assert_eq!(sql(&replica, "SELECT pg_last_wal_replay_lsn()").await, ["0/0"]);
+    assert_eq!(read("SELECT pg_last_wal_replay_lsn()").await, ["0/0"]);
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
     assert_mentions(&trio.decoder.log(), &["has lost commits that it had sent"]);
@@ -139,12 +138,8 @@ async fn a_failover_to_a_standby_that_has_half_of_a_record_costs_no_copy() {
     link.set(State::Reset);
     trio.promote(&mut other).await;
     trio.run("INSERT INTO orders VALUES (2, 'on the new one')").await;
-
-    expect_failure("failover-inside-a-record-costs-a-copy", Shows::Sometimes, async {
-        trio.assert_same("orders").await;
-        assert_eq!(trio.copies().await, 1);
-    })
-    .await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 1);
 }
 
 #[tokio::test]

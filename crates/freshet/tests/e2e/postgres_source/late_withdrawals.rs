@@ -7,7 +7,7 @@ use super::promises::wait_for_log;
 use super::right_or_refused::until_lost_order_is_withdrawn;
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Shows, expect_failure, sql, within};
+use crate::harness::{Node, sql, within};
 
 const BYTES_PER_SECOND: u32 = 50_000;
 
@@ -40,8 +40,7 @@ async fn a_replica_that_is_behind_stops_showing_lost_commits_before_it_has_fetch
     trio.decoder.start();
     wait_for_log(&trio.decoder, "has lost commits").await;
 
-    let withdrawn = within(10, "the lost order to go", until_lost_order_is_withdrawn(&behind));
-    expect_failure("lagging-replica-shows-lost-commits", Shows::Sometimes, withdrawn).await;
+    within(60, "the lost order to go", until_lost_order_is_withdrawn(&behind)).await;
 }
 
 /// The stream is withdrawn, but in a term that the replica has yet to come to.
@@ -55,12 +54,28 @@ async fn so_does_one_that_is_a_whole_session_behind() {
     trio.decoder.start();
     wait_for_log(&trio.decoder, "answer no query").await;
 
-    let withdrawn = within(10, "the lost order to go", until_lost_order_is_withdrawn(&behind));
-    expect_failure("lagging-replica-shows-lost-commits", Shows::Sometimes, withdrawn).await;
+    within(60, "the lost order to go", until_lost_order_is_withdrawn(&behind)).await;
 }
 
+/// The decoder that found the loss has gone since.
 #[tokio::test]
-async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withdraw_lost_commits() {
+async fn and_one_that_was_cut_off_until_all_was_over() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let (behind, link) = fall_behind(&trio).await;
+    link.set(State::Reset);
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    trio.decoder.restart().await;
+    link.set(State::Thin(BYTES_PER_SECOND));
+    within(60, "the lost order to go", until_lost_order_is_withdrawn(&behind)).await;
+
+    link.set(State::Open);
+    trio.assert_same_on(&behind, "orders").await;
+}
+
+async fn with_a_partner() -> (Trio, Node) {
     let postgres = source_with(ORDERS).await;
     let [mut decoder, mut partner] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
     let both = format!("{},{}", decoder.peer_address, partner.peer_address);
@@ -68,7 +83,12 @@ async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withd
     decoder.restart().await;
     partner.restart().await;
     partner.wait_until("stands by", |status| status.duty == Some(Duty::Standby)).await;
-    let mut trio = Trio { replica: Node::replica(&[&decoder, &partner], &[]).await, decoder, postgres };
+    (Trio { replica: Node::replica(&[&decoder, &partner], &[]).await, decoder, postgres }, partner)
+}
+
+#[tokio::test]
+async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withdraw_lost_commits() {
+    let (mut trio, mut partner) = with_a_partner().await;
     let backup = trio.back_up().await;
     trio.run(LOST).await;
     trio.assert_returns("orders").await;
@@ -77,7 +97,23 @@ async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withd
     trio.decoder.wipe();
     trio.decoder.start();
 
-    // It waits for the partner for 30 s.
-    let withdrawn = within(15, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("emptied-decoder-leaves-lost-commits-shown", Shows::Sometimes, withdrawn).await;
+    until_lost_order_is_withdrawn(&trio.replica).await;
+    // Without its word, they go only once it has waited 30 s for the partner, and has begun a stream of its own.
+    wait_for_log(&trio.decoder, "answer no query").await;
+
+    partner.start();
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn but_it_stops_no_replica_while_the_source_has_not_restarted() {
+    let (mut trio, mut partner) = with_a_partner().await;
+    trio.postgres.restart().await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.assert_returns("orders").await;
+    partner.kill();
+    trio.decoder.wipe();
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, "lacks the end of the stream").await;
+    assert!(!trio.decoder.log().contains("answer no query"));
 }

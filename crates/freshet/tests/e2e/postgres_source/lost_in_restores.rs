@@ -1,15 +1,18 @@
 //! The source is put back to an earlier state. Replicas must not go on showing what it has lost.
 
 use std::fs;
+use std::mem::swap;
 use std::path::Path;
 use std::process::Command;
 
 use freshet_net::status::Role;
+use freshet_types::Lsn;
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
 use super::copies::FORGETFUL;
 use super::failover::{follow, hosts, servers};
+use super::lookalikes::HIDE_THE_WAL;
 use super::promises::{drop_slots, wait_for_log};
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
 use super::takeover::wait_until_it_forgets;
@@ -617,7 +620,9 @@ pub(super) async fn follow_a_standby(knows_primary: bool) -> (Trio, Postgres) {
     drop_slots(&standby).await;
     let hosts = if knows_primary { hosts(&primary, &standby) } else { standby.address.clone() };
     let url = format!("postgres://freshet@{hosts}/postgres?target_session_attrs=standby");
-    let decoder = Node::new(Role::Decoder, &[&["--source", &url, "--publication", "reports"], &PGOUTPUT[..]].concat());
+    let mut decoder =
+        Node::new(Role::Decoder, &[&["--source", &url, "--publication", "reports"], &PGOUTPUT[..]].concat());
+    decoder.variables.push(("FRESHET_LOG", "info,freshet_postgres::session::waymarks=debug".into()));
     let source = primary.connect().await;
     let trio = tokio::select! { trio = follow(primary, decoder) => trio, () = keep_writing(&source) => unreachable!() };
     (trio, standby)
@@ -629,11 +634,13 @@ pub(super) async fn keep_writing(source: &Client) {
     wait_for("no end", async || source.batch_execute(write).await.err().map(drop)).await
 }
 
-/// Such a standby is just like one that was restored with its primary, and whose slot was then moved on.
+/// Such a standby is just like one that was restored with its primary, and whose slot was then moved on. Its WAL is hidden,
+/// or any later commit there would be proof.
 #[tokio::test]
 async fn a_standby_that_has_recycled_the_last_commit_is_trusted_only_for_a_landmark_of_its_primarys() {
     for knows_primary in [true, false] {
         let (trio, mut standby) = follow_a_standby(knows_primary).await;
+        trio.run(HIDE_THE_WAL).await;
         let xid = &trio.run("INSERT INTO orders VALUES (1, 'kept') RETURNING pg_current_xact_id()").await[0];
         if knows_primary {
             wait_for_a_landmark_after(&trio, xid).await;
@@ -708,18 +715,72 @@ pub(super) async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
     (trio, standby)
 }
 
-/// No commit has followed the copy.
-#[tokio::test]
-async fn a_restart_of_a_standby_costs_no_copy_though_its_primary_is_out_of_reach() {
-    let (trio, mut standby) = follow_a_standby(false).await;
+/// Returns once the decoder holds a commit that is not ours, in a new file of the standby's WAL.
+async fn wait_for_a_waymark(trio: &Trio) {
+    let after: Lsn = trio.run("SELECT pg_switch_wal()").await[0].parse().unwrap();
+    let source = trio.postgres.connect().await;
+    let is_found = async || {
+        let log = trio.decoder.log();
+        let place: Lsn = log.rsplit_once("known by its commit at ")?.1.split_whitespace().next()?.parse().ok()?;
+        (place > after).then_some(())
+    };
+    tokio::select! { () = wait_for("a waymark", is_found) => {}, () = keep_writing(&source) => {} }
     trio.catch_up(&trio.replica).await;
+}
+
+/// Returns how many copies there have been then.
+async fn restart_the_standby(trio: &Trio, standby: &mut Postgres) -> u64 {
     standby.stop().await;
     standby.restart().await;
     let source = trio.postgres.connect().await;
     trio.run("INSERT INTO orders VALUES (1, 'later')").await;
     tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
-    let is_kept = async { assert_eq!(trio.copies().await, 1) };
-    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Always, is_kept).await;
+    trio.copies().await
+}
+
+/// No commit of ours has followed the copy.
+#[tokio::test]
+async fn a_restart_of_a_standby_costs_no_copy_though_its_primary_is_out_of_reach() {
+    let (trio, mut standby) = follow_a_standby(false).await;
+    wait_for_a_waymark(&trio).await;
+    assert_eq!(restart_the_standby(&trio, &mut standby).await, 1);
+}
+
+#[tokio::test]
+async fn not_even_if_its_wal_cannot_be_read() {
+    let (trio, mut standby) = follow_a_standby(false).await;
+    trio.run(HIDE_THE_WAL).await;
+    trio.catch_up(&trio.replica).await;
+    let copies = restart_the_standby(&trio, &mut standby).await;
+    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Always, async { assert_eq!(copies, 1) }).await;
+}
+
+/// The backup is started as a primary. In the second case it has that commit, and the lost one came after it.
+#[tokio::test]
+async fn the_commit_by_which_a_standby_is_known_hides_no_restore() {
+    for is_in_the_backup in [false, true] {
+        let (mut trio, mut standby) = follow_a_standby(false).await;
+        wait_for_a_waymark(&trio).await;
+        let backup = standby.data.with_extension("backup");
+        standby.stop().await;
+        output_of(Command::new("cp").arg("-a").args([&standby.data, &backup]));
+        standby.restart().await;
+        trio.run(LOST).await;
+        let source = trio.postgres.connect().await;
+        tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+        if !is_in_the_backup {
+            wait_for_a_waymark(&trio).await;
+        }
+        trio.catch_up(&trio.replica).await;
+        trio.decoder.kill();
+        swap(&mut trio.postgres, &mut standby);
+        fs::remove_file(backup.join("standby.signal")).unwrap();
+        put_back(&mut trio, &backup).await;
+        trio.run(&format!("SELECT pg_switch_wal(); {}", many_orders(100))).await;
+        trio.run("SELECT pg_logical_emit_message(true, 'test', repeat(' ', 20000000))").await;
+        trio.decoder.restart().await;
+        trio.assert_returns("orders").await;
+    }
 }
 
 /// Until then a restart of the standby would cost a copy. With ten seconds between landmarks, these would take fifty.
