@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Connection;
+use super::wire::names::Conversion;
 use crate::Result;
 use crate::translate::schema::{MISSING_BYTES_MAX, TableSchema};
 
@@ -25,7 +26,7 @@ pub(super) async fn convert(sql: &mut Connection, schemas: &mut [TableSchema]) -
         all.extend(schema.computed.iter().filter_map(|(_, sql)| sql.clone()));
     }
     let all = Vec::from_iter(all);
-    let converted: BTreeMap<_, _> = all.iter().zip(sql.convert(&all).await?).collect();
+    let converted: BTreeMap<_, _> = all.iter().zip(sql.convert(&all, Conversion::OneWay).await?).collect();
     let text_of = |hex: &String| converted.get(hex).cloned().flatten();
     for schema in schemas {
         let converted = |hex: &String| text_of(hex).unwrap_or_else(|| "?".repeat(MISSING_BYTES_MAX + 1));

@@ -21,11 +21,12 @@ use tokio::sync::{Notify, watch};
 use tracing::{debug, warn};
 
 use super::catalog::sql_name;
-use super::wire::{Refusal, names};
+use super::wire::Refusal;
+use super::wire::names::Spelling;
 use super::{Connection, event_triggers, publication_names};
 use crate::translate::choices::Choices;
 use crate::translate::pgoutput::Oid;
-use crate::translate::schema::{Obstacle, TableSchema, is_mark};
+use crate::translate::schema::{Obstacle, TableSchema};
 use crate::{Interruption, Result, Source};
 
 /// Marks a publication as ours to alter and drop.
@@ -247,7 +248,7 @@ pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTree
             return Err(interruption(refusal));
         }
         renew_comment(sql, source).await?;
-        for alteration in alterations(&source.publication(), &[], tables) {
+        for alteration in alterations(&source.publication(), &[], tables, sql.spelling().await?) {
             alter(sql, &alteration).await?;
         }
     }
@@ -267,8 +268,8 @@ pub(super) async fn maintain(
     let (mut sql, mut pause, name) = (Connection::for_sql(&source.server).await?, PAUSE_MIN, source.publication());
     loop {
         tables.mark_unchanged();
-        let listed = listed(&mut sql, &is_ours_in_sql(source)).await?;
-        let (alterations, mut is_done) = (alterations(&name, &listed, &tables.borrow()), true);
+        let (listed, spelling) = (listed(&mut sql, &is_ours_in_sql(source)).await?, sql.spelling().await?);
+        let (alterations, mut is_done) = (alterations(&name, &listed, &tables.borrow(), spelling), true);
         for alteration in alterations {
             let refusal = alter(&mut sql, &alteration).await?;
             is_done &= refusal.is_none();
@@ -308,7 +309,12 @@ struct Alteration {
 }
 
 /// Withdrawals come first, since the source may be refusing updates until they are done.
-fn alterations(ours: &str, listed: &[Listing], tables: &BTreeMap<Oid, TableSchema>) -> Vec<Alteration> {
+fn alterations(
+    ours: &str,
+    listed: &[Listing],
+    tables: &BTreeMap<Oid, TableSchema>,
+    spelling: Spelling,
+) -> Vec<Alteration> {
     let alteration = |publication: &str, verb: &str, table: Oid, name: &str, condition: &str| Alteration {
         table,
         is_withdrawal: verb == "DROP",
@@ -316,7 +322,7 @@ fn alterations(ours: &str, listed: &[Listing], tables: &BTreeMap<Oid, TableSchem
         guard: format!(
             "SELECT 1 / count(*) FROM pg_class WHERE oid = {table} AND oid = {}::regclass AND {condition} \
              AND EXISTS (SELECT {})",
-            names::literal(name),
+            spelling.literal(name),
             from_marked(publication)
         ),
     };
@@ -337,12 +343,12 @@ fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
 
 async fn alter(sql: &mut Connection, alteration: &Alteration) -> Result<Option<Refusal>> {
     let Alteration { table, is_withdrawal, ddl, guard } = alteration;
+    let spelling = sql.spelling().await?;
     let refusal = match is_withdrawal {
-        true => event_triggers::insist(sql, BRIEFLY, &names::statements(ddl), guard, *table).await?,
+        true => event_triggers::insist(sql, BRIEFLY, &spelling.statements(ddl), guard, *table).await?,
         false => event_triggers::attempt(sql, BRIEFLY, ddl, guard).await?,
     };
-    // With marks the function is our own.
-    let refusal = refusal.map(|it| Refusal { is_in_function: it.is_in_function && !ddl.contains(is_mark), ..it });
+    let refusal = refusal.map(|refusal| spelling.refusal(ddl, refusal));
     Ok(refusal.inspect(|refusal| match is_passing(refusal) {
         true => debug!("the publication must wait: {}", refusal.message),
         false => warn!("cannot run {ddl}: {}", refusal.message),

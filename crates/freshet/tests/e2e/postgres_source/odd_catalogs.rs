@@ -2,7 +2,7 @@
 
 use tokio_postgres::error::SqlState;
 
-use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer};
+use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for};
 
@@ -131,6 +131,42 @@ async fn a_name_with_no_unicode_equivalent_stops_no_other_table() {
     wait_for_answer(&trio.replica, COUNT, "1").await;
     sql(&source, &with_name("ALTER TABLE shops RENAME %I TO 円", r"\251\241")).await;
     wait_for_answer(&trio.replica, "SELECT count(円) FROM shops", "0").await;
+}
+
+#[tokio::test]
+async fn in_utf8_the_last_characters_of_unicode_are_like_any_other() {
+    let name = "caf\u{10ffe9}";
+    let postgres = source_with(&format!("{ORDERS} CREATE ROLE {name}")).await;
+    let (source, trio) = (postgres.connect().await, follow_database(postgres, "postgres", &PGOUTPUT).await);
+    sql(&source, &format!("CREATE TABLE {name} (id int PRIMARY KEY); ALTER TABLE {name} OWNER TO {name}")).await;
+    sql(&source, &format!("INSERT INTO {name} VALUES (1)")).await;
+    wait_for_answer(&trio.replica, &format!("SELECT count(*) FROM {name}"), "1").await;
+    assert!(!trio.decoder.log().contains("read with our user's own rights"));
+
+    sql(&source, &format!("ALTER TABLE {name} REPLICA IDENTITY NOTHING")).await;
+    let update = format!("UPDATE {name} SET id = 2");
+    wait_for("its withdrawal", async || source.batch_execute(&update).await.ok()).await;
+}
+
+/// `EUC_JP` has two codes for `≒`, and a client that speaks UTF-8 can name only the other.
+#[tokio::test]
+async fn a_name_that_comes_back_as_another_sets_its_table_aside() {
+    let postgres = source_with("CREATE DATABASE legacy ENCODING EUC_JP LOCALE 'C' TEMPLATE template0").await;
+    let (source, name) = (log_in(&postgres, "freshet", "legacy").await, r"a\255\360");
+    sql(&source, "CREATE TABLE a≒ (id int PRIMARY KEY); CREATE TABLE shops (id int PRIMARY KEY)").await;
+    let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM shops", "0").await;
+
+    let rename = "ALTER TABLE shops RENAME TO %I; INSERT INTO %I VALUES (1), (2); INSERT INTO a≒ VALUES (7)";
+    sql(&source, &with_name(rename, name)).await;
+    wait_for_answer(&trio.replica, "SELECT sum(id) FROM a≒", "7").await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM freshet_tables WHERE state = 'set aside'", "1").await;
+    wait_for_row(&source, "SELECT FROM pg_publication_rel HAVING count(*) = 1").await;
+
+    let mend = "ALTER TABLE %I RENAME TO shops; CREATE ROLE %I; ALTER TABLE shops OWNER TO %I";
+    sql(&source, &with_name(mend, name)).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM shops", "2").await;
+    assert!(!trio.decoder.log().contains("read with our user's own rights"));
 }
 
 /// The write is in the name's transaction, so it comes before the table can be withdrawn.

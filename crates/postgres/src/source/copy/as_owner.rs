@@ -12,7 +12,6 @@ use tracing::warn;
 
 use crate::Result;
 use crate::source::catalog::sql_name;
-use crate::source::wire::names;
 use crate::source::{Connection, array, event_triggers};
 use crate::translate::pgoutput::Oid;
 use crate::translate::schema::{Obstacle, TableSchema};
@@ -62,9 +61,9 @@ impl Owner {
             escape_literal(BODY),
             sql.ask_names::<String>(CALLERS).await?
         );
-        match event_triggers::attempt(sql, "SET LOCAL check_function_bodies = off", &names::statements(&ddl), "")
-            .await?
-        {
+        let (spelling, before) = (sql.spelling().await?, "SET LOCAL check_function_bodies = off");
+        let refusal = event_triggers::attempt(sql, before, &spelling.statements(&ddl), "").await?;
+        match refusal.map(|refusal| spelling.refusal(&ddl, refusal)) {
             None => Ok(true),
             Some(refusal) if refusal.is_in_function || refusal.code == NOT_ALLOWED => {
                 warn!(

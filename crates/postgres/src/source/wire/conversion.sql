@@ -4,6 +4,9 @@ DO $$ DECLARE hex text; one text; texts text[]; BEGIN
         BEGIN
             one := convert_from(decode(hex, 'hex'), getdatabaseencoding());
             PERFORM convert_to(one, 'UTF8');
+            IF $BOTH_WAYS THEN
+                one := CASE WHEN convert_from(convert_to(one, 'UTF8'), 'UTF8') = one THEN one END;
+            END IF;
         EXCEPTION WHEN data_exception THEN
             one := NULL;
         END;

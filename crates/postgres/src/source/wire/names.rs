@@ -1,15 +1,15 @@
 //! Anybody who may create an object can give it a name that has no equivalent in UTF-8, unless that is the database's encoding.
 //! Asked to convert it, the server fails the whole query. So an answer with such names comes as its bytes, and is converted here.
 //!
-//! Invariant: each byte that is no character becomes its own [mark](crate::translate::schema::is_mark), and nothing else does. So
-//! two names stay two, and each can be spelled to the source again.
+//! Invariant: each byte that is no character becomes its own [mark](crate::translate::schema::is_mark), and so does each of a word that
+//! would come back from UTF-8 as other bytes. So two names stay two, and each can be spelled to the source again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use postgres_protocol::escape::escape_literal;
 use serde::de::DeserializeOwned;
 
-use super::{Connection, ENCODING, array, from_json, in_time};
+use super::{Connection, ENCODING, Refusal, array, from_json, in_time};
 use crate::Result;
 use crate::translate::pgoutput::{Datum, data_row};
 use crate::translate::schema::{MARKS, is_mark};
@@ -25,6 +25,13 @@ pub(super) enum Encoding {
     OneByte(Vec<Option<String>>),
     /// No byte of a longer character is ASCII. Only the server knows what they stand for.
     Euc,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Conversion {
+    OneWay,
+    /// Some encodings have two codes for one character. Only the one that UTF-8 turns back into will do.
+    BothWays,
 }
 
 impl Connection {
@@ -43,6 +50,10 @@ impl Connection {
 
     pub async fn is_in_utf8(&mut self) -> Result<bool> {
         Ok(matches!(self.encoding().await?, Encoding::Utf8))
+    }
+
+    pub async fn spelling(&mut self) -> Result<Spelling> {
+        Ok(Spelling { uses_marks: !self.is_in_utf8().await? })
     }
 
     /// As [`Connection::ask`], for an answer that may have any name. The query must not end a transaction, or roll back.
@@ -74,7 +85,7 @@ impl Connection {
         }
         let wide = BTreeSet::from_iter(put_off.iter().flat_map(|json| runs(json)).filter(|run| !run.is_ascii()));
         let hex = |run: &&[u8]| run.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-        let converted = self.convert(&Vec::from_iter(wide.iter().map(hex))).await?;
+        let converted = self.convert(&Vec::from_iter(wide.iter().map(hex)), Conversion::BothWays).await?;
         let converted: BTreeMap<_, _> = wide.into_iter().zip(converted).collect();
         for json in &put_off {
             let text = |run| match converted.get(run) {
@@ -87,34 +98,53 @@ impl Connection {
     }
 
     /// Each of the texts whose bytes are given in hexadecimal, unless it has no equivalent in UTF-8.
-    pub(crate) async fn convert(&mut self, all: &[String]) -> Result<Vec<Option<String>>> {
+    pub(crate) async fn convert(&mut self, all: &[String], conversion: Conversion) -> Result<Vec<Option<String>>> {
+        let query =
+            include_str!("conversion.sql").replace("$BOTH_WAYS", &(conversion == Conversion::BothWays).to_string());
         let mut converted = Vec::new();
         for some in all.chunks(CONVERTED_AT_ONCE_MAX) {
             let bytes = array(some.iter().map(|hex| format!("\"{hex}\"")));
-            converted.extend(self.ask::<Vec<_>>(&include_str!("conversion.sql").replace("$BYTES", &bytes)).await?);
+            converted.extend(self.ask::<Vec<_>>(&query.replace("$BYTES", &bytes)).await?);
         }
         Ok(converted)
     }
 }
 
-/// An SQL literal for a text that may have marks.
-pub(crate) fn literal(text: &str) -> String {
-    if !text.contains(is_mark) {
-        return escape_literal(text);
-    }
-    let escaped = |character| match character {
-        '\\' | '\'' => format!("{character}{character}"),
-        _ if is_mark(character) => format!("\\{:o}", character as u32 - MARKS),
-        _ => character.into(),
-    };
-    format!("E'{}'", text.chars().map(escaped).collect::<String>())
+/// How to give names back to the source. In UTF-8 there are no marks, and their characters stand for themselves.
+#[derive(Clone, Copy)]
+pub(crate) struct Spelling {
+    uses_marks: bool,
 }
 
-/// Statements that may have marks, as the source can take them. If they do, it runs them within a function.
-pub(crate) fn statements(sql: &str) -> String {
-    match sql.contains(is_mark) {
-        true => format!("DO {}", escape_literal(&format!("BEGIN EXECUTE {}; END", literal(sql)))),
-        false => sql.into(),
+impl Spelling {
+    pub fn has_marks(self, text: &str) -> bool {
+        self.uses_marks && text.contains(is_mark)
+    }
+
+    /// An SQL literal for a text that may have marks.
+    pub fn literal(self, text: &str) -> String {
+        if !self.has_marks(text) {
+            return escape_literal(text);
+        }
+        let escaped = |character| match character {
+            '\\' | '\'' => format!("{character}{character}"),
+            _ if is_mark(character) => format!("\\{:o}", character as u32 - MARKS),
+            _ => character.into(),
+        };
+        format!("E'{}'", text.chars().map(escaped).collect::<String>())
+    }
+
+    /// Statements that may have marks, as the source can take them. If they do, it runs them within a function.
+    pub fn statements(self, sql: &str) -> String {
+        match self.has_marks(sql) {
+            true => format!("DO {}", escape_literal(&format!("BEGIN EXECUTE {}; END", self.literal(sql)))),
+            false => sql.into(),
+        }
+    }
+
+    /// The refusal of such statements, without the blame on a function that may be only our own.
+    pub fn refusal(self, sql: &str, refusal: Refusal) -> Refusal {
+        Refusal { is_in_function: refusal.is_in_function && !self.has_marks(sql), ..refusal }
     }
 }
 
