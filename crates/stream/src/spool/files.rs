@@ -104,8 +104,9 @@ impl Files {
 
     pub fn read(&self, chunk: &Chunk) -> Result<Frame, Fault> {
         let Place { segment, offset, length, .. } = chunk.place;
+        let positions = chunk.start..chunk.progress.through;
         match self.read_stored(segment, offset, length as usize)? {
-            Some((place, frame)) if place == chunk.place => Ok(frame),
+            Some((place, frame)) if place == chunk.place && (frame.start..frame.end) == positions => Ok(frame),
             _ => Err(self.damaged(chunk.place)),
         }
     }

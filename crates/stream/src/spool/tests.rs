@@ -144,6 +144,20 @@ fn a_lost_chunk_or_a_lost_cut_is_noticed() {
 }
 
 #[test]
+fn a_chunk_with_other_positions_than_its_entry_is_damaged() {
+    World::run(1, async |world| {
+        let (spool, mut writer) = (new_spool(&world.machine("decoder")), Writer::new());
+        let frame = writer.write(10);
+        spool.append(frame.clone()).unwrap();
+        let chunk = spool.entry_after(XID.0).unwrap().unwrap().span;
+        for positions in [frame.start..frame.start, frame.start + 1..frame.end] {
+            let place = spool.files.write(0, 0, positions, &frame.payload, &[]).unwrap();
+            assert!(matches!(spool.read(&Chunk { place, ..chunk }), Err(Fault::Damaged { .. })));
+        }
+    });
+}
+
+#[test]
 fn a_power_cut_at_any_write_loses_only_what_was_not_synced() {
     for writes in 1..120 {
         World::run(writes, async |world| {
