@@ -10,6 +10,5 @@
   a collation. The sender's description of such a table is no longer taken for malformed.
 - **Test:** `a_name_that_is_not_utf8_stops_no_other_table`, `a_byte_that_is_no_character_in_any_name_costs_only_its_table` and
   `a_name_with_no_unicode_equivalent_stops_no_other_table` in `crates/freshet/tests/e2e/postgres_source/odd_catalogs.rs`. Without the fix no commit arrives.
-- **Cost:** In an `EUC` database, a reading holds the descriptions that are not ASCII until it has them all, and asks once more. There the sender still converts, so a
-  write to such a table before its withdrawal [costs a copy of all](bug-euc-write-costs-a-copy-of-all.md), as a bad character in a row does. In `SQL_ASCII`, a name with one of the last 128
+- **Cost:** [What was left in `EUC` databases](bug-euc-write-costs-a-copy-of-all.md) has been mended since. In `SQL_ASCII`, a name with one of the last 128
   characters of Unicode, which are for private use, counts as bad.

@@ -4,7 +4,8 @@
 use freshet_postgres::translate::pgoutput::{Message, Parser, data_row};
 use freshet_postgres::translate::schema::{Attribute, TableSchema};
 use freshet_postgres::translate::{
-    Catalog, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Transcoder, Translator, XactStatuses,
+    Catalog, Characters, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Transcoder, Translator,
+    XactStatuses,
 };
 use freshet_types::wire::{Cursor, put_counted};
 use freshet_types::{Lsn, SourcePosition, TableId};
@@ -87,9 +88,9 @@ fn translate(input: &[u8]) {
 
 /// Converting a message's text must leave a message.
 fn transcode(mut input: Cursor) {
-    let latin = (128..=255).map(|byte| (byte >= 160).then(|| char::from(byte).to_string()));
+    let latin = (160..=255_u8).map(|byte| (byte.into(), char::from(byte).to_string()));
     let (mut transcoder, mut before, mut after) =
-        (Transcoder::new(latin.collect()), Parser::default(), Parser::default());
+        (Transcoder::new(Characters::new(latin.collect(), 1).into()), Parser::default(), Parser::default());
     while let Ok(bytes) = input.counted() {
         let Ok(converted) = transcoder.convert(bytes.to_vec().into()) else { return };
         match (before.parse(bytes), after.parse(&converted)) {

@@ -89,12 +89,12 @@ pub(super) async fn schemas_since(
         Selection::Tables(names) => is_among(names),
         Selection::Publication(_) => "ways IS NOT NULL".to_owned(),
     };
-    let is_converted_apart = conversion::is_needed(sql).await?;
+    let euc = sql.euc_characters().await?;
     let (listed_schemas, sendable) = (listed_schemas(sql).await?, sql.sendable_pattern().await?);
     let query = |is_in_part: &str| {
         without_comments(include_str!("schemas.sql"))
             .replace("$IS_IN_PART", is_in_part)
-            .replace("$AS_SENT", if is_converted_apart { conversion::AS_BYTES } else { "value" })
+            .replace("$AS_SENT", if euc.is_some() { conversion::AS_BYTES } else { "value" })
             .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
             .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
             .replace("$DEPENDS_ON_WRITER", &without_comments(include_str!("writers-settings.sql")))
@@ -135,8 +135,8 @@ pub(super) async fn schemas_since(
         }
     }
     schemas.sort_by_key(|schema| schema.oid);
-    if is_converted_apart {
-        conversion::convert(sql, &mut schemas).await?;
+    if let Some(characters) = euc {
+        conversion::convert(&characters, &mut schemas);
     }
     let may_have_marks = !sql.is_in_utf8().await?;
     for schema in &mut schemas {

@@ -158,10 +158,7 @@ impl TableSchema {
         });
         if let Some(name) = [&self.schema, &self.table].into_iter().chain(of_columns).find(|it| it.contains(is_mark)) {
             self.obstacle = Some(Obstacle {
-                reason: format!(
-                    "the name or label {} has a byte that is no character, or the rarer of two codes for one",
-                    name.replace(is_mark, "?")
-                ),
+                reason: format!("the name or label {} has a byte that is no character", name.replace(is_mark, "?")),
                 remedy: "rename that".into(),
             });
         }

@@ -3,34 +3,47 @@
 //! A database that is not in UTF-8 may hold a byte that stands for no character. Asked to convert it, the sender fails,
 //! and fails again at the same place after every reconnect, while the slot holds more and more WAL. So it is asked to
 //! convert nothing. The bad byte then reaches the translator as invalid UTF-8, in a row whose table is known.
-//!
-//! What each byte means is learned from the server, so there is no second opinion. That works for encodings of one
-//! byte to a character. With the EUC family the server converts, and a bad character costs a copy of all tables.
+
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use freshet_types::Malformed;
 use freshet_types::wire::Cursor;
 
+use super::characters::Characters;
+
 /// Never part of valid UTF-8.
 const NO_CHARACTER: &[u8] = &[0xff];
+/// In place of a length.
+const NULL: [u8; 4] = (-1_i32).to_be_bytes();
 
-/// For a source whose characters are single bytes.
 pub struct Transcoder {
-    /// What the bytes from 128 on stand for.
-    upper_half: Vec<Option<String>>,
+    characters: Arc<Characters>,
     is_in_stream: bool,
 }
 
 impl Transcoder {
-    pub fn new(upper_half: Vec<Option<String>>) -> Transcoder {
-        Transcoder { upper_half, is_in_stream: false }
+    pub fn new(characters: Arc<Characters>) -> Transcoder {
+        Transcoder { characters, is_in_stream: false }
+    }
+
+    /// For the body of a DataRow.
+    pub fn convert_row(&self, row: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let mut copy = Copying { from: Cursor(row), to: Vec::new(), characters: &self.characters };
+        for _ in 0..copy.count()? {
+            match copy.from.0.starts_with(&NULL) {
+                true => copy.verbatim(NULL.len()).map(drop)?,
+                false => copy.value()?,
+            }
+        }
+        Ok(copy.to)
     }
 
     /// `message` is the body of a CopyData. Only changes and descriptions of tables have text that is read.
     pub fn convert(&mut self, message: Bytes) -> Result<Bytes, Malformed> {
         const HEADER_BYTES: usize = 25;
         let Some(&kind) = message.get(HEADER_BYTES).filter(|_| message[0] == b'w') else { return Ok(message) };
-        let mut copy = Copying { from: Cursor(&message), to: Vec::new(), upper_half: &self.upper_half };
+        let mut copy = Copying { from: Cursor(&message), to: Vec::new(), characters: &self.characters };
         let through_oid = HEADER_BYTES + 1 + if self.is_in_stream { 8 } else { 4 };
         match kind {
             b'I' | b'U' | b'D' => copy.verbatim(through_oid).map(drop).and_then(|()| copy.tuples())?,
@@ -48,7 +61,7 @@ impl Transcoder {
 struct Copying<'a> {
     from: Cursor<'a>,
     to: Vec<u8>,
-    upper_half: &'a [Option<String>],
+    characters: &'a Characters,
 }
 
 impl<'a> Copying<'a> {
@@ -86,11 +99,10 @@ impl<'a> Copying<'a> {
     }
 
     fn text(&mut self, length: usize) -> Result<(), Malformed> {
-        for &byte in self.take(length)? {
-            match byte.checked_sub(128).map(|index| self.upper_half.get(usize::from(index))) {
-                None => self.to.push(byte),
-                Some(Some(Some(character))) => self.to.extend(character.as_bytes()),
-                Some(_) => self.to.extend(NO_CHARACTER),
+        for character in self.characters.read(self.take(length)?) {
+            match character {
+                Ok(character) => self.to.extend(character.encode_utf8(&mut [0; 4]).as_bytes()),
+                Err(_) => self.to.extend(NO_CHARACTER),
             }
         }
         Ok(())

@@ -4,7 +4,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{Node, sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -183,8 +183,67 @@ async fn a_write_with_such_a_name_or_value_has_no_other_table_copied() {
         wait_for_answer(&trio.replica, COUNT, "1").await;
         let state = "SELECT state FROM freshet_tables WHERE table_name = 'shops'";
         wait_for_answer(&trio.replica, state, "set aside").await;
-        let copies = trio.copies().await;
-        expect_failure("euc-write-costs-a-copy-of-all", Shows::Always, async { assert_eq!(copies, 1) }).await;
+        assert_eq!(trio.copies().await, 1);
+    }
+}
+
+/// The source holds two keys, and would send both as the same.
+#[tokio::test]
+async fn the_rarer_of_two_codes_in_a_value_sets_its_table_aside() {
+    let twins = [
+        ("EUC_JP", r"\242\342", r"\255\360"),
+        ("EUC_TW", r"\304\241", r"\216\241\304\241"),
+        ("EUC_JIS_2004", r"\251\334", r"\253\304"),
+    ];
+    for (encoding, usual, rare) in twins {
+        let create = format!("CREATE DATABASE legacy ENCODING {encoding} LOCALE 'C' TEMPLATE template0");
+        let postgres = source_with(&create).await;
+        let (source, tables) = (log_in(&postgres, "freshet", "legacy").await, ["copied", "streamed", "defaulted"]);
+        for table in tables {
+            sql(
+                &source,
+                &format!("CREATE TABLE {table} (k text PRIMARY KEY); INSERT INTO {table} VALUES (E'{usual}')"),
+            )
+            .await;
+        }
+        sql(&source, &format!("INSERT INTO copied VALUES (E'{rare}')")).await;
+        let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+        wait_for_answer(&trio.replica, "SELECT count(*) FROM streamed, defaulted", "1").await;
+        sql(&source, &format!("INSERT INTO streamed VALUES (E'{rare}')")).await;
+        sql(&source, &format!("ALTER TABLE defaulted ADD v text DEFAULT E'{rare}'")).await;
+        wait_for_answer(&trio.replica, "SELECT count(*) FROM freshet_tables WHERE state = 'set aside'", "3").await;
+
+        sql(&source, &format!("DELETE FROM copied WHERE k = E'{rare}'")).await;
+        wait_for_answer(&trio.replica, "SELECT k FROM copied", &sql(&source, "SELECT k FROM copied").await[0]).await;
+        assert_eq!(trio.copies().await, 1);
+    }
+}
+
+#[tokio::test]
+async fn every_other_character_of_the_euc_family_is_copied_and_streamed() {
+    for encoding in ["EUC_JP", "EUC_TW", "EUC_JIS_2004", "EUC_CN", "EUC_KR"] {
+        let create = format!("CREATE DATABASE legacy ENCODING {encoding} LOCALE 'C' TEMPLATE template0");
+        let postgres = source_with(&create).await;
+        let source = log_in(&postgres, "freshet", "legacy").await;
+        // From the other side than the decoder's list. It leaves out what may end a pair.
+        let fill = r#"
+            CREATE ROLE scribe; CREATE TABLE 文 (文 int PRIMARY KEY, nothing text, word text); ALTER TABLE 文 OWNER TO scribe;
+            DO $$ DECLARE utf8 bytea; BEGIN FOR n IN 160..65535 LOOP
+                CONTINUE WHEN n IN (741, 745, 768, 769);
+                utf8 := decode(to_hex(CASE WHEN n < 2048 THEN x'c080'::int + (n >> 6 << 8)
+                                           ELSE x'e08080'::int + (n >> 12 << 16) + ((n >> 6 & 63) << 8) END + (n & 63)), 'hex');
+                BEGIN
+                    INSERT INTO 文 SELECT n, NULL, word || '"' || word FROM convert_from(utf8, 'UTF8') AS word
+                    WHERE convert_to(word, 'UTF8') = utf8;
+                EXCEPTION WHEN data_exception THEN END;
+            END LOOP; END $$"#;
+        sql(&source, fill).await;
+        let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+        sql(&source, "INSERT INTO 文 SELECT -文, nothing, word FROM 文").await;
+        let (count, all) = ("SELECT count(*) FROM 文", "SELECT * FROM 文 ORDER BY 文");
+        wait_for_answer(&trio.replica, count, &sql(&source, count).await[0]).await;
+        assert_eq!(sql(&trio.replica.connect().await, all).await, sql(&source, all).await);
+        assert!(!trio.decoder.log().contains("has been copied"));
     }
 }
 

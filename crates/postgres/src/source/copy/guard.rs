@@ -18,8 +18,7 @@ pub(super) const NO_VIEWS: &str = "SELECT set_config('restrict_nonsystem_relatio
                                    WHERE current_setting('restrict_nonsystem_relation_kind', true) IS NOT NULL";
 
 /// Those that change how a value is printed.
-const PRINTING: [&str; 8] = [
-    "client_encoding",
+const PRINTING: [&str; 7] = [
     "DateStyle",
     "IntervalStyle",
     "TimeZone",
@@ -30,9 +29,11 @@ const PRINTING: [&str; 8] = [
 ];
 
 /// A condition that always holds. Before the first row, it puts back the settings that [a function](super::as_owner) may have
-/// changed while the query was planned.
-pub(super) fn usual_printing(table: &TableSchema) -> String {
+/// changed while the query was planned. If `is_unconverted`, the rows come in the database's own encoding.
+pub(super) fn usual_printing(table: &TableSchema, is_unconverted: bool) -> String {
+    let encoding = if is_unconverted { "'SQL_ASCII'" } else { "NULL" };
     let resets = PRINTING.map(|name| format!("set_config('{name}', NULL, true)")).join(", ");
+    let resets = format!("set_config('client_encoding', {encoding}, true), {resets}");
     let hold = |locale| format!(", set_config('{}', {}, true)", currency::SETTING, escape_literal(locale));
     format!("(SELECT num_nulls({resets}{}) >= 0)", table.money_locale().map(hold).unwrap_or_default())
 }

@@ -30,7 +30,7 @@ use crate::source::wire::Refusal;
 use crate::source::{Connection, currency};
 use crate::translate::pgoutput::{Datum, Oid, data_row};
 use crate::translate::schema::{Obstacle, TableSchema};
-use crate::translate::{Codec, Layout, RUN_BYTES, Scratch};
+use crate::translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
 use crate::{Interruption, Result};
 
 /// What a query should return. Its number of rows follows from those of the last.
@@ -65,6 +65,8 @@ pub(super) struct Reader<'a> {
     /// The table that was read last, and how many of its rows to ask for.
     limit: (u32, usize),
     scratch: Scratch,
+    /// If rows are converted here, and not by the server.
+    transcoder: Option<Transcoder>,
     /// If the last query met a lock on an index.
     lookout: Option<Lookout>,
     /// For one query that waits for no lock, and until its rows have been taken.
@@ -97,6 +99,7 @@ struct Answer {
 impl<'a> Reader<'a> {
     pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
         let mut sql = Connection::for_sql(&work.source.server).await?;
+        let transcoder = sql.euc_characters().await?.map(Transcoder::new);
         let (process, page_bytes) = begin(&mut sql, work).await?;
         Ok(Reader {
             work,
@@ -107,6 +110,7 @@ impl<'a> Reader<'a> {
             planned_code: None,
             limit: (0, 0),
             scratch: Scratch::default(),
+            transcoder,
             lookout: None,
             wide_turn: None,
         })
@@ -129,7 +133,8 @@ impl<'a> Reader<'a> {
         let columns = target.schema.columns.iter().map(|column| format!(", {}", escape_identifier(&column.name)));
         let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
         let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
-        let rest = format!("ctid < '({},0)' AND {}", pages.end, guard::usual_printing(&target.schema));
+        let printing = guard::usual_printing(&target.schema, self.transcoder.is_some());
+        let rest = format!("ctid < '({},0)' AND {printing}", pages.end);
         let mut last = format!("({},0)", pages.start);
         loop {
             let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
@@ -259,7 +264,12 @@ impl<'a> Reader<'a> {
         let mut answer = Answer::default();
         let (share_bytes, has_turn) = (self.work.share_bytes, self.wide_turn.is_some());
         let wants = |answer: &mut Answer, bytes| answer.wants(bytes, share_bytes, has_turn);
-        let take = |answer: &mut Answer, tag, body: &[u8]| answer.take(target, tag, body, &mut self.scratch);
+        let take = |answer: &mut Answer, tag, body: &[u8]| match &self.transcoder {
+            Some(transcoder) if tag == b'D' => {
+                answer.take(target, tag, &transcoder.convert_row(body)?, &mut self.scratch)
+            }
+            _ => answer.take(target, tag, body, &mut self.scratch),
+        };
         let refusal = self.sql.attempt_choosing(&statements, &mut answer, wants, take).await;
         let refusal = match refusal {
             // The row is too large to be read at all, and so the connection is of no more use.

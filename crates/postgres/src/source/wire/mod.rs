@@ -116,9 +116,9 @@ impl Connection {
     /// For a connection that is about to stream. [`Transcoder`] says why.
     pub(crate) async fn take_over_conversion(&mut self) -> Result<()> {
         match self.encoding().await? {
-            Encoding::Utf8 | Encoding::Euc => return Ok(()),
+            Encoding::Utf8 => return Ok(()),
             Encoding::SqlAscii => {}
-            Encoding::OneByte(upper_half) => self.transcoder = Some(Transcoder::new(upper_half)),
+            Encoding::Other(characters) => self.transcoder = Some(Transcoder::new(characters)),
         }
         self.execute("SET client_encoding = 'SQL_ASCII'").await.map(drop)
     }
@@ -126,12 +126,12 @@ impl Connection {
     /// A regular expression for the texts that the server can send as UTF-8. Any other fails the whole query.
     pub(super) async fn sendable_pattern(&mut self) -> Result<String> {
         Ok(match self.encoding().await? {
-            Encoding::Utf8 | Encoding::Euc => String::new(),
             Encoding::SqlAscii => UTF8_PATTERN.into(),
-            Encoding::OneByte(characters) => {
-                let meant = characters.iter().zip(128..).filter(|(character, _)| character.is_some());
-                format!(r"^[\x01-\x7f{}]*$", meant.map(|(_, byte)| format!(r"\x{byte:x}")).collect::<String>())
+            Encoding::Other(characters) if !characters.is_euc() => {
+                let meant = (128..=255).filter(|&byte| characters.read(&[byte]).all(|character| character.is_ok()));
+                format!(r"^[\x01-\x7f{}]*$", meant.map(|byte| format!(r"\x{byte:x}")).collect::<String>())
             }
+            _ => String::new(),
         })
     }
 

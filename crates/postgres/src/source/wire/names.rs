@@ -1,37 +1,31 @@
 //! Anybody who may create an object can give it a name that has no equivalent in UTF-8, unless that is the database's encoding.
 //! Asked to convert it, the server fails the whole query. So an answer with such names comes as its bytes, and is converted here.
 //!
-//! Invariant: each byte that is no character becomes its own [mark](crate::translate::schema::is_mark), and so does each of a word that
-//! would come back from UTF-8 as other bytes. So two names stay two, and each can be spelled to the source again.
+//! Invariant: each byte that is no character becomes its own [mark](crate::translate::schema::is_mark), and nothing else does. So
+//! two names stay two, and each can be spelled to the source again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use postgres_protocol::escape::escape_literal;
 use serde::de::DeserializeOwned;
 
-use super::{Connection, ENCODING, Refusal, array, from_json, in_time};
+use super::{Connection, ENCODING, Refusal, from_json, in_time};
 use crate::Result;
+use crate::translate::Characters;
 use crate::translate::pgoutput::{Datum, data_row};
 use crate::translate::schema::{MARKS, is_mark};
 
-const CONVERTED_AT_ONCE_MAX: usize = 256;
+/// By the encoding's name. The server takes some tenths of a second to list those of an EUC encoding.
+static LISTED: Mutex<BTreeMap<String, Arc<Characters>>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone)]
 pub(super) enum Encoding {
     Utf8,
     /// Its bytes are whatever clients sent, and are taken for UTF-8.
     SqlAscii,
-    /// What the bytes from 128 on stand for.
-    OneByte(Vec<Option<String>>),
-    /// No byte of a longer character is ASCII. Only the server knows what they stand for.
-    Euc,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Conversion {
-    OneWay,
-    /// Some encodings have two codes for one character. Only the one that UTF-8 turns back into will do.
-    BothWays,
+    Other(Arc<Characters>),
 }
 
 impl Connection {
@@ -39,13 +33,29 @@ impl Connection {
         if let Some(known) = &self.encoding {
             return Ok(known.clone());
         }
-        let found = match self.ask::<(String, u8)>(ENCODING).await? {
+        let found = match self.ask::<(String, usize)>(ENCODING).await? {
             (name, _) if name == "UTF8" => Encoding::Utf8,
             (name, _) if name == "SQL_ASCII" => Encoding::SqlAscii,
-            (_, 2..) => Encoding::Euc,
-            _ => Encoding::OneByte(self.ask(include_str!("upper-half.sql")).await?),
+            (name, code_bytes_max) => Encoding::Other(self.characters(name, code_bytes_max).await?),
         };
         Ok(self.encoding.insert(found).clone())
+    }
+
+    async fn characters(&mut self, encoding: String, code_bytes_max: usize) -> Result<Arc<Characters>> {
+        if let Some(listed) = LISTED.lock().get(&encoding) {
+            return Ok(listed.clone());
+        }
+        let (codes, texts): (Vec<u32>, Vec<String>) = self.ask(include_str!("characters.sql")).await?;
+        let characters = Characters::new(codes.into_iter().zip(texts).collect(), code_bytes_max);
+        Ok(LISTED.lock().entry(encoding).or_insert(characters.into()).clone())
+    }
+
+    /// If the database has such an encoding. The server would give two of its codes as one character.
+    pub async fn euc_characters(&mut self) -> Result<Option<Arc<Characters>>> {
+        Ok(match self.encoding().await? {
+            Encoding::Other(characters) if characters.is_euc() => Some(characters),
+            _ => None,
+        })
     }
 
     pub async fn is_in_utf8(&mut self) -> Result<bool> {
@@ -66,47 +76,22 @@ impl Connection {
         last.map_or_else(|| from_json("null"), Ok)
     }
 
-    /// The same for [`Connection::ask_rows`]. The rows may come in another order.
+    /// The same for [`Connection::ask_rows`].
     pub async fn ask_rows_of_names<T: DeserializeOwned>(&mut self, query: &str, mut take: impl FnMut(T)) -> Result<()> {
         let encoding = self.encoding().await?;
         if let Encoding::Utf8 = encoding {
             return self.ask_rows(query, take).await;
         }
         let query = format!("SET LOCAL client_encoding = 'SQL_ASCII'; {query}\n; SET LOCAL client_encoding = 'UTF8'");
-        let mut put_off = Vec::new();
         in_time(self.send_query(&query)).await?;
         while let Some(row) = in_time(self.next_row()).await? {
             let json = if let [Datum::Text(json)] = data_row(&row)?[..] { json } else { b"null" };
             match &encoding {
-                Encoding::OneByte(upper_half) => take(from_json(&from_one_byte(json, upper_half))?),
-                Encoding::Euc if !json.is_ascii() => put_off.push(json.to_vec()),
+                Encoding::Other(characters) => take(from_json(&from_other(json, characters))?),
                 _ => take(from_json(&from_utf8(json))?),
             }
         }
-        let wide = BTreeSet::from_iter(put_off.iter().flat_map(|json| runs(json)).filter(|run| !run.is_ascii()));
-        let hex = |run: &&[u8]| run.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-        let converted = self.convert(&Vec::from_iter(wide.iter().map(hex)), Conversion::BothWays).await?;
-        let converted: BTreeMap<_, _> = wide.into_iter().zip(converted).collect();
-        for json in &put_off {
-            let text = |run| match converted.get(run) {
-                Some(text) => text.clone().unwrap_or_else(|| marks(run)),
-                None => from_utf8(run),
-            };
-            take(from_json(&runs(json).map(text).collect::<String>())?);
-        }
         Ok(())
-    }
-
-    /// Each of the texts whose bytes are given in hexadecimal, unless it has no equivalent in UTF-8.
-    pub(crate) async fn convert(&mut self, all: &[String], conversion: Conversion) -> Result<Vec<Option<String>>> {
-        let query =
-            include_str!("conversion.sql").replace("$BOTH_WAYS", &(conversion == Conversion::BothWays).to_string());
-        let mut converted = Vec::new();
-        for some in all.chunks(CONVERTED_AT_ONCE_MAX) {
-            let bytes = array(some.iter().map(|hex| format!("\"{hex}\"")));
-            converted.extend(self.ask::<Vec<_>>(&query.replace("$BYTES", &bytes)).await?);
-        }
-        Ok(converted)
     }
 }
 
@@ -148,10 +133,6 @@ impl Spelling {
     }
 }
 
-fn runs(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    bytes.chunk_by(|one, next| one.is_ascii() == next.is_ascii())
-}
-
 fn marks(bytes: &[u8]) -> String {
     bytes.iter().map(|&byte| char::from_u32(MARKS + u32::from(byte)).expect("it is in the last plane")).collect()
 }
@@ -170,13 +151,12 @@ fn from_utf8(bytes: &[u8]) -> String {
     text
 }
 
-fn from_one_byte(bytes: &[u8], upper_half: &[Option<String>]) -> String {
+fn from_other(bytes: &[u8], characters: &Characters) -> String {
     let mut text = String::new();
-    for &byte in bytes {
-        match byte.checked_sub(128).map(|index| upper_half.get(usize::from(index))) {
-            None => text.push(byte.into()),
-            Some(Some(Some(character))) => text += character,
-            Some(_) => text += &marks(&[byte]),
+    for character in characters.read(bytes) {
+        match character {
+            Ok(character) => text.push(character),
+            Err(bytes) => text += &marks(bytes),
         }
     }
     text
