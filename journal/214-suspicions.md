@@ -15,7 +15,7 @@ The search at `f6fbb40` left things that were seen once, or only read in the cod
 | `voters remove` of another name removes nothing | [Fixed](bug-voters-remove-by-another-name.md) |
 | `pg_upgrade` leaves our slot with no cap | [Fixed](bug-upgrade-carries-our-slot-past-the-cap.md) |
 | A paused decoder keeps locks on catalogs, or the slot | Fixed: [the mirror's](bug-paused-decoder-keeps-mirror-locks.md), [a copy's](bug-paused-decoder-locks-catalogs-in-a-copy.md), [the slot](bug-paused-decoder-keeps-the-slot-in-a-copy.md) |
-| A bad byte, or EUC, in the catalog | Fixed for [defaults](bug-bad-byte-in-catalog-stops-every-table.md), [in EUC too](bug-euc-default-stops-every-table.md). So it is [for names](bug-bad-byte-in-a-name-stops-every-table.md). Such a character in a row of EUC [still costs a whole copy](bug-euc-write-costs-a-copy-of-all.md) |
+| A bad byte, or EUC, in the catalog | Fixed for [defaults](bug-bad-byte-in-catalog-stops-every-table.md), [in EUC too](bug-euc-default-stops-every-table.md). So it is [for names](bug-bad-byte-in-a-name-stops-every-table.md). Such a character in a row of EUC [no longer costs a whole copy](bug-euc-write-costs-a-copy-of-all.md) |
 | `53200` from a large `OFFSET`; `XX000` from a large window | [The sort spills](bug-some-sorts-do-not-spill.md). The window, which would take 442 GB, [gets `53200`](bug-one-session-exceeds-memory.md) |
 | Segments pile up until no file can be opened | [Fixed](bug-segments-use-up-open-files.md) |
 | An open spool fills a follower's disk | It can, since a commit needs all of it. [The follower goes on](bug-rolled-back-job-leaves-replica-full-for-good.md) after a rollback, or once it has room |

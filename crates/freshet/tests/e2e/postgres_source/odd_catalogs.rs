@@ -220,6 +220,20 @@ async fn the_rarer_of_two_codes_in_a_value_sets_its_table_aside() {
 }
 
 #[tokio::test]
+async fn a_view_with_the_rarer_code_is_not_read_as_if_it_had_the_other() {
+    let postgres = source_with("CREATE DATABASE legacy ENCODING EUC_JP LOCALE 'C' TEMPLATE template0").await;
+    let schema = r"CREATE TABLE signs (k text PRIMARY KEY); INSERT INTO signs VALUES ('≒');
+                   CREATE VIEW rare AS SELECT * FROM signs WHERE k = E'\255\360';
+                   CREATE VIEW 普通 AS SELECT * FROM signs WHERE k = '≒'";
+    sql(&log_in(&postgres, "freshet", "legacy").await, schema).await;
+    let trio = follow_database(postgres, "legacy", &PGOUTPUT).await;
+    wait_for_answer(&trio.replica, "SELECT k FROM 普通", "≒").await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM pg_class WHERE relname = '普通'", "1").await;
+    let refusal = trio.replica.connect().await.simple_query("SELECT * FROM rare").await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::OBJECT_IN_USE));
+}
+
+#[tokio::test]
 async fn every_other_character_of_the_euc_family_is_copied_and_streamed() {
     for encoding in ["EUC_JP", "EUC_TW", "EUC_JIS_2004", "EUC_CN", "EUC_KR"] {
         let create = format!("CREATE DATABASE legacy ENCODING {encoding} LOCALE 'C' TEMPLATE template0");

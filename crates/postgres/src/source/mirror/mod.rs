@@ -34,8 +34,8 @@ use super::overrides::VIEWS as VIEW_DIGESTS;
 use super::poller::Mailbox;
 use super::wire::Refusal;
 use super::{Connection, array, in_time, wal};
-use crate::translate::Catalog;
 use crate::translate::pgoutput::{Datum, Oid, data_row};
+use crate::translate::{Catalog, Transcoder};
 use crate::{Interruption, Result, Source};
 
 /// A reading is followed by a rest this many times as long, and by the longer one unless replicas are waiting.
@@ -62,6 +62,7 @@ const FETCH_ROWS_MAX: usize = 2000;
 const REGPROC: u32 = 24;
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+const UNTRANSLATABLE_CHARACTER: &str = "22P05";
 const TOO_LARGE: &str = "it has a part that is too large to carry";
 const RELATIONS: &str = include_str!("relations.sql");
 
@@ -121,6 +122,9 @@ impl<'a> MirrorReader<'a> {
     async fn keep_up(&mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
         self.began = Instant::now();
         let sql = &mut Connection::for_sql(&self.source.server).await?;
+        if sql.euc_characters().await?.is_some() {
+            in_time(sql.execute("SET client_encoding = 'SQL_ASCII'")).await?;
+        }
         in_time(sql.execute(HANG_UP_IF_SILENT)).await?;
         loop {
             let after = self.mailbox.readings.lock().latest.number;
@@ -345,19 +349,31 @@ impl Reading<'_> {
     }
 }
 
-/// Returns why, if the source refuses or a row is too large to read, and then leaves the transaction fit for more.
+/// Returns why, if the source refuses or a row cannot be read, and then leaves the transaction fit for more.
 async fn attempt(
     sql: &mut Connection,
     statements: &str,
     mut take: impl FnMut(&[Option<&str>]),
 ) -> Result<Option<Refusal>> {
+    let (transcoder, mut has_bad_bytes) = (sql.euc_characters().await?.map(Transcoder::new), false);
     let refusal = in_time(sql.attempt(statements, |tag, body| {
-        if tag == b'D' {
-            take(&data_row(body)?.into_iter().map(text).collect::<Vec<_>>());
+        if tag != b'D' {
+            return Ok(());
+        }
+        let converted = transcoder.as_ref().map(|transcoder| transcoder.convert_row(body)).transpose()?;
+        let row = data_row(converted.as_deref().unwrap_or(body))?;
+        has_bad_bytes |= converted.is_some()
+            && row.iter().any(|it| matches!(it, Datum::Text(text) if str::from_utf8(text).is_err()));
+        if !has_bad_bytes {
+            take(&row.into_iter().map(text).collect::<Vec<_>>());
         }
         Ok(())
     }));
     let refusal = match refusal.await {
+        Ok(None) if has_bad_bytes => {
+            let message = "it has a byte that is no character".into();
+            Refusal { code: UNTRANSLATABLE_CHARACTER.into(), message, is_in_function: false }
+        }
         Ok(None) => return Ok(None),
         Ok(Some(refusal)) => refusal,
         Err(Interruption::Recopy(why)) => {
