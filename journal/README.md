@@ -206,6 +206,7 @@ The protocol that Raft replaced, whose code is gone:
 - [212](212-promises-checked-again.md) The promises, checked again, with loaders, migrations and switchovers
 - [214](214-suspicions.md) What had only been suspected, and what came of each
 - [213](213-promises-checked-a-third-time.md) The promises, checked with a stricter judge and hungry requests, and the documents held against them
+- [217](217-the-long-runs.md) The long runs at the end, and every fuzz target
 - [218](218-the-promises-at-the-end.md) The promises, checked a last time, and what the earlier checks had left undecided
 - [219](219-the-documents.md) The documents: their commands run as written, and each promise that had become weaker
 - [141](141-an-operator-who-is-not-careful.md) An operator who is not careful, and what the simulator found in Raft

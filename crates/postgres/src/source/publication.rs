@@ -133,7 +133,8 @@ pub(super) async fn has_strays(sql: &mut Connection, source: &Source) -> Result<
 pub(super) async fn empty_strays(source: &Source, wanted: &Notify) -> Infallible {
     let withdraw_all = async || -> Result<bool> {
         let (mut sql, mut is_done) = (Connection::for_sql(&source.server).await?, true);
-        for withdrawal in alterations("", &listed(&mut sql, &is_stray_in_sql(source)).await?, &BTreeMap::new()) {
+        let (listed, spelling) = (listed(&mut sql, &is_stray_in_sql(source)).await?, sql.spelling().await?);
+        for withdrawal in alterations("", &listed, &BTreeMap::new(), spelling) {
             is_done &= alter(&mut sql, &withdrawal).await?.is_none();
         }
         sql.close().await;
