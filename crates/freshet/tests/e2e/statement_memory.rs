@@ -117,6 +117,30 @@ async fn long_values_that_are_computed_within_an_expression_fit() {
 }
 
 #[tokio::test]
+async fn long_rows_that_are_aggregated_after_another_arm_has_given_rows_fit() {
+    let _turn = take_turn().await;
+    // On one processor the rows are read in order.
+    let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;
+    pair.write(
+        "CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t SELECT g, 'y' FROM generate_series(1, 10000) g",
+    )
+    .await;
+    pair.write("INSERT INTO t SELECT g, repeat('x', 100000) FROM generate_series(10001, 11500) g").await;
+    let (watch, client) = (pair.replica.watch_memory().await, pair.replica.connect().await);
+    let longest = "SELECT max(length(s)) AS n FROM t WHERE s <> ''";
+    for query in [
+        format!("SELECT 0 FROM generate_series(1, 5000) UNION ALL {longest}"),
+        format!(
+            "WITH RECURSIVE r (n) AS (SELECT * FROM generate_series(1, 5000)
+            UNION ALL SELECT longest.n FROM r, ({longest}) AS longest WHERE r.n = 1) SELECT * FROM r"
+        ),
+    ] {
+        let rows = watch.during(sql(&client, &query)).await;
+        assert!(rows.len() == 5001 && rows.contains(&"100000".to_owned()));
+    }
+}
+
+#[tokio::test]
 async fn planning_a_long_union_fits() {
     let _turn = take_turn().await;
     let pair = least_replica("CREATE TABLE stock (units int)").await;

@@ -16,8 +16,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::execution_plan::EmissionType;
 use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::union::UnionExec;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -44,11 +46,26 @@ impl MatchedRows {
 struct OuterTask(Arc<TaskContext>);
 
 pub fn gather_by_weight(plan: Plan) -> Result<Plan> {
-    let is_sort_or_aggregate = plan.is::<SortExec>() || plan.is::<AggregateExec>();
-    if is_sort_or_aggregate && plan.properties().emission_type == EmissionType::Final {
+    let everywhere = has_arms(&plan);
+    gather(plan, everywhere)
+}
+
+/// Whether one part of it can give rows before another has read any, even one that reads all its input first.
+fn has_arms(plan: &Plan) -> bool {
+    plan.is::<UnionExec>()
+        || plan.is::<RecursiveQueryExec>()
+        || !reads_all_first(plan) && plan.children().into_iter().any(has_arms)
+}
+
+fn reads_all_first(plan: &Plan) -> bool {
+    (plan.is::<SortExec>() || plan.is::<AggregateExec>()) && plan.properties().emission_type == EmissionType::Final
+}
+
+fn gather(plan: Plan, everywhere: bool) -> Result<Plan> {
+    if !everywhere && reads_all_first(&plan) {
         return Ok(plan);
     }
-    let plan = plan.map_children(|input| gather_by_weight(input).map(Transformed::yes))?.data;
+    let plan = plan.map_children(|input| gather(input, everywhere).map(Transformed::yes))?.data;
     let may_be_wide = plan.schema().fields().iter().any(|field| !field.data_type().is_primitive());
     match plan.downcast_ref::<FilterExec>().filter(|_| may_be_wide) {
         Some(filter) => Ok(Tap::on(Arc::new(filter.with_batch_size(1)?), "Gather", gathered)),
