@@ -30,6 +30,13 @@ const KEY: &str = "outer value";
 /// Outer rows from so many tables are copied whole, since their joins may leave few.
 const WHOLE_TABLES_MAX: usize = 16;
 
+/// Which of the outer rows' tables the domain is drawn from.
+pub enum Source {
+    /// All, so that a WHERE clause can [find them again](super::lateral_guards).
+    Whole,
+    Least,
+}
+
 struct Domain {
     /// The outer columns.
     ids: Vec<Column>,
@@ -80,6 +87,7 @@ impl Binder<'_> {
         outer: &LogicalPlan,
         inner: LogicalPlan,
         guards: &Guards,
+        source: Source,
     ) -> SqlResult<(LogicalPlan, Vec<Expr>)> {
         // Under guards, the columns of queries further out come through this domain too.
         let value_of = |used: Expr| match &used {
@@ -101,7 +109,10 @@ impl Binder<'_> {
         }
         refuse(is_volatile(&inner), "random() in a correlated subquery")?;
         let read = held.iter().chain(guards.exprs()).flat_map(Expr::column_refs).cloned().collect();
-        let outer = source_of(read, outer, guards.is_empty() && !rows_can_fail(&inner))?;
+        let outer = match source {
+            Source::Whole => outer.clone(),
+            Source::Least => source_of(read, outer, guards.is_empty() && !rows_can_fail(&inner))?,
+        };
         let asking = filtered(outer, Vec::from_iter((!guards.is_empty()).then(|| guards.around(lit(true)))))?;
         let values = held.iter().zip(&ids).map(|(value, id)| value.clone().alias(&id.name));
         let mut values = build(asking, |plan| plan.project(values)?.aggregate(exprs(&ids), Vec::<Expr>::new()))?;
@@ -199,7 +210,7 @@ impl Binder<'_> {
                 return project(domain, self.push_limit(domain, limit, &projection.input)?, &projection.expr);
             }
             LogicalPlan::Sort(sort) => (input.clone(), sort.expr.clone()),
-            _ => self.with_places(input.clone())?,
+            _ => (input.clone(), Vec::new()),
         };
         let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
             (limit.get_skip_type().explained()?, limit.get_fetch_type().explained()?)
@@ -263,7 +274,7 @@ fn source_of(mut ids: BTreeSet<Column>, rows: &LogicalPlan, may_widen: bool) -> 
     }
     match rows {
         LogicalPlan::Join(Join { left, join_type, .. })
-            if (*join_type == JoinType::Left || may_widen && *join_type == JoinType::Inner)
+            if (*join_type == JoinType::Left || may_widen && *join_type == JoinType::Inner && !rows_can_fail(left))
                 && ids.iter().all(|id| left.schema().has_column(id)) =>
         {
             source_of(ids, left, may_widen)

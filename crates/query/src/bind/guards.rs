@@ -9,7 +9,7 @@ use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
-use super::shared::count_nodes;
+use super::shared::{count_nodes, kept_scan};
 use crate::functions::deferred::is_deferred;
 use crate::functions::operation::Operation;
 
@@ -93,7 +93,7 @@ pub fn value_can_fail(subquery: &LogicalPlan) -> bool {
 }
 
 pub fn rows_can_fail(plan: &LogicalPlan) -> bool {
-    matches!(plan.exists(|node| Ok(node.expressions().iter().any(can_fail))), Ok(true))
+    matches!(plan.exists(|node| Ok(kept_scan(node).is_some() || node.expressions().iter().any(can_fail))), Ok(true))
 }
 
 /// Whether it can fail for one outer row, and not for another.

@@ -9,14 +9,13 @@ use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::typing::{common_type, element_type};
 use sqlparser::ast::{self, JoinConstraint, TableFactor};
 
-use super::domain::is_correlated;
+use super::domain::{Source, is_correlated};
 use super::guards::{can_fail, rows_can_fail};
 use super::lateral_guards::guards_of_side;
 use super::relation::{Attribute, Relation, both, build, extend};
-use super::scope::{Clause, columns_used, visible};
+use super::scope::{Clause, columns_used, outer_columns_within, visible};
 use super::set::common_collation;
 use super::set_functions::TableCall;
-use super::shared::share;
 use super::unnest::{has_subquery, is_guarding_coalesce};
 use super::{Binder, refuse};
 use crate::error::Explained;
@@ -81,12 +80,13 @@ impl Binder<'_> {
         right: impl FnOnce(&mut Self) -> SqlResult<Relation>,
     ) -> SqlResult<Relation> {
         let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), right)?;
-        if !is_correlated(&right.plan) {
+        let uses_left = outer_columns_within(&right.plan).iter().any(|id| left.plan.schema().has_column(id));
+        if !uses_left && !is_correlated(&right.plan) {
             return self.join(left, right, kind, constraint);
         }
         refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
         let inner = self.unnest(right.plan)?;
-        let outer = share(self.unnest(left.plan)?)?;
+        let outer = self.unnest(left.plan).and_then(|rows| self.share_outer(rows))?;
         let attributes = both(&left.attributes, &right.attributes)?;
         let on = match constraint {
             None => None,
@@ -94,7 +94,9 @@ impl Binder<'_> {
             Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
         };
         let guards = on.as_ref().filter(|_| rows_can_fail(&inner)).map(|on| guards_of_side(on, &outer));
-        let (inner, mut conditions) = self.for_each_row(&outer, inner, &guards.unwrap_or_default())?;
+        let needs_where = !self.keeps_rows && (rows_can_fail(&inner) || rows_can_fail(&outer));
+        let source = if needs_where { Source::Whole } else { Source::Least };
+        let (inner, mut conditions) = self.for_each_row(&outer, inner, &guards.unwrap_or_default(), source)?;
         conditions.extend(on);
         Ok(Relation { plan: build(outer, |plan| plan.join_on(inner, kind, conditions))?, attributes })
     }

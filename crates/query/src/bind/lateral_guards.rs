@@ -1,7 +1,7 @@
 //! A WHERE clause [guards](super::guards) the LATERAL subqueries in FROM, by its conditions on the tables before them. So does an ON.
 //!
 //! Such a subquery has been joined to a [copy](super::domain) of those tables by the time that WHERE is bound. DataFusion moves
-//! a condition down only to the original, so here it is put on both.
+//! a condition down only to the original, so here it is put on both. It is put on the tables that have been [kept](super::kept), too.
 
 use datafusion::common::JoinType::{Inner, Left, Right};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -10,11 +10,21 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use freshet_types::SqlResult;
 
 use super::guards::{Guards, rows_can_fail};
+use super::kept::Kept;
 use super::lower::is_repeatable;
 use super::relation::filtered;
+use super::shared::kept_scan;
 use crate::error::Explained;
 
-pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr) -> SqlResult<LogicalPlan> {
+pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> SqlResult<LogicalPlan> {
+    // Rows that a subquery or a WITH query has kept have other ids than its columns, so only this FROM's own gain a condition.
+    for scan in unfilled(&from).into_iter().filter_map(kept_scan) {
+        let index = kept.iter().position(|(id, _)| *id == scan.id).expect("rows are kept before they are scanned");
+        let guards = guards_of_side(filter, &kept[index].1).exprs().to_vec();
+        if !guards.is_empty() {
+            kept[index].1 = filtered(guard_laterals(kept[index].1.clone(), filter, kept)?, guards)?;
+        }
+    }
     for tables in copied_tables(&from) {
         let guarded = filtered(tables.clone(), guards_of_side(filter, &tables).exprs().to_vec())?;
         let replaced = from.transform_down(|node| {
@@ -38,22 +48,26 @@ pub fn guards_of_side(condition: &Expr, tables: &LogicalPlan) -> Guards {
     split_conjunction(condition).into_iter().filter(is_theirs).cloned().fold(Guards::default(), Guards::and)
 }
 
-/// What lies before each LATERAL subquery that can fail, largest first, unless an outer join may fill it with NULLs.
+/// What lies before each LATERAL subquery that can fail, largest first.
 fn copied_tables(plan: &LogicalPlan) -> Vec<LogicalPlan> {
-    match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::Unnest(_) => copied_tables(plan.inputs()[0]),
-        LogicalPlan::Join(join) => {
-            let mut all = Vec::new();
-            if matches!(join.join_type, Inner | Left) {
-                let is_copied = matches!(join.right.exists(|node| Ok(*node == *join.left)), Ok(true));
-                all.extend((is_copied && rows_can_fail(&join.right)).then(|| LogicalPlan::clone(&join.left)));
-                all.extend(copied_tables(&join.left));
-            }
-            if matches!(join.join_type, Inner | Right) {
-                all.extend(copied_tables(&join.right));
-            }
-            all
+    let copied = |node: &LogicalPlan| match node {
+        LogicalPlan::Join(join) if matches!(join.join_type, Inner | Left) => {
+            let is_copied = matches!(join.right.exists(|node| Ok(*node == *join.left)), Ok(true));
+            (is_copied && rows_can_fail(&join.right)).then(|| LogicalPlan::clone(&join.left))
         }
+        _ => None,
+    };
+    unfilled(plan).into_iter().filter_map(copied).collect()
+}
+
+/// It and its parts, largest first, but for those that an outer join may fill with NULLs.
+fn unfilled(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+    let parts = match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Unnest(_) => plan.inputs(),
+        LogicalPlan::Join(join) if join.join_type == Inner => plan.inputs(),
+        LogicalPlan::Join(join) if join.join_type == Left => vec![&*join.left],
+        LogicalPlan::Join(join) if join.join_type == Right => vec![&*join.right],
         _ => Vec::new(),
-    }
+    };
+    [plan].into_iter().chain(parts.into_iter().flat_map(unfilled)).collect()
 }

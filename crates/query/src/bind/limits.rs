@@ -9,7 +9,7 @@ use datafusion::logical_expr::LogicalPlan;
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
-use super::shared::count_nodes;
+use super::shared::{count_nodes, kept_scan};
 use crate::error::Explained;
 
 /// Tables, subqueries and windows. WITH queries that use each other twice double a plan at each step.
@@ -33,7 +33,7 @@ impl Binder<'_> {
     pub fn count_copy(&mut self, plan: &LogicalPlan) -> SqlResult<()> {
         let is_relation =
             |node: &LogicalPlan| node.inputs().is_empty() && !matches!(node, LogicalPlan::MaterializedCte(_));
-        self.count_relations(count_nodes(plan, is_relation))
+        self.count_relations(count_nodes(plan, |node| is_relation(node) || kept_scan(node).is_some()))
     }
 
     pub fn deeper<T>(&mut self, levels: usize, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
@@ -43,6 +43,10 @@ impl Binder<'_> {
         let bound = bind(self);
         self.depth -= levels;
         bound
+    }
+
+    pub fn has_too_many_relations(&self) -> bool {
+        self.relations > RELATIONS_MAX
     }
 
     pub fn count_relations(&mut self, more: usize) -> SqlResult<()> {

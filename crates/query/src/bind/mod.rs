@@ -17,6 +17,7 @@ mod group;
 mod growth;
 mod guards;
 mod join;
+mod kept;
 mod keys;
 mod lateral_guards;
 mod limits;
@@ -54,6 +55,7 @@ use sqlparser::ast;
 
 pub use self::failures::{carry_failures, may_fail_late};
 use self::guards::Copying;
+use self::kept::Kept;
 use self::limits::Conditions;
 use self::query::CommonTable;
 use self::relation::build;
@@ -89,6 +91,9 @@ struct Binder<'a> {
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
     copying: Copying,
+    /// Whether the query has been found too large without that.
+    keeps_rows: bool,
+    kept: Kept,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -142,6 +147,8 @@ impl<'a> Binder<'a> {
             unlisted_tables: 0,
             has_outer_join,
             copying: Copying::Allowed,
+            keeps_rows: false,
+            kept: Kept::new(),
         }
     }
 
@@ -151,13 +158,17 @@ impl<'a> Binder<'a> {
         let is_refusal = |state| [SqlState::STATEMENT_TOO_COMPLEX, SqlState::FEATURE_NOT_SUPPORTED].contains(&state);
         crate::patience::while_wanted(
             move || interrupt.check(),
-            || match self.report(statement) {
-                Err(error) if self.copying == Copying::Done && is_refusal(error.state) => {
-                    *self = Binder::new(self.view.clone(), self.context, self.parameters, declared);
-                    self.copying = Copying::Forbidden;
-                    self.report(statement)
-                }
-                report => report,
+            || loop {
+                let report = self.report(statement);
+                let (copying, keeps_rows) = match &report {
+                    Err(error) if self.copying == Copying::Done && is_refusal(error.state) => {
+                        (Copying::Forbidden, self.keeps_rows)
+                    }
+                    Err(_) if self.has_too_many_relations() && !self.keeps_rows => (Copying::Allowed, true),
+                    _ => return report,
+                };
+                let fresh = Binder::new(self.view.clone(), self.context, self.parameters, declared.clone());
+                *self = Binder { copying, keeps_rows, ..fresh };
             },
         )
     }
@@ -187,7 +198,9 @@ impl<'a> Binder<'a> {
     /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a
     /// row out of nothing. It moves none past a limit.
     fn finish(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-        let plan = shared::compute_once(self.unnest(plan)?).and_then(growth::bound_growth).explained()?;
+        let plan = self.unnest(plan)?;
+        let kept = self.take_kept(&plan);
+        let plan = shared::compute_once(plan, kept).and_then(growth::bound_growth).explained()?;
         limits::check_nesting(&plan)?;
         let fenced = self.hold_volatile_conditions(plan)?.transform_up_with_subqueries(|node| match &node {
             LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => {

@@ -1,14 +1,14 @@
 //! `VALUES`, a series and a recursive query give their rows in an order of their own, which PostgreSQL keeps under every plan.
 //!
-//! So do we, unless something shuffles them. Wherever that would show, under a correlated `LIMIT` and in an aggregate that lists
-//! its values, the rows are numbered as they come. Nothing else pays for that, since such rows may have no end.
+//! So do we, unless something shuffles them, as the join to a [domain](super::domain) does. Wherever that would show, under a `LIMIT`
+//! and in an aggregate that lists its values, the rows are numbered as they come. Nothing else pays for that, since such rows may have no end.
 
 use std::ops::ControlFlow;
 
 use datafusion::common::JoinType::{Left, LeftAnti, LeftSemi};
 use datafusion::datasource::source_as_provider;
 use datafusion::functions_table::generate_series::GenerateSeriesTable;
-use datafusion::logical_expr::{LogicalPlan, SortExpr};
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use freshet_sql::scalar::name_in_schema;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlResult, Type};
@@ -16,11 +16,13 @@ use sqlparser::ast::{self, Visit, Visitor};
 
 use super::Binder;
 use super::aggregate::COLLECTING;
-use super::domain::is_correlated;
-use super::relation::{Attribute, build};
-use super::shared::as_mark;
+use super::domain::{is_correlated, is_key};
+use super::relation::{Attribute, build, extend};
+use super::shared::{NUMBERED, as_mark, kept_scan};
 use super::window::row_number;
 use crate::error::Explained;
+
+const PLACE: &str = "place";
 
 impl Binder<'_> {
     /// If the rows have an order of their own, adds their places to their columns, and says how to sort by those.
@@ -28,9 +30,23 @@ impl Binder<'_> {
         if !has_own_order(&plan) {
             return Ok((plan, Vec::new()));
         }
-        let place = self.attribute("place", Type::Int8);
+        let place = self.attribute(PLACE, Type::Int8);
         Ok((numbered(&plan, &place)?, vec![place.expr().sort(true, false)]))
     }
+
+    /// Sorts the rows by their places, if they have an order of their own.
+    pub fn in_own_order(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+        let columns = plan.schema().columns().into_iter().map(Expr::Column);
+        let (plan, order) = self.with_places(plan)?;
+        if order.is_empty() { Ok(plan) } else { build(plan, |plan| plan.sort(order)?.project(columns)) }
+    }
+}
+
+/// Whether its leading rows have been joined to a domain, for which they are read to the end.
+pub fn is_shuffled(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Join(join) if join.right.schema().columns().iter().any(is_key))
+        || kept_scan(plan).is_some()
+        || leading_input(plan).is_some_and(is_shuffled)
 }
 
 /// Whether it calls an aggregate that lists its values. Those of its subqueries do not count.
@@ -73,8 +89,7 @@ impl Visitor for FindCollecting {
 /// The input whose order it keeps.
 fn leading_input(plan: &LogicalPlan) -> Option<&LogicalPlan> {
     match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => Some(plan.inputs()[0]),
-        LogicalPlan::Limit(limit) if !is_correlated(plan) => Some(&limit.input),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Limit(_) => Some(plan.inputs()[0]),
         LogicalPlan::Join(join) if matches!(join.join_type, Left | LeftSemi | LeftAnti) => Some(&join.left),
         _ => None,
     }
@@ -86,12 +101,24 @@ fn has_own_order(plan: &LogicalPlan) -> bool {
         LogicalPlan::TableScan(scan) => {
             source_as_provider(&scan.source).is_ok_and(|table| table.downcast_ref::<GenerateSeriesTable>().is_some())
         }
+        LogicalPlan::Sort(sort) => {
+            matches!(&sort.expr[..], [by] if by.expr.try_as_col().is_some_and(|id| id.name.starts_with(PLACE)))
+                && has_own_order(&sort.input)
+        }
+        // What an aggregate has had numbered, a limit beneath it may need numbered too.
+        LogicalPlan::Window(window) if let [Expr::Alias(call)] = &window.window_expr[..] => {
+            call.name.starts_with(PLACE) && has_own_order(&window.input)
+        }
         _ if let Some(mark) = as_mark(plan) => !is_correlated(plan) && has_own_order(&mark.cte),
+        _ if let Some(scan) = kept_scan(plan) => scan.name == NUMBERED,
         _ => leading_input(plan).is_some_and(has_own_order),
     }
 }
 
 fn numbered(plan: &LogicalPlan, place: &Attribute) -> SqlResult<LogicalPlan> {
+    if let Some(last) = kept_scan(plan).and_then(|scan| scan.schema.columns().pop()) {
+        return extend(plan.clone(), vec![place.defined_as(last.into())]);
+    }
     let Some(input) = leading_input(plan) else {
         return build(plan.clone(), |plan| plan.window([place.defined_as(row_number(Vec::new(), Vec::new()))]));
     };

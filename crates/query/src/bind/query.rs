@@ -13,10 +13,11 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
+use super::domain::is_correlated;
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
-use super::scope::Clause;
+use super::scope::{Clause, outer_columns_within};
 use super::set::{common_collation, keeps_columns};
 use super::shared::{ROWS_MAX, share};
 use super::{Binder, identifier, refuse, window};
@@ -252,7 +253,10 @@ impl Binder<'_> {
         if skip.is_none() && take.is_none() {
             return Ok(relation);
         }
-        Ok(Relation { plan: build(relation.plan, |plan| plan.limit(skip.unwrap_or(0), take))?, ..relation })
+        // Once its own subqueries are joins, a correlated query may be shared, and can then gain no column.
+        let uses_outer_rows = is_correlated(&relation.plan) || !outer_columns_within(&relation.plan).is_empty();
+        let rows = if uses_outer_rows { self.in_own_order(relation.plan)? } else { relation.plan };
+        Ok(Relation { plan: build(rows, |plan| plan.limit(skip.unwrap_or(0), take))?, ..relation })
     }
 
     /// The first rows, and those that its ORDER BY cannot tell from the last of them.

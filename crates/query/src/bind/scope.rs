@@ -141,7 +141,7 @@ pub fn columns_used(node: &Expr) -> Vec<Column> {
 }
 
 /// DataFusion's own list leaves out what only a subquery of the subquery uses.
-fn outer_columns_within(plan: &LogicalPlan) -> Vec<Column> {
+pub fn outer_columns_within(plan: &LogicalPlan) -> Vec<Column> {
     let (mut used, mut own) = (Vec::new(), HashSet::new());
     let visited = plan.apply_with_subqueries(|node| {
         own.extend(node.schema().columns());

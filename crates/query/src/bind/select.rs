@@ -57,7 +57,7 @@ impl Binder<'_> {
             let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
                 let filter = binder.in_clause(Clause::Rows("WHERE"), |binder| binder.condition(filter, "WHERE"))?;
-                plan = build(guard_laterals(plan, &filter)?, |plan| plan.filter(filter))?;
+                plan = build(guard_laterals(plan, &filter, &mut binder.kept)?, |plan| plan.filter(filter))?;
             }
             let having =
                 |binder: &mut Self| select.having.as_ref().map(|it| binder.condition(it, "HAVING")).transpose();

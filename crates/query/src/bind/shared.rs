@@ -24,6 +24,9 @@ use super::relation::build;
 use crate::error::{Explained, external};
 
 const NAME: &str = "shared";
+/// The names of [kept](super::kept) rows. The last column of those that are numbered has their places.
+pub const KEPT: &str = "kept";
+pub const NUMBERED: &str = "numbered";
 
 /// As good as no limit, with room left for adding an offset.
 pub const ROWS_MAX: usize = 1 << 48;
@@ -60,8 +63,19 @@ pub fn mark(plan: LogicalPlan) -> LogicalPlan {
         return plan;
     }
     let id = MaterializedCteId::next();
-    let scan = MaterializedCtePlan::Scan(MaterializedCteScan::new(id, NAME, plan.schema().clone()));
-    materialized(id, Arc::new(plan), LogicalPlan::MaterializedCte(scan))
+    let scan = scan(id, NAME, &plan);
+    materialized(id, Arc::new(plan), scan)
+}
+
+pub fn scan(id: MaterializedCteId, name: &str, rows: &LogicalPlan) -> LogicalPlan {
+    LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(MaterializedCteScan::new(id, name, rows.schema().clone())))
+}
+
+pub fn kept_scan(plan: &LogicalPlan) -> Option<&MaterializedCteScan> {
+    match plan {
+        LogicalPlan::MaterializedCte(MaterializedCtePlan::Scan(scan)) if scan.name != NAME => Some(scan),
+        _ => None,
+    }
 }
 
 pub fn as_mark(plan: &LogicalPlan) -> Option<&MaterializedCte> {
@@ -71,22 +85,36 @@ pub fn as_mark(plan: &LogicalPlan) -> Option<&MaterializedCte> {
     }
 }
 
-/// Moves what is marked and repeated to the top of a whole query, and leaves scans of it behind.
-pub fn compute_once(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let (mut repeated, mut bodies) = (repeated_marks(&plan)?, Vec::new());
-    let kept = repeated.clone();
-    let rest = plan.transform_up_with_subqueries(|node| {
-        let Some(mark) = as_mark(&node) else { return Ok(Transformed::no(node)) };
-        if repeated.remove(&mark.id) {
-            bodies.push((mark.id, mark.cte.clone()));
-        }
-        Ok(Transformed::yes(LogicalPlan::clone(if kept.contains(&mark.id) { &mark.continuation } else { &mark.cte })))
-    });
-    Ok(bodies.into_iter().rfold(rest?.data, |rest, (id, body)| materialized(id, body, rest)))
+/// Moves what is marked and repeated to the top of a whole query, and leaves scans of it behind. The rows that are `kept` go there too.
+pub fn compute_once(plan: LogicalPlan, kept: Vec<(MaterializedCteId, LogicalPlan)>) -> Result<LogicalPlan> {
+    let (mut seen, mut repeated) = (BTreeSet::new(), BTreeSet::new());
+    for part in kept.iter().map(|(_, rows)| rows).chain([&plan]) {
+        find_repeated_marks(part, &mut seen, &mut repeated)?;
+    }
+    let (mut unmoved, mut bodies) = (repeated.clone(), Vec::new());
+    let mut without_marks = |part: LogicalPlan, bodies: &mut Vec<_>| {
+        part.transform_up_with_subqueries(|node| {
+            let Some(mark) = as_mark(&node) else { return Ok(Transformed::no(node)) };
+            if unmoved.remove(&mark.id) {
+                bodies.push((mark.id, mark.cte.clone()));
+            }
+            let left = if repeated.contains(&mark.id) { &mark.continuation } else { &mark.cte };
+            Ok(Transformed::yes(LogicalPlan::clone(left)))
+        })
+    };
+    for (id, rows) in kept {
+        let rows = without_marks(rows, &mut bodies)?.data;
+        bodies.push((id, Arc::new(rows)));
+    }
+    let rest = without_marks(plan, &mut bodies)?.data;
+    Ok(bodies.into_iter().rfold(rest, |rest, (id, body)| materialized(id, body, rest)))
 }
 
-fn repeated_marks(plan: &LogicalPlan) -> Result<BTreeSet<MaterializedCteId>> {
-    let (mut seen, mut repeated) = (BTreeSet::new(), BTreeSet::new());
+fn find_repeated_marks(
+    plan: &LogicalPlan,
+    seen: &mut BTreeSet<MaterializedCteId>,
+    repeated: &mut BTreeSet<MaterializedCteId>,
+) -> Result<TreeNodeRecursion> {
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::RecursiveQuery(query) = node {
             query.recursive_term.apply_with_subqueries(|node| {
@@ -101,8 +129,7 @@ fn repeated_marks(plan: &LogicalPlan) -> Result<BTreeSet<MaterializedCteId>> {
             }
             _ => Ok(TreeNodeRecursion::Continue),
         }
-    })?;
-    Ok(repeated)
+    })
 }
 
 fn materialized(id: MaterializedCteId, cte: Arc<LogicalPlan>, rest: LogicalPlan) -> LogicalPlan {

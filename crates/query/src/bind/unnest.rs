@@ -22,9 +22,10 @@ use datafusion::logical_expr::{
 };
 use freshet_types::{SqlError, SqlResult, Type};
 
-use super::domain::{is_correlated, localize};
+use super::domain::{Source, is_correlated, localize};
 use super::guards::{Copying, Guards, can_fail, first_known, rows_can_fail, value_can_fail};
 use super::lower::{is_repeatable, is_small};
+use super::places::is_shuffled;
 use super::relation::{build, extend, filtered};
 use super::shared::{count_nodes, is_volatile, share, varies_anywhere};
 use super::{Binder, refuse};
@@ -48,9 +49,9 @@ struct Outer {
 }
 
 impl Outer {
-    fn new(rows: LogicalPlan) -> SqlResult<Outer> {
-        let rows = share(rows)?;
-        Ok(Outer { joined: rows.clone(), rows, may_not_ask: false })
+    /// They must be safe to copy.
+    fn new(rows: LogicalPlan) -> Outer {
+        Outer { joined: rows.clone(), rows, may_not_ask: false }
     }
 
     /// Those of the guards that can be asked of `rows`, which are first given the columns of earlier subqueries if need be.
@@ -59,7 +60,7 @@ impl Outer {
         let is_small = || count_nodes(&self.joined, |node| node.inputs().is_empty()) <= COPIED_TABLES_MAX;
         if !guards.exprs().iter().all(|it| is_at_hand(&self.rows, it)) && *copying != Copying::Forbidden && is_small() {
             *copying = Copying::Done;
-            *self = Outer { may_not_ask: self.may_not_ask, ..Outer::new(self.joined.clone())? };
+            *self = Outer { may_not_ask: self.may_not_ask, ..Outer::new(share(self.joined.clone())?) };
         }
         Ok(guards.repeatable(|it| is_at_hand(&self.rows, it)))
     }
@@ -96,6 +97,9 @@ impl Binder<'_> {
     fn unnest_node(&mut self, node: LogicalPlan) -> SqlResult<LogicalPlan> {
         let exprs = node.expressions();
         match (&node, &node.inputs()[..]) {
+            (LogicalPlan::Limit(_), [rows]) if is_shuffled(rows) => {
+                node.with_new_exprs(exprs, vec![self.in_own_order((*rows).clone())?]).explained()
+            }
             _ if !exprs.iter().any(has_subquery) => node.recompute_schema().explained(),
             (LogicalPlan::Filter(filter), [rows]) => self.filter((*rows).clone(), filter.predicate.clone()),
             (LogicalPlan::Join(join), [left, right]) if join.join_type == JoinType::Inner => {
@@ -104,7 +108,7 @@ impl Binder<'_> {
             }
             (_, [rows]) => {
                 let may_not_ask = !matches!(rows, LogicalPlan::EmptyRelation(_));
-                let mut outer = Outer { may_not_ask, ..Outer::new((*rows).clone())? };
+                let mut outer = Outer { may_not_ask, ..Outer::new(self.share_outer((*rows).clone())?) };
                 let exprs = exprs
                     .into_iter()
                     .map(|expr| self.replace(expr, Some(&mut outer), &Guards::default()))
@@ -122,7 +126,7 @@ impl Binder<'_> {
     fn filter(&mut self, rows: LogicalPlan, predicate: Expr) -> SqlResult<LogicalPlan> {
         let columns = rows.schema().columns().into_iter().map(Expr::Column);
         let (nested, plain): (Vec<_>, _) = split_conjunction_owned(predicate).into_iter().partition(has_subquery);
-        let (mut outer, mut rest) = (Outer::new(filtered(rows, plain)?)?, Vec::new());
+        let (mut outer, mut rest) = (Outer::new(self.share_outer(filtered(rows, plain)?)?), Vec::new());
         for condition in nested.into_iter().map(without_unknown) {
             let (test, wanted) = match &condition {
                 Expr::Not(test) => (&**test, false),
@@ -165,7 +169,7 @@ impl Binder<'_> {
                 outer.narrow(&inner, kind, &on)?;
                 (inner, vec![on])
             }
-            _ => self.for_each_row(&outer.rows, inner, &Guards::default())?,
+            _ => self.for_each_row(&outer.rows, inner, &Guards::default(), Source::Least)?,
         };
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, kind, on))?;
         Ok(())
@@ -360,7 +364,7 @@ impl Binder<'_> {
     fn left_join(&mut self, outer: Option<&mut Outer>, inner: LogicalPlan, guards: &Guards) -> SqlResult<()> {
         let outer = outer.ok_or_else(misplaced)?;
         let guards = if rows_can_fail(&inner) { outer.at_hand(guards, &mut self.copying)? } else { Guards::default() };
-        let (inner, on) = self.for_each_row(&outer.rows, inner, &guards)?;
+        let (inner, on) = self.for_each_row(&outer.rows, inner, &guards, Source::Least)?;
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, JoinType::Left, on))?;
         Ok(())
     }

@@ -34,6 +34,39 @@ async fn values_series_and_recursions_keep_their_order_under_a_correlated_limit(
 }
 
 #[tokio::test]
+async fn a_series_keeps_its_order_under_a_limit_beside_correlated_subqueries() {
+    let (series, is_free) =
+        ("generate_series(90, 1, -1) g", "(SELECT count(*) FROM shares WHERE id = g AND units = 0) = 0");
+    let is_below = "g <= (SELECT max(id) FROM shares WHERE id <= a.id)";
+    let for_each = |subquery: &str| format!("SELECT {subquery} FROM shares a ORDER BY id");
+    let queries = [
+        format!("SELECT g FROM {series} WHERE {is_free} LIMIT 3"),
+        format!("SELECT g FROM (SELECT g FROM {series} WHERE {is_free} LIMIT 9) AS few WHERE {is_free} OFFSET 1 LIMIT 3"),
+        format!("SELECT array_agg(g) FROM (SELECT g FROM {series} WHERE {is_free} LIMIT 3) AS few"),
+        format!("SELECT g, (SELECT max(units) FROM shares WHERE id = g) FROM {series} OFFSET 2 LIMIT 3"),
+        "SELECT g FROM (VALUES (5), (1), (9), (2)) AS v (g) WHERE g = 0 OR EXISTS (SELECT FROM shares WHERE id = g) LIMIT 1".to_owned(),
+        for_each(&format!("(SELECT array_agg(g) FROM (SELECT g FROM {series} WHERE g <= a.id LIMIT 3) AS few)")),
+        for_each(&format!("(SELECT array_agg(g) FROM (SELECT g FROM {series} WHERE {is_below} LIMIT 3) AS few)")),
+        for_each(&format!("ARRAY(SELECT g FROM (VALUES (50), (a.id), (9), (a.units)) AS v (g) WHERE {is_below} LIMIT 2)")),
+        for_each(&format!("(SELECT g FROM (SELECT g FROM {series} WHERE g <= a.id LIMIT 5) AS few WHERE {is_free} LIMIT 1)")),
+    ];
+    assert_right(&answers(SHARES, &queries.each_ref().map(String::as_str)).await);
+}
+
+#[tokio::test]
+async fn a_lateral_subquery_uses_the_tables_before_it_only_in_subqueries_of_its_own() {
+    let queries = [
+        "SELECT * FROM shares a, LATERAL (SELECT (SELECT max(id) FROM shares WHERE units = a.units)) AS last ORDER BY 1",
+        "SELECT * FROM shares a LEFT JOIN LATERAL (SELECT EXISTS (SELECT FROM shares WHERE id = a.units)) AS known ON true ORDER BY 1",
+        "SELECT a.id, b.id FROM shares a JOIN LATERAL (SELECT id FROM shares
+            WHERE id IN (SELECT units FROM shares WHERE id = a.id + 1)) b ON true ORDER BY 1",
+        "SELECT (SELECT sum(last) FROM shares a,
+            LATERAL (SELECT (SELECT max(id) FROM shares WHERE units = a.units AND id < o.id)) l (last)) FROM shares o ORDER BY id",
+    ];
+    assert_right(&answers(SHARES, &queries).await);
+}
+
+#[tokio::test]
 async fn a_subquery_that_lists_values_does_not_make_a_limit_wait_for_an_endless_recursion() {
     let schema = "CREATE TABLE tags (name text PRIMARY KEY); INSERT INTO tags VALUES ('new')";
     let query = "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)
@@ -580,8 +613,76 @@ async fn each_of_many_lateral_joins_or_with_queries_has_a_correlated_subquery() 
         stacked(14),
     ];
     let answers = answers(SHARES, &queries.each_ref().map(String::as_str)).await;
-    assert_right(&answers[..3]);
-    expect_failure("long-chains-of-subqueries-are-refused", Shows::Always, async { assert_right(&answers[3..]) }).await;
+    assert_right(&answers);
+}
+
+/// Twelve steps, each of which reads the last one's `id`. The first reads `l0`'s.
+fn chain(join: &str) -> String {
+    let step =
+        |n| format!(" {join} LATERAL (SELECT max(id) AS id FROM shares WHERE id < l{}.id + 2) l{n} ON true", n - 1);
+    String::from_iter((1..=12).map(step))
+}
+
+#[tokio::test]
+async fn each_step_of_a_long_chain_reads_the_result_of_the_last() {
+    let view = |n| {
+        let next = "(SELECT min(id) FROM shares WHERE id > v.id AND units <> v.units)";
+        format!("; CREATE VIEW v{n} AS SELECT {next} AS id, units FROM v{} v OFFSET 0", n - 1)
+    };
+    let views = format!("CREATE VIEW v0 AS SELECT * FROM shares {}", String::from_iter((1..=12).map(view)));
+    let (inner, left) = (chain("JOIN"), chain("LEFT JOIN"));
+    let queries = [
+        format!("SELECT * FROM shares l0 {inner} ORDER BY 1"),
+        "SELECT * FROM v12 ORDER BY 1, 2".to_owned(),
+        format!("SELECT string_agg(l12.id::text, ',') FROM generate_series(80, 1, -1) l0 (id) {left}"),
+        format!("SELECT id, (SELECT l12.id FROM shares l0 {inner} WHERE l0.id = a.id) FROM shares a ORDER BY 1"),
+        // A condition narrows only its own use of the rows, and none that an outer join fills.
+        format!(
+            "WITH far AS (SELECT l0.id, l12.id AS last FROM shares l0 {inner})
+            SELECT * FROM far a, far b WHERE a.id = 1 AND b.id = 2"
+        ),
+        format!(
+            "SELECT z.id FROM shares l0 {inner} RIGHT JOIN shares z ON z.id = l12.id WHERE l0.id IS NULL ORDER BY 1"
+        ),
+        format!("WITH unused AS (SELECT FROM (SELECT (SELECT id FROM shares)) l0 (id) {inner}) SELECT 1"),
+    ];
+    let rare = [
+        format!("SELECT (SELECT l12.id FROM (SELECT a.id) l0 {inner}) FROM shares a ORDER BY id"),
+        format!("SELECT l12.id FROM (SELECT id FROM shares WHERE random() < 2) l0 {inner} ORDER BY 1"),
+    ];
+    let all = Vec::from_iter(queries.iter().chain(&rare).map(String::as_str));
+    let answers = answers(&format!("{SHARES}; {views}"), &all).await;
+    assert_right(&answers[..queries.len()]);
+    for rare in &answers[queries.len()..] {
+        assert!(
+            rare.is_right_or_refused() || rare.replica.as_ref().is_err_and(|it| it.starts_with("54001")),
+            "{rare:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_where_clause_guards_a_lateral_subquery_after_many_joins() {
+    let joins = |count, join: &str| String::from_iter((1..=count).map(|n: u32| join.replace('#', &n.to_string())));
+    let latest = " LEFT JOIN LATERAL (SELECT id FROM shares WHERE id < a.id ORDER BY 1 DESC LIMIT 1) l# ON true";
+    let guarded = |joins| {
+        format!(
+            "SELECT * FROM shares a {joins} LEFT JOIN LATERAL (SELECT id FROM shares WHERE id = a.note::int) noted ON true
+            WHERE a.note ~ '^[0-9]+$' ORDER BY 1"
+        )
+    };
+    let tables = joins(17, " LEFT JOIN shares s# ON s#.id = a.id + #");
+    let queries = [
+        guarded(joins(3, latest)),
+        guarded(joins(12, latest)),
+        guarded(tables.clone()),
+        // Only the last join drops the rows for which the column fails.
+        format!(
+            "SELECT (SELECT count(*) FROM shares WHERE id < a.part) FROM parts a {tables} JOIN wanted ON wanted.id = a.units + 20
+            ORDER BY a.id"
+        ),
+    ];
+    assert_right(&answers(&format!("{SHARES}; {PARTS}"), &queries.each_ref().map(String::as_str)).await);
 }
 
 #[tokio::test]
