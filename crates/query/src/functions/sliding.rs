@@ -1,4 +1,4 @@
-//! An aggregate over a sliding frame, computed afresh for each row. Some aggregates cannot take a
+//! An aggregate over a sliding frame, computed afresh whenever that moves. Some aggregates cannot take a
 //! value back out, and a sum of floats must not: `1e20 + 1 - 1e20` is 0. PostgreSQL does the same.
 
 use std::sync::Arc;
@@ -43,7 +43,7 @@ impl AggregateUDFImpl for Sliding {
         let aggregate = AggregateExprBuilder::new(self.function.clone(), call.exprs.to_vec());
         let aggregate = aggregate.schema(Arc::new(Schema::clone(call.schema))).alias(call.name).build()?;
         let empty = |field: &FieldRef| new_empty_array(field.data_type());
-        Ok(Box::new(Frame { aggregate, arguments: call.expr_fields.iter().map(empty).collect() }))
+        Ok(Box::new(Frame { aggregate, arguments: call.expr_fields.iter().map(empty).collect(), result: None }))
     }
 }
 
@@ -51,10 +51,13 @@ impl AggregateUDFImpl for Sliding {
 struct Frame {
     aggregate: AggregateFunctionExpr,
     arguments: Vec<ArrayRef>,
+    /// Peers have one frame, and there may be any number of them.
+    result: Option<ScalarValue>,
 }
 
 impl Accumulator for Frame {
     fn update_batch(&mut self, entering: &[ArrayRef]) -> Result<()> {
+        self.result = None;
         for (held, entering) in self.arguments.iter_mut().zip(entering) {
             *held = concat(&[held, entering])?;
         }
@@ -66,19 +69,23 @@ impl Accumulator for Frame {
     }
 
     fn retract_batch(&mut self, leaving: &[ArrayRef]) -> Result<()> {
+        self.result = None;
         let leaving = leaving[0].len();
         self.arguments.iter_mut().for_each(|held| *held = held.slice(leaving, held.len() - leaving));
         Ok(())
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        if let Some(result) = &self.result {
+            return Ok(result.clone());
+        }
         let mut accumulator = self.aggregate.create_accumulator()?;
         accumulator.update_batch(&self.arguments)?;
-        accumulator.evaluate()
+        Ok(self.result.insert(accumulator.evaluate()?).clone())
     }
 
     fn size(&self) -> usize {
-        self.arguments.iter().map(Array::get_array_memory_size).sum()
+        self.arguments.iter().map(Array::get_array_memory_size).chain(self.result.iter().map(ScalarValue::size)).sum()
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

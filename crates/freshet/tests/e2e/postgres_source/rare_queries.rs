@@ -686,6 +686,14 @@ async fn a_where_clause_guards_a_lateral_subquery_after_many_joins() {
 }
 
 #[tokio::test]
+async fn peers_in_a_sliding_frame_share_its_result() {
+    let query = "SELECT g % 3, min(longest), max(longest) FROM (SELECT g, max(g * interval '1s')
+        OVER (ORDER BY g % 3 GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW) AS longest FROM generate_series(1, 150000) g) AS framed
+        GROUP BY 1 ORDER BY 1";
+    assert_right(&answers(SHARES, &[query]).await);
+}
+
+#[tokio::test]
 async fn a_case_has_twenty_branches_with_subqueries() {
     let branch = |n| {
         let rows = format!("FROM shares d WHERE d.id = a.id + {n} AND d.units = 0");
