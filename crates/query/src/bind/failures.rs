@@ -63,6 +63,8 @@ fn has_effects(plan: &LogicalPlan) -> bool {
 struct Carrier {
     /// For each node above this one, whether it or any above it may leave a value unread.
     may_not_read: Vec<bool>,
+    /// For each, the keys of the aggregate that gets all the rows of its input, if there is one.
+    grouped_by: Vec<Option<Vec<Expr>>>,
     shared: BTreeMap<MaterializedCteId, DFSchemaRef>,
     doubts: usize,
     has_attempts: bool,
@@ -78,14 +80,23 @@ impl TreeNodeRewriter for Carrier {
             LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Limit(_) => true,
             _ => self.may_go_unread() || node.expressions().iter().any(has_branches),
         });
+        self.grouped_by.push(match &node {
+            LogicalPlan::Aggregate(aggregate) => Some(aggregate.group_expr.clone()),
+            LogicalPlan::Projection(_) => self.grouped_by.last().cloned().flatten(),
+            _ => None,
+        });
         Ok(Transformed::no(node))
     }
 
     fn f_up(&mut self, node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         crate::patience::check()?;
         self.may_not_read.pop();
+        self.grouped_by.pop();
         Ok(Transformed::yes(match node {
             LogicalPlan::Projection(projection) => self.projection(projection)?,
+            LogicalPlan::Filter(filter) if let Some(values) = self.outer_values(&filter) => {
+                self.lookup(filter, values)?
+            }
             LogicalPlan::Filter(filter) => self.filter(filter)?,
             LogicalPlan::Join(join) => join_of(join)?,
             LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate)?,
@@ -174,6 +185,43 @@ impl Carrier {
         }
         let rows = LogicalPlanBuilder::from(input).filter(conjunction(conditions).unwrap_or(lit(true)))?.build()?;
         extended(rows, Vec::from_iter(first_of(failures).map(|it| it.alias(self.new_doubt()))))
+    }
+
+    /// The domain that a subquery's WHERE is joined to, if the next step makes one row for each of its values.
+    fn outer_values(&self, filter: &Filter) -> Option<Arc<LogicalPlan>> {
+        let (LogicalPlan::Join(join), Some(Some(keys))) = (&*filter.input, self.grouped_by.last()) else { return None };
+        let ids = join.left.schema().columns();
+        let is_grouped = keys.iter().all(|key| key.try_as_col().is_some_and(|id| ids.contains(id)));
+        let is_product = join.join_type == Inner && join.on.is_empty() && join.filter.is_none();
+        (is_product && is_grouped && !keys.is_empty() && ids.iter().all(is_key)).then(|| join.left.clone())
+    }
+
+    /// An outer value whose key has failed matches nothing. One row of NULLs, in doubt, stands for all that it might have matched.
+    fn lookup(&mut self, mut filter: Filter, values: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+        let (ids, mut failures) = (own_columns(filter.input.schema()), Vec::new());
+        let mut attempt_key = |side: Expr| {
+            if !side.column_refs().iter().all(|id| values.schema().has_column(id)) {
+                return Ok(Transformed::no(side));
+            }
+            let (value, failure) = self.attempt(side, values.schema())?;
+            failures.extend(failure);
+            Ok(Transformed::yes(value))
+        };
+        let conditions = split_conjunction(&filter.predicate).into_iter().cloned();
+        let conditions =
+            conditions.map(|it| Ok(if may_join(&it) { it.map_children(&mut attempt_key)?.data } else { it }));
+        filter.predicate = conjunction(conditions.collect::<Result<Vec<_>>>()?).unwrap_or(lit(true));
+        let matched = self.filter(filter)?;
+        let Some(failure) = first_of(failures) else { return Ok(matched) };
+        let column = |id: &Column| match values.schema().has_column(id) {
+            true => Ok(id.clone().into()),
+            false => Ok(lit(ScalarValue::try_from(matched.schema().data_type(id)?)?).alias(&id.name)),
+        };
+        let mut columns = ids.iter().map(column).collect::<Result<Vec<_>>>()?;
+        columns.push(failure.clone().alias(self.new_doubt()));
+        let failed = LogicalPlanBuilder::from(values.clone()).filter(failure.is_not_null())?.build()?;
+        let schema = project(matched.clone().into(), ids.into_iter().map(Expr::Column).collect())?.schema().clone();
+        self.union(Union { inputs: vec![matched.into(), project(failed.into(), columns)?.into()], schema })
     }
 
     fn aggregate(&mut self, Aggregate { input, group_expr, aggr_expr, schema, .. }: Aggregate) -> Result<LogicalPlan> {

@@ -540,9 +540,25 @@ async fn a_column_of_a_view_fails_only_for_the_rows_of_which_it_is_read() {
 }
 
 #[tokio::test]
+async fn a_key_that_a_subquery_looks_up_fails_only_where_its_result_is_read() {
+    let trio = Trio::start(&format!("{SHARES}; {PARTS}")).await;
+    let matches = "FROM wanted WHERE wanted.id = note::int - 6";
+    for value in
+        [format!("(SELECT id {matches})"), format!("(SELECT count(*) {matches})"), format!("EXISTS (SELECT {matches})")]
+    {
+        let found = |id| {
+            format!("WITH found AS (SELECT id, {value} AS other FROM shares) SELECT other FROM found WHERE id = {id}")
+        };
+        assert_right(&[Answers::to(&trio, &[&found(1)]).await]);
+        let error = ask(&trio.replica.url(), &[&found(2)]).await.unwrap().unwrap_err();
+        assert!(error.starts_with("22P02"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row_and_nor_is_a_column_of_a_long_answer() {
     let queries = [
-        "WITH found AS (SELECT id, (SELECT id FROM wanted WHERE wanted.id = note::int) AS other FROM shares)
+        "WITH found AS (SELECT id, (SELECT id FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1) AS other FROM shares)
             SELECT other FROM found WHERE id = 1",
         "SELECT 0 FROM generate_series(1, 50000) UNION ALL SELECT part - 100 FROM parts JOIN wanted ON wanted.id = units + 20",
     ];
