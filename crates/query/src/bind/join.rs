@@ -153,7 +153,8 @@ impl Binder<'_> {
             let shows_theirs =
                 kind == JoinType::Right || kind == JoinType::Inner && is_converted(&ours) && !is_converted(&theirs);
             let declared = Declared::common([ours.declared, theirs.declared]);
-            let is_in_doubt = declared == Declared::Unknown && !is_converted(&theirs) && element_type(ty).is_none();
+            let may_be_domain = declared == Declared::Unknown && element_type(ty).is_none();
+            let is_in_doubt = (may_be_domain || hides_precision(ty)) && !is_converted(&theirs);
             let value = match kind {
                 JoinType::Inner if is_in_doubt => alike(first, second),
                 _ if shows_theirs => second,
@@ -181,6 +182,11 @@ impl Binder<'_> {
         let plan = build(left.plan, |plan| plan.join_on(right.plan, kind, on))?;
         Ok(Relation { plan: extend(plan, merged)?, attributes })
     }
+}
+
+/// Whether a column may have a precision that its type does not show, and equal values that look different. To lose that is a conversion too.
+fn hides_precision(ty: Type) -> bool {
+    ty == Type::Interval || matches!(element_type(ty), Some(Type::Interval | Type::Numeric(_) | Type::Char(_)))
 }
 
 fn column_name(name: &ast::ObjectName) -> SqlResult<String> {

@@ -34,8 +34,7 @@ impl ScalarUDFImpl for Alike {
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let arrays = ColumnarValue::values_to_arrays(&call.args)?;
         if distinct(&arrays[0], &arrays[1])?.true_count() > 0 {
-            let refusal =
-                SqlError::unsupported("a USING column from an array of a domain, whose equal values look different,");
+            let refusal = SqlError::unsupported("this USING column, whose equal values look different,");
             return Err(external(refusal.with_hint("Name the table whose column you want.")));
         }
         Ok(call.args.swap_remove(0))

@@ -219,6 +219,25 @@ async fn a_using_join_shows_the_side_that_needs_no_conversion() {
 }
 
 #[tokio::test]
+async fn a_using_join_of_a_column_with_a_hidden_precision_is_right_or_refused() {
+    let schema = "CREATE TABLE fitted (id int PRIMARY KEY, span interval minute, spans interval minute[], costs numeric(5, 2)[], codes char(3)[]);
+        CREATE TABLE plain (id int PRIMARY KEY, span interval, spans interval[], costs numeric[], codes bpchar[]);
+        INSERT INTO fitted VALUES (1, '24:00', '{24:00}', '{5}', '{a}'), (2, '1:00', '{1:00}', '{6}', '{abc}');
+        INSERT INTO plain VALUES (1, '1 day', '{1 day}', '{5}', '{a}'), (2, '1:00', '{1:00}', '{6.00}', '{abc}')";
+    let trio = Trio::start(schema).await;
+    for column in ["span", "spans", "costs", "codes"] {
+        let queries = [
+            format!("SELECT {column} FROM fitted JOIN plain USING ({column}) WHERE plain.id = 2"),
+            format!("SELECT fitted.{column}, plain.{column} FROM fitted JOIN plain USING ({column}) ORDER BY plain.id"),
+            format!("SELECT {column} FROM fitted JOIN plain USING ({column}) WHERE plain.id = 1"),
+        ];
+        let answers = Answers::to_each(&trio, &queries.each_ref().map(String::as_str)).await;
+        assert_right(&answers[..2]);
+        assert_right_or_refused(&answers);
+    }
+}
+
+#[tokio::test]
 async fn a_using_join_knows_a_domain_through_views_subqueries_and_expressions() {
     let schema = "CREATE DOMAIN amount AS numeric; CREATE DOMAIN other AS numeric;
         CREATE TABLE sales (id int PRIMARY KEY, cost amount, second other, costs amount[], plain numeric);
