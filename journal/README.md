@@ -230,6 +230,7 @@ The protocol that Raft replaced, whose code is gone:
 - [161](161-three-last-corners.md) A restored source with a lost decoder, DDL that is slow to show, and `regclass` in subqueries
 - [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
 - [121](121-random-queries.md) Random queries on a source and its replica, and what DataFusion wrongly believes
+- [216](216-a-million-queries.md) A million more of them, and the six that went wrong
 - [196](196-everyday-reports.md) Everyday reports: 200 that were written blind, and what they needed
 - [197](197-regular-expressions.md) Regular expressions that give text
 - [163](163-the-order-of-rows.md) Answers that depend on the order of rows
