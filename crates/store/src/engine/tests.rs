@@ -246,6 +246,18 @@ fn a_wide_value_that_is_garbage_deleted_or_replaced_gives_its_room_back() {
     });
 }
 
+/// The value is in the only file, so nothing can part it from its head.
+#[test]
+fn the_compaction_that_drops_a_head_drops_its_pieces_with_no_sweep() {
+    on_both_engines(|rig| {
+        let (engine, span) = (rig.open("tree", true), layout::table_span(WIDE_TABLE));
+        put_wide(&*engine, &wide_key(1, 9), &wide_value("garbage", 360 << 10));
+        engine.flush().unwrap();
+        engine.compact(&span).unwrap();
+        assert!(engine.span_bytes(&span) < 10_000, "{} bytes are left", engine.span_bytes(&span));
+    });
+}
+
 /// Each value fills several memtables, so compactions meet pieces whose head has yet to come, or has been replaced.
 #[test]
 fn wide_values_stay_whole_amid_compactions_readers_and_crashes() {
