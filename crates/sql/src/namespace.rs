@@ -20,6 +20,10 @@ pub fn is_reserved(schema: &str) -> bool {
     [PG_CATALOG, INFORMATION_SCHEMA].contains(&schema)
 }
 
+pub fn undefined_schema(schema: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist"))
+}
+
 /// The schemas that `search_path` names, whether or not they exist.
 #[derive(Debug)]
 pub struct SearchPath(pub(crate) Vec<String>);

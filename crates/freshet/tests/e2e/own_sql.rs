@@ -1,6 +1,6 @@
 //! Corners of SQL in which a primary must do as PostgreSQL does, or refuse.
 
-use crate::harness::{Node, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql};
+use crate::harness::{Node, assert_right_or_refused, rows_or_refusal, sql};
 
 #[tokio::test]
 async fn after_a_rollback_a_session_sees_no_less_than_it_has_seen() {
@@ -37,25 +37,22 @@ async fn an_update_that_waits_for_a_new_key_holds_no_later_row() {
     };
     let (moved, updated) = tokio::join!(mover.batch_execute("UPDATE t SET k = k + 10"), holding);
     let errors: Vec<_> = [moved, updated].into_iter().filter_map(Result::err).collect();
-    assert!(errors.iter().all(|error| error.code().is_some_and(|state| state.code() == "40P01")), "{errors:?}");
-    expect_failure("update-of-keys-deadlocks-over-a-later-row", Shows::Always, async {
-        assert!(errors.is_empty(), "{errors:?}");
-    })
-    .await;
+    assert!(errors.is_empty(), "{errors:?}");
+    assert_eq!(sql(&mover, "SELECT k * 10 + v FROM t ORDER BY k").await, ["110", "120"]);
 }
 
 #[tokio::test]
 async fn copy_names_a_schema_that_does_not_exist() {
     let primary = Node::primary(&[]).await;
     let client = primary.connect().await;
-    for copy in ["COPY nowhere.t FROM STDIN", "COPY nowhere.t TO STDOUT"] {
-        let error = client.batch_execute(copy).await.unwrap_err();
-        let state = error.code().unwrap().code();
-        expect_failure("copy-blames-the-table-for-a-missing-schema", Shows::Always, async {
-            assert_eq!(state, "3F000", "{copy}");
-        })
-        .await;
+    sql(&client, "CREATE SCHEMA empty").await;
+    let state = async |copy: &str| client.batch_execute(copy).await.unwrap_err().code().unwrap().code().to_owned();
+    for direction in ["FROM STDIN", "TO STDOUT"] {
+        for (table, expected) in [("nowhere.t", "3F000"), ("empty.t", "42P01"), ("public.t", "42P01"), ("t", "42P01")] {
+            assert_eq!(state(&format!("COPY {table} {direction}")).await, expected, "{table} {direction}");
+        }
     }
+    assert_eq!(state("COPY (SELECT * FROM nowhere.t) TO STDOUT").await, "42P01");
 }
 
 #[tokio::test]

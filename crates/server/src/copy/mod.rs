@@ -125,7 +125,10 @@ pub async fn copy_to(
             }
             _ => copy.query.clone(),
         };
-        plan::run(&query, transaction, context, &mut writer).await
+        match (plan::run(&query, transaction, context, &mut writer).await, &copy.table) {
+            (Err(error), Some(table)) => Err(plan::blame_copy_to(table, error, transaction, context).await?),
+            (outcome, _) => outcome,
+        }
     };
     let tag = attend(requests, replies, &context.interrupt, pin!(work)).await?;
     writer.encoder?;

@@ -8,6 +8,7 @@ use freshet_value::typing::unbounded;
 use sqlparser::ast::{Ident, ObjectName};
 
 use super::conflict::OnConflict;
+use super::ddl::schema;
 use super::execution::Execution;
 use super::inserter::Inserter;
 use super::target::column_list;
@@ -32,7 +33,11 @@ impl Loader {
         context: &Context,
     ) -> SqlResult<Loader> {
         let mut execution = Execution::new(txn, context);
-        let table = execution.lock_existing("COPY FROM", &Reference::of(table)?, TableLock::Shared).await?;
+        let name = Reference::of(table)?;
+        let table = match execution.lock_existing("COPY FROM", &name, TableLock::Shared).await {
+            Ok(table) => table,
+            Err(error) => return Err(schema::blame(&name, error, &mut execution).await?),
+        };
         let targets =
             if columns.is_empty() { (0..table.columns.len()).collect() } else { column_list(&table, columns)? };
         let (mut binder, mut given, mut columns) = (Binder::new(&[], &[], &context.locale), Vec::new(), Vec::new());

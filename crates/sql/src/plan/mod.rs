@@ -60,7 +60,7 @@ pub use self::helpers::Helpers;
 pub use self::outset::Outset;
 pub use self::shared::Plans;
 use self::target::Subject;
-pub use self::target::check_copy_of_table;
+pub use self::target::{blame_copy_to, check_copy_of_table};
 pub use self::templated::Templated;
 use crate::error::no_parameter;
 use crate::memory::Claim;

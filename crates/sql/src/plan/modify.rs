@@ -95,7 +95,9 @@ impl Modify {
         let mut cursor = Cursor::open(table, &self.access, filter, true, execution).await?;
         let mut updater = Updater::new(table);
         let mut recipe = None;
-        while let Some(rows) = cursor.next(usize::MAX, execution).await? {
+        // A row may wait for its new key, and the later ones must be free meanwhile.
+        let rows_max = if self.assignments.as_ref().is_some_and(|set| set.touches_key) { 1 } else { usize::MAX };
+        while let Some(rows) = cursor.next(rows_max, execution).await? {
             let is_worth_sharing = |set: &&Assignments| !set.touches_key && rows.len() >= NewRows::INPUTS_FOR_A_HELPER;
             if let Some(Assignments { values, .. }) = self.assignments.as_ref().filter(is_worth_sharing) {
                 let new = || Arc::new(Recipe { table: table.clone(), values: values.clone(), scope: scope.into() });

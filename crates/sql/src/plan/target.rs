@@ -10,11 +10,11 @@ use sqlparser::ast::{self, Ident, ObjectName, Statement};
 use super::execution::{Execution, changes_system_table, writes_view};
 use super::simple_query::{Named, Origin, SimpleQuery};
 use crate::lookup::Found;
-use crate::namespace::Reference;
+use crate::namespace::{Reference, undefined_schema};
 use crate::quote::quote_name;
 use crate::scalar::{Relation, identifier};
 use crate::statement::Context;
-use crate::system::names::kind_of_relation;
+use crate::system::names::{kind_of_relation, schema_oid};
 
 /// What must be found in the catalog before a statement can be planned or run.
 pub enum Subject<'a> {
@@ -125,6 +125,21 @@ pub async fn check_copy_of_table(
         }
     }
     Ok(false)
+}
+
+/// The error for a COPY of this table, whose query has failed. Unlike a query it names the schema, if that is missing too.
+pub async fn blame_copy_to(
+    name: &ObjectName,
+    error: SqlError,
+    transaction: &mut dyn Transaction,
+    context: &Context,
+) -> SqlResult<SqlError> {
+    let Some(schema) = Reference::of(name)?.schema.filter(|_| error.state == SqlState::UNDEFINED_TABLE) else {
+        return Ok(error);
+    };
+    let view = Execution::new(transaction, context).view().await?;
+    let exists = schema_oid(&schema, &context.with_catalog(view))?.is_some();
+    Ok(if exists { error } else { undefined_schema(&schema) })
 }
 
 fn refuse_copy_of_generated(table: &Table, name: &ObjectName, columns: &[Ident]) -> SqlResult<()> {

@@ -132,3 +132,16 @@ async fn no_later_commit_shows_beside_the_rows_that_a_table_has_lost() {
         trio.assert_same(table).await;
     }
 }
+
+#[tokio::test]
+async fn copy_tells_an_empty_schema_of_the_source_from_a_missing_one() {
+    let trio = Trio::start("CREATE SCHEMA empty").await;
+    let replica = trio.catch_up(&trio.replica).await;
+    for (table, expected) in [("nowhere.t", "3F000"), ("empty.t", "42P01")] {
+        let state = wait_for("the catalog to be known", async || {
+            let error = replica.batch_execute(&format!("COPY {table} TO STDOUT")).await.unwrap_err();
+            Some(error.code().unwrap().code().to_owned()).filter(|state| state != "55006")
+        });
+        assert_eq!(state.await, expected, "{table}");
+    }
+}

@@ -6,7 +6,7 @@ mod definition;
 mod literals;
 mod readers;
 mod relations;
-mod schema;
+pub(super) mod schema;
 mod view;
 
 use freshet_types::database::TableLock;

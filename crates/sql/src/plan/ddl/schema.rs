@@ -10,7 +10,7 @@ use sqlparser::ast::{ObjectName, SchemaName, Statement};
 
 use super::skip_if;
 use crate::error::syntax_error;
-use crate::namespace::Reference;
+use crate::namespace::{Reference, undefined_schema};
 use crate::plan::execution::Execution;
 use crate::plan::refuse;
 use crate::statement::RowSink;
@@ -55,7 +55,7 @@ pub async fn drop(
         let schema = schema_name(name)?;
         refuse(&[(is_built_in(&schema), "dropping a built-in schema")])?;
         if execution.lock_table("DROP SCHEMA", &entry(&schema), TableLock::Exclusive).await?.is_none() {
-            skip_if(if_exists, undefined(&schema), sink)?;
+            skip_if(if_exists, undefined_schema(&schema), sink)?;
             continue;
         }
         let writer = execution.txn.writer()?;
@@ -86,15 +86,15 @@ pub async fn place(table: &Reference<'_>, execution: &mut Execution<'_>) -> SqlR
         }
     }
     let none = || SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in");
-    Err(table.schema.as_deref().map_or_else(none, undefined))
+    Err(table.schema.as_deref().map_or_else(none, undefined_schema))
 }
 
-/// The error for a table that DDL has not found. As in PostgreSQL, it names the schema if that is missing too.
+/// The error for a table that DDL or COPY FROM has not found. As in PostgreSQL, it names the schema if that is missing too.
 pub async fn blame(table: &Reference<'_>, error: SqlError, execution: &mut Execution<'_>) -> SqlResult<SqlError> {
     match table.schema.as_deref() {
         Some(schema) if error.state == SqlState::UNDEFINED_TABLE && !is_built_in(schema) => {
             let exists = execution.txn.writer()?.newest_view().await?.table(&entry(schema))?.is_some();
-            Ok(if exists { error } else { undefined(schema) })
+            Ok(if exists { error } else { undefined_schema(schema) })
         }
         _ => Ok(error),
     }
@@ -113,8 +113,4 @@ fn schema_name(name: &ObjectName) -> SqlResult<String> {
 
 fn is_built_in(schema: &str) -> bool {
     schema == PUBLIC || system::is_reserved(schema)
-}
-
-fn undefined(schema: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{schema}\" does not exist"))
 }
