@@ -248,3 +248,22 @@ fn a_keepalive_within_a_transaction_moves_no_source_position() {
     story.hear(&keepalive);
     assert_eq!(story.translator.log.source_position().passed, Lsn(9));
 }
+
+#[test]
+fn a_position_in_the_physical_wal_keeps_up_with_a_standby_and_is_never_inside_a_record() {
+    let mut translator = Story::new().translator;
+    translator.log.catalog_mut().choices.reads_wal = true;
+    let mut passed = |sent: u64, flushed: u64| {
+        let latest = Moment { flushed: Lsn(flushed), ..Moment::default() };
+        translator.learn_catalog(&mut Readings { latest, ..Readings::default() });
+        translator.take(&Message::Keepalive(Lsn(sent))).unwrap();
+        translator.log.source_position().passed.0
+    };
+    assert_eq!([passed(100, 150), passed(200, 150), passed(300, 199), passed(400, 350)], [100, 100, 100, 300]);
+    for record in 5..20_000 {
+        assert_eq!(passed(record * 100, 350), 300);
+    }
+    assert_eq!([passed(2_000_000, 1_050), passed(2_000_000, 0)], [1_000, 1_000]);
+    assert_eq!(passed(2_000_000, 1_999_999), 1_999_900);
+    assert_eq!(passed(2_000_000, 2_000_000), 2_000_000);
+}
