@@ -17,7 +17,7 @@ So the run was not clean. All but the last came from the rough schedule:
 |---|---|---|
 | 960124, 960125 | An equal interval, in the other table's spelling | [`USING` and a hidden precision](bug-join-using-ignores-a-hidden-precision.md) |
 | 960051, 960115, 960157 | No answer in two minutes | [Peers computed their frame again](bug-peers-compute-their-frame-again.md) |
-| 960110 | `XX000` | A window partitioned by a constant |
+| 960110 | `XX000` | [A window partitioned by a constant](bug-window-over-a-constant-fails.md) |
 
 The million has not been run again since those fixes.
 

@@ -5,7 +5,7 @@
 //!   is false wherever the first order has ties.
 //! - It takes a running `max` to ascend with its NULLs last, though they come first. Nothing is believed of a window's results.
 //! - It takes rows that are sorted by a unique column to be sorted by any further columns. That is true, but a window that it
-//!   plans on those grounds refuses to run. So may one that it plans on the grounds that two expressions are equal.
+//!   plans on those grounds refuses to run. So may one that it plans on the grounds that two expressions are equal, or that a key of its partitions is constant.
 //! - It runs a window backwards over rows that come in the opposite order. A running aggregate must then take values back out,
 //!   which only some can.
 //! - It loses track of a UNION's order when one column repeats another, and then rejects its own plan.
@@ -84,7 +84,9 @@ fn hide(node: Plan) -> Result<Transformed<Plan>> {
         _ if node.is::<UnionExec>() || is_one_total(&node) => Unordered::from_column(0, &node),
         ([rows], _) if let Some(calls) = window_calls(&node) => {
             let claims = &rows.properties().eq_properties;
+            let mut keys = calls.iter().flat_map(|call| call.partition_by());
             let may_trust = claims.constraints().is_empty()
+                && keys.all(|key| claims.is_expr_constant(key).is_none())
                 && claims.eq_group().iter().all(|equals| equals.len() < 2)
                 && calls.iter().all(can_run_backwards);
             let window = if !may_trust { with_children(vec![Unordered::from_column(0, rows)])? } else { node.clone() };

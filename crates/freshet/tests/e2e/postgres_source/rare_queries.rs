@@ -729,6 +729,19 @@ async fn peers_in_a_sliding_frame_share_its_result() {
 }
 
 #[tokio::test]
+async fn a_window_is_partitioned_by_a_constant_of_shared_rows() {
+    let zeros = "WITH zeros AS (SELECT 0 AS n FROM shares LIMIT 4)";
+    let least = "SELECT n, min(n) OVER () AS least FROM zeros";
+    let queries = [
+        format!("{zeros} SELECT * FROM ({least} INTERSECT ALL SELECT 0, n FROM zeros) AS common WHERE n > -4"),
+        format!(
+            "{zeros} SELECT count(*) OVER (PARTITION BY n, least) FROM ({least}) AS one WHERE n > -4 UNION ALL SELECT 4 FROM zeros"
+        ),
+    ];
+    assert_right(&answers(SHARES, &queries.each_ref().map(String::as_str)).await);
+}
+
+#[tokio::test]
 async fn a_case_has_twenty_branches_with_subqueries() {
     let branch = |n| {
         let rows = format!("FROM shares d WHERE d.id = a.id + {n} AND d.units = 0");
