@@ -19,7 +19,7 @@ So the run was not clean. All but the last came from the rough schedule:
 | 960051, 960115, 960157 | No answer in two minutes | [Peers computed their frame again](bug-peers-compute-their-frame-again.md) |
 | 960110 | `XX000` | [A window partitioned by a constant](bug-window-over-a-constant-fails.md) |
 
-The million has not been run again since those fixes.
+Each of these seeds but 960125 was run again with the fixes, and passed. The million has not been.
 
 ## What it does not ask
 
