@@ -43,6 +43,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [If the slot's WAL had been deleted, or the sender failed on a row, the decoder reconnected for ever](bug-deleted-wal-stops-the-decoder-for-good.md)
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](bug-malformed-copy-input-is-loaded.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](bug-standbys-landmark-hides-a-restore.md)
+- Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](bug-two-keys-become-one-in-euc.md)
 
 ## Wrong answers
 
@@ -141,7 +142,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Under READ COMMITTED, a write that followed a moved row could get `40001`](bug-followed-row-fails-under-read-committed.md)
 - Fixed: [A decoder with a full disk took no notice of a restore if its source was a standby](bug-full-disk-hides-a-restore-of-a-standby.md)
 - Fixed: [A setting that a function in an index had changed spoiled the copied values](bug-index-function-changes-copied-values.md)
-- **Open:** [A long chain of correlated subqueries is refused](bug-long-chains-of-subqueries-are-refused.md)
+- Fixed: [A long chain of correlated subqueries was refused](bug-long-chains-of-subqueries-are-refused.md)
 - Fixed: [The parser read some rare forms otherwise than PostgreSQL](bug-parser-reads-rare-forms-otherwise.md)
 - Fixed: [A second plan ran a query again that had already acted](bug-second-plan-acts-twice.md)
 - Fixed: [A short answer had no second plan if a join's condition was more than equalities](bug-short-answer-of-some-joins-has-no-second-plan.md)
@@ -149,12 +150,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [`-+2^2` was -4](bug-two-signs-before-a-power.md)
 - Fixed: [Replicas went on showing lost commits while a restored standby was unfit, unless the URL asked for a standby](bug-unfit-standby-hides-a-restore.md)
 - Fixed: [A restore that also set the clock back could hide the loss of a commit that had a replication origin](bug-clock-set-back-hides-a-restore.md)
-- **Open:** [`COPY` blames the table for a missing schema](bug-copy-blames-the-table-for-a-missing-schema.md)
-- **Open:** [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md)
+- Fixed: [`COPY` blamed the table for a missing schema](bug-copy-blames-the-table-for-a-missing-schema.md)
+- Fixed: [A decoder that had lost its disk left lost commits shown for 30 s, while it waited for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md)
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](bug-failed-session-hides-a-restore.md)
-- **Open:** [With `--read wal`, a failover to a standby that has half of a record is taken for a loss of commits](bug-failover-inside-a-record-costs-a-copy.md)
-- **Open:** [A replica that was behind went on showing lost commits, and more of them, after the decoder had found the loss](bug-lagging-replica-shows-lost-commits.md)
+- Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](bug-failover-inside-a-record-costs-a-copy.md)
+- Fixed: [A replica that was behind went on showing lost commits, and more of them, after the decoder had found the loss](bug-lagging-replica-shows-lost-commits.md)
 - **Open:** [A restore with its clock set back, and then a second restart, can hide the loss of a commit that has a replication origin](bug-two-restarts-and-a-clock-hide-a-restore.md)
+- Fixed: [`WHERE` did not guard a fourth `LATERAL` subquery](bug-fourth-lateral-loses-its-guard.md)
+- Fixed: [An inner `USING` join showed the wrong side of an `interval minute`](bug-join-using-ignores-a-hidden-precision.md)
+- Fixed: [A `LATERAL` subquery was refused if only its own subqueries used the tables before it](bug-lateral-with-only-inner-references-is-refused.md)
+- Fixed: [In EUC_JP, a name with the rarer of two codes for a character was taken for the other](bug-name-with-two-codes-is-taken-for-its-twin.md)
+- Fixed: [A `LIMIT` took any rows of a series or of `VALUES` beside a correlated subquery](bug-series-loses-its-order-beside-a-subquery.md)
 
 ## Security
 
@@ -178,6 +184,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [The cap on WAL wiped out the sign that something had been kept off the replicas](bug-wal-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](bug-crash-in-the-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [A decoder on an old disk sent what had since been kept off, if its slot was lost and no replica answered](bug-old-disk-with-no-slot-forgets-protections.md)
+- Fixed: [In UTF-8, a name with one of the last 128 characters of Unicode was misspelled to the source](bug-last-characters-of-unicode-taken-for-bad-bytes.md)
 
 ## Harm to the source
 
@@ -308,7 +315,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [An answer that could not be read back from its file went on from the wrong place](bug-unread-piece-of-an-answer-ends-the-node.md)
 - Fixed: [A reconnect beside a job of very many savepoints stalls the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md)
 - Fixed: [Beside tens of thousands of large transactions, a base backup still began again](bug-base-backup-starts-again-beyond-what-memory-lists.md)
-- **Open:** [An `UPDATE` of keys can be in a deadlock that PostgreSQL would not have](bug-update-of-keys-deadlocks-over-a-later-row.md)
+- Fixed: [An `UPDATE` of keys could be in a deadlock that PostgreSQL would not have](bug-update-of-keys-deadlocks-over-a-later-row.md)
+- Fixed: [Each of a window's peers computed their sliding frame again](bug-peers-compute-their-frame-again.md)
+- Fixed: [A spool's chunk with other positions than its entry made its reader panic](bug-spool-chunk-that-belies-its-entry-panics.md)
+- Fixed: [A window that was partitioned by a constant of shared rows was an internal error](bug-window-over-a-constant-fails.md)
 
 ## Memory and delay
 
@@ -364,7 +374,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - **Open:** [Rows of many megabytes take a decoder of PostgreSQL over a small budget](bug-wide-rows-exceed-postgres-decoder-memory.md)
 - Fixed: [Hundreds of jobs that insert the rows of a query take a primary over `--memory`](bug-writes-keep-their-queries-batches.md)
 - Fixed: [Wide rows that UPDATE or VALUES computed took a primary over `--memory`](bug-computed-wide-rows-are-not-counted.md)
-- **Open:** [In an EUC database, a write with a character that has no Unicode equivalent costs a copy of all tables](bug-euc-write-costs-a-copy-of-all.md)
+- Fixed: [In an EUC database, a write with a character that has no Unicode equivalent cost a copy of all tables](bug-euc-write-costs-a-copy-of-all.md)
 - Fixed: [A filter gathered thousands of long rows if they followed short ones](bug-filter-gathers-long-rows-that-follow-short-ones.md)
 - Fixed: [A statement could get `53200` without having waited for memory](bug-gatherer-inherits-an-old-wait-in-vain.md)
 - Fixed: [A join gathered thousands of long rows if they followed short ones](bug-joins-gather-long-rows-that-follow-short-ones.md)
@@ -384,3 +394,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [One error while the last commit was read in the WAL stopped replicas, and cost a copy of all tables](bug-one-failed-reading-costs-a-copy.md)
 - Fixed: [A small decoder whose `--config` was a pipe could pass its budget](bug-piped-config-exceeds-least-memory.md)
 - **Open:** [Long values that are computed within an expression take a node over its budget](bug-values-within-expressions-exceed-memory.md)
+- Fixed: [A filter beneath a sort or an aggregate gathered long rows once another arm had given rows](bug-aggregates-in-a-union-gather-long-rows.md)
