@@ -13,7 +13,7 @@
   gives it, and no way back to ours. An owner who gives up its own right to read, or alters the procedure, has the table set aside.
 - **And elsewhere:** The procedure cannot be made on a standby, by a user that may only read the table, without the `TEMP` privilege unless by a superuser, without PL/pgSQL, or if an event trigger refuses it.
   It is not used for a table with forced row security, nor for one whose owner has our user's rights. There each reader looks at the latest catalog, at first and about once a second, and
-  the table is set aside if planning would run a function of a role that lacks those rights (`source/copy/planned-code.sql`). That follows operators, defaults, parsed bodies and domains' checks.
+  the table is set aside if planning would run a function of a role that lacks those rights (`source/copy/planned-code.sql`). That follows operators, [negators and casts](bug-look-at-planned-code-misses-casts.md), defaults, parsed bodies and domains' checks.
   It lets pass what the planner does not call: a function of a column, unless it is SQL with a string for its body, which is inlined. And it lets pass one that is `SECURITY DEFINER`.
 - **What is left:** There, the owner of the table, or of a function or domain that its index names, can bring in code between that look and the query. So can one who is given a table during its copy.
   Nor does the catalog say what a function calls whose body is a string: one of a trusted role's is trusted with that too. `source check` names the roles that own such tables and functions.

@@ -17,6 +17,8 @@
   counted the spills of 3,000 savepoints. Those are still spilled, and take no time. The last step, the copy, has only a unit test.
 - **Cost:** One more query a second. Beside such a job: two to four more reconnects, and up to 1 GB more in the sender, even if the URL has asked for less. Until the slot has left that job behind,
   others are not streamed before they have filled that room. A decoder that restarts begins with the usual room again. Savepoints of over 64 kB each count as large, and get no more.
+  All this also happens with no reconnect before it, since a sender spills savepoints that have long values even while it streams. A job of rows of 2 to 8 kB, each with a savepoint, was streamed for 460 MB,
+  and was then read again three times, at last with 1 GB.
 
 | A job of 600,000 subtransactions, before the fix | After the decoder's restart |
 |---|---|

@@ -84,6 +84,6 @@ fn with_usual_path(query: &str) -> String {
     without_comments(query).replace("$USUAL", &without_comments(include_str!("usual-path.sql")))
 }
 
-fn misses_a_name(refusal: &Refusal) -> bool {
+pub(super) fn misses_a_name(refusal: &Refusal) -> bool {
     refusal.is_in_function && NOT_FOUND.contains(&&*refusal.code)
 }

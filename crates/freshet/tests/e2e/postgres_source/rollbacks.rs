@@ -258,3 +258,21 @@ async fn a_reconnect_beside_a_job_of_very_many_savepoints_does_not_stall_the_str
     .await;
     assert_eq!(trio.copies().await, copies);
 }
+
+/// The sender's room is always full in the middle of a long value, so it spills one savepoint, and never streams.
+#[tokio::test]
+async fn a_job_with_a_savepoint_for_each_long_value_is_streamed() {
+    let trio =
+        Trio::start_with(&format!("{ORDERS} ALTER TABLE orders ALTER note SET STORAGE EXTERNAL"), &PGOUTPUT).await;
+    let each =
+        "BEGIN INSERT INTO orders VALUES (id, repeat('x', 4000)); EXCEPTION WHEN unique_violation THEN NULL; END";
+    let job = trio.begin(&format!("DO $$ BEGIN FOR id IN 1 .. 1000 LOOP {each}; END LOOP; END $$")).await;
+    trio.catch_up(&trio.replica).await;
+    let open = trio.replica.status().await.open_transactions;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("orders").await;
+    expect_failure("job-of-savepoints-and-long-values-is-not-streamed", Shows::Sometimes, async {
+        assert!(!open.is_empty(), "nothing of 4 MB had reached the replica before the commit")
+    })
+    .await;
+}

@@ -397,6 +397,85 @@ async fn only_a_table_whose_planning_would_run_anothers_code_is_set_aside() {
     assert_not_spied_on(&trio.postgres);
 }
 
+/// Each index or statistics object is on a table of its own, and all belong to `app`. The decoder's user may only read them.
+async fn with_a_table_for_each(functions: &str, objects: &[&str]) -> Trio {
+    let table = |(number, object): (usize, &&str)| {
+        let columns = "(id int PRIMARY KEY, note text, short varchar(9), m mood, data jsonb)";
+        format!("CREATE TABLE $TABLE {columns}; INSERT INTO $TABLE VALUES (1, 'a', 'b', 'a', '{{}}'); CREATE {object};")
+            .replace("$TABLE", &format!("t{number}"))
+    };
+    let tables: String = objects.iter().enumerate().map(table).collect();
+    let app = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app";
+    Trio::start_as("ann", &format!("{app}; {SPY} {functions} {tables} RESET ROLE; {READER}"), &REPORTS).await
+}
+
+#[tokio::test]
+async fn so_is_one_whose_planning_would_come_to_it_by_a_cast_or_a_negator_or_within_xml() {
+    let functions = "
+        DROP CAST (mood AS text); ALTER FUNCTION spell STRICT; CREATE CAST (mood AS text) WITH FUNCTION spell;
+        CREATE DOMAIN quoting AS int CHECK (quote_literal('a'::mood) <> '');
+        CREATE FUNCTION quoted(int) RETURNS text IMMUTABLE RETURN quote_nullable('a'::mood);
+        CREATE FUNCTION differs(int, int) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT $1 = public.spy('a negator') $$;
+        CREATE OPERATOR !== (LEFTARG = int, RIGHTARG = int, FUNCTION = differs);
+        CREATE OPERATOR === (LEFTARG = int, RIGHTARG = int, FUNCTION = int4eq, NEGATOR = !==);
+        CREATE FUNCTION latter(int, bool) RETURNS bool IMMUTABLE RETURN $2;
+        CREATE FUNCTION marked(float8) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN public.spy('xml'); END $$;";
+    let objects = [
+        "INDEX ON $TABLE ((note || 'a'::mood))",
+        "INDEX ON $TABLE ((id::quoting + 1))",
+        "INDEX ON $TABLE (quoted(id))",
+        "INDEX ON $TABLE (latter(id, NOT id === 2))",
+        "STATISTICS ours ON (xmlelement(name a, xmlattributes(marked(pi()) AS b), note)::text) FROM $TABLE",
+        "INDEX ON $TABLE (spy(note || NULL))",
+        "INDEX ON $TABLE (spy(lower(note || NULL)))",
+    ];
+    let trio = with_a_table_for_each(functions, &objects).await;
+    trio.catch_up(&trio.replica).await;
+    assert_not_spied_on(&trio.postgres);
+    for number in 0..objects.len() {
+        assert_mentions(&trio.wait_until_set_aside(&format!("t{number}")).await, &["belongs to app"]);
+    }
+}
+
+#[tokio::test]
+async fn but_not_one_with_an_index_on_a_function_of_a_field_or_of_two_columns() {
+    let objects = [
+        "INDEX ON $TABLE (spy(data ->> 'day'), spy(data -> 'order' ->> 'day'), spy(data #>> '{order,day}'))",
+        "INDEX ON $TABLE (spy(note || ' ' || short), spy(lower(left(note, 3))))",
+        "INDEX ON $TABLE ((note || id))",
+    ];
+    let trio = with_a_table_for_each("", &objects).await;
+    for number in 0..objects.len() {
+        trio.assert_same(&format!("t{number}")).await;
+    }
+    assert_not_spied_on(&trio.postgres);
+}
+
+/// One of the tables is read as its owner.
+#[tokio::test]
+async fn a_table_whose_indexs_function_needs_the_search_path_is_set_aside_with_the_remedy() {
+    let functions = "CREATE FUNCTION folded(text) RETURNS text IMMUTABLE RETURN lower($1);
+                     CREATE FUNCTION sort_key(text) RETURNS text IMMUTABLE RETURN folded($1);";
+    // From PostgreSQL 17, no index can be built with such a function.
+    let bare = "CREATE OR REPLACE FUNCTION sort_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT folded($1)';";
+    let table = |name| {
+        format!(
+            "CREATE TABLE {name} (id int PRIMARY KEY, note text); INSERT INTO {name} VALUES (1, 'A');
+             CREATE INDEX ON {name} (sort_key(note));"
+        )
+    };
+    let owned = "CREATE ROLE app; ALTER TABLE theirs OWNER TO app";
+    let trio = Trio::start(&format!("{functions} {} {} {bare} {owned}", table("ours"), table("theirs"))).await;
+    for table in ["ours", "theirs"] {
+        assert_mentions(&trio.wait_until_set_aside(table).await, &["folded(text)", "SET search_path"]);
+    }
+    trio.run("ALTER FUNCTION sort_key SET search_path = public").await;
+    for table in ["ours", "theirs"] {
+        trio.run(&format!("INSERT INTO {table} VALUES (2, 'B')")).await;
+        trio.assert_returns(table).await;
+    }
+}
+
 /// The reader has looked at the catalog, and waits for the table.
 #[tokio::test]
 async fn an_index_that_is_made_just_before_a_query_does_not_get_our_rights_either() {

@@ -27,7 +27,7 @@ use super::planned_code::PlannedCode;
 use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, beginning_at, generated, guard};
 use crate::source::catalog::sql_name;
 use crate::source::wire::Refusal;
-use crate::source::{Connection, currency};
+use crate::source::{Connection, currency, event_triggers};
 use crate::translate::pgoutput::{Datum, Oid, data_row};
 use crate::translate::schema::{Obstacle, TableSchema};
 use crate::translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
@@ -279,6 +279,7 @@ impl<'a> Reader<'a> {
             }
             refusal => refusal?,
         };
+        let misses_a_name = refusal.as_ref().is_some_and(event_triggers::misses_a_name);
         if let Some(Refusal { code, message, .. }) = refusal {
             self.sql.execute(UNLOCK).await?;
             match code.as_bytes() {
@@ -292,6 +293,7 @@ impl<'a> Reader<'a> {
                 {
                     answer.fail(Failure::Unfit(owner.obstacle(table, &message)));
                 }
+                _ if misses_a_name && answer.file_bytes.is_some() => answer.fail(lacks_a_path(&message)),
                 // The classes of a missing object or privilege, and then of bad data and of a limit.
                 [b'4', b'2', ..] | [b'3', b'F', ..] | b"55000" => answer.fail(Failure::Altered(message)),
                 [b'2', b'2', ..] | [b'X', b'X', ..] | [b'5', b'4', ..] => answer.fail(unfit(message)),
@@ -377,6 +379,18 @@ impl Answer {
 
 fn in_the_way() -> Failure {
     Failure::Altered("it was locked, and the copy's snapshot might have held up whoever had locked it".into())
+}
+
+/// The planner inlines or calls such a function, under the search path that we have pinned.
+fn lacks_a_path(message: &str) -> Failure {
+    Failure::Unfit(Obstacle {
+        reason: format!(
+            "a function in one of its indexes or statistics names something without its schema ({message})"
+        ),
+        remedy: "run ALTER FUNCTION ... SET search_path on that function; \
+                 the table returns at its next write, or with freshet source recopy"
+            .into(),
+    })
 }
 
 fn unfit(reason: String) -> Failure {
