@@ -10,3 +10,6 @@
   `a_join_gives_wide_rows_a_few_at_a_time_after_narrow_ones_have_been_sent` in `crates/query/src/tests/mod.rs`.
 - **Cost:** Such a join takes more steps, and copies its rows once more. A build at `opt-level = 1` took twice the processor time of the last full build for a plain join of 400,000 rows,
   and seven times for one whose second condition drops nearly all of 3.6 million matches. One below a sort or an aggregate that reads all its input first is as it was.
+- **Attack:** No answer was wrong. But one row of 3 MB made every join of its query match one row at a time, whichever columns were read: up to 7 µs a match, and 8 to 30 times the processor time for 200,000.
+  Now a wide row counts only for as much as the types of the columns that are read allow (`only_columns_with_no_declared_length_may_have_all_of_a_wide_row`).
+  A query that reads a column with no declared length from such a table still pays that, since the store knows which rows are wide, but not in which column.

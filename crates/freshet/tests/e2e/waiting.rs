@@ -4,10 +4,11 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
@@ -24,13 +25,15 @@ async fn least_primary(setup: &str) -> (Node, Client) {
 }
 
 /// Each sends the statement, and the first has reached a lock.
-async fn start_waiters(primary: &Node, count: u64, statement: &str) {
+async fn start_waiters(primary: &Node, count: u64, statement: &str) -> Vec<JoinHandle<bool>> {
+    let mut waiters = Vec::new();
     for _ in 0..count {
         let (client, statement) = (primary.connect().await, statement.to_owned());
-        tokio::spawn(async move { client.batch_execute(&statement).await });
+        waiters.push(tokio::spawn(async move { client.batch_execute(&statement).await.is_ok() }));
     }
     primary.wait_until("has a waiter", |status| status.lock_waits > 0).await;
     let _ = timeout(TIME_TO_QUEUE, primary.wait_until("has them all", |status| status.lock_waits == count)).await;
+    waiters
 }
 
 #[tokio::test]
@@ -477,9 +480,19 @@ async fn a_lock_holder_waits_only_a_minute_for_the_memory_of_its_waiters_subquer
     let (primary, holder) = least_primary(tables).await;
     sql(&holder, "BEGIN; UPDATE bills SET v = 1").await;
     let update = "UPDATE bills SET v = v + 1 WHERE md5(id::text) IN (SELECT md5(id::text) FROM t)";
-    start_waiters(&primary, 60, update).await;
+    let minute = sleep(Duration::from_secs(60));
+    let waiters = start_waiters(&primary, 60, update).await;
     sleep(3 * TIME_TO_QUEUE).await;
-    let outcome = holder.batch_execute(update).await;
+    // On a busy machine the minute is longer, and ends with the first refusal. Each of the others then gathers once more.
+    let too_late = async {
+        let (first_refusal, ()) = tokio::join!(timeout(DEADLINE, select_all(waiters)), minute);
+        assert!(first_refusal.is_ok(), "the minute does not end");
+        sleep(Duration::from_secs(55)).await;
+    };
+    let outcome = tokio::select! {
+        outcome = holder.batch_execute(update) => outcome,
+        () = too_late => panic!("the holder waits for a second minute"),
+    };
     assert!(outcome.err().is_none_or(|error| error.code().is_some_and(|state| state.code() == "53200")));
 }
 

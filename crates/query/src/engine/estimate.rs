@@ -2,7 +2,7 @@
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 use freshet_types::SqlResult;
 
 use crate::error::Explained;
@@ -17,6 +17,8 @@ pub struct Estimate {
     pub largest_scan_bytes: u64,
     /// Zero if all its rows are ordinary.
     pub row_bytes_max: usize,
+    /// The same for the columns that it takes of them.
+    pub taken_bytes_max: usize,
     /// It joins or generates rows, so it may take long however little it reads.
     multiplies: bool,
 }
@@ -29,8 +31,8 @@ impl Estimate {
                 LogicalPlan::TableScan(scan) => {
                     let source = source_as_provider(&scan.source)?;
                     match (source.downcast_ref::<StoredTable>(), source.downcast_ref::<Hierarchy>()) {
-                        (Some(stored), _) => estimate.add_scan(std::slice::from_ref(stored), &scan.filters),
-                        (_, Some(hierarchy)) => estimate.add_scan(&hierarchy.members, &scan.filters),
+                        (Some(stored), _) => estimate.add_scan(std::slice::from_ref(stored), scan),
+                        (_, Some(hierarchy)) => estimate.add_scan(&hierarchy.members, scan),
                         _ => estimate.multiplies = true,
                     }
                 }
@@ -43,12 +45,15 @@ impl Estimate {
         visited.explained().map(|_| estimate)
     }
 
-    fn add_scan(&mut self, tables: &[StoredTable], filters: &[Expr]) {
+    fn add_scan(&mut self, tables: &[StoredTable], scan: &TableScan) {
+        let declared = scan.projection.as_ref().map_or(usize::MAX, |columns| tables[0].declared_bytes_max(columns));
         let mut bytes = 0;
         for stored in tables {
-            let ranges = key_ranges(&stored.table, filters);
+            let ranges = key_ranges(&stored.table, &scan.filters);
             bytes += stored.estimate_bytes(&ranges);
-            self.row_bytes_max = self.row_bytes_max.max(stored.row_bytes_max(&ranges));
+            let row_bytes_max = stored.row_bytes_max(&ranges);
+            self.row_bytes_max = self.row_bytes_max.max(row_bytes_max);
+            self.taken_bytes_max = self.taken_bytes_max.max(row_bytes_max.min(declared));
         }
         self.largest_scan_bytes = self.largest_scan_bytes.max(bytes);
     }

@@ -276,7 +276,7 @@ impl Query {
         let Shared { template, admission, spill_room, .. } = &*self.shared;
         let plan = Arc::new(self.cancellation.watch(self.optimize_in_turn(plan, carries_failures).await?).explained()?);
         let estimate = Estimate::of(&plan)?;
-        let (width, matched_rows) = (self.width(estimate), MatchedRows::new(estimate.row_bytes_max));
+        let (width, matched_rows) = (self.width(estimate), MatchedRows::new(estimate.taken_bytes_max));
         let mut next = Some(Tuning { width, batch_rows: BATCH_ROWS_MAX, hash_joins: true, matched_rows });
         while let Some(tuning) = next {
             let place = match tuning.hash_joins {

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
-use freshet_types::{Column, KeyRange, Table};
+use freshet_types::{Column, KeyRange, Table, Type};
 
 #[derive(Clone)]
 pub struct StoredTable {
@@ -48,5 +48,17 @@ impl StoredTable {
         let missing_bytes = self.table.columns.iter().map(Column::missing_bytes).sum();
         let stored_bytes = self.view.wide_rows().map_or(0, |rows| rows.within(self.table.id, ranges));
         stored_bytes + if missing_bytes > ORDINARY_ROW_BYTES_MAX { missing_bytes } else { 0 }
+    }
+
+    /// What the types of these columns allow them to weigh together. Short values count as nothing.
+    pub fn declared_bytes_max(&self, columns: &[usize]) -> usize {
+        use Type::*;
+        let bytes_max = |&index: &usize| match self.table.columns[index].ty {
+            Bool | Int2 | Int4 | Int8 | Float4 | Float8 | Numeric(Some(_)) | Uuid | Inet | Cidr | Enum(_) => 0,
+            Date | Timestamp | TimestampTz | Time | Interval => 0,
+            Varchar(Some(length)) | Char(Some(length)) => length as usize * size_of::<char>(),
+            _ => usize::MAX,
+        };
+        columns.iter().map(bytes_max).fold(0, usize::saturating_add)
     }
 }

@@ -20,6 +20,7 @@ use freshet_value::format::parse_text;
 use freshet_value::locale::Locale;
 
 use self::fixture::{Fixture, POISON, parse};
+use crate::scan::StoredTable;
 
 const MB: u64 = 1 << 20;
 
@@ -181,6 +182,16 @@ async fn a_join_gives_wide_rows_a_few_at_a_time_after_narrow_ones_have_been_sent
         }
         assert_eq!(seen, 10_300);
     }
+}
+
+#[tokio::test]
+async fn only_columns_with_no_declared_length_may_have_all_of_a_wide_row() {
+    let fixture = Fixture::new(31 * MB);
+    let columns =
+        [("id", Type::Int4), ("name", Type::Varchar(Some(100))), ("body", Type::Text), ("size", Type::Numeric(None))];
+    let stored = StoredTable { table: Arc::new(fixture.table("t", &columns, 1)), view: fixture.view() };
+    let declared = [&[0][..], &[0, 1], &[1, 2], &[3]].map(|columns| stored.declared_bytes_max(columns));
+    assert_eq!(declared, [0, 400, usize::MAX, usize::MAX]);
 }
 
 #[tokio::test]
