@@ -12,7 +12,7 @@
   matters. A restore's own term is marked in its id, and a wait refuses, with `55000`, a position that such a term has leapt over. A position
   beyond the replica's end is waited for, as ever. And a restore that is ahead of the clock takes the clock's low 42 bits, so two go on from
   different places.
-- **What no fix can do:** A position is a bare 64-bit number, and two restores know nothing of each other, so they can meet by chance. That takes
+- **What no fix can do:** A position is a bare 64-bit number, and two restores know nothing of each other, so they can [meet by chance](bug-two-restores-meet-by-chance.md). That takes
   a history that is ahead of the clock, or a wrong clock, and then has a chance of one in 4,000 for each gigabyte that the two have written.
 - **Test:** `nor_between_two_restores_of_a_history_that_has_just_been_restored` and `nor_for_a_commit_that_a_restore_has_lost` in
   `crates/freshet/tests/e2e/catching_up.rs`. Without the fix each wait succeeded, and the row was missing.

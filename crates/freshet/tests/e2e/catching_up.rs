@@ -10,7 +10,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
-use crate::harness::{Budgets, Chain, Node, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{
+    Budgets, Chain, Machine, Node, Setting, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
+    take_turn, wait_for,
+};
 
 #[tokio::test]
 async fn followers_whose_role_file_is_damaged_start_and_catch_up() {
@@ -81,19 +84,37 @@ async fn wait_for_lsn_does_not_succeed_on_a_history_that_a_restore_has_left() {
     }
 }
 
+/// On the machine of the node that it is restored from.
+fn restore(from: &Node) -> Node {
+    let (restored, mut command) = (Node::new(Role::Primary, &[]), freshet());
+    command.envs(from.variables.clone());
+    output_of(command.arg("restore").arg("--from").arg(&from.data).arg("--data").arg(&restored.data));
+    restored
+}
+
 /// The first restore leaps so far that the clock no longer orders the next two.
 #[tokio::test]
 async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
-    let restore = |from: &Node| {
-        let restored = Node::new(Role::Primary, &[]);
-        output_of(freshet().arg("restore").arg("--from").arg(&from.data).arg("--data").arg(&restored.data));
-        restored
-    };
     let mut original = Node::primary(&[]).await;
     sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     original.kill();
     let common = restore(&original);
-    let (mut first, mut second) = (restore(&common), restore(&common));
+    assert!(!wait_misleads_between(restore(&common), restore(&common)).await);
+}
+
+/// A clock that stands still does for certain what one that is wrong does by chance.
+#[tokio::test]
+async fn not_even_if_the_two_go_on_from_one_place() {
+    let mut original = Node::primary(&[]).await;
+    sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
+    original.kill();
+    let _machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1)]);
+    let misleads = wait_misleads_between(restore(&original), restore(&original)).await;
+    expect_failure("two-restores-meet-by-chance", Shows::Always, async { assert!(!misleads) }).await;
+}
+
+/// Whether a replica of the `first` passes the position of a write to the `second`, and lacks it.
+async fn wait_misleads_between(mut first: Node, mut second: Node) -> bool {
     first.restart().await;
     let mut decoder = Node::new(Role::Decoder, &["--source", &first.peer_address]);
     decoder.restart().await;
@@ -109,9 +130,8 @@ async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
     sql(&writer, "INSERT INTO t VALUES (-1, 'mine')").await;
     let position = sql(&writer, "SELECT pg_current_wal_lsn()").await.remove(0);
     let waited = rows_or_refusal(&reader, &format!("WAIT FOR LSN '{position}' WITH (timeout '1s', no_throw)")).await;
-    if waited.is_ok_and(|outcome| outcome == ["success"]) {
-        assert_eq!(sql(&reader, "SELECT note FROM t WHERE id = -1").await, ["mine"]);
-    }
+    waited.is_ok_and(|outcome| outcome == ["success"])
+        && sql(&reader, "SELECT note FROM t WHERE id = -1").await != ["mine"]
 }
 
 #[tokio::test]

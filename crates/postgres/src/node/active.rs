@@ -62,7 +62,7 @@ impl Node {
             let Ok(mut traces) = claimed.await else { return Ok(Verdict::GoOn) };
             // While the slot is ours, no session can be feeding the replicas.
             let wait = async |verdict| {
-                self.doubt_replicas_without_a_stream().await;
+                self.doubt_replicas_beyond_our_stream().await;
                 Ok(verdict)
             };
             traces.confirmed.take_if(|_| self.succeeds_a_first_copy(files));

@@ -72,18 +72,22 @@ impl Service for Node {
                 let released = *stream.watch_released().borrow();
                 link.sender.send(&Message::Tip(stream.tip_at(released))).await
             }
-            Request::Watch { tip, .. } if let Some(report) = self.report_without_a_stream(tip) => {
-                link.sender.send(&Message::ProgressReport(report)).await?;
-                stream().map(drop)
-            }
             Request::Watch { tip, .. } => {
+                let doubt_arises = self.withdrawals.doubt_arises.notified();
+                if let Some(report) = self.report_a_doubt(tip) {
+                    link.sender.send(&Message::ProgressReport(report)).await?;
+                    return stream().map(drop);
+                }
                 let stream = stream()?;
                 let report = || {
                     let overruled = self.has_gone_on_without(&stream, tip).then_some(tip);
                     let withdrawn = overruled.or_else(|| self.withdrawn(&stream));
                     ProgressReport { timeline: self.timeline(), withdrawn, ..stream.progress_report() }
                 };
-                lanes::send_progress_reports(&stream, link, report).await
+                tokio::select! {
+                    ended = lanes::send_progress_reports(&stream, link, report) => ended,
+                    () = doubt_arises => Ok(()),
+                }
             }
             Request::Recopy(table) => self.answer_recopy(&table, link).await,
             Request::Verify => self.answer_verify(link).await,

@@ -2,8 +2,8 @@
 //!
 //! Invariant: a loss is reported for as long as the stream lasts, by either decoder. A replica may be any way behind it.
 //!
-//! A decoder that has no stream can prove only that the source has not restarted. If it has, and no session can begin yet,
-//! each replica is told that its own stream is withdrawn.
+//! For a replica that holds more than its own stream, a decoder can prove only that the source has not restarted. If it has,
+//! and no session can begin yet, each such replica is told that its own stream is withdrawn.
 
 use std::convert::Infallible;
 
@@ -13,6 +13,7 @@ use freshet_stream::lanes::hear_reports;
 use freshet_types::{Comparison, Lsn, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -24,8 +25,19 @@ use crate::translate::lineage::Loss;
 pub(super) struct Withdrawals {
     /// What our partner last reported while we stood by.
     partners: Mutex<Option<Tip>>,
-    /// The furthest replica whose rows are from another run of the server than the one that we have met, and that one's timeline.
-    unproved: Mutex<Option<(Lsn, u32)>>,
+    doubt: Mutex<Option<Doubt>>,
+    /// A watch that is open has an old tip, so it must be begun again.
+    pub doubt_arises: Notify,
+}
+
+/// Of replicas whose rows are from another run of the server than the one that we have met.
+#[derive(Clone, Copy)]
+struct Doubt {
+    /// It lasts while our stream ends here.
+    beyond: Lsn,
+    furthest: Lsn,
+    /// The server's.
+    timeline: u32,
 }
 
 impl Node {
@@ -52,27 +64,32 @@ impl Node {
     }
 
     /// Call this while a session holds the slot.
-    pub(super) async fn doubt_replicas_without_a_stream(&self) {
-        if self.usable.lock().is_some() {
-            return;
-        }
-        let (server_start, timeline) = self.status.met.lock().clone();
+    pub(super) async fn doubt_replicas_beyond_our_stream(&self) {
+        let ((server_start, timeline), beyond) = (self.status.met.lock().clone(), self.usable_end());
         let ask = async |replica: &String| {
             let (_, (at, told)) = timeout(ANSWER_TIMEOUT, self.ask_protections(replica)).await.ok()??;
-            (told.server_start.is_some() && told.server_start != server_start).then_some(at)
+            (at > beyond && told.server_start.is_some() && told.server_start != server_start).then_some(at)
         };
-        if let Some(furthest) = join_all(self.shell.followers.all().iter().map(ask)).await.into_iter().flatten().max()
-            && self.withdrawals.unproved.lock().replace((furthest, timeline)).is_none()
-        {
+        let furthest = join_all(self.shell.followers.all().iter().map(ask)).await.into_iter().flatten().max();
+        let Some(furthest) = furthest else { return };
+        let earlier = self.withdrawals.doubt.lock().replace(Doubt { beyond, furthest, timeline });
+        if earlier.is_none_or(|it| it.beyond != beyond) {
             warn!("replicas are told to answer no query, because {}", Loss::Unproved);
+            self.withdrawals.doubt_arises.notify_waiters();
         }
     }
 
     /// For a replica that holds the log up to `theirs`, if that is in doubt.
-    pub(super) fn report_without_a_stream(&self, theirs: Tip) -> Option<ProgressReport> {
-        let mut unproved = self.withdrawals.unproved.lock();
-        unproved.take_if(|_| self.usable.lock().is_some());
-        let (_, timeline) = unproved.filter(|&(furthest, _)| theirs.term.is_some_and(|term| term.start < furthest))?;
-        Some(ProgressReport { timeline: Some(timeline), withdrawn: Some(theirs), ..ProgressReport::default() })
+    pub(super) fn report_a_doubt(&self, theirs: Tip) -> Option<ProgressReport> {
+        let (end, mut doubt) = (self.usable_end(), self.withdrawals.doubt.lock());
+        doubt.take_if(|it| it.beyond != end);
+        let Doubt { furthest, timeline, .. } = (*doubt)?;
+        let is_in_doubt = theirs.lsn > end && theirs.term.is_some_and(|term| term.start < furthest);
+        is_in_doubt.then(|| ProgressReport { timeline: Some(timeline), withdrawn: Some(theirs), ..Default::default() })
+    }
+
+    /// Zero if we have no stream.
+    fn usable_end(&self) -> Lsn {
+        self.usable.lock().as_ref().map_or(Lsn::ZERO, |&(end, _)| end)
     }
 }

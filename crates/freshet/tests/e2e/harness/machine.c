@@ -35,6 +35,7 @@
 // In the order of `Setting`.
 static volatile struct {
     long processors, open_files, disk_bytes, no_inodes, no_threads, refused_threads, suspended_ns, over_quota, threads;
+    long stopped_clock;
 } unset, *machine = &unset;
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -44,6 +45,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
         long ns = time->tv_sec * 1000000000 + time->tv_nsec - machine->suspended_ns;
         *time = (struct timespec){ns / 1000000000, ns % 1000000000};
     }
+    if (clock == CLOCK_REALTIME && machine->stopped_clock) *time = (struct timespec){machine->stopped_clock, 0};
     return status;
 }
 

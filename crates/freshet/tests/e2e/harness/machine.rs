@@ -26,6 +26,8 @@ pub enum Setting {
     OverQuota,
     /// How many the node may have at once.
     Threads,
+    /// The time of day stands still, so many seconds after 1970.
+    StoppedClock,
 }
 
 pub struct Machine {

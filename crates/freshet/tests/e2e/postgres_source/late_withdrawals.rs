@@ -2,7 +2,7 @@
 
 use freshet_net::status::{Duty, Role};
 
-use super::lost_in_restores::{LOST, recycle_wal};
+use super::lost_in_restores::{LOST, put_back, recycle_wal};
 use super::promises::wait_for_log;
 use super::right_or_refused::until_lost_order_is_withdrawn;
 use super::{ORDERS, Trio, decoder_at, source_with};
@@ -99,6 +99,28 @@ async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withd
 
     until_lost_order_is_withdrawn(&trio.replica).await;
     // Without its word, they go only once it has waited 30 s for the partner, and has begun a stream of its own.
+    wait_for_log(&trio.decoder, "answer no query").await;
+
+    partner.start();
+    trio.assert_returns("orders").await;
+}
+
+/// Its own stream has nothing that was lost. The replica was filled later, and cannot give it the rest.
+#[tokio::test]
+async fn nor_does_one_whose_disk_is_old() {
+    let (mut trio, mut partner) = with_a_partner().await;
+    trio.decoder.wait_until("has its partner in sync", |status| status.duty == Some(Duty::Active)).await;
+    trio.decoder.kill();
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.assert_returns("orders").await;
+    trio.replica = Node::replica(&[&partner, &trio.decoder], &[]).await;
+    partner.kill();
+    put_back(&mut trio, &backup).await;
+    trio.decoder.start();
+
+    until_lost_order_is_withdrawn(&trio.replica).await;
+    // Without its word, they go only once it has waited 30 s for the partner, and has begun a session.
     wait_for_log(&trio.decoder, "answer no query").await;
 
     partner.start();
