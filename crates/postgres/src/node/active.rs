@@ -60,9 +60,9 @@ impl Node {
         });
         let storing = async move {
             let Ok(mut traces) = claimed.await else { return Ok(Verdict::GoOn) };
-            // While the slot is ours, no session can be feeding the replicas.
+            let ended_terms = self.terms_heard_of();
             let wait = async |verdict| {
-                self.doubt_replicas_beyond_our_stream().await;
+                self.doubt_replicas_beyond_our_stream(&ended_terms).await;
                 Ok(verdict)
             };
             traces.confirmed.take_if(|_| self.succeeds_a_first_copy(files));

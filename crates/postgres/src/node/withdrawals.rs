@@ -4,13 +4,16 @@
 //!
 //! For a replica that holds more than its own stream, a decoder can prove only that the source has not restarted. If it has,
 //! and no session can begin yet, each such replica is told that its own stream is withdrawn.
+//!
+//! Invariant: only a term that has ended is doubted so. Replicas would wait for ever for the session after one that goes on.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 
 use freshet_net::peer::{self, ProgressReport, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
 use freshet_stream::lanes::hear_reports;
-use freshet_types::{Comparison, Lsn, Tip};
+use freshet_types::{Comparison, Lsn, Term, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -21,21 +24,25 @@ use super::Node;
 use super::partner::ANSWER_TIMEOUT;
 use crate::translate::lineage::Loss;
 
+const TERMS_MAX: usize = 64;
+
 #[derive(Default)]
 pub(super) struct Withdrawals {
     /// What our partner last reported while we stood by.
     partners: Mutex<Option<Tip>>,
+    /// Those that followers were in as they began to watch, latest first.
+    terms: Mutex<VecDeque<Term>>,
     doubt: Mutex<Option<Doubt>>,
     /// A watch that is open has an old tip, so it must be begun again.
     pub doubt_arises: Notify,
 }
 
 /// Of replicas whose rows are from another run of the server than the one that we have met.
-#[derive(Clone, Copy)]
+#[derive(Clone, PartialEq)]
 struct Doubt {
     /// It lasts while our stream ends here.
     beyond: Lsn,
-    furthest: Lsn,
+    terms: Vec<Term>,
     /// The server's.
     timeline: u32,
 }
@@ -63,8 +70,12 @@ impl Node {
         }
     }
 
-    /// Call this while a session holds the slot.
-    pub(super) async fn doubt_replicas_beyond_our_stream(&self) {
+    /// Once a session has taken the slot, all of these have ended.
+    pub(super) fn terms_heard_of(&self) -> Vec<Term> {
+        self.withdrawals.terms.lock().iter().copied().collect()
+    }
+
+    pub(super) async fn doubt_replicas_beyond_our_stream(&self, ended: &[Term]) {
         let ((server_start, timeline), beyond) = (self.status.met.lock().clone(), self.usable_end());
         let ask = async |replica: &String| {
             let (_, (at, told)) = timeout(ANSWER_TIMEOUT, self.ask_protections(replica)).await.ok()??;
@@ -72,20 +83,28 @@ impl Node {
         };
         let furthest = join_all(self.shell.followers.all().iter().map(ask)).await.into_iter().flatten().max();
         let Some(furthest) = furthest else { return };
-        let earlier = self.withdrawals.doubt.lock().replace(Doubt { beyond, furthest, timeline });
-        if earlier.is_none_or(|it| it.beyond != beyond) {
+        let terms = ended.iter().copied().filter(|term| term.start < furthest).collect();
+        let doubt = Doubt { beyond, terms, timeline };
+        let earlier = self.withdrawals.doubt.lock().replace(doubt.clone());
+        if !doubt.terms.is_empty() && earlier.as_ref().is_none_or(|it| it.terms.is_empty()) {
             warn!("replicas are told to answer no query, because {}", Loss::Unproved);
+        }
+        if earlier != Some(doubt) {
             self.withdrawals.doubt_arises.notify_waiters();
         }
     }
 
     /// For a replica that holds the log up to `theirs`, if that is in doubt.
     pub(super) fn report_a_doubt(&self, theirs: Tip) -> Option<ProgressReport> {
-        let (end, mut doubt) = (self.usable_end(), self.withdrawals.doubt.lock());
+        let (term, end) = (theirs.term?, self.usable_end());
+        let (mut terms, mut doubt) = (self.withdrawals.terms.lock(), self.withdrawals.doubt.lock());
+        if !terms.contains(&term) {
+            terms.push_front(term);
+            terms.truncate(TERMS_MAX);
+        }
         doubt.take_if(|it| it.beyond != end);
-        let Doubt { furthest, timeline, .. } = (*doubt)?;
-        let is_in_doubt = theirs.lsn > end && theirs.term.is_some_and(|term| term.start < furthest);
-        is_in_doubt.then(|| ProgressReport { timeline: Some(timeline), withdrawn: Some(theirs), ..Default::default() })
+        let timeline = doubt.as_ref().filter(|it| theirs.lsn > end && it.terms.contains(&term))?.timeline;
+        Some(ProgressReport { timeline: Some(timeline), withdrawn: Some(theirs), ..ProgressReport::default() })
     }
 
     /// Zero if we have no stream.

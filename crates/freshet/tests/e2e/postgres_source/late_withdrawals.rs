@@ -127,6 +127,34 @@ async fn nor_does_one_whose_disk_is_old() {
     trio.assert_returns("orders").await;
 }
 
+/// The partner goes on from an earlier place than the replica had come to. The decoder that doubts cannot reach it.
+#[tokio::test]
+async fn its_doubt_does_not_outlast_the_partners_return() {
+    let (mut trio, mut partner) = with_a_partner().await;
+    trio.decoder.wait_until("has its partner in sync", |status| status.duty == Some(Duty::Active)).await;
+    partner.kill();
+    let backup = trio.back_up().await;
+    // A session's positions begin by the length of the WAL.
+    trio.run(&format!("SELECT pg_switch_wal(); {LOST}")).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    trio.replica = Node::replica(&[&trio.decoder, &partner], &[]).await;
+    trio.restore(&backup).await;
+    trio.decoder.wipe();
+    let link = Link::to(&partner.peer_address).await;
+    link.set(State::Reset);
+    *trio.decoder.flags.last_mut().unwrap() = format!("{},{}", trio.decoder.peer_address, link.address);
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+
+    partner.start();
+    trio.assert_returns("orders").await;
+    // It may have been quicker than its next call on the decoder.
+    trio.replica.restart().await;
+    trio.run("INSERT INTO orders VALUES (2, 'later')").await;
+    trio.assert_returns("orders").await;
+}
+
 #[tokio::test]
 async fn but_it_stops_no_replica_while_the_source_has_not_restarted() {
     let (mut trio, mut partner) = with_a_partner().await;
