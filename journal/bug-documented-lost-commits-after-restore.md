@@ -13,7 +13,7 @@
 - **What was mended:** The time now ends when a decoder reaches the source, [whatever has become of the slot](bug-restored-source-lost-commits-still-shown.md),
   [if the server is unfit](bug-unfit-new-primary-leaves-lost-commits-shown.md), [if no frame can be sent](bug-restore-far-back-never-reaches-replicas.md),
   [if a peer is silent](bug-withdrawal-waits-for-silent-peers.md), [if the stream is new](bug-outdated-store-shows-lost-commits-for-seconds.md), and [if a disk is full](bug-full-disk-hides-a-restore.md).
-  A decoder that has lost its stream, or the end of it, can tell replicas nothing until it has taken the slot.
+  So it does if the decoder has lost its stream, and [waits for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md) or [for a source that is unfit](bug-emptied-decoder-and-unfit-source-hide-a-restore.md).
 - **Test:** `lost_commits_are_withdrawn_while_the_decoder_is_down` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`, marked as
   expected to fail. The lost row still showed 3 s after the restore.
 - **Cost:** none, since nothing has changed.

@@ -11,7 +11,7 @@
   So quiet tables in a busy database no longer cost a copy. A standby whose primary is in the URL is sent its landmark at once (`session/proofs.rs`).
 - **What is left to try:** Nothing that is sound. A record that is no commit has no time, and another history may have the same bytes there.
 - **Way around:** Name the standby's primary in the URL too.
-- **Test:** `not_even_if_its_wal_cannot_be_read` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs` is expected to fail. The tests on either side of it, and
-  `a_standby_is_sent_a_landmark_at_once_after_each_migration`, hold what was mended. `a_standby_that_has_recycled_the_last_commit…` now hides the WAL, where a waymark would be proof.
+- **Test:** `not_even_if_its_wal_cannot_be_read` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs` is expected to fail, and the next is a race. The tests around those two, and
+  `a_standby_is_sent_a_landmark_at_once_after_each_migration`, hold what was mended. `a_standby_that_has_recycled_the_last_commit…` now hides the WAL, where a waymark would be proof. The one after it has the WAL readable, and nobody committing.
 - **Cost:** A standby's primary gets one landmark for each migration. While no commit of ours serves, the standby gives one more sender for a moment, at most once a second and for a megabyte.
   In format 7 the catalog has a new field.

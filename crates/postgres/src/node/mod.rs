@@ -247,6 +247,7 @@ impl Node {
                 }
                 Err(interruption) => {
                     self.look_for_a_rival().await;
+                    self.doubt_replicas_in_passing().await;
                     self.endure(interruption, Duration::ZERO).await;
                 }
             }
@@ -292,6 +293,10 @@ impl Node {
                     let is_due = began.elapsed() < LIMIT_PERIOD && measured_at.elapsed() > LIMIT_PERIOD;
                     if is_over_limit || is_due || matches!(interruption, Interruption::Setup(_)) {
                         self.limit_wal(self.witness(files)).await;
+                        // One that answers judges for itself, and may have proof.
+                        if partner.is_none() {
+                            self.doubt_replicas_in_passing().await;
+                        }
                         measured_at = Instant::now();
                     }
                     let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);

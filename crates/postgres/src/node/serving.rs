@@ -31,11 +31,12 @@ pub(super) struct UnmetRequests {
 #[async_trait]
 impl Service for Node {
     fn database(&self) -> Option<DatabaseId> {
-        self.database_id()
+        self.database_id().or_else(|| self.doubted_database())
     }
 
     fn notice(&self, request: &Request) {
         self.shell.note_follower(request);
+        self.note_term(request);
     }
 
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {

@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use freshet_net::peer::{self, ProgressReport, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
 use freshet_stream::lanes::hear_reports;
-use freshet_types::{Comparison, Lsn, Term, Tip};
+use freshet_types::{Comparison, DatabaseId, Lsn, Term, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,6 +22,8 @@ use tracing::warn;
 
 use super::Node;
 use super::partner::ANSWER_TIMEOUT;
+use super::protections::Recollection;
+use crate::session::{self, Met};
 use crate::translate::lineage::Loss;
 
 const TERMS_MAX: usize = 64;
@@ -40,6 +42,7 @@ pub(super) struct Withdrawals {
 /// Of replicas whose rows are from another run of the server than the one that we have met.
 #[derive(Clone, PartialEq)]
 struct Doubt {
+    database: DatabaseId,
     /// It lasts while our stream ends here.
     beyond: Lsn,
     terms: Vec<Term>,
@@ -75,16 +78,44 @@ impl Node {
         self.withdrawals.terms.lock().iter().copied().collect()
     }
 
+    pub(super) fn note_term(&self, request: &Request) {
+        let mut terms = self.withdrawals.terms.lock();
+        if let Request::Watch { tip: Tip { term: Some(term), .. }, .. } = request
+            && !terms.contains(term)
+        {
+            terms.push_front(*term);
+            terms.truncate(TERMS_MAX);
+        }
+    }
+
     pub(super) async fn doubt_replicas_beyond_our_stream(&self, ended: &[Term]) {
-        let ((server_start, timeline), beyond) = (self.status.met.lock().clone(), self.usable_end());
-        let ask = async |replica: &String| {
-            let (_, (at, told)) = timeout(ANSWER_TIMEOUT, self.ask_protections(replica)).await.ok()??;
-            (at > beyond && told.server_start.is_some() && told.server_start != server_start).then_some(at)
-        };
-        let furthest = join_all(self.shell.followers.all().iter().map(ask)).await.into_iter().flatten().max();
-        let Some(furthest) = furthest else { return };
+        let (server_start, timeline) = self.status.met.lock().clone();
+        let Some(database) = self.database_id() else { return };
+        self.doubt(ended, &self.ask_replicas_beyond_our_stream().await, Met { database, server_start, timeline });
+    }
+
+    /// For when no session comes as far as the slot. The terms have ended too if nobody has that afterwards.
+    pub(super) async fn doubt_replicas_in_passing(&self) {
+        let (terms, answers) = (self.terms_heard_of(), self.ask_replicas_beyond_our_stream().await);
+        if !answers.is_empty()
+            && let Ok(Some(met)) = session::meet_unless_taken(&self.source).await
+        {
+            self.doubt(&terms, &answers, met);
+        }
+    }
+
+    async fn ask_replicas_beyond_our_stream(&self) -> Vec<(DatabaseId, Recollection)> {
+        let ask = async |replica: &String| timeout(ANSWER_TIMEOUT, self.ask_protections(replica)).await.ok()?;
+        let answers = join_all(self.shell.followers.all().iter().map(ask)).await.into_iter().flatten();
+        answers.filter(|(_, (at, told))| *at > self.usable_end() && told.server_start.is_some()).collect()
+    }
+
+    fn doubt(&self, ended: &[Term], answers: &[(DatabaseId, Recollection)], met: Met) {
+        let Met { database, server_start, timeline } = met;
+        let unproved = answers.iter().filter(|(of, (_, told))| *of == database && told.server_start != server_start);
+        let Some(furthest) = unproved.map(|&(_, (at, _))| at).max() else { return };
         let terms = ended.iter().copied().filter(|term| term.start < furthest).collect();
-        let doubt = Doubt { beyond, terms, timeline };
+        let doubt = Doubt { database, beyond: self.usable_end(), terms, timeline };
         let earlier = self.withdrawals.doubt.lock().replace(doubt.clone());
         if !doubt.terms.is_empty() && earlier.as_ref().is_none_or(|it| it.terms.is_empty()) {
             warn!("replicas are told to answer no query, because {}", Loss::Unproved);
@@ -94,14 +125,15 @@ impl Node {
         }
     }
 
+    /// Replicas must be welcomed to hear of a doubt, though we may not even have begun a stream.
+    pub(super) fn doubted_database(&self) -> Option<DatabaseId> {
+        self.withdrawals.doubt.lock().as_ref().filter(|it| it.beyond == Lsn::ZERO).map(|it| it.database)
+    }
+
     /// For a replica that holds the log up to `theirs`, if that is in doubt.
     pub(super) fn report_a_doubt(&self, theirs: Tip) -> Option<ProgressReport> {
         let (term, end) = (theirs.term?, self.usable_end());
-        let (mut terms, mut doubt) = (self.withdrawals.terms.lock(), self.withdrawals.doubt.lock());
-        if !terms.contains(&term) {
-            terms.push_front(term);
-            terms.truncate(TERMS_MAX);
-        }
+        let mut doubt = self.withdrawals.doubt.lock();
         doubt.take_if(|it| it.beyond != end);
         let timeline = doubt.as_ref().filter(|it| theirs.lsn > end && it.terms.contains(&term))?.timeline;
         Some(ProgressReport { timeline: Some(timeline), withdrawn: Some(theirs), ..ProgressReport::default() })

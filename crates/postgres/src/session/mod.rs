@@ -31,7 +31,7 @@ use futures::future::maybe_done;
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
-pub(crate) use passing::{Prospect, Shown};
+pub(crate) use passing::{Met, Prospect, Shown, meet_unless_taken};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::timeout;
 use tracing::warn;

@@ -39,6 +39,23 @@ pub(crate) enum Prospect {
     WaitsForAPerson,
 }
 
+/// The server that we would follow.
+pub(crate) struct Met {
+    pub database: DatabaseId,
+    pub server_start: Option<String>,
+    pub timeline: u32,
+}
+
+/// `None` if a decoder has the slot, and so judges the server itself.
+pub(crate) async fn meet_unless_taken(source: &Source) -> Result<Option<Met>> {
+    let source = hosts::choose_host(source).await?;
+    let mut sql = Connection::for_sql(&source.server).await?;
+    let (database, timeline) = slot::identify_by_sql(&mut sql, &source).await?;
+    let source = hosts::pin(source, &mut sql).await?;
+    let met = Met { database, server_start: source.server.pin().map(str::to_owned), timeline };
+    Ok((!claim::is_taken(&mut sql, &source).await?).then_some(met))
+}
+
 #[derive(Default)]
 pub(super) struct Judge {
     looked_at: Mutex<Option<Instant>>,

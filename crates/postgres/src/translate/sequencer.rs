@@ -153,6 +153,12 @@ impl Sequencer {
     /// A commit that changes rows is about to be appended. `is_repeatable` says that the next session is sure to be
     /// sent it, if it asks.
     pub fn note_commit(&mut self, xid: SourceXid, commit: CommitRecord, is_repeatable: bool) {
+        // A restore has lost that WAL, and no commit. What we kept of it would vouch for this one, if the restore were undone.
+        if commit.end <= self.source_position.passed
+            && let Some(lineage) = self.lineage_mut()
+        {
+            (lineage.waymark, lineage.spare_landmark) = (None, None);
+        }
         if is_repeatable {
             self.source_position.last_commit = commit;
         }

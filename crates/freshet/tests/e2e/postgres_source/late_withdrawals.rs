@@ -11,20 +11,30 @@ use crate::harness::{Node, sql, within};
 
 const BYTES_PER_SECOND: u32 = 50_000;
 
+/// The limit is well short of the 30 s for which a decoder waits for its partner.
+async fn until_it_goes(seconds: u64, replica: &Node) {
+    within(seconds, "the lost order to go", until_lost_order_is_withdrawn(replica)).await;
+}
+
 /// A second replica, that shows the lost order and has some minutes of later commits yet to fetch.
 async fn fall_behind(trio: &Trio) -> (Node, Link) {
     let link = Link::to(&trio.decoder.peer_address).await;
     let mut behind = Node::new(Role::Replica, &["--upstream", &link.address]);
     behind.restart().await;
+    hold_back(trio, &behind, &link).await;
+    (behind, link)
+}
+
+/// That replica is fed through the link.
+async fn hold_back(trio: &Trio, replica: &Node, link: &Link) {
     trio.run(LOST).await;
-    trio.assert_same_on(&behind, "orders").await;
+    trio.assert_same_on(replica, "orders").await;
     link.set(State::Thin(BYTES_PER_SECOND));
     let source = trio.postgres.connect().await;
     for id in 2..1500 {
         let noise = "string_agg(md5(random()::text), '') FROM generate_series(1, 600)";
         sql(&source, &format!("INSERT INTO orders SELECT {id}, {noise}")).await;
     }
-    (behind, link)
 }
 
 /// The restored source has more WAL than ever, so the session's first frame can leave at once.
@@ -40,7 +50,7 @@ async fn a_replica_that_is_behind_stops_showing_lost_commits_before_it_has_fetch
     trio.decoder.start();
     wait_for_log(&trio.decoder, "has lost commits").await;
 
-    within(60, "the lost order to go", until_lost_order_is_withdrawn(&behind)).await;
+    until_it_goes(10, &behind).await;
 }
 
 /// The stream is withdrawn, but in a term that the replica has yet to come to.
@@ -54,7 +64,7 @@ async fn so_does_one_that_is_a_whole_session_behind() {
     trio.decoder.start();
     wait_for_log(&trio.decoder, "answer no query").await;
 
-    within(60, "the lost order to go", until_lost_order_is_withdrawn(&behind)).await;
+    until_it_goes(10, &behind).await;
 }
 
 /// The decoder that found the loss has gone since.
@@ -69,10 +79,60 @@ async fn and_one_that_was_cut_off_until_all_was_over() {
     trio.assert_returns("orders").await;
     trio.decoder.restart().await;
     link.set(State::Thin(BYTES_PER_SECOND));
-    within(60, "the lost order to go", until_lost_order_is_withdrawn(&behind)).await;
+    // It must first connect, on a link that its backlog fills.
+    until_it_goes(20, &behind).await;
 
     link.set(State::Open);
     trio.assert_same_on(&behind, "orders").await;
+}
+
+/// The replica has all that its upstream has, and hears of no other.
+#[tokio::test]
+async fn a_relay_that_is_behind_passes_a_withdrawal_on() {
+    for is_a_session_behind in [false, true] {
+        let mut trio = Trio::start(ORDERS).await;
+        let backup = trio.back_up().await;
+        let link = Link::to(&trio.decoder.peer_address).await;
+        let mut relay = Node::new(Role::Replica, &["--upstream", &link.address]);
+        relay.restart().await;
+        let far = Node::replica(&[&relay], &[]).await;
+        hold_back(&trio, &far, &link).await;
+        if is_a_session_behind {
+            trio.reconnect().await;
+        }
+        trio.restore(&backup).await;
+        trio.decoder.start();
+        wait_for_log(&trio.decoder, "has lost commits").await;
+        until_it_goes(20, &far).await;
+
+        link.set(State::Open);
+        trio.assert_same_on(&far, "orders").await;
+    }
+}
+
+#[tokio::test]
+async fn so_does_a_standby_decoder() {
+    let postgres = source_with(ORDERS).await;
+    let [mut decoder, mut partner] = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
+    let (link, partners_link) = (Link::to(&decoder.peer_address).await, Link::to(&postgres.address).await);
+    decoder.flags.extend(["--decoders".into(), partner.peer_address.clone()]);
+    partner.flags.extend(["--decoders".into(), link.address.clone()]);
+    // Or it would find the loss by itself.
+    partner.flags[1] = partner.flags[1].replace(&postgres.address, &partners_link.address);
+    partners_link.set(State::Reset);
+    decoder.restart().await;
+    partner.start();
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    let far = Node::replica(&[&partner], &[]).await;
+    let backup = trio.back_up().await;
+    hold_back(&trio, &far, &link).await;
+    trio.restore(&backup).await;
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, "has lost commits").await;
+    until_it_goes(20, &far).await;
+
+    link.set(State::Open);
+    trio.assert_same_on(&far, "orders").await;
 }
 
 async fn with_a_partner() -> (Trio, Node) {
@@ -97,8 +157,8 @@ async fn a_decoder_that_has_lost_its_disk_does_not_wait_for_its_partner_to_withd
     trio.decoder.wipe();
     trio.decoder.start();
 
-    until_lost_order_is_withdrawn(&trio.replica).await;
-    // Without its word, they go only once it has waited 30 s for the partner, and has begun a stream of its own.
+    trio.decoder.wait_until("listens", |_| true).await;
+    until_it_goes(15, &trio.replica).await;
     wait_for_log(&trio.decoder, "answer no query").await;
 
     partner.start();
@@ -119,8 +179,8 @@ async fn nor_does_one_whose_disk_is_old() {
     put_back(&mut trio, &backup).await;
     trio.decoder.start();
 
-    until_lost_order_is_withdrawn(&trio.replica).await;
-    // Without its word, they go only once it has waited 30 s for the partner, and has begun a session.
+    trio.decoder.wait_until("listens", |_| true).await;
+    until_it_goes(20, &trio.replica).await;
     wait_for_log(&trio.decoder, "answer no query").await;
 
     partner.start();

@@ -655,6 +655,32 @@ async fn a_standby_that_has_recycled_the_last_commit_is_trusted_only_for_a_landm
     }
 }
 
+/// Here the WAL can be read, and nobody commits. If autovacuum does, that is proof.
+#[tokio::test]
+async fn nor_is_it_trusted_because_its_wal_is_gone() {
+    let (mut trio, mut standby) = follow_a_standby(false).await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    let end: Lsn = trio.run("SELECT pg_current_wal_insert_lsn()").await[0].parse().unwrap();
+    let file = &trio.run("SELECT right(pg_walfile_name(pg_current_wal_insert_lsn()), 16)").await[0];
+    let oldest = "(SELECT min(right(name, 16)) FROM pg_ls_waldir() WHERE length(name) = 24)";
+    let session = standby.connect().await;
+    wait_for("the WAL to be recycled", async || {
+        trio.run("SELECT pg_log_standby_snapshot(), pg_switch_wal(); CHECKPOINT").await;
+        sql(&session, "CHECKPOINT").await;
+        sql(&session, &format!("SELECT WHERE {oldest} > '{file}'")).await.pop()
+    })
+    .await;
+    trio.decoder.kill();
+    let has_proof = last_waymark(&trio) >= Some(end);
+    standby.stop().await;
+    standby.restart().await;
+    trio.decoder.start();
+    let source = trio.postgres.connect().await;
+    tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+    assert!(trio.decoder.log().contains("nothing proves") || has_proof);
+}
+
 #[tokio::test]
 async fn a_decoder_with_a_full_disk_withdraws_what_a_standby_has_lost_and_nothing_else() {
     let (mut trio, standby) = restore_a_standby_with_its_primary().await;
@@ -715,15 +741,15 @@ pub(super) async fn restore_a_standby_with_its_primary() -> (Trio, Postgres) {
     (trio, standby)
 }
 
+fn last_waymark(trio: &Trio) -> Option<Lsn> {
+    trio.decoder.log().rsplit_once("known by its commit at ")?.1.split_whitespace().next()?.parse().ok()
+}
+
 /// Returns once the decoder holds a commit that is not ours, in a new file of the standby's WAL.
 async fn wait_for_a_waymark(trio: &Trio) {
     let after: Lsn = trio.run("SELECT pg_switch_wal()").await[0].parse().unwrap();
     let source = trio.postgres.connect().await;
-    let is_found = async || {
-        let log = trio.decoder.log();
-        let place: Lsn = log.rsplit_once("known by its commit at ")?.1.split_whitespace().next()?.parse().ok()?;
-        (place > after).then_some(())
-    };
+    let is_found = async || (last_waymark(trio)? > after).then_some(());
     tokio::select! { () = wait_for("a waymark", is_found) => {}, () = keep_writing(&source) => {} }
     trio.catch_up(&trio.replica).await;
 }
@@ -755,6 +781,16 @@ async fn not_even_if_its_wal_cannot_be_read() {
     expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Always, async { assert_eq!(copies, 1) }).await;
 }
 
+/// The decoder may or may not have found a later commit by then.
+#[tokio::test]
+async fn nor_if_it_restarts_just_after_the_copy() {
+    let (trio, mut standby) = follow_a_standby(false).await;
+    trio.catch_up(&trio.replica).await;
+    let copies = restart_the_standby(&trio, &mut standby).await;
+    let is_kept = async { assert_eq!(copies, 1) };
+    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Sometimes, is_kept).await;
+}
+
 /// The backup is started as a primary. In the second case it has that commit, and the lost one came after it.
 #[tokio::test]
 async fn the_commit_by_which_a_standby_is_known_hides_no_restore() {
@@ -781,6 +817,45 @@ async fn the_commit_by_which_a_standby_is_known_hides_no_restore() {
         trio.decoder.restart().await;
         trio.assert_returns("orders").await;
     }
+}
+
+/// The first restore loses that commit, and none of ours. One of ours is then made before its place, and the restore is undone.
+#[tokio::test]
+async fn nor_does_it_hide_that_a_restore_has_been_undone() {
+    let (mut trio, mut standby) = follow_a_standby(false).await;
+    standby.restart_with("wal_keep_size=1GB").await;
+    let source = trio.postgres.connect().await;
+    trio.run("INSERT INTO orders VALUES (5, 'kept')").await;
+    tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+    trio.run("INSERT INTO orders VALUES (6, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    let [earlier, later] = ["earlier", "later"].map(|name| standby.data.with_extension(name));
+    let back_up = async |standby: &mut Postgres, backup: &Path| {
+        standby.stop().await;
+        output_of(Command::new("cp").arg("-a").args([&standby.data, backup]));
+        fs::remove_file(backup.join("standby.signal")).unwrap();
+        standby.restart().await;
+    };
+    back_up(&mut standby, &earlier).await;
+    wait_for_a_waymark(&trio).await;
+    trio.decoder.kill();
+    back_up(&mut standby, &later).await;
+    swap(&mut trio.postgres, &mut standby);
+    trio.decoder.flags[1] = format!("postgres://freshet@{}/postgres", trio.postgres.address);
+
+    put_back(&mut trio, &earlier).await;
+    trio.run(LOST).await;
+    recycle_wal(&trio).await;
+    trio.decoder.start();
+    trio.assert_returns("orders").await;
+    trio.decoder.kill();
+
+    put_back(&mut trio, &later).await;
+    for _ in 0..2 {
+        recycle_wal(&trio).await;
+    }
+    trio.decoder.start();
+    trio.assert_returns("orders").await;
 }
 
 /// Until then a restart of the standby would cost a copy. With ten seconds between landmarks, these would take fifty.

@@ -2,11 +2,13 @@
 
 use std::process::{Child, Command, Stdio};
 
+use super::failover::follow;
 use super::lookalikes::HIDE_THE_WAL;
 use super::lost_in_restores::{LOST, restore_a_standby_with_its_primary};
-use super::promises::{wait_for_log, wait_for_row};
+use super::promises::{allow_for, drop_slots, wait_for_log, wait_for_row};
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
-use super::{ORDERS, Trio, many_orders};
+use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::harness::link::Link;
 use crate::harness::{Postgres, sql};
 
 /// They end as these are dropped.
@@ -98,5 +100,40 @@ async fn an_old_primary_that_comes_back_as_a_standby_stops_no_replica() {
     trio.decoder.start();
     wait_for_log(&trio.decoder, "Freshet can make no publication").await;
     assert!(!trio.decoder.log().contains("answer no query"));
+    assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["kept"]);
+}
+
+/// No stream can begin, so the replicas alone say what there is to lose.
+#[tokio::test]
+async fn a_decoder_that_has_lost_its_disk_withdraws_what_an_unfit_source_has_lost() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.restore(&backup).await;
+    drop_slots(&trio.postgres).await;
+    trio.postgres.restart_with("max_replication_slots=0").await;
+    trio.decoder.wipe();
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+
+    trio.postgres.restart_with("max_replication_slots=10").await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn but_nothing_if_that_has_not_restarted_or_is_a_stranger() {
+    let (postgres, stranger) = (source_with(ORDERS).await, Postgres::start_with(&["max_replication_slots=0"]).await);
+    let address = Link::to(&postgres.address).await;
+    let mut trio = follow(postgres, decoder_at(&address.address, &[])).await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.wipe();
+    trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_replication)").await;
+    let _others = take_senders(&trio.postgres, 10).await;
+    trio.decoder.start();
+    for server in [&trio.postgres, &stranger] {
+        address.move_to(&server.address);
+        assert!(!allow_for(4, wait_for_log(&trio.decoder, "answer no query")).await);
+    }
     assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["kept"]);
 }
