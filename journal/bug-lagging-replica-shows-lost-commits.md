@@ -8,6 +8,6 @@
   And a replica heeded a withdrawal only of a term that it had come to (`replica/src/source_history.rs`).
 - **Fix:** Every loss withdraws the stream. The catalog keeps its place, so either decoder reports it after any restart, and a standby passes on what its partner reports (`node/withdrawals.rs`).
   A replica that is a session behind stops answering once for each withdrawal, until it has caught up. One that has applied the disowning frame takes connections again, and refuses each table as before.
-- **Test:** `a_replica_that_is_behind_stops_showing_lost_commits_before_it_has_fetched_the_rest` in `crates/freshet/tests/e2e/postgres_source/late_withdrawals.rs`, and the four after it,
-  of which the last two go through a relay and a standby decoder that lag. `commits_that_the_standby_never_got_leave_the_replicas_too` in `failover.rs` now asks again after `57P03`, and expects the same answers.
+- **Test:** `a_replica_that_is_behind_stops_showing_lost_commits_before_it_has_fetched_the_rest` in `crates/freshet/tests/e2e/postgres_source/late_withdrawals.rs`, and the two after it.
+  `a_relay_that_is_behind_passes_a_withdrawal_on` and the next go through a relay and a standby decoder that lag. `commits_that_the_standby_never_got_leave_the_replicas_too` in `failover.rs` now asks again after `57P03`, and expects the same answers.
 - **Cost:** After a loss, a replica may answer `57P03` until that frame has come. A standby decoder has one more connection to its partner. In format 7 the catalog has a new field, and its sample was recorded again.

@@ -254,7 +254,11 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
             let withdrawal = node.source_history.next_withdrawal(&store);
             if node.source_history.is_withdrawn(store.tip()) {
                 node.parts.write().stop_answering();
-                node.trouble.alarm("the source may have lost commits that this replica holds; see the decoder".into());
+                // After a crash the store may pass through an old loss again, before it answers.
+                if has_answered || node.source_history.is_withdrawn(stream.tip()) {
+                    let why = "the source may have lost commits that this replica holds; see the decoder";
+                    node.trouble.alarm(why.into());
+                }
             }
             tokio::select! {
                 biased;

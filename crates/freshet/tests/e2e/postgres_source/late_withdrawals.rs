@@ -86,6 +86,27 @@ async fn and_one_that_was_cut_off_until_all_was_over() {
     trio.assert_same_on(&behind, "orders").await;
 }
 
+/// The crash takes its store back to before the loss, and the decoder still reports that.
+#[tokio::test]
+async fn but_one_that_crashes_after_it_has_recovered_raises_no_second_alarm() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let source = trio.postgres.connect().await;
+    for id in 0..100 {
+        sql(&source, &format!("INSERT INTO orders SELECT {id} * 200 + generate_series(1, 200), 'lost'")).await;
+    }
+    trio.restore(&backup).await;
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+    trio.run("INSERT INTO orders VALUES (0, 'later')").await;
+    trio.assert_returns("orders").await;
+    let alarms = |replica: &Node| replica.log().matches("may have lost commits").count();
+    trio.replica.kill();
+    let before = alarms(&trio.replica);
+    trio.replica.restart().await;
+    assert_eq!(alarms(&trio.replica), before);
+}
+
 /// The replica has all that its upstream has, and hears of no other.
 #[tokio::test]
 async fn a_relay_that_is_behind_passes_a_withdrawal_on() {

@@ -666,6 +666,8 @@ async fn nor_is_it_trusted_because_its_wal_is_gone() {
     let oldest = "(SELECT min(right(name, 16)) FROM pg_ls_waldir() WHERE length(name) = 24)";
     let session = standby.connect().await;
     wait_for("the WAL to be recycled", async || {
+        // The server frees no WAL until the oldest transaction that the slot needs has changed too.
+        trio.run("BEGIN; SELECT pg_current_xact_id(); ROLLBACK").await;
         trio.run("SELECT pg_log_standby_snapshot(), pg_switch_wal(); CHECKPOINT").await;
         sql(&session, "CHECKPOINT").await;
         sql(&session, &format!("SELECT WHERE {oldest} > '{file}'")).await.pop()
