@@ -20,11 +20,16 @@ the end, so the transaction itself was not seen. The test is as it was, and behi
 The other 170 failures of the sender cost no whole copy: 106 of "unexpected table_index_fetch_tuple call", 40 of "could not map filenode", 20 of "pg_attribute catalog is missing",
 and 4 of "could not open relation".
 
-**The other judges, an hour each.** Both passed.
+**A second seed behind `pgoutput`, 21705, for 40 minutes, failed in the same way,** again with one decoder, in its 30th minute. So behind 15.18 this work meets that bug about once in
+100 minutes of one source. With one decoder and with two, it had 37,917 and 37,497 commits, 23,224 and 22,994 answers, 542 and 497 faults, and 53 and 56 failures of the sender. None of
+those answers was wrong either.
+
+**The other judges,** for an hour unless another time is given. All passed.
 
 | Run | Seed | What it did |
 |---|--:|---|
 | `make upheaval SCHEDULE=histories`, with one decoder behind 15 and two behind 18 | 21703 | 1,334 upheavals in 912 rounds, with 749 whole copies. 154,975 states, of which the source lost 10,737; 153,872 answers and 13,896 refusals |
+| The same for 35 minutes, at `bf892697` with the fixes that `53186e81` ends, less optimised | 21707 | 752 upheavals in 513 rounds, with 451 whole copies. 100,688 states, of which the source lost 6,674; 98,567 answers and 4,705 refusals |
 | `make front-ends` | 21704 | 55,967 tables compared in 131 rounds, through 146 crashes |
 
 **Every fuzz target, five minutes each,** with the code of `9e84e1cc`, at the first level of optimisation and with overflow checks.

@@ -3,6 +3,7 @@
 **Open.**
 
 - **How it showed:** In [run 7411](213-promises-checked-a-third-time.md) PostgreSQL 15's sender failed three times with "unexpected duplicate for tablespace 0, relfilenode 19076", and all tables were copied.
+  Two of [the long runs](217-the-long-runs.md) failed with the same message.
 - **Cause:** PostgreSQL's, and it needs no Freshet. A transaction changes the catalog and rolls that back, a vacuum frees those rows, and the same transaction's later rows take their places.
   By its symptoms, the sender still dates them by the first ones, and so sees them too early. Of 1,850 such transactions, `pgoutput` of 15.18 failed on 346 and sent something else than without the vacuum for 355.
   That was a wrong column or label, with no error. Of 1,863 on 18.7, none differed.
