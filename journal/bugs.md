@@ -161,6 +161,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A `LATERAL` subquery was refused if only its own subqueries used the tables before it](bug-lateral-with-only-inner-references-is-refused.md)
 - Fixed: [In EUC_JP, a name with the rarer of two codes for a character was taken for the other](bug-name-with-two-codes-is-taken-for-its-twin.md)
 - Fixed: [A `LIMIT` took any rows of a series or of `VALUES` beside a correlated subquery](bug-series-loses-its-order-beside-a-subquery.md)
+- Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](bug-emptied-decoder-and-unfit-source-hide-a-restore.md)
+- Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](bug-old-decoder-leaves-lost-commits-shown.md)
+- **Open:** [Two restores of one history can give out the same positions, and `WAIT FOR LSN` then passes on a replica of the other](bug-two-restores-meet-by-chance.md)
+- Fixed: [A commit by which a standby was known hid a restore that undid another](bug-waymark-hides-an-undone-restore.md)
 
 ## Security
 
@@ -185,6 +189,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A crash while the cap dropped the slot wiped out the sign that something had been kept off the replicas](bug-crash-in-the-cap-wipes-the-trace-of-a-protection.md)
 - Fixed: [A decoder on an old disk sent what had since been kept off, if its slot was lost and no replica answered](bug-old-disk-with-no-slot-forgets-protections.md)
 - Fixed: [In UTF-8, a name with one of the last 128 characters of Unicode was misspelled to the source](bug-last-characters-of-unicode-taken-for-bad-bytes.md)
+- Fixed: [The look at what planning would run misses casts and negators](bug-look-at-planned-code-misses-casts.md)
+- Fixed: [A standby decoder was counted among the replicas that had called](bug-standby-decoder-counts-as-a-replica.md)
 
 ## Harm to the source
 
@@ -319,6 +325,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [Each of a window's peers computed their sliding frame again](bug-peers-compute-their-frame-again.md)
 - Fixed: [A spool's chunk with other positions than its entry made its reader panic](bug-spool-chunk-that-belies-its-entry-panics.md)
 - Fixed: [A window that was partitioned by a constant of shared rows was an internal error](bug-window-over-a-constant-fails.md)
+- Fixed: [A harmless index on a function of a JSON field sets its table aside](bug-index-on-a-field-sets-its-table-aside.md)
+- Fixed: [A table is copied for ever if a function in its index needs the search path](bug-indexs-function-without-a-path-is-copied-for-ever.md)
+- Fixed: [A decoder that had lost its disk could stop a replica for good, after its partner had gone on](bug-stale-doubt-stops-a-replica-for-good.md)
 
 ## Memory and delay
 
@@ -395,3 +404,6 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A small decoder whose `--config` was a pipe could pass its budget](bug-piped-config-exceeds-least-memory.md)
 - **Open:** [Long values that are computed within an expression take a node over its budget](bug-values-within-expressions-exceed-memory.md)
 - Fixed: [A filter beneath a sort or an aggregate gathered long rows once another arm had given rows](bug-aggregates-in-a-union-gather-long-rows.md)
+- **Open:** [A job with a savepoint for each long value is not streamed](bug-job-of-savepoints-and-long-values-is-not-streamed.md)
+- **Open:** [A join that gives rows of 100 kB can take the smallest replica just over its budget](bug-join-of-long-rows-can-pass-the-least-budget.md)
+- Fixed: [A replica that crashed soon after a loss raised the alarm for it a second time](bug-old-loss-alarms-a-restarted-replica.md)
