@@ -5,11 +5,11 @@
 
 use datafusion::common::JoinType::{Inner, Left, Right};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use freshet_types::SqlResult;
 
-use super::guards::{Guards, rows_can_fail};
+use super::guards::{Guards, can_fail, rows_can_fail};
 use super::kept::Kept;
 use super::lower::is_repeatable;
 use super::relation::filtered;
@@ -20,13 +20,13 @@ pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> 
     // Rows that a subquery or a WITH query has kept have other ids than its columns, so only this FROM's own gain a condition.
     for scan in unfilled(&from).into_iter().filter_map(kept_scan) {
         let index = kept.iter().position(|(id, _)| *id == scan.id).expect("rows are kept before they are scanned");
-        let guards = guards_of_side(filter, &kept[index].1).exprs().to_vec();
-        if !guards.is_empty() {
-            kept[index].1 = filtered(guard_laterals(kept[index].1.clone(), filter, kept)?, guards)?;
+        let guards = conditions_on(&kept[index].1, &from, filter);
+        if let Some(all) = conjunction(guards) {
+            kept[index].1 = filtered(guard_laterals(kept[index].1.clone(), &all, kept)?, vec![all])?;
         }
     }
     for tables in copied_tables(&from) {
-        let guarded = filtered(tables.clone(), guards_of_side(filter, &tables).exprs().to_vec())?;
+        let guarded = filtered(tables.clone(), conditions_on(&tables, &from, filter))?;
         let replaced = from.transform_down(|node| {
             Ok(if node == tables {
                 Transformed::new(guarded.clone(), true, TreeNodeRecursion::Jump)
@@ -37,6 +37,20 @@ pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> 
         from = replaced.explained()?.data;
     }
     Ok(from)
+}
+
+/// What WHERE asks of `tables`. If that can fail, what the inner joins ask of them comes first, as in PostgreSQL.
+fn conditions_on(tables: &LogicalPlan, from: &LogicalPlan, filter: &Expr) -> Vec<Expr> {
+    let of_side = |condition: &Expr| guards_of_side(condition, tables).exprs().to_vec();
+    let own = of_side(filter);
+    if !own.iter().any(can_fail) {
+        return own;
+    }
+    let on = |node: &LogicalPlan| match node {
+        LogicalPlan::Join(join) if join.join_type == Inner => join.filter.as_ref().map(of_side),
+        _ => None,
+    };
+    unfilled(from).into_iter().rev().filter_map(on).flatten().chain(own).collect()
 }
 
 /// Those parts of a condition that can be asked again, of `tables` alone.

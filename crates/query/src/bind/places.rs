@@ -34,6 +34,15 @@ impl Binder<'_> {
         Ok((numbered(&plan, &place)?, vec![place.expr().sort(true, false)]))
     }
 
+    /// The same for the rows that a limit gives, which are in that order, and have an end.
+    pub fn with_places_after(&mut self, limit: LogicalPlan) -> SqlResult<(LogicalPlan, Vec<SortExpr>)> {
+        if !has_own_order(&limit) {
+            return Ok((limit, Vec::new()));
+        }
+        let place = self.attribute(PLACE, Type::Int8);
+        Ok((numbered_as_they_come(limit, &place)?, vec![place.expr().sort(true, false)]))
+    }
+
     /// Sorts the rows by their places, if they have an order of their own.
     pub fn in_own_order(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
         let columns = plan.schema().columns().into_iter().map(Expr::Column);
@@ -115,13 +124,15 @@ fn has_own_order(plan: &LogicalPlan) -> bool {
     }
 }
 
+fn numbered_as_they_come(plan: LogicalPlan, place: &Attribute) -> SqlResult<LogicalPlan> {
+    build(plan, |plan| plan.window([place.defined_as(row_number(Vec::new(), Vec::new()))]))
+}
+
 fn numbered(plan: &LogicalPlan, place: &Attribute) -> SqlResult<LogicalPlan> {
     if let Some(last) = kept_scan(plan).and_then(|scan| scan.schema.columns().pop()) {
         return extend(plan.clone(), vec![place.defined_as(last.into())]);
     }
-    let Some(input) = leading_input(plan) else {
-        return build(plan.clone(), |plan| plan.window([place.defined_as(row_number(Vec::new(), Vec::new()))]));
-    };
+    let Some(input) = leading_input(plan) else { return numbered_as_they_come(plan.clone(), place) };
     let input = numbered(input, place)?;
     if let LogicalPlan::Projection(projection) = plan {
         return build(input, |plan| plan.project(projection.expr.iter().cloned().chain([place.expr()])));

@@ -66,7 +66,7 @@ impl Binder<'_> {
             return Ok(plan);
         }
         let postponed = plan.transform_up(|node| {
-            let moved = moved_above(&node);
+            let moved = moved_above(&node, self);
             if !matches!(moved, Ok(None)) {
                 self.copying = Copying::Done;
             }
@@ -76,7 +76,7 @@ impl Binder<'_> {
     }
 }
 
-fn moved_above(node: &LogicalPlan) -> SqlResult<Option<LogicalPlan>> {
+fn moved_above(node: &LogicalPlan, binder: &mut Binder<'_>) -> SqlResult<Option<LogicalPlan>> {
     match node {
         LogicalPlan::Filter(filter) => {
             let Some(parts) = movable(&filter.input)? else { return Ok(None) };
@@ -88,7 +88,9 @@ fn moved_above(node: &LogicalPlan) -> SqlResult<Option<LogicalPlan>> {
         LogicalPlan::Limit(limit) if !matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(ROWS_MAX)))) => {
             let Some(parts) = movable(&limit.input)? else { return Ok(None) };
             let rows = node.with_new_exprs(node.expressions(), vec![parts.rows]).explained()?;
-            Parts { rows, ..parts }.put_together(node).map(Some)
+            let (rows, order) =
+                if parts.order.is_empty() { binder.with_places_after(rows)? } else { (rows, parts.order) };
+            Parts { rows, order, late: parts.late }.put_together(node).map(Some)
         }
         LogicalPlan::Join(join) => moved_above_join(node, join),
         _ => Ok(None),

@@ -54,6 +54,49 @@ async fn a_series_keeps_its_order_under_a_limit_beside_correlated_subqueries() {
 }
 
 #[tokio::test]
+async fn a_series_keeps_its_order_where_a_subquery_is_computed_after_the_limit() {
+    let counted = "SELECT g, (SELECT count(*) FROM shares WHERE id = g + 1) AS next FROM";
+    let queries = [
+        format!("{counted} generate_series(20, 1, -1) g LIMIT 5"),
+        format!("{counted} (VALUES (5), (1), (9), (2)) AS v (g) OFFSET 1"),
+        format!("SELECT * FROM ({counted} generate_series(20, 1, -1) g LIMIT 9) AS few WHERE next > 0 LIMIT 3"),
+    ];
+    assert_right(&answers(SHARES, &queries.each_ref().map(String::as_str)).await);
+}
+
+#[tokio::test]
+async fn an_on_clause_guards_a_where_clause_beside_a_lateral_subquery() {
+    let guarded = |laterals: &str| {
+        format!(
+            "SELECT l0.id FROM shares l0 {laterals} JOIN shares b ON b.id = l0.id AND l0.units <> 0
+            WHERE 100 / l0.units > 30 ORDER BY 1"
+        )
+    };
+    let queries =
+        [guarded("CROSS JOIN LATERAL (SELECT max(id) FROM shares WHERE id < l0.id + 2) l1"), guarded(&chain("JOIN"))];
+    assert_right(&answers(SHARES, &queries.each_ref().map(String::as_str)).await);
+}
+
+#[tokio::test]
+async fn a_condition_on_a_join_key_is_not_asked_of_the_other_table() {
+    let query = "SELECT count(*) FROM shares a JOIN shares b ON b.units = a.id WHERE 100 / a.id > 20";
+    let answers = answers(SHARES, &[query]).await;
+    expect_failure("condition-on-a-join-key-fails-for-the-other-table", Shows::Always, async {
+        assert_right(&answers)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_using_column_of_intervals_is_grouped_under_either_name() {
+    let schema = "CREATE TABLE plans (id int PRIMARY KEY, span interval); INSERT INTO plans VALUES (1, '1 day')";
+    let answers =
+        answers(schema, &["SELECT span, count(*) FROM plans a JOIN plans b USING (span) GROUP BY a.span"]).await;
+    expect_failure("using-column-of-intervals-is-not-its-left-column", Shows::Always, async { assert_right(&answers) })
+        .await;
+}
+
+#[tokio::test]
 async fn a_lateral_subquery_uses_the_tables_before_it_only_in_subqueries_of_its_own() {
     let queries = [
         "SELECT * FROM shares a, LATERAL (SELECT (SELECT max(id) FROM shares WHERE units = a.units)) AS last ORDER BY 1",
