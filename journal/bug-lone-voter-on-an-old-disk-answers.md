@@ -18,3 +18,6 @@
 - **Attack:** It stopped [a voter that could have caught up](bug-emptied-voter-is-taken-for-alone.md), and a second restore. A latest disk
   was not told of `--trust-disk`, which now has a test. With only a replica ahead, behind an emptied decoder, it acknowledged two writes
   before it stopped. The stories in `forks.rs` no longer had a follower ahead of the primary, so three voters now tell each as before.
+- **A story that this stops at its set-up:** in `a_replica_that_needs_a_base_backup_takes_none_that_lacks_its_commits` the primary now stops first with about one seed in three,
+  and so offers no base backup to refuse. Its one seed later became such a seed, and it failed. It now has twelve, that one among them. With each the replica must keep its
+  store, and one of the two nodes must say why; with at least one the replica must refuse.

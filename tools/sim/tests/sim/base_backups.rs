@@ -52,30 +52,38 @@ fn the_old_store_outlasts_a_base_backup_that_is_cut_short() {
     }
 }
 
+/// With about one seed in three the primary hears of those commits first, and stops before it offers one.
 #[test]
 fn a_replica_that_needs_a_base_backup_takes_none_that_lacks_its_commits() {
-    World::run(0, async |world| {
-        let (primary, machine) = (start_primary(&world).await, world.machine("primary"));
-        let (_decoder, replica) =
-            (start_decoder(&world, "d1", &["primary"]), start_replica(&world, "r1", &["d1"]).await);
-        let old_disk = machine.save_disk();
-        let lost_at = commit(&world, &primary, 1).await.unwrap();
-        shows(&replica, &[1]).await;
-        replica.stop().await;
-        sleep(Duration::from_secs(300)).await;
-        world.cap("d1", "primary", Some(500));
-        let replica = launch_replica(&world, "r1", &["d1"]);
-        eventually("it gives up following", || replica.status().totals.refills == 1).await;
+    let mut refusals = 0;
+    for seed in 0..12 {
+        World::run(seed, async |world| {
+            let (primary, machine) = (start_primary(&world).await, world.machine("primary"));
+            let (_decoder, replica) =
+                (start_decoder(&world, "d1", &["primary"]), start_replica(&world, "r1", &["d1"]).await);
+            let old_disk = machine.save_disk();
+            let lost_at = commit(&world, &primary, 1).await.unwrap();
+            shows(&replica, &[1]).await;
+            replica.stop().await;
+            sleep(Duration::from_secs(300)).await;
+            world.cap("d1", "primary", Some(500));
+            let replica = launch_replica(&world, "r1", &["d1"]);
+            eventually("it gives up following", || replica.status().totals.refills == 1).await;
 
-        machine.restore_disk(&old_disk);
-        world.machine("d1").wipe();
-        world.cap("d1", "primary", None);
-        let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
-        primary.primary().unwrap().skip_positions(1 << 20);
-        eventually("it says why", || replica.status().cause.is_some_and(|it| it.contains("lacks commits"))).await;
-        never("it takes one", || replica.status().base_backup.is_some()).await;
-        assert!(stores(&world).into_iter().any(|applied| applied >= Some(lost_at)));
-    });
+            machine.restore_disk(&old_disk);
+            world.machine("d1").wipe();
+            world.cap("d1", "primary", None);
+            let (primary, _decoder) = (start_primary(&world).await, start_decoder(&world, "d1", &["primary"]));
+            primary.primary().unwrap().skip_positions(1 << 20);
+            let has_refused = || replica.status().cause.is_some_and(|it| it.contains("lacks commits"));
+            let has_stopped = || primary.status().cause.is_some_and(|it| it.contains("its disk is behind"));
+            eventually("one of them says why", || has_refused() || has_stopped()).await;
+            refusals += u32::from(has_refused());
+            never("it takes one", || replica.status().base_backup.is_some()).await;
+            assert!(stores(&world).into_iter().any(|applied| applied >= Some(lost_at)));
+        });
+    }
+    assert!(refusals > 0, "no replica was offered one");
 }
 
 /// r1 answers with key 0, and is then cut off until no upstream goes back far enough. It is now copying, slowly.
