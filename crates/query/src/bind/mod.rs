@@ -55,6 +55,7 @@ use sqlparser::ast;
 
 pub use self::failures::{carry_failures, may_fail_late};
 use self::guards::Copying;
+pub use self::guards::can_fail;
 use self::kept::Kept;
 use self::limits::Conditions;
 use self::query::CommonTable;

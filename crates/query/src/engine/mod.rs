@@ -15,6 +15,7 @@ mod admission;
 mod cancel;
 mod cancellation;
 mod computed_rows;
+mod copied_conditions;
 mod copied_values;
 mod deferring;
 mod estimate;

@@ -14,6 +14,7 @@ use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule};
 
+use super::copied_conditions::MoveConditions;
 use super::semi_joins::reduce_semi_joins;
 use crate::dependencies::{Rule, without_dependencies};
 use crate::functions::bound::specialize;
@@ -33,7 +34,8 @@ const IDLE_RULES: [&str; 7] = [
 pub fn first_rules() -> Vec<Rule> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| rule.name() != "common_sub_expression_eliminate" && !IDLE_RULES.contains(&rule.name()));
-    stoppable(rules)
+    let own: Rule = Arc::new(MoveConditions::default());
+    stoppable(rules.into_iter().map(|rule| if rule.name() == own.name() { own.clone() } else { rule }).collect())
 }
 
 fn stoppable(rules: Vec<Rule>) -> Vec<Rule> {

@@ -79,12 +79,20 @@ async fn an_on_clause_guards_a_where_clause_beside_a_lateral_subquery() {
 
 #[tokio::test]
 async fn a_condition_on_a_join_key_is_not_asked_of_the_other_table() {
-    let query = "SELECT count(*) FROM shares a JOIN shares b ON b.units = a.id WHERE 100 / a.id > 20";
-    let answers = answers(SHARES, &[query]).await;
-    expect_failure("condition-on-a-join-key-fails-for-the-other-table", Shows::Always, async {
-        assert_right(&answers)
-    })
-    .await;
+    let queries = [
+        "SELECT count(*) FROM shares a JOIN shares b ON b.units = a.id WHERE 100 / a.id > 20",
+        "SELECT count(*) FROM shares b JOIN shares a ON b.units = a.id AND 100 / a.id > 20",
+        "SELECT count(*), count(b.id) FROM shares a LEFT JOIN shares b ON b.units = a.id WHERE 100 / a.id > 20",
+        "SELECT count(*), count(b.id) FROM shares a LEFT JOIN shares b ON b.units = a.id AND 100 / a.id > 40",
+        "SELECT count(*) FROM shares a JOIN shares b ON b.units = a.id WHERE 100 / a.id > b.id",
+        "SELECT count(*) FROM shares a JOIN shares b ON b.units = a.id
+            WHERE 100 / a.id > 20 AND a.id < 4 AND 100 / b.id > 2",
+        "SELECT count(*) FROM (SELECT a.id FROM shares a JOIN shares b ON b.units = a.id WHERE a.id <> b.id) AS pairs
+            JOIN shares c ON c.units = pairs.id WHERE 100 / pairs.id > 20",
+        "SELECT count(*) FROM shares a WHERE id IN (SELECT units FROM shares) AND 100 / id > 20",
+        "SELECT count(*) FROM shares a WHERE NOT EXISTS (SELECT FROM shares WHERE units = a.id) AND 100 / id > 5",
+    ];
+    assert_right(&answers(SHARES, &queries).await);
 }
 
 #[tokio::test]
