@@ -165,7 +165,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the RE
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](bug-old-decoder-leaves-lost-commits-shown.md)
 - **Open:** [Two restores of one history can give out the same positions, and `WAIT FOR LSN` then passes on a replica of the other](bug-two-restores-meet-by-chance.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](bug-waymark-hides-an-undone-restore.md)
-- **Open:** [A condition on a join's key can fail for a value of the other table](bug-condition-on-a-join-key-fails-for-the-other-table.md)
+- Fixed: [A condition on a join's key can fail for a value of the other table](bug-condition-on-a-join-key-fails-for-the-other-table.md)
 - Fixed: [The rows that a `LIMIT` took of a series came in another order](bug-series-loses-its-order-after-a-limit.md)
 - **Open:** [A `USING` column of intervals does not count as its left table's column](bug-using-column-of-intervals-is-not-its-left-column.md)
 - Fixed: [Beside a `LATERAL` subquery, `WHERE` was asked before `ON`](bug-where-comes-before-on-beside-a-lateral.md)
