@@ -43,3 +43,23 @@ those answers was wrong either.
 
 **`spool` failed** within three minutes, at [a chunk that belied its entry](bug-spool-chunk-that-belies-its-entry-panics.md). With the fix, and that input in its corpus, it passed 498,938 executions
 in ten minutes. So did `pgoutput` 492,779, after its conversion of text had changed.
+
+**An hour of `make upheaval` through `pgoutput` behind 18.7,** seed 21706, with the fixes that `53186e81` ends, passed with one decoder and with two. They had 66,819 and 64,836 commits,
+812 and 834 faults, and 52 and 46 failures of the sender. They had 45,840 and 56,382 answers, but 90,378 and 46,700 refusals, far more than behind 15. Why was not traced.
+
+**The simulator** did not reach the 100,000 seeds that were meant, for want of processor time. None failed of about 24,000 from 12000000 at `9e84e1cc`, 500 from 13000000, and
+about 31,000 from 12100000 at `d55b878b`. Both long runs were stopped by hand, and none had `--reckless`.
+
+**One job of 60 million rows, or 20 GB, in 5,000 savepoints,** at `0b3e400a`, behind one voter and beside 2,000 small commits a second. Half way, one of two replicas and one of two
+decoders were killed, and each was started five seconds later. The job took 650 s. Every report was right, and `verify` found both replicas equal to the primary. With the default
+budgets, the decoders' peaks were 43 MiB at most, the replicas' 335 and the primary's 1,347. The worst lag of the replica that stayed up was 210 ms.
+
+**The tests on a disk in memory.** With `TMPDIR=/dev/shm` three tests of the store failed now and then, which they never had on a slower disk. One showed
+[a bug](bug-garbage-deleted-by-name-keeps-its-room.md). The other two were wrong, and were changed:
+
+- `parts_cover_their_range_and_are_of_like_size_however_the_keys_cluster` filled the memtable whose rows it wanted split, and raced with the flush. It now asks at 2,000 rows, and goes on as before.
+- `a_wide_value_that_is_garbage_deleted_or_replaced_gives_its_room_back` wanted of one compaction what the engine promises of a compaction and a sweep. It now sweeps, and
+  `the_compaction_that_drops_a_head_drops_its_pieces_with_no_sweep` holds what that would let pass.
+
+At a load average of over 500, `a_crowd_takes_turns_at_wide_rows` once got no reply within its two minutes, and `every_script` did so three times at 350 to 530. Both are as they were. Slowness
+is the likely cause, but was not proved.
