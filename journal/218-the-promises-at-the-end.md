@@ -51,3 +51,53 @@ Each was a bug. All six are new, and each has a test.
 
 The 3.26 s of 7510 was one read on a replica that had been paused until then. It answered before it had heard from anybody, which is [the bug with no fix](bug-documented-lost-commits-after-restore.md).
 The usual 0.1 s after a connection is the time to log in, to examine the source and to tell the replicas.
+
+## Again at `78aee748`
+
+After the last fixes, the same 26 runs and judges were held against an optimised build of `78aee748`. The seeds were 7701 to 7726. None was run twice, and all ended. Eight went at a time, at a load of up to 490.
+
+**No acknowledged commit was lost, and no snapshot was wrong but for commits that the source had lost. The runs broke P5, P9 and P18, and stories beside them P17 and P18.**
+All belong to open bugs, but P18 broke in a way that had not been known. In all there were 633 faults, and 161,123 commits outside the runs for memory.
+
+| Seeds | What | Faults | Commits | Verdict |
+|---|---|--:|--:|---|
+| 7701 to 7706 | Own primary | 136 | 50,000 | kept |
+| 7715, 7716 | With locks and portals | 32 | 35,381 | kept |
+| 7707 to 7710 | PostgreSQL, every fault | 143 | 27,049 | **P5**, by the strict judge, and in 7708 by both |
+| 7711 to 7714 | Gentle faults | 129 | 22,254 | kept |
+| 7717 | Loaders, views and switchovers | 19 | 6,454 | **P18**, and **P5** by the strict judge |
+| 7718, 7720 | The same | 51 | 13,374 | **P5**, by the strict judge |
+| 7719 | The same | 27 | 6,611 | kept |
+| 7721, 7722, 7724, 7726 | Memory | 80 | | kept |
+| 7723, 7725 | Memory, wide rows behind PostgreSQL | 16 | | **P9** |
+
+- **P5** is [the bug with no fix](bug-documented-lost-commits-after-restore.md): 284 reads before a decoder had connected, and 134 up to 0.26 s after. That longest came just after one decoder had been emptied and the other paused. The next was 0.17 s.
+- **In 7720 the strict judge counted 32 more reads, up to 1.26 s late, as mixing two histories.** The verdict stands as it was given, but the record shows that they were right. The judge dates a commit by when it was first sent.
+  This was a `COMMIT PREPARED`, sent 31 ms after the source had been told to stop for its backup. The source came back with the transaction still prepared, and the client committed it then. The source showed it too, and lost it only in the restore, five seconds after those reads.
+- **P9** is [the decoder with wide rows](bug-wide-rows-exceed-postgres-decoder-memory.md), at 116 and 107 MB of 64. No replica passed 155 MB of 160.
+- **P18.** Two `VACUUM FULL`s failed, with "missing chunk" and "unexpected chunk number". That is [the defect of PostgreSQL](bug-copy-can-fail-a-vacuum-full.md), but no copy was ending: both times the decoder was making its slot, and waiting for open transactions.
+  **The horizon that such a slot holds is enough.** A story took that bug's case with no Freshet, and ended its open transaction once the slot was being made. The vacuum failed with either reader, and not without a decoder, in one try of each.
+
+Behind PostgreSQL the worst lag with no fault was 0.90 s, and the slowest recovery took 16.6 s. In the runs no statement on the source was seen to wait over 0.22 s for Freshet.
+
+| Story | Verdict |
+|---|---|
+| A replica that is behind when the source is restored, also across a reconnect; both readers | kept: lost commits showed for up to 0.2 s, where it had been 36 |
+| An emptied decoder whose partner is dead; both readers | kept: 0.33 s, where it had been 31 |
+| The same with an old disk, with a paused standby, and with no fault; both readers | kept: up to 0.43 s |
+| The only decoder is emptied; both readers | 1.8 and 1.9 s, as before. That fails the story's limit of 0.5 s, and is within P5's "a few seconds" |
+| A decoder is paused as it reads the catalog; both readers | kept, at the limit: a wait of 1.0 s |
+| Many cursors | kept: a replica held up to 143 MB of 160 |
+| A copy ends beside a `VACUUM FULL`; both readers | **P18**, as before |
+| 20 migrations that were rolled back and followed by another | No wrong row. **P17**: three [cost a copy of all tables](bug-migration-done-again-costs-a-copy-of-all.md) |
+| 560 conditions of joins; 24,001 keys that look alike | No wrong answer |
+
+The failover inside a record, and the job behind a copy, have only their tests, which were not run here.
+
+### Three tests that were changed after they had failed
+
+The same reader judged these from the code, and tried no broken build.
+
+- `a_replica_that_needs_a_base_backup_takes_none_that_lacks_its_commits` was wrong, since it asked for one of two right outcomes. The new one is as strict: only the check for a fork gives the refusal that one of its seeds must see.
+- `long_rows_that_follow_the_first_rows_of_an_answer_fit` had all of its join inside the marker, so any peak or answer would have passed. Since `fcff6aee` the answer, and a peak within a quarter over the budget, must hold.
+- `a_lock_holder_waits_only_a_minute_for_the_memory_of_its_waiters_subqueries` is **less strict** than its 75 s were, though the marker had never let those fail. It allows about 111 to 171 s, and its bug first showed at 117. Only the test on a paused clock holds the minute.
