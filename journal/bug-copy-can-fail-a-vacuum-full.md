@@ -7,6 +7,7 @@
   Any session's snapshot will do, and so does a copy's. With no other old snapshot, and a decoder that was killed in mid-copy, the vacuum failed in three tries of three, and not in one without the copy. [P18](210-the-promises.md) forbids that.
 - **It also fails with no Freshet and no old snapshot,** for certain, on both versions. A transaction updates a toasted row twice in a savepoint, and deletes it outside. Another, begun between it and its savepoint, stays open while the TOAST table is vacuumed.
   The load of run 7520 can make such transactions too, so which way that one failed cannot be told. On a bare server, that load failed none of 8,259 vacuums.
+- **The making of a slot can stand in for that open transaction,** since it holds the horizon while it waits. So it was in [run 7717](218-the-promises-at-the-end.md), and in one try with each front end, but not in one without a decoder. The test does not go that way.
 - **What a fix needs:** A fix in PostgreSQL. A copy needs a snapshot. It could keep that until a running vacuum ends, but not once the decoder is killed or cut off, and an old snapshot harms the source too.
 - **Test:** `the_end_of_a_copy_fails_no_vacuum_full_of_another_table` in `crates/freshet/tests/e2e/postgres_source/missing_chunks.rs` is expected to fail.
 - **Cost:** none, since nothing has changed.
