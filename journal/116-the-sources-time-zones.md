@@ -15,7 +15,7 @@ Casablanca among them, and 99 before. Each would have been a wrong answer with n
 | Compare digests, and refuse a zone that differs | A client in Amsterdam could not log in, over a difference before 1970 |
 | Refuse only the years that differ | Every place that prints a time could then fail |
 | Ask the source about each day | 0.2 s for one zone, and there are 600 |
-| **Ask about the changes that we know of and every fourth week, and halve each interval that differs** | [Built](../crates/postgres/src/source/zones.rs) |
+| **Ask about the changes that we know of and every fourth week, and halve each interval that differs** | [Built](../crates/postgres/src/catalog/zones.rs) |
 
 A replica then needs no rules of its own, and refuses nothing. A history ends in 2100, and a later year takes the changes of one of the last twelve
 that has the same weekdays. One test compares all zones with a server that has other rules, from 1880 to 2130.

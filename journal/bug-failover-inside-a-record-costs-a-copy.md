@@ -8,5 +8,5 @@
 - **Cause:** The source position moved on to what the standby had flushed (`pass` in `translate/mod.rs`), which can be inside a record. The new timeline begins where that record did, so the WAL seemed too short.
 - **Fix:** The translator remembers the ends of records at which its reader has paused, and passes only to the last of those that is flushed.
 - **Test:** `a_failover_to_a_standby_that_has_half_of_a_record_costs_no_copy` in `crates/freshet/tests/e2e/postgres_source/failover.rs`, and
-  `a_position_in_the_physical_wal_keeps_up_with_a_standby_and_is_never_inside_a_record` in `crates/postgres/src/translate/tests.rs`.
+  `a_position_in_the_physical_wal_keeps_up_with_a_standby_and_is_never_inside_a_record` in `crates/translate/src/tests.rs`.
 - **Cost:** With `--read wal` the position between commits can trail by one batch of the WAL more. Commits themselves do not wait for that.

@@ -5,9 +5,9 @@
 - **How it showed:** 2,000 empty partitions of 100 columns took it to 500 MB of its 256, and 3,000 to 985 MB.
 - **Cause:** The catalog was held, cloned and encoded whole, several times.
 - **Mended so far:** It is read [table by table](bug-large-catalog-stops-the-decoder.md). A table's columns are kept, stored and sent
-  [compressed](../crates/postgres/src/translate/columns.rs), whether or not they are like another's, and only some thousands stay unpacked. The rows that tell
+  [compressed](../crates/translate/src/columns.rs), whether or not they are like another's, and only some thousands stay unpacked. The rows that tell
   replicas of them are packed as they are made. The catalog's bytes are compared in compressed blocks, and its file is written in pieces.
-  The description and the layout of a table that is written are kept [compressed](../crates/postgres/src/translate/relation.rs) too. What reads its rows has a share of `--memory`, with
+  The description and the layout of a table that is written are kept [compressed](../crates/translate/src/relation.rs) too. What reads its rows has a share of `--memory`, with
   either front end, and is made anew when that is full.
 - **What is left:** Each table takes about 10 kB in all versions of the catalog together, and each column 8 bytes, or about 50 with `--read wal`. None of that has a share of
   `--memory`. A fix would keep the tables on disk and patch them one by one. That has not been tried.

@@ -6,8 +6,8 @@
   end.
 - **Cause:** A transaction's latest change is never placed, lest a delete [overtake](32-an-insert-before-a-delete.md) it. So each
   job held one whole row, which nothing counted.
-- **Fix:** What waiting jobs hold is weighed. Beyond [their share](../crates/postgres/src/translate/budget.rs), the heaviest are *parked* in
-  [a nameless file](../crates/postgres/src/translate/spill.rs) until they go on. The row still has no position, so nothing new can be overtaken.
+- **Fix:** What waiting jobs hold is weighed. Beyond [their share](../crates/translate/src/budget.rs), the heaviest are *parked* in
+  [a nameless file](../crates/translate/src/spill.rs) until they go on. The row still has no position, so nothing new can be overtaken.
 - **Test:** `a_decoder_fits_with_many_open_jobs_of_wide_rows`, which reached 186 MB of 128, and for the rows themselves
   `jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back`, in `crates/freshet/tests/e2e/postgres_source/budgets.rs`.
 - **Cost:** A parked row is enciphered, written and read once more, and takes disk meanwhile. If the disk refuses it, the session with the source begins again,

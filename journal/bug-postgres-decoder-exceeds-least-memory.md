@@ -5,7 +5,7 @@
 - **How it showed:** With `--memory 64MB` and 300 open jobs of ordinary rows, its peak was about 80 MiB with pgoutput,
   and 100 MiB with `--read wal`.
 - **Cause:** The front ends' buffers were constants. They did not hold either: a job kept what it had gathered when there were fewer, and up to 36 kB of keys.
-- **Fix:** Each has [a share](../crates/postgres/src/translate/budget.rs) of `--memory`. They are weighed by their capacity, and the heaviest are spilled or translated.
+- **Fix:** Each has [a share](../crates/translate/src/budget.rs) of `--memory`. They are weighed by their capacity, and the heaviest are spilled or translated.
   Most of the rest is the binary, of which some 7 MB more or less are resident according to how the page cache holds it. So its relocations are
   [packed](../crates/freshet/build.rs), which took 6 to 10 MB off an idle decoder after the table below was measured. A binary that is built with glibc 2.36 or later then needs that.
 - **Test:** `a_decoder_fits_its_least_budget_with_many_open_jobs` in `crates/freshet/tests/e2e/postgres_source/budgets.rs`, which reached 97 MB of 64.

@@ -10,29 +10,45 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | [`translate`] | the state machine from messages to records; no I/O |
-//! | `source` | everything that is said to the server |
+//! | `connection` | logs in to the server, and chooses among its hosts |
+//! | `preflight` | finds what must change on the server before it can be followed |
+//! | `catalog` | reads the server's tables, settings and other definitions |
+//! | `history` | proves that the server has all that replicas show |
+//! | `copy` | reads whole tables at a snapshot |
+//! | `slot`, `publication` | the only objects that the decoder keeps on the server |
+//! | `walsender` | the replication connection, and the queries that accompany it |
 //! | `session` | one connection's story: check, copy if need be, stream |
 //! | `node` | the files, what replicas and `freshet verify` ask, and a new session whenever one ends |
+//!
+//! The state machine from messages to records does no I/O, and is [a crate of its own](freshet_translate).
 
+mod catalog;
+mod connection;
+mod copy;
+mod history;
 mod node;
+mod preflight;
+mod publication;
 mod session;
-mod source;
-pub mod translate;
+mod slot;
+mod walsender;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
+pub use catalog::settings::locale_problems;
+pub use connection::hosts::choose_host;
 use freshet_net::sql_client::Server;
-use freshet_types::{Malformed, TableName};
+pub use freshet_translate::choices::{Choices, ColumnName};
+pub use freshet_translate::schema::Obstacle;
+pub use freshet_translate::{Interruption, Result};
+use freshet_types::TableName;
 pub use node::start_decoder;
-pub use source::{
-    check, check_is_free, choose_host, failover_risks, locale_problems, may_fail_migrations, opaque_columns, remove,
-    roles_to_trust,
-};
-pub use translate::choices::{Choices, ColumnName};
-pub use translate::schema::Obstacle;
+pub use preflight::failover::failover_risks;
+pub use preflight::{check, may_fail_migrations, opaque_columns, roles_to_trust};
+pub use slot::claim::check_is_free;
+pub use slot::remove;
 
 /// What to follow.
 #[derive(Clone)]
@@ -78,7 +94,7 @@ pub struct Seen {
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
     /// For each host, the last commit that was looked for there before a session, when it had started, and what was found.
     sightings:
-        parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, source::last_commit::Sighting)>>,
+        parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, history::last_commit::Sighting)>>,
     /// A session could not look for it.
     lacks_a_second_sender: AtomicBool,
 }
@@ -147,34 +163,3 @@ impl Source {
         self.seen.publication.lock().clone().unwrap_or_else(|| self.slot.clone())
     }
 }
-
-/// Why a session with the source ends, sorted by what must happen next.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Interruption {
-    /// Connect again, and go on from the last commit that is durable here.
-    #[error("{0}")]
-    Reconnect(String),
-    /// The stream cannot bring the replicas up to date. A fresh copy can.
-    #[error("{0}")]
-    Recopy(String),
-    /// The server has met an error that it may well meet again. Connect again, and take care if it was the sender.
-    #[error("{0}")]
-    ServerBug(String),
-    /// A person must change something. The message says what.
-    #[error("{0}")]
-    Setup(String),
-}
-
-impl From<Malformed> for Interruption {
-    fn from(cause: Malformed) -> Interruption {
-        Interruption::Reconnect(format!("its answer makes no sense: {cause}"))
-    }
-}
-
-impl From<std::io::Error> for Interruption {
-    fn from(cause: std::io::Error) -> Interruption {
-        Interruption::Reconnect(cause.to_string())
-    }
-}
-
-pub type Result<T, E = Interruption> = std::result::Result<T, E>;

@@ -1,9 +1,9 @@
 //! What a PostgreSQL source sends. Each message that parses is translated, and the frame that results must
 //! be well formed.
 
-use freshet_postgres::translate::pgoutput::{Message, Parser, data_row};
-use freshet_postgres::translate::schema::{Attribute, TableSchema};
-use freshet_postgres::translate::{
+use freshet_translate::pgoutput::{Message, Parser, data_row};
+use freshet_translate::schema::{Attribute, TableSchema};
+use freshet_translate::{
     Catalog, Characters, Moment, Question, Replicated, Rows, Sequencer, SourceSnapshot, Transcoder, Translator,
     XactStatuses,
 };

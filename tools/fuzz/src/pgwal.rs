@@ -5,8 +5,8 @@ use bytes::Bytes;
 use freshet_pgwal::pages::{PAGE_BYTES, Pages};
 use freshet_pgwal::tuple::Shape;
 use freshet_pgwal::{Version, toast, value};
-use freshet_postgres::translate::schema::{Attribute, Storage, TableSchema};
-use freshet_postgres::translate::{
+use freshet_translate::schema::{Attribute, Storage, TableSchema};
+use freshet_translate::{
     Catalog, Moment, Replicated, Rows, Sequencer, SourceSnapshot, Translator, WalFormat, WalLane, WalReader,
 };
 use freshet_types::wire::{Cursor, put_counted};

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshet_env::Priority;
 use freshet_net::peer::RETRY_PAUSE;
+use freshet_translate::protections::KeptOff;
 use freshet_types::{Fault, Lsn};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,10 +21,9 @@ use super::released::Released;
 use super::takeover::Verdict;
 use crate::Interruption;
 use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Resumption};
-use crate::source::ownership::Witness;
-use crate::source::prober::PERIOD;
-use crate::source::traces::Traces;
-use crate::translate::protections::KeptOff;
+use crate::slot::ownership::Witness;
+use crate::slot::traces::Traces;
+use crate::walsender::prober::PERIOD;
 
 /// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
 const COPY_HOLD: Duration = Duration::from_secs(5);

@@ -13,11 +13,11 @@ use freshet_decoder::{Durability, Shell, Sorter};
 use freshet_env::Env;
 use freshet_log::{Next, control};
 use freshet_stream::Stream;
+use freshet_translate::Catalog;
+use freshet_translate::protections::Protections;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
 
 use crate::session::Shown;
-use crate::translate::Catalog;
-use crate::translate::protections::Protections;
 
 const CATALOG_FILE: &str = "catalog";
 const PROTECTIONS_FILE: &str = "protections";

@@ -12,13 +12,13 @@ use freshet_env::Priority;
 use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
 use freshet_stream::lanes::{Consumer, Follower, receive_frames};
+use freshet_translate::catalog_patch::EncodedCatalog;
 use freshet_types::{Fault, Frame, Lsn, Record, SourcePosition, Xid};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use super::Node;
 use super::files::{CatalogVersion, Files, source_position_ending};
-use crate::translate::catalog_patch::EncodedCatalog;
 
 /// Nothing is applied here, so there is always room.
 #[derive(Default)]

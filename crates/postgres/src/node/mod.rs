@@ -37,6 +37,7 @@ use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
+use freshet_translate::{Budget, Spill};
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -46,10 +47,11 @@ use released::Released;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
+use crate::connection::hosts::choose_host;
 use crate::session::{self, Phase, Prospect, SessionStatus};
-use crate::source::ownership::Witness;
-use crate::source::{choose_host, former_databases, prober, wal_limit};
-use crate::translate::{Budget, Spill};
+use crate::slot::ownership::Witness;
+use crate::slot::{former_databases, wal_limit};
+use crate::walsender::prober;
 use crate::{Interruption, Source};
 
 const SPILL_FILE: &str = "spill";

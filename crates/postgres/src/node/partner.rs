@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
 use freshet_stream::lanes;
+use freshet_translate::catalog_patch::{self, CATALOG_BYTES_MAX};
 use freshet_types::{Lsn, Tip};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,8 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Node;
 use super::files::Files;
-use crate::source::prober::PERIOD;
-use crate::translate::catalog_patch::{self, CATALOG_BYTES_MAX};
+use crate::walsender::prober::PERIOD;
 
 /// For a question that a living node answers at once.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);

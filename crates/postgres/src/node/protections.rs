@@ -1,22 +1,22 @@
 //! Holds a decoder's settings against what has been kept off the replicas so far, before each session.
 //!
 //! Invariant: no protection ends with the stream that had it. A stream that is emptied leaves its protections in a file. If
-//! the whole disk is new or old, the replicas have them. If none says, and [the source shows](crate::source::traces) that
+//! the whole disk is new or old, the replicas have them. If none says, and [the source shows](crate::slot::traces) that
 //! there were some, no session begins.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_net::peer::{self, Message, RETRY_PAUSE, Request, STALE_AFTER};
+use freshet_translate::choices::Choices;
+use freshet_translate::protections::{KeptOff, Protections};
 use freshet_types::{DatabaseId, Fault, Lsn};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use super::files::Files;
-use crate::source::traces::Traces;
-use crate::translate::choices::Choices;
-use crate::translate::protections::{KeptOff, Protections};
+use crate::slot::traces::Traces;
 
 /// Once in the life of a process, since there may be no replica.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(10);

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_net::peer::{Broken, Link, Message};
+use freshet_translate::Catalog;
+use freshet_translate::pgoutput::Oid;
 use freshet_types::{TableId, TableName};
 
 use super::Node;
-use crate::translate::Catalog;
-use crate::translate::pgoutput::Oid;
 
 const PATIENCE: Duration = Duration::from_secs(20);
 

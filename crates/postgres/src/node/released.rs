@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 
+use freshet_translate::{Batch, Catalog, Committed};
 use freshet_types::Lsn;
-
-use crate::translate::{Batch, Catalog, Committed};
 
 /// Some seconds' worth, at the sender's best.
 const COMMITS_KEPT_MAX: usize = 1 << 16;

@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 
 use super::Node;
-use crate::source::claim::{self, Holder};
-use crate::source::{choose_host, traces};
+use crate::connection::hosts::choose_host;
+use crate::slot::claim::{self, Holder};
+use crate::slot::traces;
 use crate::{Interruption, Result, session};
 
 impl Node {

@@ -19,9 +19,9 @@ use super::Node;
 use super::files::Files;
 use super::partner::{ANSWER_TIMEOUT, Partner};
 use super::protections::Recollection;
-use crate::session;
-use crate::source::ownership::Witness;
-use crate::source::{choose_host, preflight};
+use crate::connection::hosts::choose_host;
+use crate::slot::ownership::Witness;
+use crate::{preflight, session};
 
 /// How long a partner may take to return, when a copy is all that is left without it.
 const PARTNER_PATIENCE: Duration = Duration::from_secs(30);

@@ -9,16 +9,16 @@
 
 use freshet_net::peer::{Broken, Link, Message};
 use freshet_stream::verify::{PATIENCE, add_row};
+use freshet_translate::Catalog;
+use freshet_translate::schema::{Attribute, TableSchema};
 use freshet_types::change::positioned;
 use freshet_types::{Lsn, Table, TableState, Type};
 
 use super::Node;
-use crate::source::Connection;
-use crate::source::catalog::schemas_over_any_link;
-use crate::source::copy::{Copied, Copier, Failure, Target};
-use crate::source::slot::SlotSnapshot;
-use crate::translate::Catalog;
-use crate::translate::schema::{Attribute, TableSchema};
+use crate::catalog::schemas_over_any_link;
+use crate::connection::Connection;
+use crate::copy::{Copied, Copier, Failure, Target};
+use crate::slot::SlotSnapshot;
 use crate::{Interruption, Obstacle, Result, Source};
 
 const READERS: usize = 4;

@@ -13,6 +13,7 @@ use std::convert::Infallible;
 use freshet_net::peer::{self, ProgressReport, RETRY_PAUSE, Request};
 use freshet_stream::Stream;
 use freshet_stream::lanes::hear_reports;
+use freshet_translate::lineage::Loss;
 use freshet_types::{Comparison, DatabaseId, Lsn, Term, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -24,7 +25,6 @@ use super::Node;
 use super::partner::ANSWER_TIMEOUT;
 use super::protections::Recollection;
 use crate::session::{self, Met};
-use crate::translate::lineage::Loss;
 
 const TERMS_MAX: usize = 64;
 

@@ -7,23 +7,25 @@
 use std::collections::BTreeMap;
 
 use freshet_net::status::CopyProgress;
+use freshet_translate::protections::KeptOff;
+use freshet_translate::schema::TableSchema;
+use freshet_translate::{Catalog, Replicated, Rows, Sequencer, report};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, Restart};
 use futures::FutureExt;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
-use crate::source::copy::{Copied, Copier, Failure, Target, connect_at};
-use crate::source::new_slot::NewSlot;
-use crate::source::ownership::Witness;
-use crate::source::poller::{CatalogPoller, Mailbox};
-use crate::source::settings::SettingsWatch;
-use crate::source::slot::{Slot, SlotStart};
-use crate::source::{Connection, catalog, claim, history, landmark, new_slot, overrides, preflight, publication};
-use crate::translate::protections::KeptOff;
-use crate::translate::schema::TableSchema;
-use crate::translate::{Catalog, Replicated, Rows, Sequencer, report};
-use crate::{Interruption, Result};
+use crate::catalog::poller::{CatalogPoller, Mailbox};
+use crate::catalog::settings::SettingsWatch;
+use crate::catalog::{self, overrides};
+use crate::connection::Connection;
+use crate::copy::new_slot::{self, NewSlot};
+use crate::copy::{Copied, Copier, Failure, Target, connect_at};
+use crate::history::{self, landmark};
+use crate::slot::ownership::Witness;
+use crate::slot::{Slot, SlotStart, claim};
+use crate::{Interruption, Result, preflight, publication};
 
 const READERS: usize = 4;
 

@@ -1,13 +1,15 @@
 //! Which of the source's transactions may have spools here. A decoder whose disk is full runs no session, and asks the source
 //! about these instead, and about the subtransactions that wrote their last rows: a rollback to a savepoint voids those first.
 
+use freshet_translate::Translator;
+use freshet_translate::pgoutput::SourceXid;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tracing::info;
 
-use crate::source::{Connection, choose_host, xact_status};
-use crate::translate::Translator;
-use crate::translate::pgoutput::SourceXid;
+use crate::connection::Connection;
+use crate::connection::hosts::choose_host;
+use crate::walsender::xact_status;
 use crate::{Result, Source};
 
 /// Some are kept after their end, since that may not have reached the disk.

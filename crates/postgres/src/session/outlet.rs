@@ -4,13 +4,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_translate::{Batch, Budget, Catalog, Sequencer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
-use crate::source::Connection;
-use crate::source::position_limit::PositionLimit;
-use crate::source::prober::PERIOD;
-use crate::translate::{Batch, Budget, Catalog, Sequencer};
+use crate::connection::Connection;
+use crate::slot::position_limit::PositionLimit;
+use crate::walsender::prober::PERIOD;
 use crate::{Interruption, Result};
 
 /// Those that are waiting share one sync.

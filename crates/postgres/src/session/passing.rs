@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
+use freshet_translate::lineage::{Lineage, Loss};
 use freshet_types::{DatabaseId, Lsn, SourcePosition, Tip};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::source::history::{self, Impression};
-use crate::source::{Connection, claim, hosts, in_time, slot};
-use crate::translate::lineage::{Lineage, Loss};
+use crate::connection::{Connection, hosts, in_time};
+use crate::history::{self, Impression};
+use crate::slot::{self, claim};
 use crate::{Result, Source};
 
 /// Between two looks, while sessions fail in quick succession.

@@ -1,4 +1,4 @@
-//! A session leaves [proofs](crate::source::history) for one that may find no slot.
+//! A session leaves [proofs](crate::history) for one that may find no slot.
 //!
 //! Invariant: a landmark follows the last commit before the slot may let go of the file of the WAL that has it. A standby
 //! takes none itself. Its landmarks go through its primary, if the URL has that, and nothing waits for them.
@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
 use freshet_net::sql_client::Server;
+use freshet_translate::Sequencer;
+use freshet_translate::lineage::Landmark;
 use freshet_types::Lsn;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::{Instant, timeout};
 
 use super::waymarks::Waymarks;
-use crate::source::{Connection, landmark, wal};
-use crate::translate::Sequencer;
-use crate::translate::lineage::Landmark;
+use crate::connection::{Connection, wal};
+use crate::history::landmark;
 use crate::{Result, Source};
 
 /// While commits flow, a landmark is overtaken at once. It then serves a stream that lags, or shows that a server has gone back.

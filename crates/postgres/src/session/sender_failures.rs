@@ -20,7 +20,8 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::source::{Connection, long_defaults, wal};
+use crate::connection::{Connection, wal};
+use crate::walsender::long_defaults;
 use crate::{Interruption, Result, Source};
 
 /// In a row. The first ends streaming, and one more may be chance.

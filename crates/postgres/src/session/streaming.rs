@@ -5,6 +5,8 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use freshet_translate::pgoutput::{Message, Parser};
+use freshet_translate::{Awaited, Question, Translator, WalLane, WalNeed};
 use freshet_types::settings::DatabaseSettings;
 use tokio::sync::mpsc;
 
@@ -13,12 +15,10 @@ use super::table_copies::TableCopies;
 use super::wal_feed::WalFeed;
 use super::{Outlet, Session};
 use crate::Result;
-use crate::source::mirror::Mirrored;
-use crate::source::poller::Mailbox;
-use crate::source::prober::Probe;
-use crate::source::xact_status;
-use crate::translate::pgoutput::{Message, Parser};
-use crate::translate::{Awaited, Question, Translator, WalLane, WalNeed};
+use crate::catalog::mirror::Mirrored;
+use crate::catalog::poller::Mailbox;
+use crate::walsender::prober::Probe;
+use crate::walsender::xact_status;
 
 /// What makes sense of the sender's messages.
 pub(super) enum Reader {

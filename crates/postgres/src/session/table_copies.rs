@@ -12,15 +12,16 @@ use std::task::Poll;
 use std::time::Duration;
 
 use freshet_env::Env;
+use freshet_translate::Translator;
+use freshet_translate::pgoutput::Oid;
 use freshet_types::{Lsn, TableId};
 use tokio::time::{Instant, sleep_until};
 
-use crate::source::copy::{Copied, Copier, Failure, Target, export_snapshot};
-use crate::source::poller::Mailbox;
-use crate::source::writers::Writers;
-use crate::source::{Connection, landmark, wal};
-use crate::translate::Translator;
-use crate::translate::pgoutput::Oid;
+use crate::catalog::poller::Mailbox;
+use crate::connection::{Connection, wal};
+use crate::copy::writers::Writers;
+use crate::copy::{Copied, Copier, Failure, Target, export_snapshot};
+use crate::history::landmark;
 use crate::{Result, Source};
 
 const COPIES_MAX: usize = 3;

@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use freshet_env::{Priority, Task};
+use freshet_translate::{WalLane, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
 use super::Session;
-use crate::source::gatherer::Gatherer;
-use crate::source::slot::Slot;
-use crate::source::walsender::{self, Sender};
-use crate::source::{Connection, wal};
-use crate::translate::{WalLane, WalReader};
+use crate::connection::{Connection, wal};
+use crate::slot::Slot;
+use crate::walsender::gatherer::Gatherer;
+use crate::walsender::{self, Sender};
 use crate::{Interruption, Result};
 
 pub(super) struct WalFeed {

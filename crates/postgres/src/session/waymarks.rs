@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
 use freshet_net::sql_client::Server;
+use freshet_translate::Sequencer;
+use freshet_translate::lineage::Waymark;
 use freshet_types::Lsn;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::Instant;
 use tracing::debug;
 
 use crate::Result;
-use crate::source::{in_time, last_commit};
-use crate::translate::Sequencer;
-use crate::translate::lineage::Waymark;
+use crate::connection::in_time;
+use crate::history::last_commit;
 
 const SEARCH_BYTES_MAX: u64 = 1 << 20;
 const PAUSE: Duration = Duration::from_secs(1);

@@ -1,0 +1,45 @@
+//! Tells with each reading of the catalog whether the source may have a large object. The stream says nothing of them,
+//! and a replica must not show a row that refers to one while it denies that there are any.
+//!
+//! No commit waits for a lock on their list. If we cannot read that, there may be one.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::Result;
+use crate::connection::Connection;
+
+const LOOK: &str = "SET LOCAL lock_timeout = '1ms'; SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata))";
+/// Until the next look, once there may be one. Each look that fails leaves an error in the server's log.
+const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE_IF_FORBIDDEN: Duration = Duration::from_secs(60);
+const INSUFFICIENT_PRIVILEGE: &str = "42501";
+
+#[derive(Default)]
+pub(crate) struct LargeObjects {
+    /// `None` while there is none.
+    next_look: Option<Instant>,
+}
+
+impl LargeObjects {
+    pub fn may_exist(&self) -> bool {
+        self.next_look.is_some()
+    }
+
+    /// [`Connection::ask_each`], with a look in the same message. The queries must leave no transaction open.
+    pub async fn look_after<T: DeserializeOwned>(&mut self, sql: &mut Connection, queries: &str) -> Result<T> {
+        if self.next_look.is_some_and(|at| Instant::now() < at) {
+            return sql.ask_each(queries).await;
+        }
+        let (answers, look) = sql.ask_each_and_try(queries, LOOK).await?;
+        let pause = match look {
+            Ok(false) => None,
+            Err(refusal) if refusal.code == INSUFFICIENT_PRIVILEGE => Some(PAUSE_IF_FORBIDDEN),
+            Ok(true) | Err(_) => Some(PAUSE),
+        };
+        self.next_look = pause.map(|pause| Instant::now() + pause);
+        Ok(answers)
+    }
+}

@@ -1,0 +1,332 @@
+//! Reads the source's catalog again and again, since the stream says nothing of DDL.
+//!
+//! No commit is translated until there is a reading from after it, so a reading must be cheap. It asks only for
+//! a fingerprint of the catalog's rows, and for the schemas and overrides when that has changed.
+//! Readings go on however far
+//! the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
+//!
+//! A reading cannot show what came and went since the one before. After any sign of that it brings a [`Stretch`], whose
+//! commits replicas pass over.
+//!
+//! The physical WAL says which commits have changed a catalog. The others need only a *glance*, which tells that they
+//! show on the source, and costs the same however large the catalog is.
+
+pub(crate) mod parents;
+pub(crate) mod stirrings;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_translate::pgoutput::{Oid, SourceXid};
+use freshet_translate::protections::KeptOff;
+use freshet_translate::schema::{Obstacle, TableSchema};
+use freshet_translate::{
+    Catalog, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
+};
+use freshet_types::Lsn;
+use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::large_objects::LargeObjects;
+use super::{Digests, Fingerprint, currency, overrides};
+use crate::connection::{Connection, in_time, wal};
+use crate::history::landmark;
+use crate::history::timeline::TimelineWatch;
+use crate::{Interruption, Result, Source, catalog, publication};
+use parents::{ParentWatch, ParsedAt};
+use stirrings::Stirrings;
+
+/// Between two readings that are waited for. The pause is some times as long as a fingerprint takes, so that a
+/// large catalog costs lag here and not a core of the source's.
+const PAUSE_MIN: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(250);
+const PAUSE_FACTOR: u32 = 3;
+/// The pause is this many times as long if nobody is waiting.
+const IDLE_FACTOR: u32 = 8;
+/// Glances stand in for readings for at most this long.
+const GLANCES_MAX: Duration = Duration::from_millis(500);
+/// A reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
+const AWAY_AFTER: Duration = Duration::from_millis(100);
+
+/// The source's WAL just after a reading's snapshot: where it ends, the size of its files, and whether it is a standby's.
+type WalAfter = (String, u64, bool);
+
+/// Where the poller leaves its readings.
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    pub readings: Mutex<Readings>,
+    pub filled: Notify,
+    /// Asks for a reading as soon as may be.
+    pub wanted: Notify,
+    /// A glance will not do.
+    pub has_catalog_changed: AtomicBool,
+    /// A reading has differed from the one before it.
+    pub changed: Notify,
+    /// The tables that the source has refused to publish.
+    pub unpublished: Mutex<BTreeMap<Oid, Obstacle>>,
+    /// A restored publication lists a table, and the decoder has none of its own.
+    has_strays: Notify,
+}
+
+impl Mailbox {
+    /// The number of a reading that has not begun yet, nor has any later one.
+    pub fn first_to_come(&self) -> u64 {
+        self.readings.lock().latest.number + 2
+    }
+}
+
+pub(crate) struct CatalogPoller<'a> {
+    source: &'a Source,
+    sql: Connection,
+    mailbox: &'a Mailbox,
+    publication: Oid,
+    /// As of the last reading.
+    schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
+    overrides: Overrides,
+    digests: Digests,
+    fingerprint: Fingerprint,
+    parents: ParentWatch,
+    stirrings: Stirrings,
+    large_objects: LargeObjects,
+    timeline: TimelineWatch,
+    moment: Moment,
+    /// When the next reading should begin at the latest. `None` before the first.
+    due_at: Option<Instant>,
+}
+
+impl<'a> CatalogPoller<'a> {
+    /// Takes the first reading, which has all that differs from what the decoder knows.
+    pub async fn start(source: &'a Source, known: &Catalog, mailbox: &'a Mailbox) -> Result<CatalogPoller<'a>> {
+        let kept = known.tables.iter().filter(|(_, table)| table.transition.as_ref().is_none_or(|it| !it.is_drop));
+        let schemas = watch::Sender::new(kept.map(|(&oid, table)| (oid, table.schema.clone())).collect());
+        let (mut sql, (digests, fingerprint, moment)) =
+            (Connection::for_sql(&source.server).await?, Default::default());
+        sql.execute("PREPARE fingerprint AS SELECT").await?;
+        publication::recall(&mut sql, source, known.publication).await?;
+        crate::connection::in_time(publication::renew_comment(&mut sql, source)).await?;
+        let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
+        sql.execute(&format!("PREPARE wal_after AS SELECT {after}")).await?;
+        let parents = ParentWatch::start(&mut sql).await?;
+        let stirrings = Stirrings::start(&mut sql).await?;
+        let timeline = TimelineWatch::start(&mut sql, source).await?;
+        let mut poller = CatalogPoller {
+            source,
+            sql,
+            mailbox,
+            publication: known.publication,
+            schemas,
+            overrides: known.overrides.clone(),
+            digests,
+            fingerprint,
+            parents,
+            stirrings,
+            large_objects: LargeObjects::default(),
+            timeline,
+            moment,
+            due_at: None,
+        };
+        poller.read_schemas(Some(Sign::Clear)).await?;
+        Ok(poller)
+    }
+
+    /// Has the sender print money as our schemas say that it does, and returns that locale.
+    pub async fn share_currency(&mut self, sender: &mut Connection) -> Result<String> {
+        let locale: String = self.sql.ask(&format!("SELECT to_json(current_setting('{}'))", currency::SETTING)).await?;
+        in_time(sender.execute(&currency::hold(&locale))).await.map(|_| locale)
+    }
+
+    /// Also keeps the decoder's own publication in step with the tables.
+    pub async fn run(self) -> Result<Infallible> {
+        tokio::select! {
+            ended = publication::maintain(self.source, self.schemas.subscribe(), &self.mailbox.unpublished) => ended,
+            never = publication::empty_strays(self.source, &self.mailbox.has_strays) => match never {},
+            ended = self.poll() => ended,
+        }
+    }
+
+    async fn poll(mut self) -> Result<Infallible> {
+        let closing = format!("EXECUTE fingerprint; COMMIT; {}; {}", parents::PROBE, stirrings::SEARCH);
+        let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
+        self.sql.execute(&format!("PREPARE glance AS SELECT {glance}")).await?;
+        let mut read_at = Instant::now();
+        self.due_at = Some(read_at);
+        loop {
+            let began = Instant::now();
+            let has_changed = self.mailbox.has_catalog_changed.swap(false, Relaxed);
+            let mut pause = PAUSE_MIN;
+            if self.source.reads_wal() && !has_changed && began - read_at < GLANCES_MAX {
+                self.glance().await?;
+            } else {
+                let statements = format!("{}; {closing}", self.opening("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+                let (flushed, after, entries, (fingerprint, snapshot), probed, searches): (
+                    String,
+                    _,
+                    _,
+                    (Fingerprint, _),
+                    _,
+                    _,
+                ) = self.large_objects.look_after(&mut self.sql, &statements).await?;
+                let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+                let sign = self.stirrings.note_search(searches).max(counted);
+                if has_changed || !self.source.reads_wal() {
+                    pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
+                }
+                if fingerprint == self.fingerprint && self.has_told_of_large_objects() {
+                    let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
+                    self.deliver(taken, BTreeMap::new(), None, Some(probed)).await?;
+                } else {
+                    self.read_schemas(sign).await?;
+                }
+                read_at = Instant::now();
+            }
+            self.due_at = Some(began + pause * IDLE_FACTOR);
+            sleep_until(began + pause).await;
+            let _ = timeout_at(began + pause * IDLE_FACTOR, self.mailbox.wanted.notified()).await;
+        }
+    }
+
+    /// Takes the snapshot of a transaction that begins so, between two looks at the WAL.
+    fn opening(&self, begin: &str) -> String {
+        let flushed = wal::releasable(self.source);
+        format!("BEGIN; SELECT to_json({flushed}); COMMIT; {begin}; EXECUTE wal_after; {}", self.stirrings.count())
+    }
+
+    fn has_told_of_large_objects(&self) -> bool {
+        self.overrides.relations.contains(&list_of_large_objects()) == self.large_objects.may_exist()
+    }
+
+    async fn glance(&mut self) -> Result<()> {
+        let [(flushed, snapshot)]: [(String, _); 1] =
+            self.large_objects.look_after(&mut self.sql, "EXECUTE glance").await?;
+        if !self.has_told_of_large_objects() {
+            return self.read_schemas(Some(Sign::Clear)).await;
+        }
+        self.mailbox.readings.lock().latest =
+            Moment { number: self.moment.number, flushed: flushed.parse()?, snapshot };
+        self.mailbox.filled.notify_one();
+        Ok(())
+    }
+
+    /// `sign` is what has been found since the last reading that was delivered.
+    async fn read_schemas(&mut self, sign: Option<Sign>) -> Result<()> {
+        let (opening, sql, source) = (self.opening(&catalog::beginning()), &mut self.sql, self.source);
+        sql.frees_locks = true;
+        let (flushed, after, entries): (String, _, _) = sql.ask_each(&opening).await?;
+        if publication::oid(sql, source).await? != self.publication {
+            return Err(Interruption::Recopy("the publication has been dropped".into()));
+        }
+        if publication::has_strays(sql, source).await? {
+            self.mailbox.has_strays.notify_one();
+        }
+        let kept_off = KeptOff::among(self.schemas.borrow().values());
+        let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
+        let mut overrides = overrides::read(sql, source).await?;
+        catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
+        sql.frees_locks = false;
+        let closing = format!("EXECUTE fingerprint; COMMIT; {}", stirrings::SEARCH);
+        let ((fingerprint, snapshot), searches): ((Fingerprint, _), _) =
+            self.large_objects.look_after(sql, &closing).await?;
+        let is_redefined = fingerprint.of_definitions != self.fingerprint.of_definitions;
+        overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
+        let overrides = Some(overrides).filter(|read| *read != self.overrides);
+        let changed = differences(&self.schemas.borrow(), &digests, read);
+        (self.digests, self.fingerprint) = (digests, fingerprint);
+
+        if !changed.is_empty() {
+            self.schemas.send_modify(|schemas| {
+                schemas.retain(|oid, _| !changed.contains_key(oid));
+                schemas.extend(changed.values().flatten().map(|schema| (schema.oid, schema.clone())));
+            });
+        } else {
+            // A restore may have added tables to an earlier publication.
+            self.schemas.send_modify(|_| ());
+        }
+        self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
+        let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+        let found = Some(if is_redefined { Sign::Clear } else { Sign::Faint });
+        let sign = sign.max(counted).max(self.stirrings.note_search(searches)).max(found);
+        let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
+        self.deliver(taken, changed, overrides, None).await
+    }
+
+    /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
+    async fn deliver(
+        &mut self,
+        Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), sign }: Taken,
+        mut changed: BTreeMap<Oid, Option<TableSchema>>,
+        overrides: Option<Overrides>,
+        probed: Option<ParsedAt>,
+    ) -> Result<()> {
+        let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
+        let landmark = match !changed.is_empty() || overrides.as_ref().is_some_and(is_new) {
+            true => Some(landmark::leave(&mut self.sql).await?),
+            false => None,
+        };
+        for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
+            changed.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
+        }
+        let mut change = None;
+        let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
+        if !changed.is_empty() || overrides.is_some() || has_been_away {
+            overrides.iter().for_each(|read| self.overrides.clone_from(read));
+            let overrides = overrides.map(OverridesChange::to);
+            let until = wal::inserted(&mut self.sql).await?;
+            wal::push(&mut self.sql, 0).await?;
+            change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas: changed, overrides });
+        }
+        let after = wal::end_of_last_record(after.parse()?, segment_bytes);
+        let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
+        let stretch = Stretch {
+            sign: sign.unwrap_or(Sign::Faint),
+            since: self.moment.clone(),
+            until: change.as_ref().map_or(after, |change| change.until),
+            seen: match is_standby {
+                true => Seen::OnStandby(flushed..=after, snapshot.next.wrapping_sub(1) as SourceXid),
+                false => Seen::OnPrimary(snapshot.clone()),
+            },
+        };
+        let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
+        let timeline = self.timeline.through(flushed).await?;
+        let mut readings = self.mailbox.readings.lock();
+        readings.timeline = timeline;
+        if sign.is_some() {
+            readings.push_stretch(stretch.clone());
+        }
+        readings.up_to_latest_whole = Some(stretch);
+        if let Some(change) = change {
+            readings.push(change);
+            self.mailbox.changed.notify_one();
+        }
+        readings.latest.clone_from(&moment);
+        readings.latest_whole.clone_from(&moment);
+        self.moment = moment;
+        self.mailbox.filled.notify_one();
+        Ok(())
+    }
+}
+
+struct Taken {
+    flushed: Lsn,
+    snapshot: SourceSnapshot,
+    after: WalAfter,
+    /// That the catalog has not stood still since the last reading.
+    sign: Option<Sign>,
+}
+
+fn list_of_large_objects() -> (String, String) {
+    (LARGE_OBJECTS.0.to_owned(), LARGE_OBJECTS.1.to_owned())
+}
+
+fn differences(
+    old: &BTreeMap<Oid, TableSchema>,
+    chosen: &Digests,
+    read: Vec<TableSchema>,
+) -> BTreeMap<Oid, Option<TableSchema>> {
+    let gone = old.keys().filter(|oid| !chosen.contains_key(oid)).map(|&oid| (oid, None));
+    let changed = read.into_iter().filter(|schema| old.get(&schema.oid) != Some(schema));
+    gone.chain(changed.map(|schema| (schema.oid, Some(schema)))).collect()
+}

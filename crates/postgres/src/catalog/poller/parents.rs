@@ -1,0 +1,84 @@
+//! Finds the parents that may have had, between two readings of the catalog, a child that neither reading shows.
+//!
+//! A partition that is attached and then detached or dropped leaves no trace in its parent's catalog rows, nor in the
+//! stream. But PostgreSQL tells every session to forget what it has cached about the parent. A prepared statement that
+//! has the parent as a `regclass` constant is then parsed anew, and with it the constant `'now'`. So such a statement
+//! answers with a later time whenever the parent has been touched, and takes no lock on it. Other things have that effect
+//! too, such as `ANALYZE`, which only costs a moment's doubt.
+//!
+//! Sessions are told after the commit shows and before its locks go. So by the time that a snapshot shows a child gone,
+//! they have been told that it came. That may have been just after the snapshot before, and then the word has reached the
+//! earlier reading.
+//!
+//! Invariant: a parent is in doubt at the reading that finds it touched and at the next. One that has not been watched
+//! so far, as all are in a new session, counts as touched.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
+
+use freshet_translate::pgoutput::Oid;
+
+use crate::Result;
+use crate::connection::Connection;
+
+/// Answers with a [`ParsedAt`] for all parents together. It must run in a transaction that began after the snapshot.
+pub(crate) const PROBE: &str = "EXECUTE parents";
+
+/// When the source last parsed a statement.
+pub(crate) type ParsedAt = String;
+
+#[derive(Default)]
+pub(crate) struct ParentWatch {
+    all: ParsedAt,
+    each: BTreeMap<Oid, ParsedAt>,
+    touched_at_last_reading: BTreeSet<Oid>,
+}
+
+impl ParentWatch {
+    pub async fn start(sql: &mut Connection) -> Result<ParentWatch> {
+        sql.execute(&prepare("parents", [])).await?;
+        Ok(ParentWatch::default())
+    }
+
+    /// Call this whenever the tables have changed. A table's first child does leave a trace: it sets `relhassubclass`.
+    pub async fn choose(&mut self, sql: &mut Connection, is_chosen: impl Fn(&Oid) -> bool) -> Result<()> {
+        let query = "SELECT to_json(ARRAY(SELECT oid::int8 FROM pg_class WHERE relhassubclass))";
+        let mut parents: BTreeSet<Oid> = sql.ask(query).await?;
+        parents.retain(is_chosen);
+        if parents.iter().eq(self.each.keys()) {
+            return Ok(());
+        }
+        let mut statements = vec!["DEALLOCATE parents".to_owned(), prepare("parents", parents.iter().copied())];
+        let gone = self.each.extract_if(.., |oid, _| !parents.contains(oid));
+        statements.extend(gone.map(|(oid, _)| format!("DEALLOCATE parent_{oid}")));
+        for oid in parents {
+            self.each.entry(oid).or_insert_with(|| {
+                statements.push(prepare(&format!("parent_{oid}"), [oid]));
+                ParsedAt::new()
+            });
+        }
+        sql.execute(&statements.join("; ")).await.map(drop)
+    }
+
+    /// Call this once for each reading, after its snapshot, with the answer to [`PROBE`] if that has been asked since.
+    pub async fn in_doubt(&mut self, sql: &mut Connection, probed: Option<ParsedAt>) -> Result<BTreeSet<Oid>> {
+        if probed.is_some_and(|parsed_at| parsed_at == self.all) {
+            return Ok(take(&mut self.touched_at_last_reading));
+        }
+        let each: String = self.each.keys().map(|oid| format!("; EXECUTE parent_{oid}")).collect();
+        let mut answers = sql.ask_each::<Vec<ParsedAt>>(&format!("{PROBE}{each}")).await?.into_iter();
+        self.all = answers.next().unwrap_or_default();
+        let mut touched = BTreeSet::new();
+        for ((&oid, known), parsed_at) in self.each.iter_mut().zip(answers) {
+            if replace(known, parsed_at) != *known {
+                touched.insert(oid);
+            }
+        }
+        Ok(&replace(&mut self.touched_at_last_reading, touched) | &self.touched_at_last_reading)
+    }
+}
+
+fn prepare(name: &str, tables: impl IntoIterator<Item = Oid>) -> String {
+    let constants: String = tables.into_iter().map(|oid| format!(", '{oid}'::regclass")).collect();
+    format!("PREPARE {name} AS SELECT to_json('now'::timestamptz) WHERE ARRAY[NULL::regclass{constants}] IS NOT NULL")
+}

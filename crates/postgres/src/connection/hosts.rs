@@ -1,0 +1,195 @@
+//! Chooses among the hosts of the source's URL. All of a session's connections go to the one that is chosen.
+//!
+//! That is the primary, unless the URL asks for a standby. An old primary may not know that it has been replaced,
+//! so of two primaries the one on the later timeline is taken, and the others are watched for a promotion.
+//!
+//! Invariant: once any host has shown a timeline, none on an earlier one is chosen, however much sooner it answers.
+//!
+//! An address may move to another server, and leave open connections where they are. So a session is
+//! [pinned](pin) to the server that it met first, and ends once a new connection meets another.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_net::sql_client::Server;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::{Connection, check_pin, wal};
+use crate::{Interruption, Result, Seen, Source};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// For a host that may be the primary. Each name server that is down costs a login five seconds.
+const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(12);
+/// Once a primary of the latest timeline that is known has answered, the other hosts have this long to show that they have replaced it.
+const GRACE: Duration = Duration::from_millis(300);
+const WATCH_PERIOD: Duration = Duration::from_millis(250);
+/// Each look takes a login.
+const MOVE_WATCH_PERIOD: Duration = Duration::from_secs(1);
+
+/// A restart forgets a timeline that has only been seen.
+pub(crate) const WAY_BACK: &str = "to follow it all the same, restart the decoder, and if that is not enough, \
+                                   empty the directories of the decoders and every replica";
+
+#[derive(Deserialize)]
+struct Host {
+    /// `None` on a standby.
+    timeline: Option<u32>,
+    /// A copy that is synced from the primary does not count, since it cannot be read.
+    has_slot: bool,
+}
+
+impl Host {
+    async fn ask(sql: &mut Connection, slot: &str) -> Result<Host> {
+        let query = format!(
+            "SELECT json_build_object(
+                 'timeline', {},
+                 'has_slot', EXISTS (SELECT FROM pg_replication_slots AS slot
+                                     WHERE slot_name = {} AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true'))",
+            wal::PRIMARYS_TIMELINE,
+            escape_literal(slot)
+        );
+        within(ANSWER_TIMEOUT, sql.ask(&query)).await
+    }
+
+    async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
+        let mut sql = within(login_timeout, Connection::for_sql(server)).await?;
+        Ok((Host::ask(&mut sql, slot).await?, sql))
+    }
+}
+
+async fn within<T>(time: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(time, work).await.unwrap_or_else(|_| Err(Interruption::Reconnect("it does not answer".into())))
+}
+
+/// The same source, at the host to follow. A URL's only host is taken for whatever it is.
+pub async fn choose_host(source: &Source) -> Result<Source> {
+    let server = match source.server.hosts().as_slice() {
+        [only] => only.clone(),
+        hosts if source.server.wants_standby() => find_standby(hosts, &source.slot).await?,
+        hosts => find_primary(hosts, &source.seen).await?.0,
+    };
+    Ok(Source { server, ..source.clone() })
+}
+
+/// The same source, whose further connections fail unless they reach the server that `sql` has.
+pub(crate) async fn pin(source: Source, sql: &mut Connection) -> Result<Source> {
+    Ok(Source { server: source.server.pinned(sql.server_start().await?), ..source })
+}
+
+/// The other hosts, which may take this one's place as the primary, or may have had it.
+pub(crate) fn rivals(server: &Server) -> Vec<Server> {
+    server.hosts().into_iter().filter(|other| !server.wants_standby() && !other.is_same_host(server)).collect()
+}
+
+/// For the few things that must be written, when a standby is followed.
+pub(crate) async fn connect_to_primary(server: &Server) -> Result<Connection> {
+    Ok(find_primary(&server.hosts(), &Seen::default()).await?.1)
+}
+
+/// While one host keeps us waiting, those that have answered are asked again, since one of them may be promoted.
+async fn find_primary(hosts: &[Server], seen: &Seen) -> Result<(Server, Connection)> {
+    let visit = async |server, pause| {
+        sleep(pause).await;
+        (server, Host::visit(server, "", SLOW_LOGIN_TIMEOUT).await)
+    };
+    let mut answers: FuturesUnordered<_> = hosts.iter().map(|server| visit(server, Duration::ZERO)).collect();
+    let mut unheard: Vec<_> = hosts.iter().collect();
+    let (mut primaries, mut unfit) = (Vec::new(), BTreeMap::new());
+    let mut deadline = Instant::now() + SLOW_LOGIN_TIMEOUT + 2 * ANSWER_TIMEOUT;
+    while !unheard.is_empty()
+        && let Ok(Some((server, answer))) = timeout_at(deadline, answers.next()).await
+    {
+        unheard.retain(|other| !other.is_same_host(server));
+        let why = match answer {
+            Ok((Host { timeline: Some(timeline), .. }, sql)) => match seen.note_timeline(Some(timeline)) {
+                latest if latest > timeline => {
+                    format!("it is on timeline {timeline}, which timeline {latest} has replaced; {WAY_BACK}")
+                }
+                _ => {
+                    primaries.push((timeline, server.clone(), sql));
+                    deadline = deadline.min(Instant::now() + GRACE);
+                    continue;
+                }
+            },
+            Ok(_) => "it is a standby".into(),
+            Err(why) => why.to_string(),
+        };
+        unfit.insert(server.to_string(), format!("{server}: {why}"));
+        answers.push(visit(server, WATCH_PERIOD));
+    }
+    let latest = primaries.into_iter().max_by_key(|&(timeline, ..)| timeline).map(|(_, server, sql)| (server, sql));
+    latest.ok_or_else(|| none_fits("no host is the primary", unfit.into_values().collect()))
+}
+
+/// A slot on a standby is that server's alone. So we stay with it, even if it is promoted, and do not go to another
+/// while a host that may have the slot is away.
+async fn find_standby(hosts: &[Server], slot: &str) -> Result<Server> {
+    let answers = join_all(hosts.iter().map(|server| Host::visit(server, slot, ANSWER_TIMEOUT))).await;
+    let (mut answered, mut away) = (Vec::new(), Vec::new());
+    for (server, answer) in hosts.iter().zip(answers) {
+        match answer {
+            Ok((host, _)) => answered.push((server, host)),
+            Err(why) => away.push(format!("{server}: {why}")),
+        }
+    }
+    let first = |fits: fn(&Host) -> bool| answered.iter().find(|(_, host)| fits(host)).map(|&(it, _)| it.clone());
+    match first(|host| host.has_slot) {
+        Some(server) => Ok(server),
+        None if away.is_empty() => first(|host| host.timeline.is_none()).ok_or_else(|| {
+            Interruption::Setup("no host is a standby; remove target_session_attrs from the URL".into())
+        }),
+        None => Err(none_fits("the slot may be on a host that is away; if that is gone, take it out of the URL", away)),
+    }
+}
+
+fn none_fits(summary: &str, mut reasons: Vec<String>) -> Interruption {
+    reasons.sort();
+    Interruption::Reconnect(format!("{summary} ({})", reasons.join("; ")))
+}
+
+/// Ends once another host is the primary of a later timeline. Our own host may have vanished without closing its
+/// connections, or may go on as if nothing had happened.
+pub(crate) async fn watch_for_promotion(source: &Source, ours: u32) -> Result<Infallible> {
+    let watch = async |other: Server| {
+        let mut kept = None;
+        loop {
+            let answer = match kept.take() {
+                Some(mut sql) => Host::ask(&mut sql, "").await.map(|host| (host, sql)),
+                None => Host::visit(&other, "", SLOW_LOGIN_TIMEOUT).await,
+            };
+            match answer {
+                Ok((host, _)) if host.timeline > Some(ours) => {
+                    source.seen.note_timeline(host.timeline);
+                    return other;
+                }
+                Ok((_, sql)) => kept = Some(sql),
+                Err(_) => {}
+            }
+            sleep(WATCH_PERIOD).await;
+        }
+    };
+    match rivals(&source.server).into_iter().map(watch).collect::<FuturesUnordered<_>>().next().await {
+        Some(promoted) => Err(Interruption::Reconnect(format!("{promoted} has been promoted"))),
+        None => std::future::pending().await,
+    }
+}
+
+/// Ends once the address of a pinned server leads to another. A login that fails says nothing.
+pub(crate) async fn watch_for_move(server: &Server) -> Result<Infallible> {
+    let address = server.hosts().into_iter().find(|host| host.is_same_host(server)).expect("it is one of its URL's");
+    loop {
+        sleep(MOVE_WATCH_PERIOD).await;
+        if let Ok(mut sql) = within(SLOW_LOGIN_TIMEOUT, Connection::for_sql(&address)).await
+            && let Ok(start) = within(ANSWER_TIMEOUT, sql.server_start()).await
+        {
+            check_pin(server, &start)?;
+            sql.close().await;
+        }
+    }
+}

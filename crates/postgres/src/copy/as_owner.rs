@@ -1,0 +1,100 @@
+//! To plan any query of a table, PostgreSQL computes parts of its indexes' and statistics' expressions, with the functions that
+//! they call. No check can rule those out, since neither waits for a reader's lock, and a function can undo `SET ROLE`.
+//!
+//! Invariant: where [it can be](owners), a table whose owner lacks our user's rights is queried with that owner's, as by `ANALYZE`.
+//! A temporary `SECURITY DEFINER` procedure plans the query and runs it to its end, and we fetch only what it has stored.
+
+use std::collections::BTreeMap;
+
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::schema::{Obstacle, TableSchema};
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
+use tracing::warn;
+
+use crate::Result;
+use crate::catalog::sql_name;
+use crate::connection::{Connection, array};
+use crate::publication::event_triggers;
+
+pub(super) const NOT_ALLOWED: &str = "42501";
+
+/// An owner who may use every schema can alter the procedure, though not its body. So that relies on no search path, and goes on
+/// only if it runs as a definer, which is the one way to be neither the session's user nor its role.
+const BODY: &str = "
+    BEGIN
+        IF current_user OPERATOR(pg_catalog.=) session_user OR current_user OPERATOR(pg_catalog.=) pg_catalog.current_setting('role') THEN
+            RAISE insufficient_privilege;
+        END IF;
+        PERFORM pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('standard_conforming_strings', 'on', true);
+        EXECUTE $1;
+    END";
+/// Those who may call a procedure that our user has just made.
+const CALLERS: &str = "
+    SELECT to_json(concat_ws(', ', 'PUBLIC', string_agg(grantee::regrole::text, ', '))) FROM pg_default_acl, aclexplode(defaclacl)
+    WHERE defaclrole = quote_ident(current_user)::regrole AND defaclobjtype = 'f' AND grantee NOT IN (0, defaclrole)";
+
+/// A role's oid, and its name as SQL spells it.
+#[derive(Clone, Deserialize)]
+pub(crate) struct Owner(pub Oid, String);
+
+pub(crate) const IS_READ_SO: &str = include_str!("is-read-as-owner.sql");
+
+/// For those of these tables that are to be read so.
+pub(crate) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Owner>> {
+    let query = format!(
+        "SELECT json_build_array(oid::int8, json_build_array(relowner::int8, relowner::regrole)) FROM pg_class
+         WHERE oid = ANY ({}::oid[]) AND {IS_READ_SO}",
+        array(tables)
+    );
+    let mut owners = BTreeMap::new();
+    sql.ask_rows_of_names(&query, |(table, owner)| drop(owners.insert(table, owner))).await?;
+    Ok(owners)
+}
+
+impl Owner {
+    /// Makes the procedure, outside a transaction. Returns `false` if a privilege or an event trigger stands in the way.
+    pub async fn lend_rights(&self, sql: &mut Connection) -> Result<bool> {
+        let (Owner(_, name), procedure) = (self, self.procedure());
+        let ddl = format!(
+            "CREATE PROCEDURE {procedure}(pg_catalog.text) SECURITY DEFINER LANGUAGE plpgsql AS {};
+             REVOKE ALL ON PROCEDURE {procedure} FROM {}; ALTER PROCEDURE {procedure} OWNER TO {name}",
+            escape_literal(BODY),
+            sql.ask_names::<String>(CALLERS).await?
+        );
+        let (spelling, before) = (sql.spelling().await?, "SET LOCAL check_function_bodies = off");
+        let refusal = event_triggers::attempt(sql, before, &spelling.statements(&ddl), "").await?;
+        match refusal.map(|refusal| spelling.refusal(&ddl, refusal)) {
+            None => Ok(true),
+            Some(refusal) if refusal.is_in_function || refusal.code == NOT_ALLOWED => {
+                warn!(
+                    "the tables of {name} are read with our user's own rights, which that role could abuse: {}",
+                    refusal.message
+                );
+                Ok(false)
+            }
+            Some(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// Statements that answer as `select` does. `DECLARE` makes the cursor only after the plan. With `OPEN`, a function could close
+    /// it meanwhile, and give its name to one that we would then run.
+    pub fn run(&self, select: &str) -> String {
+        let store = format!(
+            "DECLARE copied SCROLL CURSOR FOR WITH stored AS MATERIALIZED ({select}) TABLE stored;
+             MOVE FORWARD ALL IN copied; MOVE ABSOLUTE 0 IN copied"
+        );
+        format!("CALL {}({}); FETCH ALL FROM copied", self.procedure(), escape_literal(&store))
+    }
+
+    pub fn obstacle(&self, table: &TableSchema, message: &str) -> Obstacle {
+        Obstacle {
+            reason: format!("it is copied with the rights of its owner, who may not read it ({message})"),
+            remedy: format!("grant {} that, as well as SELECT on {} and USAGE on its schema", self.1, sql_name(table)),
+        }
+    }
+
+    fn procedure(&self) -> String {
+        format!("pg_temp.freshet_reads_as_{}", self.0)
+    }
+}

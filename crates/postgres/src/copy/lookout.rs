@@ -1,0 +1,71 @@
+//! A snapshot is in effect a lock: `CREATE INDEX CONCURRENTLY` waits for it, and a migration may wait for that. If a reader
+//! waits for that migration, PostgreSQL may see no cycle, since the session that lent the snapshot waits for nothing there.
+//!
+//! Invariant: a reader queues for a lock only while nobody waits for a snapshot of ours. Otherwise it keeps trying for a few
+//! seconds, since most locks soon go and a copy may have taken hours. If the lock stays, or that waiter holds up another,
+//! the table fails, and is copied later.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::connection::Connection;
+use crate::{Result, Source};
+
+/// Far less than the second after which PostgreSQL would look for a deadlock, and might cancel the migration.
+const PERIOD: Duration = Duration::from_millis(50);
+/// A lock's holder may be waiting for the index in its client, where we cannot see that.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE_MIN: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+
+/// The processes that wait for a transaction of ours.
+const WAITERS: &str = "
+    WITH locks AS MATERIALIZED (SELECT pid, virtualxid, granted FROM pg_lock_status() WHERE virtualxid <> '' OR NOT granted),
+    waiters AS (
+        SELECT wanted.pid
+        FROM locks AS wanted JOIN locks AS held USING (virtualxid), pg_stat_get_activity(held.pid) AS holder
+        WHERE held.granted AND NOT wanted.granted AND holder.application_name = 'freshet'
+    )";
+const IS_AWAITED: &str = "SELECT FROM waiters";
+const HOLDS_UP_ANOTHER: &str =
+    "SELECT FROM waiters, locks WHERE NOT granted AND waiters.pid = ANY (pg_blocking_pids(locks.pid))";
+
+/// A connection beside a reader that has found its table or an index locked.
+pub(super) struct Lookout {
+    sql: Connection,
+    posted_at: Instant,
+}
+
+impl Lookout {
+    pub async fn post(source: &Source) -> Result<Lookout> {
+        Ok(Lookout { sql: Connection::for_sql(&source.server).await?, posted_at: Instant::now() })
+    }
+
+    pub async fn is_snapshot_awaited(&mut self) -> bool {
+        self.sees(IS_AWAITED).await
+    }
+
+    /// Between two tries. Each that fails leaves an error in the server's log, so they grow rarer.
+    pub async fn pause(&self) {
+        tokio::time::sleep(self.posted_at.elapsed().clamp(PAUSE_MIN, PAUSE_MAX)).await;
+    }
+
+    pub async fn must_give_up(&mut self) -> bool {
+        self.sees(if self.posted_at.elapsed() < PATIENCE { HOLDS_UP_ANOTHER } else { IS_AWAITED }).await
+    }
+
+    /// A lookout that can no longer tell must assume so.
+    async fn sees(&mut self, query: &str) -> bool {
+        self.sql.ask(&format!("{WAITERS} SELECT to_json(EXISTS ({query}))")).await.unwrap_or(true)
+    }
+
+    /// Once the snapshot is awaited, takes the server's process `reader` out of the lock's queue.
+    pub async fn watch_over(&mut self, reader: u32) {
+        tokio::time::sleep(PERIOD).await;
+        while !self.is_snapshot_awaited().await {
+            tokio::time::sleep(PERIOD).await;
+        }
+        let _ = self.sql.ask::<bool>(&format!("SELECT to_json(pg_cancel_backend({reader}))")).await;
+    }
+}

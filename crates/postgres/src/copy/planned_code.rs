@@ -1,0 +1,37 @@
+//! Where a table cannot be read [as its owner](crate::copy::as_owner), its planning has our user's own rights.
+//!
+//! Invariant: such a table is not queried if a recent look at the catalog shows that planning would run the code of a role that
+//! lacks those rights. No lock that we can take keeps such code out after that look.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::schema::Obstacle;
+use tokio::time::Instant;
+
+use crate::Result;
+use crate::connection::Connection;
+
+/// A look is good for this long, or for so many times as long as it took.
+const GOOD_FOR_MIN: Duration = Duration::from_secs(1);
+const GOOD_FOR_FACTOR: u32 = 20;
+
+pub(crate) struct PlannedCode {
+    pub obstacles: BTreeMap<Oid, Obstacle>,
+    good_until: Instant,
+}
+
+impl PlannedCode {
+    /// Outside a transaction, since the planner goes by the latest catalog, and not by a snapshot.
+    pub async fn find(sql: &mut Connection) -> Result<PlannedCode> {
+        let (began, mut obstacles) = (Instant::now(), BTreeMap::new());
+        let keep = |(table, reason, remedy)| drop(obstacles.insert(table, Obstacle { reason, remedy }));
+        sql.ask_rows_of_names(include_str!("planned-code.sql"), keep).await?;
+        Ok(PlannedCode { obstacles, good_until: Instant::now() + GOOD_FOR_MIN.max(began.elapsed() * GOOD_FOR_FACTOR) })
+    }
+
+    pub fn is_recent(&self) -> bool {
+        Instant::now() < self.good_until
+    }
+}

@@ -1,0 +1,413 @@
+//! One connection of a copy. It never keeps a migration waiting.
+//!
+//! Whoever waits for a table's lock makes all the application's statements queue behind it. So the reader takes
+//! a table in short queries, and ends each with `ROLLBACK TO SAVEPOINT`, which frees the lock and keeps the
+//! snapshot. The server runs the query and the rollback as one message, and the answer is small enough for the
+//! socket's buffers, so the lock is freed even if we are slow to read it. If it does not fit, and we are paused or
+//! cut off, the server hangs up after a second, and we connect again.
+//!
+//! Between two queries anything may happen to the table. A snapshot sees no rows in one that has been rewritten,
+//! and names are looked up as they are now. So each query has a [guard], and checks the columns that it got.
+//!
+//! A reader waits long for a lock only beside a [`Lookout`].
+//!
+//! It must not stop reading to wait for memory. So it drops a wide row as that arrives, unless it has the
+//! [turn](WIDE_TURN) for those or finds it free, and asks again once it has. It waits for no lock with the turn.
+
+use std::collections::BTreeMap;
+
+use freshet_translate::pgoutput::{Datum, Oid, data_row};
+use freshet_translate::schema::{Obstacle, TableSchema};
+use freshet_translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
+use freshet_types::wire::Cursor;
+use freshet_types::{Malformed, Run};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use tokio::sync::SemaphorePermit;
+
+use super::as_owner::{self, Owner};
+use super::lookout::Lookout;
+use super::planned_code::PlannedCode;
+use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, beginning_at, generated, guard};
+use crate::catalog::{currency, sql_name};
+use crate::connection::{Connection, Refusal};
+use crate::publication::event_triggers;
+use crate::{Interruption, Result};
+
+/// What a query should return. Its number of rows follows from those of the last.
+const ANSWER_BYTES_MAX: usize = 512 << 10;
+const ROWS_FIRST: usize = 16;
+/// If rows suddenly grow wide, those beyond this much are dropped, and asked for again.
+const KEPT_BYTES_MAX: usize = 4 * ANSWER_BYTES_MAX;
+/// A row is wide if a share of `--memory` would not hold this many.
+const NARROW_ROWS_IN_SHARE: usize = 8;
+/// Ends a query that is slower than expected. One for a single row has no limit, so that each row is read at last.
+const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
+/// With the table locked, we must not wait for one of its indexes. Nor for the table, without a lookout.
+const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
+const LOCK_NOT_AVAILABLE: &str = "55P03";
+const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
+const QUERY_CANCELED: &str = "57014";
+/// The server drops a connection's procedures all at once, with a lock on each. It has room for 64 locks a connection.
+const LENDERS_MAX: usize = 32;
+
+/// A statement that limits its time, and a `SELECT`. Either may be empty.
+type Query<'a> = (&'a str, &'a str);
+
+pub(super) struct Reader<'a> {
+    work: &'a Work,
+    sql: Connection,
+    /// The server's, for that connection.
+    process: u32,
+    pub page_bytes: u64,
+    /// For each owner that has been met, whether that connection can read with its rights.
+    lenders: BTreeMap<Oid, bool>,
+    planned_code: Option<PlannedCode>,
+    /// The table that was read last, and how many of its rows to ask for.
+    limit: (u32, usize),
+    scratch: Scratch,
+    /// If rows are converted here, and not by the server.
+    transcoder: Option<Transcoder>,
+    /// If the last query met a lock on an index.
+    lookout: Option<Lookout>,
+    /// For one query that waits for no lock, and until its rows have been taken.
+    wide_turn: Option<SemaphorePermit<'static>>,
+}
+
+/// What one query has returned.
+#[derive(Default)]
+struct Answer {
+    /// The size of the table's file. `None` if the table was never locked and found unchanged.
+    file_bytes: Option<u64>,
+    rows: usize,
+    bytes: usize,
+    /// The `ctid` of the last row that was kept.
+    last: Vec<u8>,
+    /// Each is enough for one run.
+    changes: Vec<Vec<u8>>,
+    is_cut_short: bool,
+    has_met_lock: bool,
+    has_wide_row: bool,
+    /// It was cut short at a wide row, for lack of the turn.
+    has_met_wide_row: bool,
+    /// If the reader lacked it, and it was free when a wide row came.
+    wide_turn: Option<SemaphorePermit<'static>>,
+    failure: Option<Failure>,
+    /// Made for its first row, since a copy of thousands of tables could not keep one for each.
+    codec: Option<Codec>,
+}
+
+impl<'a> Reader<'a> {
+    pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
+        let mut sql = Connection::for_sql(&work.source.server).await?;
+        let transcoder = sql.euc_characters().await?.map(Transcoder::new);
+        let (process, page_bytes) = begin(&mut sql, work).await?;
+        Ok(Reader {
+            work,
+            sql,
+            process,
+            page_bytes,
+            lenders: BTreeMap::new(),
+            planned_code: None,
+            limit: (0, 0),
+            scratch: Scratch::default(),
+            transcoder,
+            lookout: None,
+            wide_turn: None,
+        })
+    }
+
+    pub async fn owners(&mut self, targets: &[Target]) -> Result<BTreeMap<Oid, Owner>> {
+        self.sql.frees_locks = true;
+        let owners = as_owner::owners(&mut self.sql, targets.iter().map(|target| target.schema.oid)).await;
+        self.sql.frees_locks = false;
+        owners
+    }
+
+    /// The table's size in pages.
+    pub async fn measure(&mut self, target: &Target) -> Result<Result<u64, Failure>> {
+        let answer = self.ask(target, ("", "")).await?;
+        Ok(answer.map(|answer| answer.file_bytes.unwrap_or(0) / self.page_bytes))
+    }
+
+    pub async fn read(&mut self, Piece { target, pages }: &Piece) -> Result<Result<(), Failure>> {
+        let columns = target.schema.columns.iter().map(|column| format!(", {}", escape_identifier(&column.name)));
+        let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
+        let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
+        let printing = guard::usual_printing(&target.schema, self.transcoder.is_some());
+        let rest = format!("ctid < '({},0)' AND {printing}", pages.end);
+        let mut last = format!("({},0)", pages.start);
+        loop {
+            let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
+            let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
+            let query = (timeout, &*format!("{select} WHERE ctid > {after} AND {rest} LIMIT {limit}"));
+            let mut answer = self.ask(target, query).await;
+            if let Err(Interruption::Reconnect(_)) = answer {
+                let wide_turn = self.wide_turn.take();
+                *self = Reader { wide_turn, ..Reader::connect(self.work).await? };
+                answer = self.ask(target, query).await;
+            }
+            let wide_turn = self.wide_turn.take();
+            self.scratch.trim();
+            let mut answer = match answer? {
+                Ok(answer) => answer,
+                Err(failure) => return Ok(Err(failure)),
+            };
+            let wide_turn = wide_turn.or(answer.wide_turn.take());
+            for changes in answer.changes.drain(..).filter(|changes| !changes.is_empty()) {
+                let run = Run::pack(&changes)?;
+                drop(changes);
+                self.work.send(Copied::Rows(run)).await;
+            }
+            if wide_turn.is_some() {
+                drop(self.work.copied.reserve_many(RUNS_QUEUED_MAX).await);
+            }
+            drop(wide_turn);
+            if answer.has_met_wide_row || answer.has_wide_row && answer.rows == limit {
+                self.wide_turn = WIDE_TURN.acquire().await.ok();
+            }
+            if answer.rows < limit && !answer.is_cut_short {
+                return Ok(Ok(()));
+            }
+            let fitting = answer.rows * ANSWER_BYTES_MAX.min(self.work.share_bytes / 2) / answer.bytes.max(1);
+            let most = if answer.is_cut_short { limit / 2 } else { limit * 4 };
+            self.limit = (
+                target.schema.oid,
+                if answer.rows == 0 && !answer.has_met_wide_row { most } else { fitting.min(most) }.max(1),
+            );
+            if answer.rows > 0 {
+                last = String::from_utf8_lossy(&answer.last).into();
+            }
+        }
+    }
+
+    /// Runs the query with the table locked. It may wait long for the lock, but holds no other meanwhile.
+    async fn ask(&mut self, target: &Target, query: Query<'_>) -> Result<Result<Answer, Failure>> {
+        let (posted, mut answer) = (self.lookout.take(), self.try_once(target, LOCK_TIMEOUT, query).await?);
+        if !answer.as_ref().is_ok_and(|it| it.has_met_lock) {
+            return Ok(answer);
+        }
+        self.wide_turn = None;
+        let lookout = if posted.is_some() { posted } else { Lookout::post(&self.work.source).await.ok() };
+        let Some(mut lookout) = lookout else { return Ok(Err(in_the_way())) };
+        while let Ok(Answer { has_met_lock: true, file_bytes, .. }) = answer {
+            if file_bytes.is_none() && !lookout.is_snapshot_awaited().await {
+                let process = self.process;
+                tokio::select! {
+                    waited = self.try_once(target, "", query) => {
+                        answer = waited?;
+                        continue;
+                    }
+                    () = lookout.watch_over(process) => *self = Reader::connect(self.work).await?,
+                }
+            }
+            lookout.pause().await;
+            if lookout.must_give_up().await {
+                return Ok(Err(in_the_way()));
+            }
+            if file_bytes.is_some() {
+                self.lookout = Some(lookout);
+                break;
+            }
+            answer = self.try_once(target, LOCK_TIMEOUT, query).await?;
+        }
+        Ok(answer)
+    }
+
+    /// The table's owner, if the connection is now able to read as that role, and is meant to.
+    async fn borrow_rights<'t>(&mut self, target: &'t Target) -> Result<Option<&'t Owner>> {
+        let Some(owner) = &target.owner else { return Ok(None) };
+        if !self.lenders.contains_key(&owner.0) {
+            self.sql.execute("ROLLBACK").await?;
+            if self.lenders.len() == LENDERS_MAX {
+                self.sql.execute("DISCARD TEMP").await?;
+                self.lenders.clear();
+            }
+            self.lenders.insert(owner.0, owner.lend_rights(&mut self.sql).await?);
+            begin(&mut self.sql, self.work).await?;
+        }
+        Ok(self.lenders[&owner.0].then_some(owner))
+    }
+
+    /// What keeps us from querying the table with our own rights.
+    async fn planned_code(&mut self, table: Oid) -> Result<Option<Obstacle>> {
+        if !self.planned_code.as_ref().is_some_and(PlannedCode::is_recent) {
+            self.sql.execute("ROLLBACK").await?;
+            self.planned_code = Some(PlannedCode::find(&mut self.sql).await?);
+            begin(&mut self.sql, self.work).await?;
+        }
+        Ok(self.planned_code.as_ref().and_then(|it| it.obstacles.get(&table).cloned()))
+    }
+
+    /// `patience` is a statement that limits the wait for the table's lock, or none.
+    async fn try_once(
+        &mut self,
+        target: &Target,
+        patience: &str,
+        (timeout, select): Query<'_>,
+    ) -> Result<Result<Answer, Failure>> {
+        let owner = if select.is_empty() { None } else { self.borrow_rights(target).await? };
+        if !select.is_empty()
+            && owner.is_none()
+            && let Some(obstacle) = self.planned_code(target.schema.oid).await?
+        {
+            return Ok(Err(Failure::Unfit(obstacle)));
+        }
+        let query = owner.map_or_else(|| select.to_owned(), |owner| owner.run(select));
+        let (table, guard) = (&target.schema, guard::statement(&target.schema));
+        let statements = format!(
+            "{patience}; LOCK TABLE ONLY {} IN ACCESS SHARE MODE; {LOCK_TIMEOUT}; {guard}; \
+             SELECT pg_relation_size({}); {}; {timeout}; {query}; {UNLOCK}",
+            sql_name(table),
+            table.oid,
+            currency::hold_for(table)
+        );
+        let mut answer = Answer::default();
+        let (share_bytes, has_turn) = (self.work.share_bytes, self.wide_turn.is_some());
+        let wants = |answer: &mut Answer, bytes| answer.wants(bytes, share_bytes, has_turn);
+        let take = |answer: &mut Answer, tag, body: &[u8]| match &self.transcoder {
+            Some(transcoder) if tag == b'D' => {
+                answer.take(target, tag, &transcoder.convert_row(body)?, &mut self.scratch)
+            }
+            _ => answer.take(target, tag, body, &mut self.scratch),
+        };
+        let refusal = self.sql.attempt_choosing(&statements, &mut answer, wants, take).await;
+        let refusal = match refusal {
+            // The row is too large to be read at all, and so the connection is of no more use.
+            Err(Interruption::Recopy(reason)) => {
+                *self = Reader::connect(self.work).await?;
+                return Ok(Err(unfit(reason)));
+            }
+            refusal => refusal?,
+        };
+        let misses_a_name = refusal.as_ref().is_some_and(event_triggers::misses_a_name);
+        if let Some(Refusal { code, message, .. }) = refusal {
+            self.sql.execute(UNLOCK).await?;
+            match code.as_bytes() {
+                _ if code == QUERY_CANCELED => answer.is_cut_short = true,
+                _ if code == LOCK_NOT_AVAILABLE => (answer.is_cut_short, answer.has_met_lock) = (true, true),
+                _ if code == guard::HAS_CHANGED && answer.file_bytes.is_none() => {
+                    answer.fail(Failure::Altered("it was rewritten, truncated or renamed, or a column was".into()));
+                }
+                _ if let Some(owner) =
+                    owner.filter(|_| code == as_owner::NOT_ALLOWED && answer.file_bytes.is_some()) =>
+                {
+                    answer.fail(Failure::Unfit(owner.obstacle(table, &message)));
+                }
+                _ if misses_a_name && answer.file_bytes.is_some() => answer.fail(lacks_a_path(&message)),
+                // The classes of a missing object or privilege, and then of bad data and of a limit.
+                [b'4', b'2', ..] | [b'3', b'F', ..] | b"55000" => answer.fail(Failure::Altered(message)),
+                [b'2', b'2', ..] | [b'X', b'X', ..] | [b'5', b'4', ..] => answer.fail(unfit(message)),
+                _ => return Err(Interruption::Reconnect(message)),
+            }
+        }
+        // A lock's timeout that comes just as the lock does is reported as a cancellation.
+        answer.has_met_lock |= answer.file_bytes.is_none();
+        Ok(answer.failure.take().map_or(Ok(answer), Err))
+    }
+}
+
+/// Returns the server's process, and the size of its pages.
+async fn begin(sql: &mut Connection, work: &Work) -> Result<(u32, u64)> {
+    let start = format!(
+        "{}; SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
+         SET idle_in_transaction_session_timeout = 0;
+         SAVEPOINT unlocked; SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int)",
+        beginning_at(&work.snapshot),
+        guard::NO_VIEWS
+    );
+    sql.ask(&start).await
+}
+
+impl Answer {
+    fn wants(&mut self, row_bytes: usize, share_bytes: usize, has_wide_turn: bool) -> bool {
+        self.is_cut_short |= self.bytes >= KEPT_BYTES_MAX.min(share_bytes);
+        let is_wide = !self.is_cut_short && row_bytes > share_bytes / NARROW_ROWS_IN_SHARE;
+        self.has_wide_row |= is_wide;
+        if is_wide && !has_wide_turn && self.wide_turn.is_none() {
+            self.wide_turn = WIDE_TURN.try_acquire().ok();
+            self.has_met_wide_row = self.wide_turn.is_none();
+            self.is_cut_short = self.has_met_wide_row;
+        }
+        !self.is_cut_short && self.failure.is_none()
+    }
+
+    fn take(&mut self, target: &Target, tag: u8, body: &[u8], scratch: &mut Scratch) -> Result<()> {
+        match (tag, self.file_bytes) {
+            _ if self.failure.is_some() => {}
+            (b'D', None) => {
+                let json =
+                    data_row(body)?.first().and_then(|it| if let Datum::Text(json) = it { Some(*json) } else { None });
+                let bytes = json.and_then(|json| serde_json::from_slice(json).ok());
+                self.file_bytes = Some(bytes.ok_or(Malformed("a table has no size"))?);
+            }
+            (b'T', Some(_)) if !has_columns(body, &target.schema)? => {
+                self.fail(Failure::Altered("its columns were changed".into()));
+            }
+            (b'D', Some(_)) => self.keep(target, body, scratch)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, target: &Target, body: &[u8], scratch: &mut Scratch) -> Result<()> {
+        let mut row = data_row(body)?;
+        let Some(Datum::Text(place)) = row.drain(..row.len().min(1)).next() else {
+            return Err(Malformed("a row has no ctid").into());
+        };
+        place.clone_into(&mut self.last);
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + body.len());
+        let width = target.schema.columns.len().min(row.len());
+        if let Some(obstacle) = generated::obstacle(&target.schema, &row[width..]) {
+            self.fail(Failure::Unfit(obstacle));
+        }
+        row.truncate(width);
+        if self.changes.last().is_none_or(|changes| changes.len() >= RUN_BYTES) {
+            self.changes.push(Vec::new());
+        }
+        let changes = self.changes.last_mut().expect("there is one now");
+        let codec = self.codec.get_or_insert_with(|| Codec::new(&Layout::of(&target.schema)));
+        if let Err(why) = codec.copied(target.id, &row, scratch, changes) {
+            self.fail(unfit(why.to_string()));
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.failure.get_or_insert(failure);
+    }
+}
+
+fn in_the_way() -> Failure {
+    Failure::Altered("it was locked, and the copy's snapshot might have held up whoever had locked it".into())
+}
+
+/// The planner inlines or calls such a function, under the search path that we have pinned.
+fn lacks_a_path(message: &str) -> Failure {
+    Failure::Unfit(Obstacle {
+        reason: format!(
+            "a function in one of its indexes or statistics names something without its schema ({message})"
+        ),
+        remedy: "run ALTER FUNCTION ... SET search_path on that function; \
+                 the table returns at its next write, or with freshet source recopy"
+            .into(),
+    })
+}
+
+fn unfit(reason: String) -> Failure {
+    Failure::Unfit(Obstacle { reason, remedy: "change or delete that row".into() })
+}
+
+/// Whether a RowDescription has the table's columns, after the `ctid`.
+fn has_columns(description: &[u8], schema: &TableSchema) -> Result<bool, Malformed> {
+    let (mut fields, mut numbers) = (Cursor(description), Vec::new());
+    for _ in 0..u16::from_be_bytes(fields.array()?) {
+        while fields.byte()? != 0 {}
+        let (table, number, _type) = (fields.array()?, fields.array()?, fields.array::<12>()?);
+        if ![0, schema.oid].contains(&u32::from_be_bytes(table)) {
+            return Ok(false);
+        }
+        numbers.push(u16::from_be_bytes(number));
+    }
+    let wanted = schema.columns.iter().map(|column| column.number).chain(generated::numbers(schema));
+    Ok(numbers.into_iter().skip(1).eq(wanted))
+}

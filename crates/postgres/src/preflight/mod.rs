@@ -1,0 +1,150 @@
+//! Finds everything that must change on the source before it can be followed, and says how. It changes nothing
+//! itself. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
+
+pub(crate) mod failover;
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_translate::Catalog;
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::schema::{Obstacle, TableSchema};
+use freshet_types::{TableName, Type};
+use freshet_value::format::type_name;
+use postgres_protocol::escape::escape_literal;
+
+use crate::connection::{Connection, array, wal};
+use crate::copy::as_owner;
+use crate::copy::planned_code::PlannedCode;
+use crate::publication::{self, publication_names};
+use crate::slot::{ownership, slot_names};
+use crate::walsender::prober;
+use crate::{FrontEnd, Interruption, Result, Selection, Source, catalog};
+
+/// Enough for every reader of a copy.
+const CONNECTIONS_ADVISED: u32 = 18;
+
+/// Each chosen table, with what would have it set aside. Or an error that lists all that should change.
+pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    let mut problems = server_problems(&mut sql, source).await?;
+    problems.extend(connection_problems(&mut sql, source).await?);
+    let tables = catalog::schemas_over_any_link(&mut sql, source).await?;
+    problems.extend(publication_problems(&mut sql, source).await?);
+    problems.extend(misspellings(source, &tables));
+    let mut planned = PlannedCode::find(&mut sql).await?.obstacles;
+    let owners = as_owner::owners(&mut sql, planned.keys().copied()).await?;
+    planned.retain(|table, _| !owners.contains_key(table));
+    let tables = Vec::from_iter(tables.into_iter().map(|it| (it.name(), it.obstacle.or(planned.remove(&it.oid)))));
+    if !problems.is_empty() {
+        for (name, Obstacle { reason, remedy }) in tables.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))) {
+            problems.push(format!("table {name} would be set aside, because {reason}: {remedy}"));
+        }
+    }
+    verdict(problems)?;
+    Connection::for_replication(&source.server).await?;
+    Ok(tables)
+}
+
+/// The columns whose values replicas would hold only as text, each with its type.
+pub async fn opaque_columns(source: &Source) -> Result<Vec<String>> {
+    let tables = catalog::schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
+    let columns = tables.iter().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
+    let opaque = columns.filter(|(_, column)| matches!(column.ty(), Type::Opaque(_)));
+    Ok(opaque.map(|(table, column)| format!("{}.{} ({})", table.name(), column.name, type_name(column.ty()))).collect())
+}
+
+/// The roles that could have code run with the user's rights as a table is copied, each with what it owns.
+pub async fn roles_to_trust(source: &Source) -> Result<Vec<String>> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    let tables = array(catalog::schemas_over_any_link(&mut sql, source).await?.iter().map(|table| table.oid));
+    let query = include_str!("roles-to-trust.sql").replace("$IS_READ_AS_OWNER", as_owner::IS_READ_SO);
+    sql.ask_names(&query.replace("$TABLES", &format!("{tables}::oid[]"))).await
+}
+
+/// Whether the decoder would make a publication, and the source lacks the triggers of `etc/withdraw-at-once.sql`.
+pub async fn may_fail_migrations(source: &Source) -> Result<bool> {
+    let query = "SELECT to_json(count(*) < 4) FROM pg_event_trigger
+                 WHERE evtname ~ '^freshet_withdraw_[1-4]$' AND evtenabled IN ('O', 'A')";
+    Ok(source.owns_publication() && Connection::for_sql(&source.server).await?.ask(query).await?)
+}
+
+pub(crate) async fn check_server(sql: &mut Connection, source: &Source) -> Result<()> {
+    verdict(server_problems(sql, source).await?)
+}
+
+/// For a standby decoder, whose user may have fewer rights than the one that the catalog was read by.
+pub(crate) async fn check_may_read(source: &Source, catalog: &Catalog) -> Result<()> {
+    let followed = catalog.tables.values().filter(|table| table.schema.can_stream()).map(|table| table.schema.oid);
+    let query = format!(
+        "SELECT coalesce(json_agg(oid::int8 ORDER BY relname), '[]') FROM pg_class \
+         WHERE oid = ANY ({}::oid[]) AND (row_security_active(oid) \
+         OR NOT has_table_privilege(oid, 'SELECT') OR NOT has_schema_privilege(relnamespace, 'USAGE'))",
+        array(followed)
+    );
+    let closed: Vec<Oid> = Connection::for_sql(&source.server).await?.ask(&query).await?;
+    let problem = |oid| {
+        let table = catalog.tables[oid].schema.name();
+        format!("its user may not read {table}; `freshet source check` says what to grant")
+    };
+    verdict(closed.first().map(problem).into_iter().collect())
+}
+
+/// The chosen tables. Once there are replicas, one that was named and is missing has simply been dropped.
+pub(crate) async fn check_tables(sql: &mut Connection, source: &Source, is_first: bool) -> Result<Vec<TableSchema>> {
+    let (tables, mut problems) = (catalog::schemas(sql, source).await?, publication_problems(sql, source).await?);
+    problems.extend(misspellings(source, &tables).into_iter().filter(|_| is_first));
+    verdict(problems).map(|()| tables)
+}
+
+fn verdict(problems: Vec<String>) -> Result<()> {
+    if problems.is_empty() { Ok(()) } else { Err(Interruption::Setup(problems.join("\n"))) }
+}
+
+async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let known = source.seen.streams_publication.load(Relaxed);
+    let query = include_str!("server-problems.sql")
+        .replace("$OTHER_NAME", &publication_names::name_in_sql(source, known, &publication::is_ours_in_sql(source)))
+        .replace("$SLOT", &escape_literal(&source.slot))
+        .replace("$IS_PHYSICAL_SLOT", &slot_names::is_named_in_sql(source, FrontEnd::Wal))
+        .replace("$IS_ORPHAN", &slot_names::is_orphan_in_sql(source))
+        .replace("$IS_MARKED", &publication::is_marked_in_sql())
+        .replace("$IS_NAMED_AS_STANDBY", prober::IS_NAMED_AS_STANDBY)
+        .replace("$READS_WAL", &source.reads_wal().to_string())
+        .replace("$IS_OURS", &source.owns_publication().to_string());
+    let mut problems: Vec<String> = sql.ask(&query).await?;
+    if source.reads_wal() {
+        problems.extend(sql.ask::<Vec<String>>(include_str!("wal-problems.sql")).await?);
+        match wal::format(sql).await {
+            Err(Interruption::Setup(problem)) => problems.push(problem),
+            format => drop(format?),
+        }
+    } else {
+        problems.extend(ownership::other_reader(sql, source).await?);
+    }
+    Ok(problems)
+}
+
+/// Only a limit under which even a small source may never start. A decoder does not ask, since it may still go on.
+async fn connection_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    let query = include_str!("connection-problems.sql")
+        .replace("$NEEDED", if source.reads_wal() { "7" } else { "8" })
+        .replace("$ADVISED", &CONNECTIONS_ADVISED.to_string());
+    sql.ask(&query).await
+}
+
+async fn publication_problems(sql: &mut Connection, source: &Source) -> Result<Vec<String>> {
+    if !source.owns_publication() && !source.is_given_publication() {
+        return Ok(Vec::new());
+    }
+    let query = include_str!("publication-problems.sql")
+        .replace("$IS_OURS", &source.owns_publication().to_string())
+        .replace("$PUBLICATION", &escape_literal(&source.publication()));
+    sql.ask_names(&query).await
+}
+
+fn misspellings(source: &Source, tables: &[TableSchema]) -> Vec<String> {
+    let Selection::Tables(names) = &source.selection else { return Vec::new() };
+    let is_found = |name: &TableName| tables.iter().any(|table| table.name() == name.to_string());
+    let missing = names.iter().filter(|name| !TableName::parse(name).as_ref().is_some_and(is_found));
+    missing.map(|name| format!("there is no permanent table {name}; correct --tables")).collect()
+}

@@ -1,0 +1,119 @@
+//! A cap on the WAL that our slot holds on the source. A full disk there stops the application, while a lost slot
+//! costs only a fresh copy. Only a running decoder can enforce this; `max_slot_wal_keep_size` covers one that is down.
+
+use freshet_pgwal::event::Event;
+use freshet_pgwal::pages::Pages;
+use freshet_translate::lineage::Lineage;
+use freshet_translate::push_wal;
+use freshet_types::{DatabaseId, Lsn};
+use tracing::{error, warn};
+
+use super::ownership::{self, Witness};
+use super::traces::{self, Traces};
+use super::{Slot, slot_names};
+use crate::connection::{Connection, hosts, in_time, wal};
+use crate::history::landmark;
+use crate::walsender::Sender;
+use crate::{FrontEnd, Interruption, Result, Source, publication, slot};
+
+/// Ends a session whose slot holds too much, so that the slot can be dropped.
+pub(crate) fn check(source: &Source, retained_bytes: u64) -> Result<()> {
+    match retained_bytes <= source.wal_bytes_max {
+        true => Ok(()),
+        false => Err(Interruption::Reconnect("our slot holds more WAL than --max-source-wal allows".into())),
+    }
+}
+
+/// Drops the slot if it holds too much. One that another decoder is using, or that is not ours, is left alone.
+pub(crate) async fn enforce(
+    source: &Source,
+    database: DatabaseId,
+    lineage: Option<&Lineage>,
+    witness: Witness,
+) -> Result<()> {
+    let source = hosts::choose_host(source).await?;
+    let mut slot = in_time(Slot::claim(&source)).await?;
+    let retained = format!(
+        "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots
+         WHERE {} AND coalesce(database = current_database(), true)",
+        wal::FLUSHED,
+        slot_names::is_named_in_sql(&source, source.front_end)
+    );
+    let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
+    if retained_bytes > source.wal_bytes_max
+        && (slot.database == database
+            || was_carried(&mut slot.connection, &source, database, lineage.filter(|_| witness == Witness::Stream))
+                .await?)
+    {
+        let traces = Traces::find(&mut slot.connection, &source, None).await?;
+        // Or a decoder that waits to hear what has been kept off would take its next start for a first one.
+        let has_trace = traces.keeps_more_off && traces::leave_one(&mut slot.connection, &source).await.is_ok();
+        slot.clear_with(witness, (!has_trace).then_some(FrontEnd::Wal)).await?;
+        // No slot may have been free before.
+        if traces.keeps_more_off
+            && !has_trace
+            && let Err(why) = traces::leave_one(&mut slot.connection, &source).await
+        {
+            warn!("the source no longer shows that something is kept off the replicas: {why}");
+        }
+        error!(
+            "dropped the slot, which held {} MB of WAL on the source, and so all tables must be copied afresh; \
+             if the source has room for more, raise --max-source-wal",
+            retained_bytes / 1_000_000
+        );
+    }
+    Ok(())
+}
+
+/// Whether our slot has come to this server from the one that we have followed, as by `pg_upgrade`, and no decoder has read it here.
+async fn was_carried(
+    sql: &mut Connection,
+    source: &Source,
+    followed: DatabaseId,
+    lineage: Option<&Lineage>,
+) -> Result<bool> {
+    if let Some(lineage) = lineage.filter(|_| source.is_given_publication() && !source.reads_wal()) {
+        // An upgrade keeps the oid, and the fates of transactions. Whoever reads a slot has some decoded.
+        let untouched = format!(
+            "SELECT to_json(restart_lsn) FROM pg_replication_slots JOIN pg_stat_replication_slots USING (slot_name)
+             WHERE {} AND datoid = {} AND total_txns = 0 AND NOT EXISTS (SELECT FROM pg_publication WHERE {})",
+            ownership::is_named_in_sql(source),
+            lineage.database,
+            publication::is_ours_in_sql(source)
+        );
+        let Some(held_from) = sql.ask::<Option<String>>(&untouched).await? else { return Ok(false) };
+        return Ok(landmark::look_for(sql, &lineage.landmark).await? == Some(true)
+            && in_time(is_before_any_commit(sql, source, held_from.parse()?)).await?);
+    }
+    let name: String = sql.ask("SELECT to_json(current_database())").await?;
+    let systems = publication::last_servers(sql, source).await?;
+    Ok(systems.into_iter().any(|system| slot::database_id(source, system, &name) == followed))
+}
+
+/// A crash resets the statistics, but not this. An upgrade begins the WAL anew, and makes its slots before anything commits.
+/// A decoder commits before it makes one. Where we cannot read the WAL, the statistics must do.
+async fn is_before_any_commit(sql: &mut Connection, source: &Source, place: Lsn) -> Result<bool> {
+    let format = match wal::format(sql).await {
+        Err(Interruption::Setup(_)) => return Ok(true),
+        format => format?,
+    };
+    let (first, mut replication) =
+        (Lsn(place.0 - place.0 % format.segment_bytes), Connection::for_replication(&source.server).await?);
+    let (mut pages, mut is_first) = (Pages::new(format.version, format.segment_bytes, first), true);
+    let timeline = wal::identify(&mut replication).await?.timeline;
+    let mut sender = Sender::physical(replication, "", timeline, first).await?;
+    while let Some(message) = sender.next_message().await? {
+        push_wal(&mut pages, message)?;
+        while let Some(record) = pages.next_record().transpose() {
+            // A file may begin with the rest of a record.
+            let Ok(record) = record else { return Ok(false) };
+            if std::mem::take(&mut is_first) && record.previous != Lsn::ZERO {
+                return Ok(false);
+            }
+            if record.start >= place || matches!(Event::of(&record), Ok(Some(Event::Commit(_)))) {
+                return Ok(record.start >= place);
+            }
+        }
+    }
+    Ok(false)
+}

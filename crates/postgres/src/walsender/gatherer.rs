@@ -1,0 +1,125 @@
+//! Goes on reading the sender's messages while the translator is busy, and hands them over together.
+//!
+//! The translator asks the source one question about all the savepoints in a batch. If a batch were one read, a job
+//! could pass only a read's worth of rows in each round trip. So batches grow as the answers get slower.
+//!
+//! After a message that is larger than all that may wait, nothing is read until the translator has done with it.
+
+use std::mem::take;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::Result;
+use crate::connection::Connection;
+
+/// Of the messages that the translator has not taken. One read more may hold the largest row twice over.
+const WAITING_BYTES_MAX: usize = 4 << 20;
+/// Beyond any message of the physical WAL, whose reader may keep one until the next has come.
+const WIDE_BYTES_MIN: usize = 2 << 20;
+
+pub(crate) struct Gatherer {
+    batches: mpsc::Sender<Vec<Bytes>>,
+    /// Of the batch that may still be in the channel.
+    queued_bytes: usize,
+    gathered: Vec<Bytes>,
+    gathered_bytes: usize,
+    waiting_bytes_max: usize,
+    /// It ends when that message is dropped.
+    wide: Option<oneshot::Receiver<()>>,
+}
+
+struct Watched {
+    message: Bytes,
+    _held: oneshot::Sender<()>,
+}
+
+impl AsRef<[u8]> for Watched {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
+}
+
+impl Gatherer {
+    pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
+        let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
+        let (queued_bytes, gathered, gathered_bytes, wide) = Default::default();
+        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, wide }, arrived)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max || self.wide.is_some()
+    }
+
+    fn watch(&mut self, message: Bytes) -> Bytes {
+        let (_held, dropped) = oneshot::channel();
+        self.wide = Some(dropped);
+        Bytes::from_owner(Watched { message, _held })
+    }
+
+    /// Reads once, or hands over a batch. Loses nothing if it is cancelled. Breaks where the sender has stopped.
+    pub(crate) async fn step(&mut self, connection: &mut Connection) -> Result<ControlFlow<()>> {
+        let is_full = self.is_full();
+        let mut next = tokio::select! {
+            biased;
+            room = self.batches.reserve(), if self.queued_bytes + self.gathered_bytes > 0 => {
+                // Whoever took the messages has stopped, and it is their reason that must end the session.
+                let Ok(room) = room else { return std::future::pending().await };
+                self.queued_bytes = take(&mut self.gathered_bytes);
+                if !self.gathered.is_empty() {
+                    room.send(take(&mut self.gathered));
+                }
+                return Ok(ControlFlow::Continue(()));
+            }
+            Some(_) = OptionFuture::from(self.wide.as_mut()) => {
+                self.wide = None;
+                return Ok(ControlFlow::Continue(()));
+            }
+            message = connection.receive(), if !is_full => Some(message?),
+        };
+        while let Some((tag, body)) = next {
+            match tag {
+                b'd' => {
+                    self.gathered_bytes += size_of::<Bytes>() + body.len();
+                    let message =
+                        if body.len() > self.waiting_bytes_max.max(WIDE_BYTES_MIN) { self.watch(body) } else { body };
+                    self.gathered.push(message);
+                }
+                b'c' | b'C' => return Ok(ControlFlow::Break(())),
+                _ => {}
+            }
+            next = connection.buffered()?;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn what_arrives_while_the_translator_is_busy_comes_in_one_batch_of_bounded_size() {
+        const BODY_BYTES: usize = 1 << 16;
+        let message = [&b"d"[..], &(BODY_BYTES as u32 + 4).to_be_bytes(), &[0; BODY_BYTES]].concat();
+        let ((ours, mut theirs), (mut gatherer, mut arrived)) = (duplex(message.len()), Gatherer::new(usize::MAX));
+        let mut connection = Connection::over(Box::new(ours));
+        let sent = WAITING_BYTES_MAX / BODY_BYTES;
+        for _ in 0..sent {
+            assert!(!gatherer.is_full());
+            theirs.write_all(&message).await.unwrap();
+            assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
+            if arrived.is_empty() {
+                assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
+            }
+        }
+        assert!(gatherer.is_full());
+        assert_eq!(arrived.try_recv().unwrap().len(), 1);
+        assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
+        assert_eq!(arrived.try_recv().unwrap().len(), sent - 1);
+    }
+}

@@ -1,0 +1,139 @@
+//! The replication connection, once it streams. Reports go out on a timer of their own, so the sender
+//! never takes us for dead, however long the messages that we have read must wait.
+//!
+//! Invariant: we are nobody's synchronous standby. We confirm a commit only once it shows, so none may wait for us, and we
+//! could not stand in for the source. PostgreSQL passes over a sender whose last report has flushed nothing, so ours
+//! always end with such a one. That holds even while we are paused. Since a report counts for an instant, the prober also
+//! ends a session that the server's setting has come to name, and a position is reported only once it has looked since.
+
+pub(crate) mod gatherer;
+pub(crate) mod long_defaults;
+pub(crate) mod prober;
+pub(crate) mod sender_room;
+pub(crate) mod xact_status;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+
+use bytes::{BufMut, Bytes};
+use freshet_env::Env;
+use freshet_pgwal::pages::Pages;
+use freshet_types::{Lsn, SourcePosition, Timestamp};
+use postgres_protocol::message::frontend::{self, CopyData};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::connection::{Connection, SILENCE_MAX, in_time, wal};
+use crate::{Interruption, Result};
+use gatherer::Gatherer;
+use prober::{PERIOD, SlotStatus};
+
+/// A connection that has begun to stream.
+pub(crate) struct Sender {
+    connection: Connection,
+    /// A physical sender stops at the end of each timeline. These commands have it go on with the next.
+    to_come: VecDeque<String>,
+}
+
+impl Sender {
+    pub(crate) async fn start(mut connection: Connection, mut commands: VecDeque<String>) -> Result<Sender> {
+        connection.execute(&commands.pop_front().expect("one command starts it")).await?;
+        Ok(Sender { connection, to_come: commands })
+    }
+
+    /// It begins at the start of the page that `from` is in, which may be on an ancestor of the server's `timeline`.
+    pub(crate) async fn physical(mut connection: Connection, slot: &str, timeline: u32, from: Lsn) -> Result<Sender> {
+        let (mut start, mut commands) = (Pages::page_of(from), VecDeque::new());
+        let history = wal::history(&mut connection, timeline).await?;
+        for (timeline, end) in wal::ancestors(&history).chain([(timeline, Lsn::MAX)]) {
+            if start < end {
+                commands.push_back(format!("START_REPLICATION {slot} PHYSICAL {start} TIMELINE {timeline}"));
+                start = end;
+            }
+        }
+        Sender::start(connection, commands).await
+    }
+
+    /// For a short read, which needs no reports. Returns the body of a CopyData, or `None` if the server lacks that WAL.
+    pub(crate) async fn next_message(&mut self) -> Result<Option<Bytes>> {
+        const UNDEFINED_FILE: &str = "58P01";
+        loop {
+            match self.connection.receive_or_refusal().await? {
+                Ok((b'd', body)) => return Ok(Some(body)),
+                Ok((b'c' | b'C', _)) => self.go_on().await?,
+                Ok(_) => {}
+                Err(refusal) if refusal.code == UNDEFINED_FILE => return Ok(None),
+                Err(refusal) => return Err(refusal.into()),
+            }
+        }
+    }
+
+    async fn go_on(&mut self) -> Result<()> {
+        let command = self.to_come.pop_front().ok_or_else(|| Interruption::Reconnect("it is shutting down".into()))?;
+        self.connection
+            .send(|out| {
+                frontend::copy_done(out);
+                Ok(())
+            })
+            .await?;
+        while self.connection.next_row().await?.is_some() {}
+        self.connection.execute(&command).await.map(drop)
+    }
+}
+
+/// Passes on the sender's messages, and confirms what is `durable`.
+///
+/// Until that moves, the slot stays at `start`. What an earlier session left may be of another history than this
+/// source's, and a slot that is confirmed can no longer be asked.
+pub(crate) async fn run(
+    env: &Env,
+    mut sender: Sender,
+    start: Lsn,
+    mut gatherer: Gatherer,
+    durable: watch::Receiver<SourcePosition>,
+    slot: &SlotStatus,
+) -> Result<Infallible> {
+    let (mut report_due, mut heard) = (Instant::now(), Instant::now());
+    let inherited = durable.borrow().needed_from();
+    let (mut confirmed, mut next, mut next_known_at) = (start, start, Instant::now());
+    loop {
+        tokio::select! {
+            biased;
+            () = sleep_until(report_due) => {
+                if slot.has_been_probed_since(next_known_at) {
+                    confirmed = next;
+                    next = Some(durable.borrow().needed_from()).filter(|&it| it != inherited).unwrap_or(start);
+                    next_known_at = Instant::now();
+                }
+                report(&mut sender.connection, confirmed, env.clock.now()).await?;
+                report_due = Instant::now() + PERIOD;
+                if gatherer.is_full() {
+                    heard = Instant::now();
+                } else if heard.elapsed() > 2 * SILENCE_MAX {
+                    return Err(Interruption::Reconnect("its sender has gone silent".into()));
+                }
+            }
+            stepped = gatherer.step(&mut sender.connection) => {
+                if stepped?.is_break() {
+                    in_time(sender.go_on()).await?;
+                }
+                heard = Instant::now();
+            }
+        }
+    }
+}
+
+/// It asks for a keepalive in return, which says how far the sender has read when it has nothing to send.
+async fn report(connection: &mut Connection, confirmed: Lsn, now: Timestamp) -> Result<()> {
+    const MICROS_TO_2000: u64 = 946_684_800_000_000;
+    let status = |flushed: Lsn, wants_reply: bool| {
+        let mut status = vec![b'r'];
+        [confirmed.0, flushed.0, confirmed.0, now.0.saturating_sub(MICROS_TO_2000)]
+            .into_iter()
+            .for_each(|field| status.put_u64(field));
+        status.push(wants_reply.into());
+        status
+    };
+    let both = [status(confirmed, false), status(Lsn::ZERO, true)];
+    connection.send(|out| both.iter().try_for_each(|it| CopyData::new(&it[..]).map(|data| data.write(out)))).await
+}

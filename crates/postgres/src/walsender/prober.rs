@@ -1,0 +1,171 @@
+//! Asks the source, many times a second, how far its WAL goes. Once the stream has passed an answer,
+//! replicas have all that was committed before the question. That makes the heartbeats, by our own clock,
+//! and the position that a starting replica must reach.
+//!
+//! With `synchronous_commit = off` a commit is acknowledged before it is flushed, so the answer counts all the WAL
+//! that has been inserted. The sender reads only what is flushed, so we flush what has been left for a while.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_env::{Env, Task};
+use freshet_translate::SourceSnapshot;
+use freshet_types::{Lsn, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tracing::warn;
+
+use super::sender_room::SenderRoom;
+use crate::catalog::SNAPSHOT;
+use crate::connection::{Connection, wal};
+use crate::slot::{self, SILENCE_BEFORE_TAKEOVER, claim, wal_limit};
+use crate::{Interruption, Result, Source};
+
+pub(crate) const PERIOD: Duration = Duration::from_millis(50);
+/// Between two looks at what the sender is waiting for.
+const SENDER_PERIOD: Duration = Duration::from_secs(1);
+/// The first warning is at this much, and each further one at twice the last.
+const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
+
+/// SQL for whether `synchronous_standby_names` includes us.
+pub(crate) const IS_NAMED_AS_STANDBY: &str = r"current_setting('synchronous_standby_names') ~* '\*|\mfreshet\M'";
+
+/// The source's WAL ended at `lsn` no earlier than this moment, which is by our own clocks.
+pub(crate) struct Probe {
+    pub lsn: Lsn,
+    /// No earlier than that moment either.
+    pub snapshot: SourceSnapshot,
+    pub instant: Instant,
+    pub time: Timestamp,
+}
+
+/// What the source last said of the slot.
+#[derive(Default)]
+pub(crate) struct SlotStatus {
+    /// The WAL that it holds there.
+    pub retained_bytes: AtomicU64,
+    /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
+    pub is_held_back: AtomicBool,
+    pub sender_room: SenderRoom,
+    /// It was ours at some moment after this.
+    held_at: Mutex<Option<Instant>>,
+}
+
+impl SlotStatus {
+    /// Whether it was ours so lately that the source cannot have given us up for silent since.
+    pub fn is_held(&self) -> bool {
+        self.held_at.lock().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+    }
+
+    /// Whether it was ours at some later moment, and we were not named as a synchronous standby.
+    pub(crate) fn has_been_probed_since(&self, instant: Instant) -> bool {
+        self.held_at.lock().is_some_and(|at| at > instant)
+    }
+
+    pub fn note_lost(&self) {
+        *self.held_at.lock() = None;
+    }
+}
+
+/// `holder` is the server's process that holds the slot for us, if one does. If a task has been showing
+/// that [we live](claim), the probes do that in its place.
+pub(crate) async fn run(
+    env: &Env,
+    source: &Source,
+    probes: mpsc::Sender<Probe>,
+    slot: &SlotStatus,
+    holder: Option<u32>,
+    signs_of_life: Option<Task>,
+) -> Result<Infallible> {
+    let mut sql = Connection::for_sql(&source.server).await?;
+    if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
+        claim::stand_for(&mut sql, source, holder).await?;
+    }
+    let segment_bytes = wal::segment_bytes(&mut sql).await?;
+    let query = format!(
+        "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
+                                 CASE WHEN active_pid = {holder} THEN true
+                                      ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
+                                 {SNAPSHOT}, {IS_NAMED_AS_STANDBY})
+         FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
+        inserted = wal::INSERTED,
+        flushed = wal::FLUSHED,
+        holder = holder.unwrap_or(0),
+        name = slot::name_in_sql(source, source.front_end),
+    );
+    let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
+    let mut sender_seen_at = Instant::now();
+    loop {
+        let (instant, time) = (Instant::now(), env.clock.now());
+        let (inserted, flushed, retained, is_held, snapshot, is_named): (String, String, Option<u64>, bool, _, bool) =
+            sql.ask(&query).await?;
+        if is_named && holder.is_some() {
+            return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
+        }
+        *slot.held_at.lock() = is_held.then_some(instant);
+        let (inserted, flushed, retained): (_, Lsn, _) =
+            (wal::end_of_last_record(inserted.parse()?, segment_bytes), flushed.parse()?, retained.unwrap_or(0));
+        // With this many waiting, the stream is so far behind that one fewer tells nobody less.
+        let _ = probes.try_send(Probe { lsn: inserted, snapshot, instant, time });
+
+        // The WAL writer stops at the end of a page, within a record that the sender then cannot pass.
+        let is_stopped_at_a_page = flushed == last_flushed && flushed.0 % wal::PAGE_BYTES == 0;
+        if flushed < last_inserted || is_stopped_at_a_page {
+            wal::push(&mut sql, 0).await?;
+        }
+        (last_inserted, last_flushed) = (inserted, flushed);
+        if instant - sender_seen_at > SENDER_PERIOD {
+            let waiting = match source.reads_wal() {
+                true => format!("{} WHERE active IS NOT true", wal::AWAITED_SLOTS),
+                false => format!(
+                    "pg_stat_get_activity({}) WHERE wait_event = 'WaitForStandbyConfirmation'",
+                    holder.unwrap_or(0)
+                ),
+            };
+            slot.is_held_back
+                .store(sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM {waiting}))")).await?, Relaxed);
+            slot.sender_room.check(&mut sql, source, holder.unwrap_or(0)).await?;
+            sender_seen_at = instant;
+        }
+        slot.retained_bytes.store(retained, Relaxed);
+        wal_limit::check(source, retained)?;
+        if alarm.rings_at(retained) {
+            warn!(
+                "our slot holds {} GB of WAL on the source, which keeps all since its oldest open transaction \
+                 began; see that its disk has room, or lower --max-source-wal",
+                retained / 1_000_000_000
+            );
+        }
+        tokio::time::sleep(PERIOD).await;
+    }
+}
+
+/// Decides when the WAL that we hold is worth a warning.
+#[derive(Default)]
+struct Alarm {
+    rang_at_bytes: u64,
+}
+
+impl Alarm {
+    fn rings_at(&mut self, retained_bytes: u64) -> bool {
+        let rings = retained_bytes >= RETAINED_BYTES_NOTABLE.max(2 * self.rang_at_bytes);
+        if rings || retained_bytes < RETAINED_BYTES_NOTABLE / 2 {
+            self.rang_at_bytes = retained_bytes;
+        }
+        rings
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retained_wal_is_warned_of_at_each_doubling_and_anew_once_it_has_gone() {
+        let (mut alarm, mut gigabytes) = (Alarm::default(), vec![4, 9, 10, 11, 9, 19, 20, 39, 1, 10]);
+        gigabytes.retain(|held| alarm.rings_at(held * 1_000_000_000));
+        assert_eq!(gigabytes, [10, 20, 10]);
+    }
+}

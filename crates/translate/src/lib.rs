@@ -1,0 +1,579 @@
+//! Turns a walsender's messages into records. It does no I/O: where a message cannot be taken on trust,
+//! the [`Translator`] returns a [`Question`] for the source, and takes the same message again once it has
+//! the answer.
+//!
+//! Nothing commits here until the source has settled what the stream leaves in doubt: that none of the
+//! transaction's surviving savepoints was rolled back, and what had become of the [tables](Tables) by then.
+
+mod attribute;
+mod budget;
+mod catalog;
+pub mod catalog_patch;
+mod characters;
+pub mod choices;
+mod codec;
+mod columns;
+pub mod failover;
+mod interruption;
+mod jobs;
+mod layout;
+pub mod lineage;
+mod overtaking;
+pub mod pgoutput;
+mod proof;
+pub mod protections;
+mod ranges;
+mod readings;
+mod relation;
+pub mod schema;
+mod sequencer;
+mod spill;
+mod stretches;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod transaction;
+mod transcoder;
+mod type_parts;
+mod types;
+mod wal;
+pub mod whereabouts;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub use budget::Budget;
+use budget::Scales;
+pub use catalog::{Catalog, Replicated, Rows};
+pub use characters::Characters;
+pub use codec::{Codec, Scratch};
+use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
+pub use interruption::{Interruption, Result};
+pub use layout::Layout;
+use lineage::Loss;
+use overtaking::Races;
+use pgoutput::{Description, Edit, Message, Oid, SourceXid};
+pub use readings::{
+    CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
+};
+use relation::{Codecs, Relation};
+use rustc_hash::{FxHashMap, FxHashSet};
+use schema::TableSchema;
+pub use sequencer::{Batch, Committed, Sequencer};
+pub use spill::Spill;
+use stretches::Stretches;
+pub use tables::Tables;
+pub use tables::report;
+pub use transaction::XactStatuses;
+use transaction::{ASKED_MAX, Fate, TableEvent, Transaction};
+pub use transcoder::Transcoder;
+pub use types::{NAMING_OBJECTS, SourceType};
+pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader, push_wal};
+
+/// A transaction with this much is large, and leaves in runs of this size.
+pub const RUN_BYTES: usize = 256 << 10;
+/// With many transactions open, runs are shorter, so that few need be parked.
+const RUN_BYTES_MIN: usize = 4 << 10;
+/// How far down the stack of subtransactions a question goes at first.
+const DEPTH_ASKED_MIN: usize = 16;
+/// Beyond this many, the statuses that have been learned are forgotten before the next. One batch of messages has fewer.
+const STATUSES_KEPT_MAX: usize = 5 * ASKED_MAX;
+
+/// Beyond this many, each takes the place of the last.
+const RECORD_ENDS_MAX: usize = 1024;
+
+const OUT_OF_TURN: Malformed = Malformed("a message comes out of turn");
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Question {
+    /// Which of these subtransactions have aborted? For [`Translator::learn_statuses`].
+    Statuses(Vec<SourceXid>),
+    /// Now that this transaction has committed, have any of these subtransactions aborted? For
+    /// [`Translator::learn_outcome`].
+    Outcome { xid: SourceXid, subxids: Vec<SourceXid> },
+    /// What does the catalog say now? For [`Translator::learn_catalog`].
+    Catalog,
+    /// What is this table like now? A job is writing it, and we know too little. If it is a new partition, its copy
+    /// should begin first, so that the job's rows need not be read again.
+    Table(Oid),
+}
+
+pub struct Translator {
+    pub log: Sequencer,
+    pub tables: Tables,
+    stretches: Stretches,
+    relations: FxHashMap<Oid, Relation>,
+    codecs: Codecs,
+    /// The sender has sent every commit up to here in the source's WAL.
+    sent: Lsn,
+    /// What that has been in the physical WAL, from the last that a reading covers. A standby may have flushed half of a record,
+    /// and its timeline would then begin before that. So only these are passed.
+    record_ends: VecDeque<Lsn>,
+    /// The transaction whose changes are arriving, and whether it is streamed.
+    current: Option<(Transaction, bool)>,
+    /// The other streamed ones.
+    streams: FxHashMap<SourceXid, Transaction>,
+    pub budget: Budget,
+    scales: Scales,
+    races: Races,
+    statuses: XactStatuses,
+    /// The answer to the last [`Question::Outcome`].
+    outcome: Option<(SourceXid, XactStatuses)>,
+    /// A commit that we hold, and that must be the first to come, or the source's history is not ours.
+    awaited: Option<CommitRecord>,
+    /// That of the session's first reading of the catalog.
+    first_snapshot: Option<SourceSnapshot>,
+    scratch: Scratch,
+}
+
+impl Translator {
+    pub fn new(log: Sequencer) -> Translator {
+        Translator::within(Budget::default(), log)
+    }
+
+    pub fn within(budget: Budget, log: Sequencer) -> Translator {
+        let (tables, stretches, relations, streams, scales, statuses, first_snapshot, scratch) = Default::default();
+        let (sent, current, outcome, awaited) = (Lsn::ZERO, None, None, None);
+        Translator {
+            log,
+            tables,
+            stretches,
+            relations,
+            codecs: Codecs::default(),
+            sent,
+            record_ends: VecDeque::from([sent]),
+            current,
+            streams,
+            races: Races::new(budget.clone()),
+            budget,
+            scales,
+            statuses,
+            outcome,
+            awaited,
+            first_snapshot,
+            scratch,
+        }
+    }
+
+    /// Returns where the sender must start, unless the slot's `confirmed` position is later. That is at the source
+    /// position's last commit, or past it if the landmark has proved the history further. So the commits that a
+    /// table's copy has stood in for never come again.
+    pub fn resume_at(&mut self, confirmed: Lsn) -> Lsn {
+        let SourcePosition { passed, last_commit, .. } = self.log.source_position();
+        let proved = self.log.catalog().lineage.as_ref().map_or(Lsn::ZERO, |it| it.landmark.lsn.min(passed));
+        let is_proved = last_commit.start < last_commit.end && last_commit.end <= proved;
+        self.awaited = Some(last_commit).filter(|_| confirmed < last_commit.end && !is_proved);
+        last_commit.start.max(proved)
+    }
+
+    /// Call this whenever more messages have arrived: an answer holds only for those that came before it.
+    pub fn forget_statuses(&mut self) {
+        self.statuses = XactStatuses::default();
+    }
+
+    pub fn learn_statuses(&mut self, statuses: XactStatuses) {
+        if self.statuses.len() > STATUSES_KEPT_MAX {
+            self.forget_statuses();
+        }
+        self.statuses.extend(statuses);
+    }
+
+    pub fn learn_outcome(&mut self, xid: SourceXid, statuses: XactStatuses) {
+        self.outcome = Some((xid, statuses));
+    }
+
+    pub fn learn_catalog(&mut self, readings: &mut Readings) {
+        self.tables.readings.take_from(readings);
+        self.log.follow_timeline(readings.timeline.unwrap_or(0));
+        self.first_snapshot.get_or_insert_with(|| readings.latest.snapshot.clone());
+        self.pass();
+    }
+
+    /// Whether a later reading of the catalog would move the source position on.
+    pub fn lacks_reading(&self) -> bool {
+        self.sent > self.tables.readings.latest.flushed
+    }
+
+    /// Whether the log shows every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
+    ///
+    /// A commit can be in the WAL long before it shows, and if it changes only the schema, just a reading tells of it.
+    /// Past `lsn` the readings are later than that session's. At `lsn` itself they need not be.
+    pub fn is_current_with(&self, lsn: Lsn, snapshot: &SourceSnapshot) -> bool {
+        if let Some(shown) = self.stretches.shown() {
+            return lsn < shown;
+        }
+        let (passed, readings) = (self.log.source_position().passed, &self.tables.readings);
+        lsn < passed || lsn == passed && readings.changes.is_empty() && readings.latest.snapshot.sees_all_of(snapshot)
+    }
+
+    /// Starts a copy of the table from a snapshot that was taken since the last message, and before the reading of
+    /// the catalog with this number. `None` if the snapshot misses a transaction of which changes have gone by.
+    pub fn begin_copy(&mut self, oid: Oid, snapshot: CopySnapshot, followed_by: u64) -> Option<TableId> {
+        let open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
+        self.tables.begin_copy(&mut self.log, oid, snapshot, followed_by, open)
+    }
+
+    /// Whether an open transaction holds rows for the copy with this id, which therefore cannot end yet.
+    pub fn has_held_rows(&self, id: TableId) -> bool {
+        let mut open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
+        open.any(|transaction| transaction.holds_rows_for(id))
+    }
+
+    /// Moves the source position as far as both the sender and the readings of the catalog have gone.
+    fn pass(&mut self) {
+        let flushed = self.tables.readings.latest.flushed;
+        let lsn =
+            if self.log.catalog().choices.reads_wal { self.last_record_end(flushed) } else { self.sent.min(flushed) };
+        self.advance(lsn, |moment| lsn <= moment.flushed);
+        self.log.pass(lsn);
+    }
+
+    fn last_record_end(&mut self, flushed: Lsn) -> Lsn {
+        let ends = &mut self.record_ends;
+        if ends.back() != Some(&self.sent) {
+            ends.truncate(RECORD_ENDS_MAX - 1);
+            ends.push_back(self.sent);
+        }
+        ends.drain(..ends.partition_point(|&end| end <= flushed).saturating_sub(1));
+        if ends[0] <= flushed { ends[0] } else { Lsn::ZERO }
+    }
+
+    fn advance(&mut self, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
+        self.stretches.enter(&mut self.log, &mut self.tables.readings, &is_covered_by);
+        self.tables.advance(&mut self.log, lsn, &is_covered_by);
+        self.stretches.leave(&mut self.log, lsn);
+    }
+
+    /// Brings the tables to where they stand at this commit. False if the catalog must first be read again.
+    fn approach_commit(&mut self, xid: SourceXid, commit_start: Lsn) -> bool {
+        let is_read = self.tables.readings.latest.follows(xid, commit_start);
+        if is_read {
+            self.advance(commit_start, |moment| moment.follows(xid, commit_start));
+            if !self.log.catalog().choices.reads_wal {
+                self.stretches.approach(&mut self.log, xid, commit_start);
+            }
+        }
+        is_read
+    }
+
+    /// After an error, what is in [`Translator::log`] is still right, but no more messages may be taken.
+    pub fn take(&mut self, message: &Message) -> Result<Option<Question>> {
+        match (message, &self.current) {
+            (&Message::Keepalive(sent), None) if self.awaited.is_some_and(|it| it.end <= sent) => {
+                return Err(failover::disown_rows(&mut self.log, Loss::Commits));
+            }
+            (&Message::Keepalive(sent), None) => {
+                self.sent = self.sent.max(sent);
+                self.pass();
+            }
+            (Message::Keepalive(_) | Message::Remark, _) => {}
+            (&Message::Begin(xid, commit_start), None) => match self.approach_commit(xid, commit_start) {
+                true => self.current = Some((Transaction::new(xid, Some(commit_start)), false)),
+                false => return Ok(Some(Question::Catalog)),
+            },
+            (&Message::StreamStart(xid), None) => {
+                let transaction = self.streams.remove(&xid).unwrap_or_else(|| Transaction::new(xid, None));
+                self.current = Some((transaction, true));
+            }
+            (Message::StreamStop, Some((Transaction { id, .. }, true))) => {
+                let xid = *id;
+                self.streams.extend(self.current.take().map(|(transaction, _)| (xid, transaction)));
+                self.park_heaviest(xid);
+            }
+            (Message::Relation(description), Some(_)) => self.describe(description),
+            (Message::Change(subxid, lsn, edit), Some(_)) => return self.change(*subxid, *lsn, edit),
+            (&Message::Commit(record), Some((_, false))) => return self.commit(None, record),
+            (&Message::StreamCommit(xid, record), None) => return self.commit(Some(xid), record),
+            (&Message::StreamAbort(xid, subxid), None) => return self.abort(xid, subxid),
+            _ => return Err(OUT_OF_TURN.into()),
+        }
+        Ok(None)
+    }
+
+    /// Call this when the transaction may have grown.
+    fn park_heaviest(&mut self, grown: SourceXid) {
+        let weights = self.streams.values().map(|transaction| (transaction.memory_bytes(), transaction.id));
+        for xid in self.scales.heaviest(self.streams[&grown].memory_bytes(), self.budget.share_bytes, weights) {
+            self.streams.get_mut(&xid).expect("it was weighed").park(&self.budget.spill);
+        }
+    }
+
+    /// How much a transaction gathers before it is placed.
+    fn run_bytes(&self) -> usize {
+        (self.budget.share_bytes / 2 / (self.streams.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES)
+    }
+
+    fn describe(&mut self, description: &Description) {
+        let (transaction, is_streamed) = self.current.as_mut().expect("a description comes within a transaction");
+        // The sender repeats itself after every rollback, and a job may have thousands.
+        let relation = Relation::new(description, transaction.used().rfind(|used| used.oid == description.oid));
+        if *is_streamed { &mut transaction.relations } else { &mut self.relations }.insert(description.oid, relation);
+    }
+
+    fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
+        let run_bytes = self.run_bytes();
+        let Translator { log, tables, statuses, races, scratch, codecs, .. } = self;
+        log.put_away_columns();
+        let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
+        if transaction.fate == Fate::Aborted {
+            return Ok(None);
+        }
+        transaction.wake()?;
+        if let Some(subxid) = subxid.filter(|&subxid| subxid != transaction.writer()) {
+            match statuses.get(&subxid) {
+                Some(true) => return Ok(None),
+                None if subxid != transaction.id => return Ok(Some(ask_statuses(transaction, Some(subxid)))),
+                _ if transaction.cut_aborted(|it| statuses.get(&it).copied(), log, races)? => {
+                    transaction.switch_to(subxid)
+                }
+                _ => return Ok(Some(ask_statuses(transaction, None))),
+            }
+        }
+        transaction.make_room(run_bytes, &self.budget.spill, log, races);
+
+        let oids = match edit {
+            Edit::Insert(oid, _) | Edit::Update(oid, ..) | Edit::Delete(oid, _) | Edit::Oversized(oid) => {
+                std::slice::from_ref(oid)
+            }
+            Edit::Truncate(oids) => oids,
+        };
+        if *is_streamed {
+            let may_be_new =
+                |oid: &Oid| !log.catalog().tables.contains_key(oid) || tables.is_published_from_birth(*oid);
+            let mut first_written = oids.iter().filter(|oid| !transaction.written.contains(oid));
+            if let Some(&oid) = first_written.find(|oid| may_be_new(oid) && transaction.asked_about.insert(**oid)) {
+                return Ok(Some(Question::Table(oid)));
+            }
+            oids.iter().for_each(|&oid| tables.note_writer(log, oid, transaction));
+        }
+        if let Edit::Truncate(_) = edit {
+            oids.iter().for_each(|&oid| transaction.note(TableEvent::Truncated(oid, log.new_table_id())));
+            return Ok(None);
+        }
+        let oid = oids[0];
+        let Some((table, id)) = tables.route(log, oid, transaction) else {
+            if transaction.events().next().is_none() {
+                transaction.note(TableEvent::Skipped);
+            }
+            return Ok(None);
+        };
+        let Some(id) = transaction.destination(oid, id) else { return Ok(None) };
+        let described = transaction.relations.get(&oid).or(self.relations.get(&oid)).ok_or(OUT_OF_TURN)?;
+        let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
+            let earlier = transaction.used().rfind(|used| used.oid == oid).cloned();
+            let described = transaction.relations.get_mut(&oid).or(self.relations.get_mut(&oid))?;
+            described.renew_reader(table.version, &tables.schemas(table), &log.catalog().choices, earlier.as_deref());
+            described.reader.clone()
+        });
+        let Some(reader) = reader else {
+            transaction.note(TableEvent::Spoiled(oid, "some of its changes came without its key".into()));
+            return Ok(None);
+        };
+        if !reader.is_confirmed() && !transaction.used().rev().any(|used| Arc::ptr_eq(used, &reader)) {
+            transaction.note(TableEvent::Used(reader.clone()));
+        }
+        let (codec, out) = (codecs.of(&reader, self.budget.share_bytes), transaction.pending_for(id));
+        let encoded = match edit {
+            Edit::Insert(_, new) => codec.insert(id, &new.row(), scratch, out),
+            Edit::Update(_, old, new) => codec.update(id, (old.map(|old| old.row()), new.row()), scratch, out),
+            Edit::Delete(_, old) => codec.delete(id, &old.row(), scratch, out),
+            Edit::Oversized(_) => Err(Interruption::Recopy("one row is larger than a replica can hold".into())),
+            Edit::Truncate(_) => unreachable!("it has no rows"),
+        };
+        scratch.trim();
+        for used in scratch.uses.drain(..) {
+            // A streamed row may be ahead of the schemas that it is read with.
+            transaction.type_uses.entry((oid, used)).or_insert_with(|| lsn.min(log.source_position().passed));
+        }
+        if let Err(why) = encoded {
+            // The row may have a label that was added to its enum a moment ago.
+            if *is_streamed && transaction.asked_about.insert(oid) {
+                transaction.relations.entry(oid).and_modify(|relation| relation.reader = None);
+                return Ok(Some(Question::Table(oid)));
+            }
+            transaction.note(TableEvent::Spoiled(oid, why.to_string()));
+        }
+        Ok(None)
+    }
+
+    /// A change from the physical WAL, by a subtransaction that has not been rolled back. `encode` is called if replicas
+    /// need it. Stored values mean the same whatever has become of their types' labels, so no use of those is noted.
+    fn change_stored(
+        &mut self,
+        subxid: SourceXid,
+        oid: Oid,
+        encode: impl FnOnce(&TableSchema, TableId, &mut Scratch, &mut Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
+        let run_bytes = self.run_bytes();
+        let Translator { log, tables, races, scratch, .. } = self;
+        log.put_away_columns();
+        let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
+        if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
+            return Ok(());
+        }
+        transaction.wake()?;
+        transaction.long_value_by = None;
+        transaction.make_room(run_bytes, &self.budget.spill, log, races);
+        if *is_streamed {
+            transaction.switch_to(subxid);
+            tables.note_writer(log, oid, transaction);
+        }
+        let Some((table, id)) = tables.route(log, oid, transaction) else { return Ok(()) };
+        let Some(id) = transaction.destination(oid, id) else { return Ok(()) };
+        if let Err(why) = encode(&table.schema, id, scratch, transaction.pending_for(id)) {
+            transaction.note(TableEvent::Spoiled(oid, why.to_string()));
+        }
+        scratch.uses.clear();
+        scratch.trim();
+        Ok(())
+    }
+
+    /// Voids the latest changes of a streamed transaction, for as long as `has_aborted` holds for those who made them.
+    fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) -> Result<()> {
+        let transaction = self.streams.get_mut(&xid).expect("it is streamed");
+        transaction.cut_aborted(|subxid| Some(has_aborted(subxid)), &mut self.log, &mut self.races)?;
+        self.park_heaviest(xid);
+        Ok(())
+    }
+
+    /// The sender may speak of a transaction that it never streamed.
+    fn abort_whole(&mut self, xid: SourceXid) {
+        if let Some(transaction) = self.streams.remove(&xid) {
+            transaction.abort(&mut self.log);
+            self.races.end(xid);
+        }
+    }
+
+    fn abort(&mut self, xid: SourceXid, subxid: SourceXid) -> Result<Option<Question>> {
+        if subxid == xid {
+            self.abort_whole(xid);
+        }
+        let Some(transaction) = self.streams.get_mut(&xid) else { return Ok(None) };
+        transaction.relations.clear();
+        transaction.wake()?;
+        self.statuses.insert(subxid, true);
+        if !transaction.cut_aborted(|it| self.statuses.get(&it).copied(), &mut self.log, &mut self.races)? {
+            return Ok(Some(ask_statuses(transaction, None)));
+        }
+        self.park_heaviest(xid);
+        Ok(None)
+    }
+
+    /// Holds the subtransactions of one that has committed against what the source says, some at a time.
+    fn vet(&mut self, xid: SourceXid) -> Result<Option<Question>> {
+        let Some(transaction) = self.streams.get_mut(&xid) else { return Ok(None) };
+        if let Some((_, outcome)) = self.outcome.take().filter(|&(of, _)| of == xid)
+            && !transaction.vet(&outcome, &mut self.log, &mut self.races)?
+        {
+            return Err(Interruption::Recopy(format!("transaction {xid} has rolled back changes that were kept")));
+        }
+        let subxids = transaction.unvetted()?;
+        Ok((!subxids.is_empty()).then_some(Question::Outcome { xid, subxids }))
+    }
+
+    fn commit(&mut self, streamed: Option<SourceXid>, record: CommitRecord) -> Result<Option<Question>> {
+        let current = self.current.as_ref().map(|(transaction, _)| transaction);
+        let transaction = streamed.map_or(current, |xid| self.streams.get(&xid)).ok_or(OUT_OF_TURN)?;
+        let xid = transaction.id;
+        if transaction.fate == Fate::Aborted {
+            return Err(Interruption::Recopy(format!("transaction {xid} commits, and was said to have aborted")));
+        }
+        if let Some(awaited) = self.awaited.take() {
+            self.end(xid).abort(&mut self.log);
+            self.races.end(xid);
+            return if record.may_be(awaited) {
+                Ok(None)
+            } else {
+                Err(failover::disown_rows(&mut self.log, Loss::Commits))
+            };
+        }
+        self.streams.get_mut(&xid).map_or(Ok(()), Transaction::wake)?;
+        if streamed.is_some() && !self.approach_commit(xid, record.start) {
+            return Ok(Some(Question::Catalog));
+        }
+        if let Some(question) = self.forget_aborted_inserts(xid) {
+            return Ok(Some(question));
+        }
+        if let Some(question) = self.vet(xid)? {
+            return Ok(Some(question));
+        }
+        let mut transaction = self.end(xid);
+        self.stretches.note_commit(xid, record);
+        self.tables.check_copies(&mut self.log, &mut transaction, record.start);
+        self.tables.check_type_uses(&mut self.log, &transaction);
+        self.redefine_tables(&mut transaction);
+        let had_held = transaction.end_held(&mut self.log, &mut self.races, |log, writer, oid, id| {
+            self.tables.is_copying(log, oid, id) && self.tables.is_missed_by_copy(log, oid, writer)
+        });
+        if transaction.has_changes(&self.log) {
+            let is_repeatable =
+                self.log.catalog().choices.reads_wal || had_held || transaction.bears_on_replicas(&self.log);
+            self.log.note_commit(xid, record, is_repeatable);
+        }
+        transaction.commit(&mut self.log, &mut self.races);
+        self.log.pass(record.end);
+        match self.races.end(xid) {
+            true => Err(Interruption::Reconnect("a COPY must be sent again, after a delete that overtook it".into())),
+            false => Ok(None),
+        }
+    }
+
+    /// Of the inserters that a committing transaction seems to have overtaken, forgets those that have rolled back.
+    fn forget_aborted_inserts(&mut self, deleter: SourceXid) -> Option<Question> {
+        let current = self.current.as_ref().map(|(transaction, _)| transaction);
+        let pending = current.or(self.streams.get(&deleter)).expect("it is open").all_pending();
+        let overtaken: FxHashSet<_> = pending.flat_map(|changes| self.races.overtaken_by(deleter, changes)).collect();
+        let mut unknown = Vec::new();
+        for inserter in overtaken.iter().filter_map(|xid| self.streams.get(xid)) {
+            match self.statuses.get(&inserter.writer()) {
+                Some(true) => self.races.forget_inserts(inserter.id),
+                Some(false) => {}
+                None => unknown.push(inserter.writer()),
+            }
+        }
+        (!unknown.is_empty()).then_some(Question::Statuses(unknown))
+    }
+
+    /// Takes out a transaction that has committed. From now on the sender takes what it described there for known.
+    fn end(&mut self, xid: SourceXid) -> Transaction {
+        let current = self.current.take().map(|(transaction, _)| transaction);
+        let mut transaction = current.or_else(|| self.streams.remove(&xid)).expect("it is open");
+        self.relations.extend(transaction.relations.drain());
+        transaction
+    }
+
+    /// Adds to a committing transaction what it does to the replicas' catalog. A table that it has truncated gets
+    /// a new id, and one whose rows it has put in doubt needs a copy.
+    fn redefine_tables(&mut self, transaction: &mut Transaction) {
+        let Translator { log, tables, races, .. } = self;
+        for event in transaction.events() {
+            let oid = match event {
+                TableEvent::Used(reader) => reader.oid,
+                TableEvent::Truncated(oid, _) | TableEvent::Spoiled(oid, _) => *oid,
+                TableEvent::Skipped => continue,
+            };
+            log.put_away_columns();
+            let Some(table) = tables.receiving(log, oid, transaction) else { continue };
+            match event {
+                TableEvent::Skipped => {}
+                TableEvent::Used(reader) if reader.prove(table) => {}
+                TableEvent::Used(_) => tables.recopy(log, oid, "its columns changed between its rows".into()),
+                TableEvent::Truncated(_, id) if table.rows == Rows::Current => tables::table_mut(log, oid).id = *id,
+                TableEvent::Truncated(..) => tables.recopy(log, oid, "it was truncated during a copy".into()),
+                TableEvent::Spoiled(_, reason) => tables.recopy(log, oid, reason.clone()),
+            }
+        }
+        for run in log.catalog_changes() {
+            if transaction.pending.len() >= RUN_BYTES {
+                transaction.place(log, races);
+            }
+            transaction.pending.extend(sequencer::unpack(&run));
+        }
+    }
+}
+
+/// Each question goes twice as deep as the answers so far, so a deep rollback takes few.
+fn ask_statuses(transaction: &Transaction, newcomer: Option<SourceXid>) -> Question {
+    let top = transaction.subtransactions().take(transaction.depth_cut.max(DEPTH_ASKED_MIN));
+    Question::Statuses(top.chain(newcomer).collect())
+}

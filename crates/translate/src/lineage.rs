@@ -1,0 +1,75 @@
+//! Whose rows the replicas show. With the source position, this is all that a server is
+//! held against.
+//!
+//! Invariant: it is kept until the rows are disowned, or a fresh copy is whole. Each change of the catalog that has ended
+//! on the replicas, and each copy that they show, lies before its landmark.
+
+use freshet_types::{CommitRecord, Lsn};
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::Oid;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lineage {
+    pub database: Oid,
+    /// Of the last server that has proved to have all that they show.
+    pub server_start: String,
+    pub landmark: Landmark,
+    /// A later one, from a pause in the commits. A source may lack it, and still have every commit.
+    pub spare_landmark: Option<Landmark>,
+    /// Of the changes and copies that the stream has yet to pass. Only the server that left them is sure to have them.
+    pub coming_landmarks: Vec<Landmark>,
+    pub waymark: Option<Waymark>,
+}
+
+impl Lineage {
+    /// If it follows all that replicas show. A source may lack it, and still have all that.
+    pub fn waymark_after(&self, last_commit: CommitRecord) -> Option<CommitRecord> {
+        let Waymark { start, end, time } =
+            self.waymark.filter(|it| it.end >= last_commit.end.max(self.landmark.lsn))?;
+        Some(CommitRecord { start, end, time, ..CommitRecord::default() })
+    }
+
+    /// The stream has come to this place in the source's WAL. Returns whether that changes anything.
+    #[inline]
+    pub fn pass(&mut self, lsn: Lsn) -> bool {
+        let Some(latest) = self.coming_landmarks.extract_if(.., |it| it.lsn <= lsn).max_by_key(|it| it.lsn) else {
+            return false;
+        };
+        if latest.lsn > self.landmark.lsn {
+            self.spare_landmark.take_if(|spare| spare.lsn < latest.lsn);
+            self.landmark = latest;
+        }
+        true
+    }
+}
+
+/// Transactions of our own, which committed or rolled back at random. The source remembers their fates without a slot or
+/// the WAL, and its standbys do too. Another history has used their ids otherwise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Landmark {
+    /// They ended before this place in the source's WAL.
+    pub lsn: Lsn,
+    /// Each id, and whether it committed. A standby has none to give.
+    pub fates: Vec<(u64, bool)>,
+}
+
+/// Anybody's commit, as it was in the physical WAL of a standby that had proved its history. The stream has passed it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Waymark {
+    pub start: Lsn,
+    pub end: Lsn,
+    /// By the server's own clock, even if it has an origin.
+    pub time: u64,
+}
+
+/// Why the rows are not to be shown any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Loss {
+    #[error("the source has lost commits that it had sent")]
+    Commits,
+    #[error("another database has taken the place of the one that was followed")]
+    OtherDatabase,
+    #[error("the source has restarted, and nothing proves that it has not been restored")]
+    Unproved,
+}

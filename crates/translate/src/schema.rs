@@ -1,0 +1,175 @@
+//! A table as the source's catalog describes it at one moment. `schemas.sql` fills these in.
+//!
+//! Two schemas of a table are equal only if nothing was done to it in between, not even something that was
+//! undone again: they hold the ids of the transactions that wrote its catalog rows. The exception is a child that
+//! came and went, which the poller learns of otherwise.
+
+pub use super::attribute::{Attribute, ColumnNumber};
+pub use super::columns::Columns;
+use super::types::{SourceType, enum_of, loses_modifier};
+use freshet_pgwal::tuple::Shape;
+use freshet_types::change::ROW_BYTES_MAX;
+use freshet_types::{TableName, Type};
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::{Oid, SourceXid};
+
+/// A table's definition holds its missing values, and must fit in one row even with 1,600 columns.
+pub const MISSING_BYTES_MAX: usize = 8 << 10;
+
+/// As `types.sql` begins the name of that one of the [parts](Attribute::type_parts).
+pub(super) const MONEY_PART: &str = "money in ";
+
+/// In a name, a byte that is no character stands as the character that is so far past this one, in an area for private use.
+pub const MARKS: u32 = 0x10ff00;
+
+pub fn is_mark(character: char) -> bool {
+    character as u32 >= MARKS + 128
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSchema {
+    pub oid: Oid,
+    pub schema: String,
+    pub table: String,
+    pub altered_by: SourceXid,
+    /// Two schemas may have swapped their names, and swapped them back.
+    pub schema_altered_by: SourceXid,
+    /// Changes when the rows are rewritten or truncated. A partitioned table has no rows of its own, and no file.
+    pub file: Option<u32>,
+    /// Those that the stream sends, in order.
+    pub columns: Columns,
+    /// The generated ones that it does not send, each with its expression, if that can be read.
+    pub computed: Vec<(Attribute, Option<String>)>,
+    /// How many it has ever had.
+    pub columns_numbered: ColumnNumber,
+    /// Empty if its rows are known only by all their values.
+    pub key: Vec<ColumnNumber>,
+    /// The constraint or index that keeps the key unique.
+    pub key_oid: Oid,
+    /// Its replica identity is `FULL`.
+    pub logs_whole_rows: bool,
+    /// Its partitions, or the tables that inherit from it, each with the transaction that attached it.
+    pub children: Vec<(Oid, SourceXid)>,
+    /// Each way in which the publication includes it. One that is in two schemas held all the time between them.
+    pub memberships: Vec<String>,
+    /// The publication names it, which keeps it from being made unlogged.
+    pub is_listed: bool,
+    /// The user may add it to a publication.
+    pub is_owned: bool,
+    pub obstacle: Option<Obstacle>,
+    /// Only if its rows are read from the physical WAL.
+    pub storage: Option<Storage>,
+}
+
+/// How a table's rows lie in its file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Storage {
+    pub tablespace: Oid,
+    /// One for each column that it has ever had.
+    pub shapes: Vec<Shape>,
+    /// The transaction that last wrote the catalog row of its key's index.
+    pub key_altered_by: SourceXid,
+}
+
+/// What keeps a table from being followed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Obstacle {
+    pub reason: String,
+    pub remedy: String,
+}
+
+impl TableSchema {
+    /// As replicas spell it.
+    pub fn name(&self) -> String {
+        TableName::new(&self.schema, &self.table).to_string()
+    }
+
+    /// Its file's tablespace and number, if its rows are read from the physical WAL.
+    pub fn place(&self) -> Option<(Oid, u32)> {
+        self.storage.as_ref().map(|storage| storage.tablespace).zip(self.file)
+    }
+
+    pub fn column(&self, number: ColumnNumber) -> Option<&Attribute> {
+        self.columns.binary_search_by_key(&number, |column| column.number).ok().map(|index| &self.columns[index])
+    }
+
+    /// The `lc_monetary` in which its values are printed, if it has any that depend on that.
+    pub fn money_locale(&self) -> Option<&str> {
+        self.columns.type_parts().find_map(|(name, _)| name.strip_prefix(MONEY_PART))
+    }
+
+    pub fn edit_all_columns(&mut self, mut change: impl FnMut(&mut Attribute)) {
+        self.columns.edit(|columns| columns.iter_mut().for_each(&mut change));
+        self.computed.iter_mut().for_each(|(column, _)| change(column));
+    }
+
+    /// The generated columns that replicas compute, each with its expression. They refuse the others.
+    pub fn computable(&self) -> impl Iterator<Item = (&Attribute, &str)> {
+        let is_computable = |it: &Attribute| {
+            let is_exact = !loses_modifier(it.type_oid, it.type_modifier, &it.types);
+            is_exact && !it.is_excluded && !matches!(it.ty(), Type::Opaque(_))
+        };
+        self.computed
+            .iter()
+            .filter(move |(it, _)| is_computable(it))
+            .filter_map(|(it, sql)| Some((it, sql.as_deref()?)))
+    }
+
+    /// Those of them that the source stores. It may hold other values than the expression gives, since `ALTER COLUMN TYPE`
+    /// only casts the old ones. The catalog keeps no trace of that, so each copy compares the two.
+    pub fn stored_and_computed(&self) -> impl Iterator<Item = (&Attribute, &str)> {
+        self.computable().filter(|(column, _)| column.default_oid.is_some())
+    }
+
+    /// Its definition must fit in one row, and has an enum's labels once for each column. If it would not, the table
+    /// keeps only what is small.
+    pub fn set_aside_if_too_large(&mut self) {
+        /// Generous bounds on what goes with the texts that are counted: names, numbers and lengths.
+        const COLUMN_BYTES: usize = 512;
+        const LABEL_BYTES: usize = 6;
+        let column_bytes = |column: &Attribute| {
+            let labels = enum_of(column.ty()).into_iter().flat_map(|it| it.labels.iter());
+            let missing = column.missing.as_ref().map_or(0, |text| text.len().min(MISSING_BYTES_MAX));
+            COLUMN_BYTES + missing + labels.map(|(_, label)| LABEL_BYTES + label.len()).sum::<usize>()
+        };
+        let all = self.columns.iter().chain(self.computed.iter().map(|(column, _)| column));
+        let expressions = self.computed.iter().flat_map(|(_, sql)| sql).map(String::len);
+        let bytes: usize = all.filter(|column| !column.is_excluded).map(column_bytes).chain(expressions).sum();
+        if bytes <= ROW_BYTES_MAX {
+            return;
+        }
+        self.computed.iter_mut().for_each(|(_, sql)| *sql = None);
+        self.edit_all_columns(|column| (column.types, column.type_parts) = Default::default());
+        self.obstacle.get_or_insert_with(|| Obstacle {
+            reason: format!(
+                "its definition, with the labels of each column's enum, takes over {} MB",
+                ROW_BYTES_MAX >> 20
+            ),
+            remedy: "drop or retype some of those columns, or exclude the table".into(),
+        });
+    }
+
+    /// For a table of a database that is not in UTF-8. Replicas would show another name than the source has.
+    pub fn set_aside_if_misnamed(&mut self) {
+        let columns = self.columns.iter().chain(self.computed.iter().map(|(column, _)| column));
+        let of_columns = columns.filter(|column| !column.is_excluded).flat_map(|column| {
+            [&column.name].into_iter().chain(&column.collation).chain(column.types.iter().flat_map(SourceType::names))
+        });
+        if let Some(name) = [&self.schema, &self.table].into_iter().chain(of_columns).find(|it| it.contains(is_mark)) {
+            self.obstacle = Some(Obstacle {
+                reason: format!("the name or label {} has a byte that is no character", name.replace(is_mark, "?")),
+                remedy: "rename that".into(),
+            });
+        }
+    }
+
+    pub fn stays_published_until(&self, later: &TableSchema) -> bool {
+        self.memberships.iter().any(|membership| later.memberships.contains(membership))
+    }
+
+    /// Whether the stream carries its changes, so that a copy of it would stay right.
+    pub fn can_stream(&self) -> bool {
+        self.file.is_some() && self.obstacle.is_none() && !self.memberships.is_empty()
+    }
+}

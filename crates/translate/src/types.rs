@@ -1,0 +1,136 @@
+//! The type that a column of the source has on a replica.
+//!
+//! It has the source's type if Freshet knows what that means, and a domain has its base type. Any other is
+//! [opaque](Type::Opaque). No type stands in for another, since it would compare differently.
+
+use std::sync::OnceLock;
+
+use freshet_types::{Declared, EnumType, Interned, OpaqueType, Times, Type, TypeName};
+use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
+use freshet_value::typing::{array_type, element_type};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use super::pgoutput::Oid;
+
+/// `regclass` and its kin, and `aclitem`. They print names that can change with no write to their table.
+pub const NAMING_OBJECTS: [Oid; 12] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191];
+
+/// A row of `pg_type` for a type that is not built into Freshet. `types.sql` fills these in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceType {
+    name: TypeName,
+    kind: Kind,
+    /// A domain's base type, an array's element, a range's bounds or a row's fields.
+    inner: Vec<Oid>,
+    /// What a domain declares of its base type.
+    modifier: i32,
+    labels: Vec<(Oid, String)>,
+    first_labels: Vec<Oid>,
+    has_own_cast: bool,
+    #[serde(skip)]
+    as_enum: InternedOnce,
+}
+
+/// Interning reads every label. What is kept here follows from the other fields, so it makes no two types differ.
+#[derive(Clone, Debug, Default)]
+struct InternedOnce(OnceLock<Interned<EnumType>>);
+
+impl PartialEq for InternedOnce {
+    fn eq(&self, _: &InternedOnce) -> bool {
+        true
+    }
+}
+
+impl Eq for InternedOnce {}
+
+impl SourceType {
+    /// Its own, its schema's and its labels.
+    pub(super) fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.name.schema, &self.name.name].into_iter().chain(self.labels.iter().map(|(_, label)| label))
+    }
+
+    /// Labels that are known to be as `CREATE TYPE` wrote them.
+    pub(super) fn first_labels(&self) -> &[Oid] {
+        &self.first_labels
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    Domain,
+    Array,
+    Enum,
+    Composite,
+    Citext,
+    Other,
+}
+
+/// `within` describes the type and all those within it. One that it lacks is text, which only holds what was sent
+/// until the catalog has been read.
+pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
+    if let Some(built_in) = type_of_oid(oid) {
+        return with_modifier(built_in, modifier);
+    }
+    let Some(it) = within.iter().find(|it| it.name.oid == oid) else { return Type::Text };
+    match (it.kind, &it.inner[..]) {
+        (Kind::Domain, &[base]) => column_type(base, it.modifier, within),
+        (Kind::Array, &[element]) if let Ok(array) = array_type(column_type(element, -1, within)) => array,
+        (Kind::Enum, _) => {
+            let intern = || Interned::new(EnumType { name: it.name.clone(), labels: it.labels[..].into() });
+            Type::Enum(*it.as_enum.0.get_or_init(intern))
+        }
+        (Kind::Citext, _) => Type::Citext(Interned::new(it.name.clone())),
+        _ => Type::Opaque(Interned::new(opaque(it, within))),
+    }
+}
+
+pub fn declared(oid: Oid, within: &[SourceType]) -> Declared {
+    let mut domains = within.iter().filter(|it| it.kind == Kind::Domain);
+    match domains.clone().any(|it| it.name.oid == oid) {
+        true => Declared::Domain(oid),
+        false if domains.next().is_some() => Declared::Unknown,
+        false => Declared::Base,
+    }
+}
+
+fn opaque(it: &SourceType, within: &[SourceType]) -> OpaqueType {
+    let is_time = |&oid: &Oid| type_of_oid(oid).is_some_and(|ty| element_type(ty).unwrap_or(ty) == Type::TimestampTz);
+    let times = match within.iter().flat_map(|it| &it.inner).any(is_time) {
+        false => Times::None,
+        true if within.iter().any(|it| it.kind == Kind::Composite) => Times::Mixed,
+        true => Times::Only,
+    };
+    OpaqueType {
+        name: it.name.clone(),
+        is_composite: it.kind == Kind::Composite,
+        has_own_cast: it.has_own_cast,
+        names_objects: within.iter().any(|it| NAMING_OBJECTS.contains(&it.name.oid)),
+        times,
+    }
+}
+
+/// Whether the source rounds or cuts values in a way that [`column_type`] does not show, as for a `timestamp(0)`. Stored
+/// values have been through that, but one that a replica computes has not.
+pub fn loses_modifier(oid: Oid, modifier: i32, within: &[SourceType]) -> bool {
+    let kept = type_modifier(column_type(oid, modifier, within));
+    within.iter().map(|it| it.modifier).chain([modifier]).any(|declared| declared != -1 && declared != kept)
+}
+
+/// The enum of a column that holds labels, or arrays of them.
+pub fn enum_of(ty: Type) -> Option<&'static EnumType> {
+    if let Type::Enum(it) = element_type(ty).unwrap_or(ty) { Some(it.get()) } else { None }
+}
+
+/// A type for reading rows that were written at some time near that of `ty`. An enum also takes the labels that it has
+/// in `others`, since a row is sent with the name that its label had then.
+pub fn with_labels_of(ty: Type, others: impl Iterator<Item = Type>) -> Type {
+    let Some(own) = enum_of(ty) else { return ty };
+    let versions = [own].into_iter().chain(others.filter_map(enum_of).filter(|other| other.name.oid == own.name.oid));
+    let mut seen = FxHashSet::default();
+    let labels: Vec<_> =
+        versions.flat_map(|it| it.labels.iter()).filter(|&label| seen.insert(label)).cloned().collect();
+    let all = Type::Enum(Interned::new(EnumType { name: own.name.clone(), labels: labels.into() }));
+    if element_type(ty).is_some() { Type::array_of(all) } else { all }
+}

@@ -1,0 +1,84 @@
+//! The long values that one transaction has logged since its last row. A COPY logs those of a thousand rows before any.
+
+use freshet_pgwal::toast::{self, Chunk, TOO_LARGE};
+use freshet_pgwal::tuple::{Pointer, Tuple};
+use freshet_types::Malformed;
+use freshet_types::change::ROW_BYTES_MAX;
+use rustc_hash::FxHashMap;
+
+use crate::pgoutput::Oid;
+use crate::spill::{Spill, Spilled};
+
+const NOT_KEPT: Malformed = Malformed("a long value could not be kept until its row came");
+
+#[derive(Default)]
+pub(super) struct Chunks {
+    values: FxHashMap<Oid, Value>,
+    memory_bytes: usize,
+    /// Some made no sense, so a value that has none here may yet be new.
+    are_incomplete: bool,
+}
+
+/// Of one that is too large for a replica, only the size is kept.
+#[derive(Default)]
+struct Value {
+    chunks: u32,
+    bytes: usize,
+    spilled: Vec<Spilled>,
+    rest: Vec<u8>,
+}
+
+impl Chunks {
+    /// What [`Chunks::spill`] would free.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub fn add(&mut self, row: Tuple) {
+        if !self.are_incomplete && Chunk::of(row).ok().and_then(|chunk| self.append(chunk)).is_none() {
+            *self = Chunks { are_incomplete: true, ..Chunks::default() };
+        }
+    }
+
+    fn append(&mut self, Chunk { value, number, data }: Chunk) -> Option<()> {
+        let value = Some(self.values.entry(value).or_default()).filter(|value| value.chunks == number)?;
+        (value.chunks, value.bytes) = (number + 1, value.bytes + data.len());
+        self.memory_bytes -= value.rest.capacity();
+        if value.bytes <= ROW_BYTES_MAX {
+            value.rest.extend_from_slice(data);
+        } else {
+            (value.spilled, value.rest) = Default::default();
+        }
+        self.memory_bytes += value.rest.capacity();
+        Some(())
+    }
+
+    pub fn spill(&mut self, spill: &Spill) {
+        for value in self.values.values_mut().filter(|value| !value.rest.is_empty()) {
+            value.spilled.push(spill.put(std::mem::take(&mut value.rest)));
+        }
+        self.memory_bytes = 0;
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        if !self.values.is_empty() || self.are_incomplete {
+            *self = Chunks::default();
+        }
+    }
+
+    /// `None` if the value is not new.
+    pub fn value(&self, pointer: Pointer) -> Result<Option<Vec<u8>>, Malformed> {
+        let value = match self.values.get(&pointer.id) {
+            None if self.are_incomplete => return Err(NOT_KEPT),
+            None => return Ok(None),
+            Some(value) if value.bytes > ROW_BYTES_MAX => return Err(TOO_LARGE),
+            Some(value) if value.bytes != pointer.stored_bytes => return Err(Malformed("a long value lacks a chunk")),
+            Some(value) => value,
+        };
+        let mut stored = Vec::with_capacity(value.bytes);
+        value.spilled.iter().try_for_each(|part| part.append_to(&mut stored)).map_err(|_| NOT_KEPT)?;
+        stored.extend_from_slice(&value.rest);
+        if pointer.is_compressed { toast::decompress(&stored).map(Some) } else { Ok(Some(stored)) }
+    }
+}

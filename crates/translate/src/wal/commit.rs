@@ -1,0 +1,125 @@
+//! A commit that bears on our database. It is translated once the catalog has been read after it.
+
+use freshet_pgwal::event::Ending;
+use freshet_pgwal::record::File;
+use freshet_types::CommitRecord;
+
+use super::open::Open;
+use super::rows::RowReaders;
+use super::{identity, new_files};
+use crate::Result;
+use crate::pgoutput::{Message, Oid, SourceXid};
+use crate::transaction::TableEvent;
+use crate::{Question, Translator, XactStatuses};
+
+/// Of the source's catalog, from after a commit. Either comes by [`Translator::learn_catalog`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Awaited {
+    Reading,
+    Glance,
+}
+
+pub(super) struct Commit {
+    xid: SourceXid,
+    record: CommitRecord,
+    has_changed_catalog: bool,
+    has_changed_our_catalog: bool,
+    transaction: Open,
+    /// The relations whose definitions it may have changed. Zero stands for all.
+    altered: Vec<Oid>,
+    dropped: Vec<File>,
+}
+
+impl Commit {
+    /// `None` if it has changed neither a row nor a catalog from within the database. What another does to the catalogs that
+    /// all share, such as the roles, has no bearing on how rows are read, and is left to the next reading.
+    pub fn of(transaction: Open, ending: &Ending, record: CommitRecord, database: Oid) -> Option<Commit> {
+        let altered: Vec<_> = ending.invalidated(database).collect();
+        let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
+        let has_changed_catalog = ending.has_changed_catalog() && ending.database == Some(database);
+        let matters = transaction.has_edits() || has_changed_catalog;
+        let (xid, has_changed_our_catalog) = (ending.xid, ending.has_changed_catalog_of(database));
+        matters.then_some(Commit {
+            xid,
+            record,
+            has_changed_catalog,
+            has_changed_our_catalog,
+            transaction,
+            altered,
+            dropped,
+        })
+    }
+
+    /// Brings the tables to where they stand at this commit, or says what that must wait for.
+    pub fn approach(&self, translator: &mut Translator) -> Result<(), Awaited> {
+        let (Commit { xid, record, .. }, readings) = (self, &translator.tables.readings);
+        if self.has_changed_catalog && !readings.latest_whole.follows(*xid, record.start) {
+            return Err(Awaited::Reading);
+        }
+        let is_flushed = record.end <= readings.latest.flushed;
+        if self.has_changed_our_catalog && is_flushed {
+            let Translator { log, tables, stretches, .. } = translator;
+            stretches.enter_at(log, &mut tables.readings, *xid, record.start);
+        }
+        let is_near = is_flushed && translator.approach_commit(*xid, record.start);
+        if self.has_changed_our_catalog && is_near {
+            translator.stretches.approach(&mut translator.log, *xid, record.start);
+        }
+        if is_near { Ok(()) } else { Err(Awaited::Glance) }
+    }
+
+    /// A full frame has interrupted its rows, and it is still the translator's current transaction.
+    pub fn is_amid_rows(&self) -> bool {
+        self.transaction.buffer.translated > 0
+    }
+
+    /// Call [`Commit::approach`] first. Returns false if the frame has filled, and it must be called again.
+    pub fn translate_rows(&mut self, readers: &mut RowReaders, translator: &mut Translator) -> Result<bool> {
+        if !self.is_amid_rows() {
+            let Commit { xid, record, ref mut transaction, ref altered, .. } = *self;
+            if !altered.is_empty() {
+                new_files::spare_copies(xid, transaction, altered, &mut translator.log);
+            }
+            let is_streamed = transaction.is_streamed;
+            translator.take(&if is_streamed {
+                Message::StreamStart(xid)
+            } else {
+                Message::Begin(xid, record.start)
+            })?;
+        }
+        readers.translate(&mut self.transaction, translator)
+    }
+
+    /// Call this once its rows have been translated.
+    pub fn finish(self, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
+        let Commit { xid, record, transaction, altered, dropped, .. } = self;
+        let is_streamed = transaction.is_streamed;
+        // It counts as a commit with changes, so that no later session takes it again, when other tables may be known.
+        translator.current.as_mut().expect("it has begun").0.note(TableEvent::Skipped);
+        if is_streamed {
+            translator.take(&Message::StreamStop)?;
+        }
+
+        let Translator { log, tables, .. } = translator;
+        identity::check(log, tables, &altered, &transaction.updated_without_key);
+        for oid in readers.still_named(&dropped, log) {
+            tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
+        }
+
+        let message = if is_streamed { Message::StreamCommit(xid, record) } else { Message::Commit(record) };
+        while let Some(question) = translator.take(&message)? {
+            match question {
+                Question::Statuses(subxids) => translator.learn_statuses(none_aborted(subxids)),
+                Question::Outcome { xid, subxids } => translator.learn_outcome(xid, none_aborted(subxids)),
+                Question::Catalog | Question::Table(_) => unreachable!("the catalog has been read"),
+            }
+        }
+        translator.forget_statuses();
+        Ok(())
+    }
+}
+
+/// Each rollback has been applied as it came, so the translator asks only about subtransactions that survive.
+fn none_aborted(subxids: Vec<SourceXid>) -> XactStatuses {
+    subxids.into_iter().map(|subxid| (subxid, false)).collect()
+}

@@ -1,0 +1,278 @@
+//! One pass over the WAL: it sorts the records by transaction, and hands the translator each that commits or grows large.
+
+use bytes::Bytes;
+use freshet_pgwal::Error;
+use freshet_pgwal::event::{Ending, Event};
+use freshet_pgwal::pages::Pages;
+use freshet_pgwal::record::File;
+use freshet_types::{CommitRecord, Lsn, Malformed};
+
+use super::WalFormat;
+use super::commit::{Awaited, Commit};
+use super::open::{Open, OpenTransactions};
+use super::rows::RowReaders;
+use super::subxids::Subxids;
+use crate::lineage::Loss;
+use crate::pgoutput::{Message, Oid, SourceXid};
+use crate::{Interruption, Result};
+use crate::{Translator, failover};
+
+/// Files with lower numbers are catalogs.
+const FIRST_OWN_FILE: u32 = 16384;
+
+pub(super) struct Cursor {
+    pub open: OpenTransactions,
+    pages: Pages,
+    database: Oid,
+    scope: Scope,
+    readers: RowReaders,
+    /// The commits before this have been dealt with, by an earlier session or by the other cursor.
+    commits_from: Lsn,
+    /// The last of those. If it is not where it was, the source's history is not ours.
+    awaited: Option<CommitRecord>,
+    /// If there has been none since the copy of all tables, the record that gave that its snapshot must end here.
+    copied_at: Option<Lsn>,
+    /// It waits for a reading of the catalog, or for room.
+    committing: Option<Commit>,
+    /// Those that the record which is arriving has listed so far, if it ends a transaction and is large.
+    listed: (Lsn, Subxids),
+}
+
+/// Whose changes a cursor takes, by the ids of their top-level transactions.
+#[derive(Clone, Copy)]
+pub(super) enum Scope {
+    All,
+    Through(SourceXid),
+    /// It may take a subtransaction of an earlier one for a transaction. That never commits, and is dropped in the end.
+    After(SourceXid),
+}
+
+/// Why a cursor goes no further for now.
+pub(super) enum Stop {
+    Bytes,
+    Limit,
+    Catalog(Awaited),
+    /// The frame is full. One message of the WAL may hold the commits of any number of wide rows.
+    Room,
+    /// A transaction outside its scope commits, with the record that starts here.
+    OthersCommit(Lsn),
+}
+
+impl Scope {
+    fn has(self, xid: SourceXid) -> bool {
+        let is_after = |other| xid.wrapping_sub(other) as i32 > 0;
+        match self {
+            Scope::All => true,
+            Scope::Through(latest) => !is_after(latest),
+            Scope::After(latest) => is_after(latest),
+        }
+    }
+}
+
+/// `message` is the body of one CopyData from a physical sender.
+pub fn push_wal(pages: &mut Pages, message: Bytes) -> Result<(), Malformed> {
+    const HEADER_BYTES: usize = 25;
+    match message.split_first().and_then(|(kind, rest)| Some((kind, rest.first_chunk()?))) {
+        Some((b'k', _)) => Ok(()),
+        Some((b'w', &start)) if message.len() >= HEADER_BYTES => {
+            pages.push(Lsn(u64::from_be_bytes(start)), message.slice(HEADER_BYTES..))
+        }
+        _ => Err(Malformed("unknown kind of replication message")),
+    }
+}
+
+impl Cursor {
+    /// `from` is where a record starts or ends. It takes no commit until it is told where to.
+    pub fn new(format: WalFormat, from: Lsn, scope: Scope) -> Cursor {
+        let (pages, database) = (Pages::new(format.version, format.segment_bytes, from), format.database);
+        let (open, readers, awaited, committing, listed) = Default::default();
+        Cursor {
+            open,
+            pages,
+            database,
+            scope,
+            readers,
+            commits_from: Lsn::MAX,
+            awaited,
+            copied_at: None,
+            committing,
+            listed,
+        }
+    }
+
+    pub fn resume_after(&mut self, last_commit: CommitRecord) {
+        self.awaited = Some(last_commit).filter(|it| self.end() <= it.start && it.start < it.end);
+        self.copied_at = Some(last_commit.end).filter(|&end| self.end() < end && last_commit.start == end);
+        self.commit_from(last_commit.end);
+    }
+
+    pub fn commit_from(&mut self, lsn: Lsn) {
+        self.commits_from = lsn;
+    }
+
+    pub fn has_found_last_commit(&self) -> bool {
+        self.awaited.is_none()
+    }
+
+    /// If so, no other cursor may give the translator anything before this one has gone on.
+    pub fn is_amid_rows(&self) -> bool {
+        self.open.has_due() || self.committing.as_ref().is_some_and(Commit::is_amid_rows)
+    }
+
+    /// Of the last record that it has read.
+    pub fn end(&self) -> Lsn {
+        self.pages.end()
+    }
+
+    /// The other has read up to the same place, for the transactions that this one has not.
+    pub fn take_over(&mut self, other: Cursor, translator: &mut Translator) -> Result<()> {
+        assert_eq!(self.end(), other.end(), "both cursors find the same records");
+        self.scope = Scope::All;
+        self.open.take_over(other.open, |xid| other.scope.has(xid), translator)
+    }
+
+    pub fn push(&mut self, message: Bytes) -> Result<(), Malformed> {
+        push_wal(&mut self.pages, message)
+    }
+
+    /// `limit` is the end of a record.
+    pub fn read(&mut self, limit: Lsn, translator: &mut Translator) -> Result<Stop> {
+        loop {
+            if translator.log.is_frame_full() {
+                return Ok(Stop::Room);
+            }
+            if self.open.has_due() {
+                self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
+                continue;
+            }
+            if let Some(commit) = &mut self.committing {
+                if let Some(Err(awaited)) = (!commit.is_amid_rows()).then(|| commit.approach(translator)) {
+                    return Ok(Stop::Catalog(awaited));
+                }
+                if commit.translate_rows(&mut self.readers, translator)? {
+                    self.committing.take().expect("it was found above").finish(&mut self.readers, translator)?;
+                }
+                continue;
+            }
+            if self.end() == limit {
+                return Ok(Stop::Limit);
+            }
+            if self.end() > limit {
+                return Err(Malformed("two of its senders disagree on where a record ends").into());
+            }
+            if let Some(stop) = self.read_record(translator)? {
+                return Ok(stop);
+            }
+        }
+    }
+
+    fn read_record(&mut self, translator: &mut Translator) -> Result<Option<Stop>> {
+        let record = match self.pages.next_record() {
+            Ok(Some(record)) => record,
+            Ok(None) => {
+                self.pages.take_subxids(|start, subxids| {
+                    if std::mem::replace(&mut self.listed.0, start) != start {
+                        self.listed.1 = Subxids::default();
+                    }
+                    self.listed.1.extend(subxids, &translator.budget.spill);
+                });
+                return Ok(Some(Stop::Bytes));
+            }
+            Err(Error::Damaged(_)) if self.awaited.is_some() => {
+                return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
+            }
+            Err(error) => return Err(interruption(error, self.pages.end())),
+        };
+        let event = Event::of(&record).map_err(|error| interruption(error, record.start))?;
+        let commit_record = |ending: &Ending| CommitRecord {
+            start: record.start,
+            end: record.end,
+            time: ending.time,
+            ..CommitRecord::default()
+        };
+        if let Some(awaited) = self.awaited.take_if(|awaited| awaited.start < record.end)
+            && !matches!(&event, Some(Event::Commit(ending)) if commit_record(ending) == awaited)
+        {
+            return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
+        }
+        if let Some(copied_at) = self.copied_at.take_if(|at| *at <= record.end)
+            && !(copied_at == record.end && record.lists_running_transactions())
+        {
+            return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
+        }
+        if let Some(top_xid) = record.top_xid {
+            self.open.add_subtransaction(top_xid, record.xid, record.start);
+            self.open.spill_subtransactions(&translator.budget);
+        }
+        let is_new = record.start >= self.commits_from;
+        let is_ours = |file: File| file.database == self.database && file.number >= FIRST_OWN_FILE;
+        let Some(event) = event else { return Ok(None) };
+        let mut listed = Subxids::default();
+        if let Event::Commit(ending) | Event::Abort(ending) = &event {
+            listed = Some(std::mem::take(&mut self.listed)).filter(|it| it.0 == record.start).unwrap_or_default().1;
+            listed.extend(ending.subxids(), &translator.budget.spill);
+        }
+        match event {
+            Event::Edit(file, _) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
+            Event::Truncated(database, _) if database != self.database => {}
+            Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
+                let top = self.open.top_of(record.xid)?;
+                if record.xid != 0 && self.scope.has(top) {
+                    self.open.add(top, record.xid, record.start, event, &translator.budget)?;
+                }
+            }
+            Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
+                let transaction = self.open.commit(ending.xid, &listed)?;
+                self.committing = Commit::of(transaction, &ending, commit_record(&ending), self.database);
+            }
+            Event::Commit(ending) => {
+                self.open.abort(ending.xid, &listed, translator)?;
+                return Ok(is_new.then_some(Stop::OthersCommit(record.start)));
+            }
+            Event::Abort(ending) => self.open.abort(ending.xid, &listed, translator)?,
+            Event::Prepare => self.open.prepare(record.xid),
+            Event::Restart => self.open.abort_unprepared(translator),
+            Event::DatabaseCopied(database) if database == self.database && is_new => {
+                return Err(Interruption::Recopy("the database has been moved to another tablespace".into()));
+            }
+            // Another has been made with its oid, or we could not be connected. A move ends the session before this.
+            Event::DatabaseDropped(database) if database == self.database && is_new => {
+                return Err(failover::disown_rows(&mut translator.log, Loss::OtherDatabase));
+            }
+            Event::DatabaseCopied(_) | Event::DatabaseDropped(_) => {}
+        }
+        Ok(None)
+    }
+}
+
+/// Hands the translator what an open transaction has buffered. Returns false if the frame has filled first.
+fn stream(xid: SourceXid, open: &mut Open, readers: &mut RowReaders, translator: &mut Translator) -> Result<bool> {
+    translator.take(&Message::StreamStart(xid))?;
+    let is_done = readers.translate(open, translator)?;
+    translator.take(&Message::StreamStop).map(|_| is_done)
+}
+
+fn interruption(error: Error, lsn: Lsn) -> Interruption {
+    let why = format!("its WAL cannot be read at {lsn}: {error}");
+    match error {
+        Error::Damaged(_) => Interruption::Reconnect(format!("{why}; if that lasts, start with --read pgoutput")),
+        Error::Unknown(_) => Interruption::Setup(format!("{why}; start the decoder with --read pgoutput")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_and_recent_transactions_are_told_apart_where_their_ids_wrap() {
+        let (mut open, recent) = (OpenTransactions::default(), 9);
+        for (xid, start) in [(u32::MAX - 5, 10), (4, 20), (recent, 500)] {
+            open.add_subtransaction(xid, xid + 1, Lsn(start));
+        }
+        let restart = open.restart(Lsn(100), Lsn(600));
+        assert_eq!((restart.from, restart.recent_from, restart.latest_old_xid), (Lsn(10), Lsn(500), Some(4)));
+        let taken = |scope: Scope| [u32::MAX - 5, 4, recent].map(|xid| scope.has(xid));
+        assert_eq!([Scope::Through(4), Scope::After(4)].map(taken), [[true, true, false], [false, false, true]]);
+    }
+}

@@ -1,0 +1,302 @@
+//! The transactions that are open at the place in the WAL that has been read, and their subtransactions.
+//!
+//! Every rollback is in the WAL, in its place, and voids a suffix of its transaction's changes. It is applied at once,
+//! to the buffer and to what the translator has been given.
+//!
+//! A transaction that began before the place where this session did is known only in part, and its subtransactions may
+//! be taken for transactions. It ends before any commit that is new, and the record of its end lists them all.
+
+use freshet_pgwal::event::{Edit, Event};
+use freshet_pgwal::record::File;
+use freshet_pgwal::tuple::Tuple;
+use freshet_types::{Lsn, Malformed, Restart};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::buffer::{Buffer, Buffered, Kind};
+use super::chunks::Chunks;
+use super::subxids::Subxids;
+use crate::budget::Scales;
+use crate::pgoutput::{Oid, SourceXid};
+use crate::{Budget, RUN_BYTES, RUN_BYTES_MIN, Translator};
+use crate::{Interruption, Result};
+
+/// What a subtransaction takes while it is in memory, with the spare room of a map and a list.
+const SUBXID_BYTES: usize = 32;
+/// It makes the withdrawal that follows a rollback, and so is passed over by the next rollback.
+const NOBODY: SourceXid = 0;
+const NO_FILE: File = File { tablespace: 0, database: 0, number: 0 };
+
+#[derive(Default)]
+pub(super) struct OpenTransactions {
+    by_xid: FxHashMap<SourceXid, Open>,
+    /// For each subtransaction that has been neither rolled back nor spilled. A transaction's latest is always here.
+    tops: FxHashMap<SourceXid, SourceXid>,
+    /// The transactions that have spilled some.
+    with_spilled: FxHashSet<SourceXid>,
+    /// Those whose buffers must be emptied before another record is read.
+    due: Vec<SourceXid>,
+    buffer_scales: Scales,
+    chunk_scales: Scales,
+}
+
+#[derive(Default)]
+pub(super) struct Open {
+    /// Of its first record that matters.
+    start: Lsn,
+    /// Those that have not been rolled back, in the order of their first records.
+    pub subxids: Subxids,
+    is_prepared: bool,
+    /// Upserts' rows that are neither confirmed nor withdrawn. There are several only if an index's expression writes.
+    tentative: Vec<(SourceXid, File, Vec<u8>)>,
+    pub buffer: Buffer,
+    /// The translator has some of its changes.
+    pub is_streamed: bool,
+    /// Those that have left the buffer.
+    pub chunks: Chunks,
+    /// The tables in which it may have changed a key unseen, if their replica identity was not what we think.
+    pub updated_without_key: FxHashSet<Oid>,
+}
+
+impl Open {
+    pub fn has_edits(&self) -> bool {
+        self.is_streamed || self.buffer.bytes() > 0
+    }
+
+    fn add_edit(&mut self, xid: SourceXid, file: File, edit: Edit) -> Result<(), Malformed> {
+        let Open { buffer, tentative, .. } = self;
+        let mut push = |kind, old, new| buffer.push(Buffered { xid, file, kind, old, new });
+        let nothing = Tuple(&[]);
+        let confirmed;
+        match edit {
+            Edit::Insert(new) => push(Kind::Insert, None, new),
+            Edit::InsertMany { rows, ends_batch } => {
+                for row in rows {
+                    push(Kind::InsertOfBatch, None, row?);
+                }
+                if ends_batch {
+                    push(Kind::Withdrawal, None, nothing);
+                }
+            }
+            Edit::InsertChunk(chunk) => push(Kind::Chunk, None, chunk),
+            Edit::InsertTentatively(new) => tentative.push((xid, file, new.0.to_vec())),
+            Edit::Confirm => {
+                confirmed = tentative.pop_if(|row| (row.0, row.1) == (xid, file));
+                match &confirmed {
+                    Some((.., new)) => push(Kind::Insert, None, Tuple(new)),
+                    None => push(Kind::Unreadable, None, nothing),
+                }
+            }
+            Edit::Withdraw => {
+                tentative.pop_if(|row| (row.0, row.1) == (xid, file));
+                push(Kind::Withdrawal, None, nothing);
+            }
+            Edit::Update { old, new, is_heap_only: true } => push(Kind::HeapOnlyUpdate, old, new),
+            Edit::Update { old, new, is_heap_only: false } => push(Kind::Update, old, new),
+            Edit::Delete(old) => push(Kind::Delete, old, nothing),
+            Edit::Unreadable => push(Kind::Unreadable, None, nothing),
+        }
+        Ok(())
+    }
+}
+
+impl OpenTransactions {
+    /// How a session could begin again that has read up to `end`. Those that began before `old_before` are old.
+    pub fn restart(&self, old_before: Lsn, end: Lsn) -> Restart {
+        let starts = || self.by_xid.values().map(|open| open.start);
+        let old = self.by_xid.iter().filter(|(_, open)| open.start < old_before).map(|(&xid, _)| xid);
+        Restart {
+            from: starts().min().unwrap_or(end),
+            recent_from: starts().filter(|&start| start >= old_before).min().unwrap_or(end),
+            latest_old_xid: old.max_by(|one, other| (one.wrapping_sub(*other) as i32).cmp(&0)),
+        }
+    }
+
+    pub fn top_of(&self, xid: SourceXid) -> Result<SourceXid> {
+        if let Some(&top) = self.tops.get(&xid) {
+            return Ok(top);
+        }
+        if !self.by_xid.contains_key(&xid) {
+            for &top in &self.with_spilled {
+                if self.by_xid[&top].subxids.has_among_spilled(xid)? {
+                    return Ok(top);
+                }
+            }
+        }
+        Ok(xid)
+    }
+
+    /// Takes those for which `is_theirs` holds from `other`, in place of what little was known of them here.
+    pub fn take_over(
+        &mut self,
+        other: OpenTransactions,
+        is_theirs: impl Fn(SourceXid) -> bool,
+        translator: &mut Translator,
+    ) -> Result<()> {
+        for xid in Vec::from_iter(self.by_xid.keys().copied()) {
+            if is_theirs(other.top_of(xid)?) {
+                self.discard(xid, translator);
+            }
+        }
+        self.tops.extend(other.tops.into_iter().filter(|&(_, top)| is_theirs(top)));
+        self.with_spilled.extend(other.with_spilled.into_iter().filter(|&top| is_theirs(top)));
+        self.by_xid.extend(other.by_xid.into_iter().filter(|&(xid, _)| is_theirs(xid)));
+        Ok(())
+    }
+
+    fn begin(&mut self, xid: SourceXid, start: Lsn) -> &mut Open {
+        self.by_xid.entry(xid).or_insert_with(|| Open { start, ..Open::default() })
+    }
+
+    pub fn add_subtransaction(&mut self, top: SourceXid, subxid: SourceXid, lsn: Lsn) {
+        if self.tops.insert(subxid, top).is_none() {
+            self.begin(top, lsn).subxids.recent.push(subxid);
+        }
+    }
+
+    /// Call this once subtransactions have been added, or brought back.
+    pub fn spill_subtransactions(&mut self, budget: &Budget) {
+        if self.tops.len() <= self.by_xid.len() + budget.share_bytes / 2 / SUBXID_BYTES {
+            return;
+        }
+        // Those with only a few keep them, and have less than half of the room between them.
+        let few = (self.tops.len() / self.by_xid.len() / 2).max(1);
+        for (&top, Open { subxids, .. }) in self.by_xid.iter_mut().filter(|(_, open)| open.subxids.recent.len() > few) {
+            let older = subxids.recent.len() - 1;
+            subxids.recent[..older].iter().for_each(|subxid| _ = self.tops.remove(subxid));
+            subxids.spill(older, &budget.spill);
+            self.with_spilled.insert(top);
+        }
+    }
+
+    /// Buffers what the subtransaction `xid` has done.
+    pub fn add(
+        &mut self,
+        top: SourceXid,
+        xid: SourceXid,
+        lsn: Lsn,
+        event: Event,
+        budget: &Budget,
+    ) -> Result<(), Malformed> {
+        // With many transactions open, each is streamed sooner.
+        let limit = (budget.share_bytes / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
+        let open = self.begin(top, lsn);
+        let before_bytes = open.buffer.memory_bytes();
+        let mut push = |file, kind, bytes| open.buffer.push(Buffered { xid, file, kind, old: None, new: Tuple(bytes) });
+        match event {
+            Event::FileCreated(file) => push(file, Kind::Creation, &[]),
+            Event::PagesWritten(file) => push(file, Kind::Pages, &[]),
+            Event::Truncated(_, oids) => push(NO_FILE, Kind::Truncation, oids),
+            Event::Edit(file, edit) => open.add_edit(xid, file, edit)?,
+            _ => unreachable!("no other event is buffered"),
+        }
+        if open.buffer.bytes() >= limit {
+            self.due.push(top);
+            return Ok(());
+        }
+        let grown_bytes = open.buffer.memory_bytes() - before_bytes;
+        let weights = self.by_xid.iter().map(|(&xid, open)| (open.buffer.memory_bytes(), xid));
+        self.due = self.buffer_scales.heaviest(grown_bytes, budget.share_bytes, weights);
+        Ok(())
+    }
+
+    pub fn has_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    /// `translate` takes changes from the buffer of a transaction that is due, and says whether that is empty.
+    pub fn stream(
+        &mut self,
+        translator: &mut Translator,
+        translate: impl FnOnce(SourceXid, &mut Open, &mut Translator) -> Result<bool>,
+    ) -> Result<()> {
+        let xid = *self.due.last().expect("one is due");
+        let open = self.by_xid.get_mut(&xid).expect("only an open transaction is streamed");
+        open.is_streamed = true;
+        let before_bytes = open.chunks.memory_bytes();
+        if translate(xid, open, translator)? {
+            self.due.pop();
+        }
+        let grown_bytes = open.chunks.memory_bytes().saturating_sub(before_bytes);
+        let weights = self.by_xid.iter().map(|(&xid, open)| (open.chunks.memory_bytes(), xid));
+        let heaviest = self.chunk_scales.heaviest(grown_bytes, translator.budget.share_bytes, weights);
+        if !heaviest.is_empty() {
+            let passed_over = self.by_xid.iter_mut().filter(|(xid, _)| translator.are_long_values_passed_over(**xid));
+            passed_over.for_each(|(_, open)| open.chunks.clear());
+        }
+        for xid in heaviest {
+            self.by_xid.get_mut(&xid).expect("it was weighed").chunks.spill(&translator.budget.spill);
+        }
+        Ok(())
+    }
+
+    pub fn prepare(&mut self, xid: SourceXid) {
+        self.by_xid.entry(xid).and_modify(|open| open.is_prepared = true);
+    }
+
+    /// Takes the transaction out, and checks that the source agrees on which of its subtransactions survive.
+    pub fn commit(&mut self, xid: SourceXid, listed: &Subxids) -> Result<Open> {
+        let mut has_strays = false;
+        listed.each_piece(|subxids| {
+            has_strays |= subxids.iter().any(|subxid| self.by_xid.contains_key(subxid));
+            Ok(())
+        })?;
+        let open = self.end(xid).unwrap_or_default();
+        if !open.subxids.are_all_among(listed)? || has_strays || !open.tentative.is_empty() {
+            return Err(Interruption::Recopy(format!("transaction {xid} commits other changes than were read")));
+        }
+        Ok(open)
+    }
+
+    fn end(&mut self, xid: SourceXid) -> Option<Open> {
+        let open = self.by_xid.remove(&xid)?;
+        open.subxids.recent.iter().for_each(|subxid| _ = self.tops.remove(subxid));
+        self.with_spilled.remove(&xid);
+        Some(open)
+    }
+
+    fn discard(&mut self, xid: SourceXid, translator: &mut Translator) {
+        if self.end(xid).is_some_and(|open| open.is_streamed) {
+            translator.abort_whole(xid);
+        }
+    }
+
+    /// A subtransaction that has written only through its children is known only by the list of those. If any of them
+    /// is known, its transaction's latest is among them. All that were given their ids after it are its descendants.
+    pub fn abort(&mut self, xid: SourceXid, listed: &Subxids, translator: &mut Translator) -> Result<()> {
+        self.discard(xid, translator);
+        let mut top = self.tops.get(&xid).copied();
+        listed.each_piece(|subxids| {
+            for &subxid in subxids {
+                self.discard(subxid, translator);
+                top = top.or(self.tops.get(&subxid).copied());
+            }
+            Ok(())
+        })?;
+        let Some((top, open)) = top.and_then(|top| Some((top, self.by_xid.get_mut(&top)?))) else { return Ok(()) };
+
+        let is_void = |writer: SourceXid| writer == NOBODY || writer.wrapping_sub(xid) as i32 >= 0;
+        while let Some(subxid) = open.subxids.recent.pop_if(|subxid| is_void(*subxid)) {
+            self.tops.remove(&subxid);
+            if open.subxids.recent.is_empty() && open.subxids.has_spilled() {
+                open.subxids.recall()?;
+                self.tops.extend(open.subxids.recent.iter().map(|&subxid| (subxid, top)));
+            }
+        }
+        open.tentative.retain(|row| !is_void(row.0));
+        open.buffer.roll_back(is_void);
+        if open.has_edits() {
+            let (kind, new) = (Kind::Withdrawal, Tuple(&[]));
+            open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, old: None, new });
+        }
+        if open.is_streamed {
+            translator.roll_back(top, is_void)?;
+        }
+        self.spill_subtransactions(&translator.budget);
+        Ok(())
+    }
+
+    pub fn abort_unprepared(&mut self, translator: &mut Translator) {
+        let lost: Vec<_> = self.by_xid.iter().filter(|(_, open)| !open.is_prepared).map(|(&xid, _)| xid).collect();
+        lost.into_iter().for_each(|xid| self.discard(xid, translator));
+    }
+}
