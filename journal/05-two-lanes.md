@@ -52,5 +52,5 @@ So that queue became the link's length, and was kept.
 | Halve the window every 5 s, to see if the link is shorter | A long link was 90% used, against 97%; 95% if it gave up a quarter | Not kept. The window's own swings already find the true length: a queue of 300 ms was down to 24 within 20 s without this, and 14 with it |
 | Count only pieces sent a second after the window reached its least; and give up more for a queue that is long and is no stall | 1.5 s after a link grew a hundred times thinner, the queue was 15 ms, against 235. A long link is used as before | **Chosen** |
 
-[The runs](../docs/benchmarks.md#a-thin-link) then had a p99 of 92 to 175 ms. The median is still 6 ms above its usual: that is the queue by which the window knows that
+[The runs](244-earlier-benchmarks.md#a-thin-link) then had a p99 of 92 to 175 ms. The median is still 6 ms above its usual: that is the queue by which the window knows that
 the link is full.

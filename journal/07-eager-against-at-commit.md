@@ -16,7 +16,7 @@ quicker than PostgreSQL's subscriber, but its lag still grows with the transacti
 ## Numbers
 
 One replica, 10,000 small transactions a second, a flat-out job, 8 cores; the two modes on the same machines, one after the
-other. [docs/benchmarks.md](../docs/benchmarks.md) has the rest, and PostgreSQL beside them.
+other. [docs/benchmarks.md](244-earlier-benchmarks.md) has the rest, and PostgreSQL beside them.
 
 | Rows | Worst lag, at commit | Worst lag, eager | Job time, at commit | Job time, eager |
 |---|---|---|---|---|

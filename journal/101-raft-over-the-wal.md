@@ -57,7 +57,7 @@ connection close, and why a voter does not vote just after its start.
 
 ## What it cost, and what we had got wrong
 
-[The figures](../docs/benchmarks.md#voters): writes return 0.9 to 1.4 s after the leader is lost, and three voters commit 95% as fast
+[The figures](244-earlier-benchmarks.md#voters): writes return 0.9 to 1.4 s after the leader is lost, and three voters commit 95% as fast
 as two copies did. We had hoped for no higher latency, and on one machine missed that by 5%. We did not profile it.
 
 - **The lock had a price.** The committed position was published under it. A decoder's watcher held that position while it asked

@@ -52,7 +52,7 @@ again, and small commits wait for that. And a decoder that stalls for 3 s is mad
 
 **Measured.** On separate machines, at 10,000 transactions a second, destroying the active decoder cost 4.3 s of lag. With a
 job 35 s old it cost 12.6 s and 11.9 s. So the wait for the slot is the smaller part, and a shorter timeout would gain little.
-[The guide](../docs/postgres-failover.md#what-it-costs) has the setting.
+[The guide](../docs/recover.md#a-decoder-is-lost) has the setting.
 
 **Not covered.** Before a session streams, as during the first copy, only TCP's keepalives end it. A decoder that is paused
 just then keeps the slot until it is resumed or killed.

@@ -2,7 +2,7 @@
 
 **The problem.** Reports were fast only on data that stood still. [Zones](94-zones.md) keep decoded columns until a commit writes there, so 100
 scattered updates a second emptied the cache, and TPC-H took 2.7 times PostgreSQL's time. With segments, a table is mostly immutable files, and a
-few rows in RocksDB: the delta. The figures are in [the benchmarks](../docs/benchmarks.md#reports).
+few rows in RocksDB: the delta. The figures are in [the benchmarks](244-earlier-benchmarks.md#reports).
 
 **Key order stays.** Giving a segment's rows first and the delta's afterwards looks cheaper. But the replaced rows must be struck out, which copies
 each column once, and so does patching the delta in. With the order kept, no plan changed, and tests compare the two paths row for row.

@@ -49,7 +49,7 @@ Two replicas of two cores each followed one decoder, on one machine and one disk
 | That night's processor time and writes, reports included | 283 s, 8.9 GB | 368 s, 25.9 GB |
 | The store afterwards | 1.5 GB | 3.0 GB |
 
-Where the memtable keeps up, it shows a job's commit as soon or sooner. [The benchmarks](../docs/benchmarks.md#a-small-replica) have the other runs.
+Where the memtable keeps up, it shows a job's commit as soon or sooner. [The benchmarks](244-earlier-benchmarks.md#a-small-replica) have the other runs.
 
 **What we could not show.** Beside 40,000 a second, that primary updated no more than 170,000 rows a second, or 39,000 in random order.
 So only loads and inserts pressed the replica.

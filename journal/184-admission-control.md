@@ -60,6 +60,6 @@ Four jobs in key order. **The host's speed changed twofold within minutes**, so 
 
 ## What it costs
 
-[The results](../docs/benchmarks.md#small-transactions-beside-jobs) have all the runs. On a full machine a job is up to four times slower than it was, and
+[The results](244-earlier-benchmarks.md#small-transactions-beside-jobs) have all the runs. On a full machine a job is up to four times slower than it was, and
 at the floor if small transactions leave nothing, as they do when they run flat out. A transaction of over 75 rows is elastic too, and holds its locks while it
 waits; it passes the queue of large ones. A scan that finds nothing to change is not charged, and has only a lower priority.

@@ -33,5 +33,5 @@ Five runs each, in turn, with a job of 300,000 rows. The last row also has repli
 | Three voters, before | 3.0 | 6.2 | 5.4 and 9.5 |
 | Three voters, after | 2.6 | 4.1 | 4.4 and 7.0 |
 
-[On 32 cores](../docs/benchmarks.md#the-commit-path) three voters are now level before a job, and 7% quicker during one. That build also holds jobs
+[On 32 cores](244-earlier-benchmarks.md#the-commit-path) three voters are now level before a job, and 7% quicker during one. That build also holds jobs
 back for small transactions' sake, and its job took 39% longer, so the last figure is not this work's alone.

@@ -38,4 +38,4 @@ commit has gone by, with a snapshot that misses it. That query costs the same ho
 that replicas have: they also tell clients how far in the WAL they are. So the decoder holds itself behind `synchronized_standby_slots`.
 
 **Not done.** Only the source can print ranges, `tsvector`, composites and extensions' types, so their tables are set aside. Other encodings
-than UTF-8, and a standby as the source, are refused. [The figures](../docs/benchmarks.md#the-physical-wal) are with the other benchmarks.
+than UTF-8, and a standby as the source, are refused. [The figures](244-earlier-benchmarks.md#the-physical-wal) are with the other benchmarks.

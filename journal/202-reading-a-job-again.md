@@ -22,4 +22,4 @@ Only a subtransaction's first record names its transaction. So the live pass tak
 and may stream it. It never commits, and is aborted at the handover.
 
 **Price.** Replicas stage the job again, and if it commits before it has been read again, all later commits wait too. So this does not bound the
-delay for a job that is about to end. [The figures](../docs/benchmarks.md#the-physical-wal) have such a case.
+delay for a job that is about to end. [The figures](244-earlier-benchmarks.md#the-physical-wal) have such a case.

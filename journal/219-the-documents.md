@@ -5,7 +5,7 @@ A weaker sentence mends nothing, so each had to be the recorded price of a fix, 
 
 ## The price of a fix
 
-These stay. Each is under "What the fixes cost" or "Now refused" in [the changelog](../CHANGELOG.md), and in its bug's file.
+These stay. Each is under "What the fixes cost" or "Now refused" in [the changelog](245-changes-before-the-release.md), and in its bug's file.
 
 | Promise | What is now said | The fix |
 |---|---|---|

@@ -125,7 +125,7 @@ about 6 s apart. A client asked each voter fifty times a second whether it took 
 | Paused, s | 1.42, 1.25, 1.11 | 1.18, 1.05, 1.03 | 1.25 (1.11 to 1.42); 1.05 (1.03 to 1.18) | −16% |
 | Worst lag, ms | 12, 13, 624 | 15, 20, 15 | 13 (12 to 624); 15 (15 to 20) | +15% |
 
-All three voters were up before each fault. While one is down, [a restart of another stops writes](../docs/running.md), which these runs do not show.
+All three voters were up before each fault. While one is down, [a restart of another stops writes](../docs/primary.md), which these runs do not show.
 
 ## The commands
 

@@ -1,7 +1,7 @@
 # Where PostgreSQL's sender becomes the limit
 
 All of this is PostgreSQL 19 over loopback, on 32 cores that were shared at a load of 40 to 90. Each figure is one run, and rough.
-The source did not hold 10,000 small transactions a second there with any kind of replica. [Later runs](../docs/benchmarks.md#behind-postgresql) have 3M rows.
+The source did not hold 10,000 small transactions a second there with any kind of replica. [Later runs](244-earlier-benchmarks.md#behind-postgresql) have 3M rows.
 
 **The sender alone.** A backlog of 684,000 messages from one job of 330-byte rows cost it 5.6 s of processor time: about
 **120,000 rows a second**. Decoding the same WAL with no socket took 2.0 s. The rest is a `send` and a `recv` for nearly every row. The

@@ -1,6 +1,6 @@
 # 40. What three regions taught
 
-The figures are in [the benchmarks](../docs/benchmarks.md#three-regions). No run lost a commit or gave a wrong answer.
+The figures are in [the benchmarks](244-earlier-benchmarks.md#three-regions). No run lost a commit or gave a wrong answer.
 
 ## Every fault that we found was in how we used TCP
 

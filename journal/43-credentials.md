@@ -39,7 +39,7 @@ first calls. It was not tried.
 
 That says only that the machine's noise was larger than the cost, and lag said less. A profile of 12 s in the middle of a
 job is steadier: rustls and its ciphers had 2.4% of the primary's samples, 1.9% of a replica's, and 5 to 6% of a
-decoder's, which does little else. That leaves out extra copying and system calls. [A quiet machine](../docs/benchmarks.md#at-full-speed-and-with-tls) later showed 13 to 18% on a decoder, and no
+decoder's, which does little else. That leaves out extra copying and system calls. [A quiet machine](244-earlier-benchmarks.md#at-full-speed-and-with-tls) later showed 13 to 18% on a decoder, and no
 change in the p99 of lag.
 
 Without TLS, all that is added is an empty flush after each write. 200,000 of `SELECT 1` cost a primary 3.1 to 6.7 s of

@@ -32,7 +32,7 @@ at a load of 20 to 240, so every time is rough. All seeds were new, but for the 
 
 In D the most that a process held was 391 MB of 1,000 on the primary, 45 of 256 on a decoder and 343 of 768 on a replica. Its first
 run held only 16,600 orders a second. E can fail: 560 reads with no bound were over a second stale. F excuses one thing, that
-PostgreSQL shows concurrent commits to its own clients in another order than its WAL's, as [postgres.md](../docs/postgres.md) says.
+PostgreSQL shows concurrent commits to its own clients in another order than its WAL's, as [the guarantees](../docs/guarantees.md) say.
 
 **The miss.** One small transaction took 2.3 s on the primary, before any fault. In those seconds, one-table reads on all four SQL
 nodes stopped together, again and again, for up to half a second. The two runs beside it saw 1.9 and 1.2 s, and the load was

@@ -1,7 +1,7 @@
 # The whole night
 
 **Problem.** Each part of [the job](01-the-job.md) had been measured, but never all at once, at full size, for the full hour, on
-separate machines. [The benchmarks](../docs/benchmarks.md#the-whole-night) have the figures. This is what the runs taught.
+separate machines. [The benchmarks](244-earlier-benchmarks.md#the-whole-night) have the figures. This is what the runs taught.
 
 ## Fitting it on 25 GB
 

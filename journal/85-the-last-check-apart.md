@@ -2,7 +2,7 @@
 
 **Problem.** [The checks on one machine](83-checking-every-promise.md) cannot cut a disk's power, and TLS had never crossed a long
 link. So someone who had written none of the code listed what the README and [the guarantees](../docs/guarantees.md) promise, recorded
-what clients sent and got back on the machines of [three regions](../docs/benchmarks.md#three-regions), and held the record to each
+what clients sent and got back on the machines of [three regions](244-earlier-benchmarks.md#three-regions), and held the record to each
 promise. That was done three times, with new seeds. The last was at `299fb0c`.
 
 ## The recording
@@ -58,7 +58,7 @@ a minute earlier, without a sync, which is the likely cause. It gave no wrong an
 ## Has a figure slipped?
 
 Machines differ by more than builds do, so the night of 12M rows was run with an older and a newer build on the same ones.
-[All the rows](../docs/benchmarks.md#the-night) are in the benchmarks.
+[All the rows](244-earlier-benchmarks.md#the-night) are in the benchmarks.
 
 | The primary's machine | Build | Small transactions a second | Job time | Worst lag |
 |---|---|--:|--:|--:|

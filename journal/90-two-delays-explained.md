@@ -55,6 +55,6 @@ sums tables with the copy's own readers. Rows now leave out NULLs at their end, 
 
 ## Can the tests fail?
 
-22 bugs were planted, for the traps that [postgres.md](../docs/postgres.md#the-tests) lists and for verifying. The test meant for
+22 bugs were planted, for the traps that [postgres.md](246-the-manual.md#what-the-source-may-do-and-the-test-of-each) lists and for verifying. The test meant for
 each caught 19. It missed a TRUNCATE that empties only its first table, and a stream's description that leaks to other transactions;
 both now have one. A copy that ignores its snapshot ends with the right rows, so only the test of verifying notices.

@@ -27,7 +27,7 @@ answer. The runs shared 20 cores at a load of 20 to 90, so every time is rough.
 | C | The simulator | 9,998 of 10,000 new seeds | all of the usual 10,000 |
 | D | `freshet-audit record` beside 20,000 orders a second and a job, with 32 kills; then `freshet verify` | 1 of 1 | |
 | E | Six replicas in three regions, under kills, pauses, wipes and 8 promotions | 1 of 1; 59,000 reads with a position or a bound | |
-| F | A, with PostgreSQL as the primary. Its own order of showing commits is [excused](../docs/postgres.md) | 1 of 3 | 4 of 4, the two failed seeds among them |
+| F | A, with PostgreSQL as the primary. Its own order of showing commits is [excused](../docs/guarantees.md) | 1 of 3 | 4 of 4, the two failed seeds among them |
 | G | Every write goes to PostgreSQL too, and each report must equal its answer for that commit: jobs, cuts, deletes, new keys, ADD COLUMN, TRUNCATE, old snapshots, seeds, promotions. Also reports against tallies, beside concurrent writers | 4 of 4, 9,708 reports; 1,289 against tallies | 1 of 1; 1,823 |
 | H | Locking statements on quiet tables beside a flood on another, with subqueries, DDL, pipelines and two kills | 2,594; none stale | |
 | I | With `--retain 8MB`, replicas are dead, paused, slow or full, or decoders restart; then the primary's disk is wiped. In two stories the cap must hold | 8 of 8; decoders kept up to 146 MB, and 11 or 12 where capped | |

@@ -41,6 +41,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [07](07-eager-against-at-commit.md) Staging as changes arrive, measured against applying at commit
 - [27](27-measuring-lag.md) How lag is measured, and answers checked
 - [100](100-the-layout.md) The layout, and the words
+- [244](244-earlier-benchmarks.md) Benchmarks of the builds before 0.1.0
+- [245](245-changes-before-the-release.md) Changes before the release
+- [246](246-the-manual.md) A shorter manual
 
 ## Logs and the stream
 

@@ -1,6 +1,6 @@
 # Bugs
 
-Every bug that has been found since `f6fbb40`, by kind. The open ones are the README's [known issues](../README.md#known-issues).
+Every bug that has been found since `f6fbb40`, by kind. The open ones are the [known issues](../docs/known-issues.md).
 
 ## Lost data
 

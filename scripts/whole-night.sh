@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The whole night of docs/benchmarks.md, on separate machines. It reaches none of them itself: run it on each.
+# The whole night of journal/244-earlier-benchmarks.md, on separate machines. It reaches none of them itself: run it on each.
 set -euo pipefail
 
 usage() {

@@ -18,7 +18,7 @@ use super::tree::{self, Feeder, HOME, Place};
 /// The decoder's settings for a PostgreSQL source. They may hold a password, so they are in no command line.
 pub const SOURCE_FILE: &str = "source.toml";
 const HOST: &str = "127.0.0.1";
-/// Without the timeouts, a client waits minutes for a voter whose machine has gone. docs/running.md explains each.
+/// Without the timeouts, a client waits minutes for a voter whose machine has gone. docs/primary.md explains each.
 const FINDING_THE_LEADER: [&str; 7] = [
     "user=freshet",
     "options=--leader_only%3Don",

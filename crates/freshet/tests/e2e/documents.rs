@@ -55,9 +55,14 @@ fn bugs_marked_in(path: &Path) -> BTreeSet<String> {
 fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
     let read = |path: &str| fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
     let marked = bugs_marked_in(&Path::new(ROOT).join("crates/freshet/tests/e2e"));
-    let known: String = between(&read("README.md"), "\n## Known issues", "\n## ").collect();
-    let listed: BTreeSet<_> = between(&known, "(journal/bug-", ".md").collect();
-    assert_eq!(&marked ^ &listed, BTreeSet::new(), "either marked in a test or listed in the README, and not both");
+    let bugs_in = |text: &str| between(text, "journal/bug-", ".md").collect::<BTreeSet<_>>();
+    let known = read("docs/known-issues.md");
+    assert_eq!(&marked ^ &bugs_in(&known), BTreeSet::new(), "either marked in a test or a known issue, and not both");
+
+    // The README repeats the known issues that lose data or answer wrongly, and no others.
+    let is_grave = |section: &&str| section.starts_with("Lost data\n") || section.starts_with("Wrong answers\n");
+    let grave: String = known.split("\n## ").filter(is_grave).collect();
+    assert_eq!(bugs_in(&read("README.md")), bugs_in(&grave), "the README's known issues, and the gravest of the page");
 
     let index = read("journal/bugs.md");
     for path in documents_in("journal") {

@@ -1,4 +1,4 @@
-//! The procedure of docs/running.md: stop a node, start it, and wait for its /health before the next. Here the primary
+//! The procedure of docs/operate.md: stop a node, start it, and wait for its /health before the next. Here the primary
 //! stays up, and so does a job; `voters::membership` restarts voters too.
 
 use std::sync::Arc;

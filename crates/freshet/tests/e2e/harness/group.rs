@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use super::link::{Link, State};
 use super::{Node, freshet, wait_for};
 
-/// As docs/running.md gives them.
+/// As docs/primary.md gives them.
 pub const FINDING_THE_LEADER: &str = "options=--leader_only%3Don&target_session_attrs=read-write&connect_timeout=2\
      &tcp_user_timeout=2000&keepalives_idle=1&keepalives_interval=1";
 

@@ -16,7 +16,7 @@ pub enum Shows {
     Sometimes,
 }
 
-/// `bug` is its name in the README's known issues, and in `journal/bug-NAME.md`. With `OPEN_BUGS=fail` the marker does
+/// `bug` is its name in docs/known-issues.md, and in `journal/bug-NAME.md`. With `OPEN_BUGS=fail` the marker does
 /// nothing, and the test fails as its bug makes it.
 pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output = ()>) {
     if std::env::var("OPEN_BUGS").is_ok_and(|wanted| wanted == "fail") {
@@ -25,7 +25,7 @@ pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output
     let is_kept = AssertUnwindSafe(promise).catch_unwind().await.is_ok();
     assert!(
         !is_kept || shows == Shows::Sometimes,
-        "{bug} did not show. If it is mended, take this marker off, and the bug out of the README's known issues"
+        "{bug} did not show. If it is mended, take this marker off, and the bug out of docs/known-issues.md"
     );
 }
 

@@ -1,4 +1,4 @@
-//! Real drivers find the leader with the one URL of docs/running.md, whatever state the hosts before it are in.
+//! Real drivers find the leader with the one URL of docs/primary.md, whatever state the hosts before it are in.
 
 use std::process::Command;
 use std::time::Duration;
@@ -16,7 +16,7 @@ const PYTHON_CLIENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/vote
 
 #[test]
 fn the_url_is_that_of_the_guide() {
-    let guide = include_str!("../../../../../docs/running.md");
+    let guide = include_str!("../../../../../docs/primary.md");
     assert!(guide.contains(FINDING_THE_LEADER));
 }
 

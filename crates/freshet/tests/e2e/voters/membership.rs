@@ -87,7 +87,7 @@ async fn removing_a_voter_by_a_name_that_the_group_does_not_use_is_no_success() 
     assert_eq!(members(&group).await.len(), 3);
 }
 
-/// The procedure of docs/running.md, for a machine that is gone with its address.
+/// The procedure of docs/primary.md, for a machine that is gone with its address.
 #[tokio::test]
 async fn a_lost_voter_is_replaced_at_another_address() {
     let mut cluster = Cluster::start(3).await;

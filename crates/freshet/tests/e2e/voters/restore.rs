@@ -1,4 +1,4 @@
-//! `freshet restore`, and the runbook of docs/running.md for losing the home region.
+//! `freshet restore`, and the runbook of docs/primary.md for losing the home region.
 
 use std::path::Path;
 use std::process::Command;
