@@ -1,10 +1,12 @@
 //! Small files that are replaced whole. After a crash such a file holds the old value or the new.
+//!
+//! A value is encoded in the [`Format`] for its file's name, so its type may gain fields.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use freshet_env::{Env, File, directory_of};
-use freshet_types::{Fault, Malformed, RunningCrc};
+use freshet_types::{Fault, Format, Malformed, RunningCrc};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -55,6 +57,30 @@ impl io::Write for Writer<'_> {
 
 /// Durable on return. Two writers of one file must take turns.
 pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Fault> {
+    replace(env, path, |writer| format_of(path).encode_into(value, writer))
+}
+
+/// Gives the file this build's version, so that older builds refuse it from now on. Its value stays
+/// as it is, and so does a file that is missing or damaged. Durable on return.
+pub fn raise_version(env: &Env, path: &Path) -> Result<(), Fault> {
+    let raise = |bytes: Vec<u8>| {
+        let body = envelope::unwrap(MAGIC, path, &bytes)?;
+        if bytes.starts_with(&envelope::start(MAGIC)) {
+            return Ok(());
+        }
+        replace(env, path, |writer| io::Write::write_all(writer, body))
+    };
+    match read_bytes(env, path).and_then(|bytes| bytes.map_or(Ok(()), raise)) {
+        Err(Fault::Damaged { .. }) => Ok(()),
+        raised => raised,
+    }
+}
+
+fn format_of(path: &Path) -> Format {
+    Format::of_control_file(&path.file_name().unwrap_or_default().to_string_lossy())
+}
+
+fn replace(env: &Env, path: &Path, encode: impl FnOnce(&mut Writer) -> io::Result<()>) -> Result<(), Fault> {
     let draft = path.with_added_extension("draft");
     let file = env.disk.create(&draft).map_err(Fault::disk(&draft))?;
     let mut writer = Writer {
@@ -64,7 +90,7 @@ pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Faul
         checksum: RunningCrc::default(),
         failure: None,
     };
-    let encoded = postcard::to_io(value, &mut writer).map(drop);
+    let encoded = encode(&mut writer);
     writer.finish().and_then(|()| file.sync()).map_err(Fault::disk(&draft))?;
     encoded.expect("a control value is plain data");
     env.disk.rename(&draft, path).and_then(|()| env.disk.sync_dir(directory_of(path))).map_err(Fault::disk(path))
@@ -75,6 +101,12 @@ pub fn write<T: Serialize>(env: &Env, path: &Path, value: &T) -> Result<(), Faul
 /// A value that passes its checksum and does not decode is another release's. That is not damage, which a caller
 /// may mend by doing without the file.
 pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fault> {
+    let Some(bytes) = read_bytes(env, path)? else { return Ok(None) };
+    let value = format_of(path).decode(envelope::unwrap(MAGIC, path, &bytes)?);
+    value.map(Some).ok_or_else(|| envelope::foreign(path, "is whole, but this program cannot read it"))
+}
+
+fn read_bytes(env: &Env, path: &Path) -> Result<Option<Vec<u8>>, Fault> {
     let file = match env.disk.open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         opened => opened.map_err(Fault::disk(path))?,
@@ -86,10 +118,7 @@ pub fn read<T: DeserializeOwned>(env: &Env, path: &Path) -> Result<Option<T>, Fa
     }
     let mut bytes = vec![0; size as usize];
     file.read_at(0, &mut bytes).map_err(Fault::disk(path))?;
-    let body = envelope::unwrap(MAGIC, path, &bytes)?;
-    postcard::from_bytes(body)
-        .map(Some)
-        .map_err(|_| envelope::foreign(path, "is whole, but this program cannot read it"))
+    Ok(Some(bytes))
 }
 
 /// Durable on return. The file may be missing already.

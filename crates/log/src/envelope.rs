@@ -8,7 +8,7 @@
 
 use std::path::Path;
 
-use freshet_types::{DISK_VERSION, Fault, Malformed, crc32c};
+use freshet_types::{DISK_VERSION, DISK_VERSIONS_READ, Fault, Malformed, crc32c};
 
 pub(crate) type Magic = [u8; 8];
 
@@ -35,9 +35,10 @@ pub(crate) fn unwrap<'a>(magic: &Magic, path: &Path, bytes: &'a [u8]) -> Result<
         return Err(damaged("the checksum does not match"));
     }
     match u16::from_le_bytes(*version) {
-        DISK_VERSION => Ok(body),
+        version if DISK_VERSIONS_READ.contains(&version) => Ok(body),
         other => {
-            Err(foreign(path, &format!("has format version {other}, and this program reads version {DISK_VERSION}")))
+            let read = format!("versions {} to {DISK_VERSION}", DISK_VERSIONS_READ.start());
+            Err(foreign(path, &format!("has format version {other}, and this program reads {read}")))
         }
     }
 }

@@ -14,7 +14,6 @@ use freshet_types::{DatabaseId, Fault, Lsn, Malformed};
 use crate::{PrimaryOptions, budget};
 
 const MAKING: &str = "making";
-const CONTROL_BEFORE_VOTERS: &str = "database";
 const WAL: &str = "wal";
 const STORE: &str = "store";
 /// A lone voter is known by its disk, and its address is set when another is added.
@@ -51,8 +50,6 @@ impl<'a> Directory<'a> {
         let unfinished = self.unfinished()?;
         match Wal::open(self.env, data, self.options.log)? {
             Some(wal) => Ok(Some(wal)),
-            // Reading it fails, with the advice for a directory of an older version.
-            None if let Err(older) = control::read::<()>(self.env, &data.join(CONTROL_BEFORE_VOTERS)) => Err(older),
             None if self.generations()?.into_iter().all(|it| Some(it) == unfinished) => Ok(None),
             None => Err(missing(&Wal::control_path(data))),
         }

@@ -151,7 +151,7 @@ impl Encoder {
 
     /// The whole file.
     pub fn finish(self, index: &Index) -> Result<Vec<u8>> {
-        let index = postcard::to_stdvec(index).expect("an index has nothing that cannot be encoded");
+        let index = index.encode();
         let fields = self.chunks.iter().map(|(_, closed)| closed.metadata.column_descr().self_type_ptr());
         let schema = Type::group_type_builder("segment").with_fields(fields.collect()).build()?;
         let file = Vec::with_capacity(self.offset as usize + index.len() + 128 * (self.chunks.len() + 1));

@@ -60,8 +60,7 @@ impl SegmentFile {
         if crc32c(&[covered, footer]).to_le_bytes() != checksum {
             return Err(damaged(path, "its index fails its checksum"));
         }
-        let index = postcard::from_bytes(&before[..before.len() - SUFFIX_BYTES])
-            .ok()
+        let index = Index::decode(&before[..before.len() - SUFFIX_BYTES])
             .filter(|index: &Index| {
                 index.is_sound(size, summary.row_bytes) && u64::from(index.versions) == summary.versions
             })

@@ -1,7 +1,7 @@
 //! A segment's layout, and the index that finds its pages.
 //!
 //! ```text
-//! "PAR1" | pages | index | index's length | checksum | Parquet's footer | footer's length | "PAR1"
+//! "PAR1" | pages | version, index | index's length | checksum | Parquet's footer | footer's length | "PAR1"
 //! ```
 //!
 //! The checksum covers everything from the index on, and the index has a checksum for each page, which reaches back to
@@ -11,7 +11,12 @@
 //! Every column has a value for every version. Where a version has none to give, a neighbour's number or the empty
 //! string stands in. A column whose values are all the same takes no pages.
 
+use freshet_types::format::{split_version, version_prefix};
 use serde::{Deserialize, Serialize};
+
+/// The version of a segment's layout, which is independent of every other file's. The index is stored by position, so
+/// any new field raises it. Version 7 differs only in that it has no prefix to say so.
+const VERSION: u8 = 8;
 
 /// The length and the checksum that follow the index; also the length and the magic that end the file.
 pub const SUFFIX_BYTES: usize = 8;
@@ -35,6 +40,19 @@ pub struct Index {
     pub rests: Strings,
     /// No whole row has a rest.
     pub is_all_split: bool,
+}
+
+impl Index {
+    /// The index as it lies in a file, behind the segment's version.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, version_prefix(VERSION).to_vec()).expect("an index is plain data")
+    }
+
+    /// `None` if the bytes are bad, or of a later version.
+    pub fn decode(bytes: &[u8]) -> Option<Index> {
+        let (7..=VERSION, body) = split_version(bytes) else { return None };
+        postcard::from_bytes(body).ok()
+    }
 }
 
 /// The values at one place of the rows.

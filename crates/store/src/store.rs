@@ -91,6 +91,7 @@ impl Store {
         visibility: Arc<Visibility>,
     ) -> Result<Store, Fault> {
         let Recovered {
+            version,
             mark,
             tables_with_moves,
             staged_below,
@@ -102,6 +103,10 @@ impl Store {
             markers,
             left_over,
         } = Recovered::read(rows.cursor(Access::Bulk(&system::span().end)))?;
+        if version < DISK_VERSION {
+            // No crash keeps a later write without this one.
+            rows.write(Key::Format.set(&DISK_VERSION))?;
+        }
         let names = system::segment_names(&mut *rows.cursor(Access::Bulk(&system::span().end)))?;
         let (sizes, damage) = ((options.memory_bytes, options.segment_bytes), Damage(visibility.damage.clone()));
         let engine = Layers::new(rows, Manifest::open(env, dir, sizes, names, damage)?);

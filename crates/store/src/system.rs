@@ -3,13 +3,18 @@
 //! A row that claims something is *there* (the mark, progress, a commit) is written after it. A row
 //! that *accounts* for versions (an entry, its garbage estimates) is written before them, and deleted after.
 //! A transaction is retired in one write, which deletes its status. Its other rows mean nothing from then on.
+//!
+//! Values are stored by position, but for a [`SegmentName`]. So a new fact needs a new [`Key`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use freshet_segments::Summary;
 use freshet_types::wire::Cursor as Bytes;
-use freshet_types::{DISK_VERSION, Fault, History, Lsn, Malformed, Progress, RecoveryPoint, TableId, WideRows, Xid};
+use freshet_types::{
+    DISK_VERSION, DISK_VERSIONS_READ, Fault, Format, History, Lsn, Malformed, Progress, RecoveryPoint, TableId,
+    WideRows, Xid,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -43,10 +48,17 @@ pub struct SegmentName {
     pub summary: Summary,
 }
 
+impl SegmentName {
+    /// Names the file that has this number.
+    pub fn put(&self, number: u64, batch: &mut Batch) {
+        batch.put(&[&Key::Segment(number).encode()], &[&Format::SEGMENT_NAME.encode(self)]);
+    }
+}
+
 /// Names a row. Each comment gives the row's value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Key {
-    /// [`DISK_VERSION`].
+    /// The [`DISK_VERSION`] of the last build that has opened the store.
     Format,
     /// [`Flushed`].
     Mark,
@@ -79,6 +91,7 @@ pub enum Key {
 }
 
 const TRANSACTION: u64 = 4;
+const UNREADABLE: Malformed = Malformed("one of the store's own rows does not decode");
 
 impl Key {
     pub fn encode(&self) -> Vec<u8> {
@@ -143,7 +156,7 @@ fn words(words: &[u64]) -> Vec<u8> {
 }
 
 pub fn value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    postcard::from_bytes(bytes).map_err(|_| Malformed("one of the store's own rows does not decode"))
+    postcard::from_bytes(bytes).map_err(|_| UNREADABLE)
 }
 
 pub fn span() -> Span {
@@ -160,7 +173,7 @@ pub fn segment_names(cursor: &mut dyn Cursor) -> Result<BTreeMap<u64, SegmentNam
     cursor.seek(&Key::Segment(0).encode());
     while let Some((key, bytes)) = cursor.entry()? {
         let Key::Segment(number) = Key::decode(key)? else { break };
-        names.insert(number, value(bytes)?);
+        names.insert(number, Format::SEGMENT_NAME.decode(bytes).ok_or(UNREADABLE)?);
         cursor.step();
     }
     Ok(names)
@@ -178,6 +191,7 @@ pub struct WriteSummary {
 /// All the system rows.
 #[derive(Default)]
 pub struct Recovered {
+    pub version: u16,
     pub mark: Flushed,
     pub staged_below: Lsn,
     pub history: History,
@@ -197,9 +211,9 @@ impl Recovered {
         let mut all = Recovered::default();
         cursor.seek(&span().start);
         match cursor.entry()?.filter(|(key, _)| *key == Key::Format.encode()).map(|(_, format)| value(format)) {
-            Some(Ok(DISK_VERSION)) => {}
+            Some(Ok(version)) if DISK_VERSIONS_READ.contains(&version) => all.version = version,
             _ => {
-                let problem = format!("the store is half made, or not of format {DISK_VERSION}");
+                let problem = format!("the store is half made, or of a format later than {DISK_VERSION}");
                 return Err(Fault::Setup(format!("{problem}; restore the directory from another copy")));
             }
         }

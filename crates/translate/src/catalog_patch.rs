@@ -7,7 +7,8 @@
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 
-use freshet_types::Malformed;
+use freshet_types::format::catalog_patch_base;
+use freshet_types::{Format, Malformed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -32,6 +33,7 @@ struct Patch {
 #[derive(Serialize, Deserialize)]
 struct Block {
     bytes: usize,
+    #[serde(with = "serde_bytes")]
     packed: Box<[u8]>,
 }
 
@@ -55,8 +57,15 @@ pub struct EncodedCatalog {
 
 impl EncodedCatalog {
     pub fn of(catalog: &Catalog) -> EncodedCatalog {
-        let writer = postcard::to_io(catalog, BufWriter::with_capacity(BLOCK_BYTES, EncodedCatalog::default()));
-        writer.ok().and_then(|writer| writer.into_inner().ok()).expect("a catalog is plain data")
+        let mut writer = BufWriter::with_capacity(BLOCK_BYTES, EncodedCatalog::default());
+        let written = Format::CATALOG.encode_into(catalog, &mut writer);
+        written.ok().and_then(|()| writer.into_inner().ok()).expect("a catalog is plain data")
+    }
+
+    fn of_bytes(bytes: &[u8]) -> EncodedCatalog {
+        let mut encoded = EncodedCatalog::default();
+        encoded.write_all(bytes).expect("writing to memory cannot fail");
+        encoded
     }
 
     /// Becomes `catalog`, and returns the patch for that, which is empty if nothing has changed.
@@ -69,8 +78,8 @@ impl EncodedCatalog {
         }
     }
 
-    pub fn patched(&self, patch: &[u8]) -> Result<Catalog, Malformed> {
-        postcard::from_bytes(&apply(self, patch)?).map_err(|_| MISFIT)
+    fn patched(&self, patch: &[u8]) -> Result<Catalog, Malformed> {
+        Format::CATALOG.decode(&apply(self, patch)?).ok_or(MISFIT)
     }
 
     fn unpacked(&self) -> impl DoubleEndedIterator<Item = Vec<u8>> {
@@ -100,6 +109,12 @@ impl Write for EncodedCatalog {
     }
 }
 
+/// The catalog that `patch` makes of `before`. The patch may be an earlier release's.
+pub fn patched(before: &Catalog, patch: &[u8]) -> Result<Catalog, Malformed> {
+    let base = catalog_patch_base(patch, before);
+    base.map_or_else(|| EncodedCatalog::of(before), |bytes| EncodedCatalog::of_bytes(&bytes)).patched(patch)
+}
+
 /// For a reader that has none.
 pub fn pack_whole(catalog: &Catalog) -> Vec<u8> {
     difference(&EncodedCatalog::default(), &EncodedCatalog::of(catalog), usize::MAX)
@@ -119,11 +134,11 @@ fn difference(old: &EncodedCatalog, new: &EncodedCatalog, packed_bytes_max: usiz
         between.clear();
     }
     let patch = Patch { kept_start, kept_end, between, checksum: new.checksum.digest() };
-    postcard::to_stdvec(&patch).expect("a patch is plain data")
+    Format::CATALOG_PATCH.encode(&patch)
 }
 
 fn apply(old: &EncodedCatalog, patch: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let (patch, mut new): (Patch, _) = (postcard::from_bytes(patch).map_err(|_| MISFIT)?, Vec::new());
+    let (patch, mut new): (Patch, _) = (Format::CATALOG_PATCH.decode(patch).ok_or(MISFIT)?, Vec::new());
     let end_start = old.bytes.checked_sub(patch.kept_end).filter(|&start| patch.kept_start <= start).ok_or(MISFIT)?;
     old.visit(0..patch.kept_start, |bytes| new.extend_from_slice(bytes));
     for block in &patch.between {

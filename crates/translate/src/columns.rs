@@ -9,6 +9,7 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
+use freshet_types::Format;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::de::Error;
@@ -41,6 +42,7 @@ pub struct Columns {
 #[derive(Serialize, Deserialize)]
 struct Packed {
     plain_bytes: usize,
+    #[serde(with = "serde_bytes")]
     compressed: Box<[u8]>,
     typings: Vec<Arc<Typing>>,
     has_excluded: bool,
@@ -84,8 +86,9 @@ impl Columns {
 }
 
 impl Packed {
-    fn plain(&self) -> Option<Vec<u8>> {
-        zstd::bulk::decompress(&self.compressed, self.plain_bytes.min(PLAIN_BYTES_MAX)).ok()
+    fn untyped(&self) -> Option<Plain> {
+        let plain = zstd::bulk::decompress(&self.compressed, self.plain_bytes.min(PLAIN_BYTES_MAX)).ok()?;
+        Format::CATALOG_COLUMNS.decode(&plain)
     }
 
     fn unpack(&self) -> Option<Vec<Attribute>> {
@@ -93,7 +96,7 @@ impl Packed {
             let (types, type_parts) = Typing::clone(self.typings.get(index)?);
             Some(Attribute { types, type_parts, ..column })
         };
-        postcard::from_bytes::<Plain>(&self.plain()?).ok()?.into_iter().map(typed).collect()
+        self.untyped()?.into_iter().map(typed).collect()
     }
 
     fn shared(mut self) -> Columns {
@@ -124,7 +127,7 @@ impl From<Vec<Attribute>> for Columns {
             typings.extend((index == typings.len()).then(|| typing.into()));
             (index, column)
         };
-        let plain = postcard::to_stdvec(&Plain::from_iter(columns.into_iter().map(untyped))).expect("it is plain data");
+        let plain = Format::CATALOG_COLUMNS.encode(&Plain::from_iter(columns.into_iter().map(untyped)));
         let compressed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("compression into memory")[..].into();
         Packed { plain_bytes: plain.len(), compressed, typings, has_excluded }.shared()
     }
@@ -155,12 +158,12 @@ impl Default for Columns {
 }
 
 impl PartialEq for Columns {
-    /// Another release of zstd may pack the same bytes differently.
+    /// Another release of Freshet or of zstd may pack the same columns differently.
     fn eq(&self, other: &Columns) -> bool {
         let (ours, theirs) = (&self.packed, &other.packed);
         Arc::ptr_eq(ours, theirs)
-            || (ours.plain_bytes, &ours.typings) == (theirs.plain_bytes, &theirs.typings)
-                && (ours.compressed == theirs.compressed || ours.plain() == theirs.plain())
+            || ours.typings == theirs.typings
+                && (ours.compressed == theirs.compressed || ours.untyped() == theirs.untyped())
     }
 }
 
@@ -202,10 +205,10 @@ mod tests {
             ..Attribute::default()
         };
         let list = Vec::from_iter((1..=1000).map(column));
-        let stored = postcard::to_stdvec(&Columns::from(list.clone())).unwrap();
+        let stored = Format::CATALOG.encode(&Columns::from(list.clone()));
         assert!(stored.len() < 8 * list.len(), "{} bytes", stored.len());
 
-        let mut columns: Columns = postcard::from_bytes(&stored).unwrap();
+        let mut columns: Columns = Format::CATALOG.decode(&stored).unwrap();
         assert!(*columns == list && columns == list.into() && !columns.has_excluded());
         let before = columns.clone();
         columns.edit(|columns| columns[7].is_excluded = true);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{Change, Malformed, Op};
+use freshet_types::{Change, Format, Malformed, Op};
 use serde::{Deserialize, Serialize};
 
 use super::choices::Choices;
@@ -38,13 +38,13 @@ impl KeptOff {
 
 impl Protections {
     pub fn to_change(&self) -> Vec<u8> {
-        let (mut change, row) = (Vec::new(), &postcard::to_stdvec(self).expect("protections are plain data"));
+        let (mut change, row) = (Vec::new(), &Format::PROTECTIONS.encode(self));
         let (table, key) = (DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY);
         Change { op: Op::Update, table, key, row }.encode(&mut change);
         change
     }
 
     pub fn from_row(row: &[u8]) -> Result<Protections, Malformed> {
-        postcard::from_bytes(row).map_err(|_| Malformed("the stream's protections do not decode"))
+        Format::PROTECTIONS.decode(row).ok_or(Malformed("the stream's protections do not decode"))
     }
 }

@@ -1,7 +1,8 @@
 //! The words that every other crate speaks: positions, rows, schemas, changes and log records.
 //!
 //! Nothing here does I/O. The encodings in [`row`], [`key`], [`change`] and [`record`] are on disk and
-//! on the wire alike, so changing one means raising both [`DISK_VERSION`] and [`WIRE_VERSION`].
+//! on the wire alike. They may gain new tags, but old bytes must keep their meaning. All else that is
+//! stored has a [`Format`].
 
 pub mod cell;
 pub mod change;
@@ -10,6 +11,7 @@ pub mod copy;
 mod crc;
 pub mod database;
 pub mod fault;
+pub mod format;
 pub mod frame;
 pub mod history;
 pub mod intern;
@@ -38,6 +40,7 @@ pub mod wire;
 pub use change::{Change, Checksum, Op};
 pub use crc::{RunningCrc, crc32c};
 pub use fault::{Fault, Malformed};
+pub use format::{DISK_VERSION, DISK_VERSIONS_READ, Format, WIRE_VERSION};
 pub use frame::{Frame, FrameBuilder};
 pub use history::{Comparison, History, Term, Tip};
 pub use intern::Interned;
@@ -55,8 +58,3 @@ pub use sql_type::{Declared, EnumType, OidKind, OpaqueType, Times, Type, TypeNam
 pub use table_state::TableState;
 pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;
-
-/// The version of every file in a data directory. CONTRIBUTING.md says when and how to raise it.
-pub const DISK_VERSION: u16 = 7;
-/// The version of all that nodes say to each other. A base backup carries files, so it rises with the other.
-pub const WIRE_VERSION: u16 = 7;

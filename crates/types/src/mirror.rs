@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
-use crate::{Change, Lsn, Malformed, Op, SqlResult, TableId};
+use crate::{Change, Format, Lsn, Malformed, Op, SqlResult, TableId};
 
 const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
 const INDEX_KEY: &[u8] = &[0];
@@ -57,7 +57,7 @@ impl Mirror {
 
     pub fn read(view: &dyn View) -> SqlResult<Option<Mirror>> {
         let row = view.get(Mirror::TABLE, INDEX_KEY)?;
-        Ok(row.map(|row| postcard::from_bytes(&row).map_err(|_| UNREADABLE)).transpose()?)
+        Ok(row.map(|row| Format::MIRROR.decode(&row).ok_or(UNREADABLE)).transpose()?)
     }
 
     pub fn pages(&self) -> BTreeSet<PageId> {
@@ -66,7 +66,7 @@ impl Mirror {
 
     /// Puts this index in the place of one that had the `former` pages.
     pub fn to_changes(&self, former: &BTreeSet<PageId>) -> Vec<u8> {
-        let mut changes = change(Op::Update, INDEX_KEY, &postcard::to_stdvec(self).expect("an index is plain data"));
+        let mut changes = change(Op::Update, INDEX_KEY, &Format::MIRROR.encode(self));
         for page in former.difference(&self.pages()) {
             changes.extend(change(Op::Delete, &page_key(*page), &[]));
         }

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::database::View;
 use crate::settings::DatabaseSettings;
-use crate::{Change, Malformed, Op, SqlResult};
+use crate::{Change, Format, Malformed, Op, SqlResult};
 
 pub const LARGE_OBJECTS: (&str, &str) = ("pg_catalog", "pg_largeobject_metadata");
 
@@ -71,7 +71,7 @@ impl Overrides {
 
     /// Two rows: they themselves, and a digest that is cheap for every statement to read.
     pub fn to_changes(&self) -> Vec<u8> {
-        let (row, mut changes) = (postcard::to_stdvec(self).expect("overrides are plain data"), Vec::new());
+        let (row, mut changes) = (Format::OVERRIDES.encode(self), Vec::new());
         let digest = xxh3_64(&row).to_le_bytes();
         for (key, row) in [(DatabaseSettings::OVERRIDES_KEY, &row[..]), (DatabaseSettings::DIGEST_KEY, &digest)] {
             Change { op: Op::Update, table: DatabaseSettings::TABLE, key, row }.encode(&mut changes);
@@ -88,6 +88,6 @@ impl Overrides {
         let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::OVERRIDES_KEY)? else {
             return Ok(Overrides::default());
         };
-        Ok(postcard::from_bytes(&row).map_err(|_| Malformed("the source's overrides do not decode"))?)
+        Ok(Format::OVERRIDES.decode(&row).ok_or(Malformed("the source's overrides do not decode"))?)
     }
 }

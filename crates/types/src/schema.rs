@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::row::Field;
 use crate::wire::Cursor;
-use crate::{Declared, Malformed, TableId, TableName, TableState, Type, Value, key};
+use crate::{Declared, Format, Malformed, TableId, TableName, TableState, Type, Value, key};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -120,11 +120,11 @@ impl Table {
     }
 
     pub fn to_catalog_row(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a definition is plain data")
+        Format::TABLE.encode(self)
     }
 
     pub fn from_catalog_row(row: &[u8]) -> Result<Table, Malformed> {
-        let table = postcard::from_bytes::<Table>(row).ok();
+        let table = Format::TABLE.decode::<Table>(row);
         let table = table.filter(|table| table.primary_key.iter().all(|&index| index < table.columns.len()));
         table.ok_or(Malformed("a table's definition does not decode"))
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
-use crate::{Change, KeyRange, Malformed, Op, SqlResult, TableId, crc32c};
+use crate::{Change, Format, KeyRange, Malformed, Op, SqlResult, TableId, crc32c};
 
 const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
 
@@ -90,27 +90,27 @@ impl DatabaseSettings {
 
     /// One for each row.
     pub fn to_changes(&self) -> Vec<Vec<u8>> {
-        let change = |key: &[u8], row: postcard::Result<Vec<u8>>| {
-            let (mut change, row) = (Vec::new(), &row.expect("settings are plain data"));
+        let change = |key: &[u8], row: &[u8]| {
+            let mut change = Vec::new();
             Change { op: Op::Update, table: DatabaseSettings::TABLE, key, row }.encode(&mut change);
             change
         };
-        let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), postcard::to_stdvec(history)));
+        let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), &Format::ZONE.encode(history)));
         let mut changes: Vec<_> = zones.collect();
-        changes.push(change(DatabaseSettings::KEY, postcard::to_stdvec(&(self, crc32c(&[&changes.concat()])))));
+        changes.push(change(DatabaseSettings::KEY, &Format::SETTINGS.encode(&(self, crc32c(&[&changes.concat()])))));
         changes
     }
 
     /// It has no zones.
     pub fn from_main_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
-        postcard::from_bytes(row).map(|(settings, _): (_, u32)| settings).map_err(|_| UNREADABLE)
+        Format::SETTINGS.decode(row).map(|(settings, _): (_, u32)| settings).ok_or(UNREADABLE)
     }
 
     pub fn read_zones(view: &dyn View) -> SqlResult<BTreeMap<String, ZoneHistory>> {
         let (mut scan, mut zones) = (view.scan(DatabaseSettings::TABLE, &KeyRange::default())?, BTreeMap::new());
         while let Some((key, row)) = scan.next()? {
             if ![Self::KEY, Self::OVERRIDES_KEY, Self::DIGEST_KEY, Self::PROTECTIONS_KEY].contains(&key) {
-                zones.insert(String::from_utf8_lossy(key).into(), postcard::from_bytes(row).map_err(|_| UNREADABLE)?);
+                zones.insert(String::from_utf8_lossy(key).into(), Format::ZONE.decode(row).ok_or(UNREADABLE)?);
             }
         }
         Ok(zones)

@@ -14,7 +14,7 @@ pub enum Value {
     /// Every type that is [stored as text](crate::Type::is_stored_as_text). A char is padded.
     Text(String),
     /// bytea, and the stored forms of network addresses and arrays.
-    Bytes(Vec<u8>),
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Days since 1970.
     Date(i32),
     /// timestamp and timestamptz: microseconds since 1970, in UTC for the latter.

@@ -11,6 +11,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use freshet_env::Env;
+use freshet_log::control;
 use freshet_net::peer::FULL_DISK_PAUSE;
 use freshet_net::status::Role;
 use freshet_stream::Trouble;
@@ -25,6 +27,8 @@ const CLOSED: &str = "closed";
 /// In place of a role, while `freshet restore` fills the directory.
 const RESTORING: &str = "restoring";
 const ROLES: [Role; 3] = [Role::Primary, Role::Decoder, Role::Replica];
+/// The control files that a voter, a replica and a decoder read before anything else.
+const READ_FIRST: [&str; 4] = ["voter", "copy", "stream/checkpoint", "protections"];
 const OWNER_ONLY: u32 = 0o700;
 
 /// A killed process keeps its lock until its memory has been freed.
@@ -34,6 +38,14 @@ const LOCK_POLL: Duration = Duration::from_millis(20);
 /// Makes the directory this process's until it exits.
 pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
     claim_as(data, &role.to_string())
+}
+
+/// Makes older builds refuse the directory. It must precede any write that they could misread.
+///
+/// This is all of an upgrade, since old files are read as they are. Each step is one rename, and the
+/// next start repeats whatever a crash has left undone.
+pub fn raise_version(env: &Env, data: &Path) -> anyhow::Result<()> {
+    Ok(READ_FIRST.iter().try_for_each(|name| control::raise_version(env, &data.join(name)))?)
 }
 
 /// A forgotten flag must not open a node that has had credentials.

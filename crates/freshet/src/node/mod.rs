@@ -58,6 +58,7 @@ impl<R: Send + Sync + 'static> Node<R> {
         directory::claim(&args.data, role)?;
         directory::stay_closed(&args.data, credentials.is_some(), args.insecure)?;
         let env = Env::system().with_reserve(&args.data, args.reserve.map(|size| size.as_u64()))?;
+        directory::raise_version(&env, &args.data)?;
         let (plain, loopback_only) = (env.network.clone(), credentials.is_none() && !args.insecure);
         let env = credentials.iter().try_fold(env, |env, credentials| credentials.secure(env))?;
         let identity = Identity {

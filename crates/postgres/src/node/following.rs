@@ -12,7 +12,7 @@ use freshet_env::Priority;
 use freshet_net::peer::{self, Broken, Message, PING_INTERVAL, Request, STALE_AFTER, Sender};
 use freshet_stream::Stream;
 use freshet_stream::lanes::{Consumer, Follower, receive_frames};
-use freshet_translate::catalog_patch::EncodedCatalog;
+use freshet_translate::catalog_patch;
 use freshet_types::{Fault, Frame, Lsn, Record, SourcePosition, Xid};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
@@ -133,7 +133,7 @@ impl Contents {
                     Record::Commit { changes } if located.end() > catalog.0 => {
                         if let Some(patch) = SourcePosition::note_in(changes).filter(|patch| !patch.is_empty()) {
                             let (_, before) = catalogs.last().unwrap_or(catalog);
-                            catalogs.push((located.end(), Arc::new(EncodedCatalog::of(before).patched(patch)?)));
+                            catalogs.push((located.end(), Arc::new(catalog_patch::patched(before, patch)?)));
                         }
                     }
                     _ => {}

@@ -136,7 +136,7 @@ impl Manifest {
             assert!(piece.table == table && piece.from[..] <= *piece.last_key(), "a piece holds a key of its table");
             let (from, summary) = (piece.from.clone(), piece.summary().clone());
             let name = SegmentName { table, run: piece.run.0, from, is_final: piece.is_final, summary };
-            Key::Segment(piece.number).put(&mut batch, &name);
+            name.put(piece.number, &mut batch);
         }
         if batch.is_empty() {
             return Ok(());

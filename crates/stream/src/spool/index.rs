@@ -15,9 +15,11 @@ use std::mem::replace;
 use std::ops::Range;
 
 use freshet_types::wire::{Cursor, put_counted};
-use freshet_types::{Checksum, DISK_VERSION, Lsn, Malformed, Progress, crc32c};
+use freshet_types::{Checksum, Lsn, Malformed, Progress, crc32c};
 use serde::{Deserialize, Serialize};
 
+/// The layout of a [`Chunk`] in the index file. It is stored by position, so any new field raises this.
+const ENTRY_VERSION: u16 = 7;
 /// A page is read whole for each of its chunks.
 const PAGE_CHUNKS_MAX: u16 = 256;
 
@@ -65,7 +67,7 @@ impl Chunk {
     }
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let body = postcard::to_stdvec(&(DISK_VERSION, self)).expect("an entry is plain data");
+        let body = postcard::to_stdvec(&(ENTRY_VERSION, self)).expect("an entry is plain data");
         put_counted(out, &body);
         out.extend(crc32c(&[&body]).to_le_bytes());
     }
@@ -74,7 +76,7 @@ impl Chunk {
         let body = cursor.counted()?;
         let intact = cursor.array()? == crc32c(&[body]).to_le_bytes();
         match postcard::from_bytes::<(u16, Chunk)>(body) {
-            Ok((DISK_VERSION, chunk)) if intact && chunk.is_possible() => Ok(chunk),
+            Ok((ENTRY_VERSION, chunk)) if intact && chunk.is_possible() => Ok(chunk),
             _ => Err(Malformed("an entry of a spool's index fails its checksum")),
         }
     }

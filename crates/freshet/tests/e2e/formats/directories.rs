@@ -12,21 +12,22 @@ use freshet_types::DISK_VERSION;
 use tempfile::TempDir;
 
 use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_directory, files, pair, record};
-use super::{DISK_VERSIONS_READ, is_recording, samples};
+use super::{RELEASED, is_recording, samples};
 use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
 
 #[tokio::test]
 async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
     let (fresh, present) = (TempDir::new().unwrap(), samples("disk", DISK_VERSION));
     record(fresh.path()).await;
-    if is_recording() {
-        let _ = fs::remove_dir_all(&present);
-        copy_directory(fresh.path(), &present);
+    if RELEASED.contains(&DISK_VERSION) {
+        if is_recording() && !present.exists() {
+            copy_directory(fresh.path(), &present);
+        }
+        let unsampled = &kinds_of_file(fresh.path()) - &kinds_of_file(&present);
+        assert!(unsampled.is_empty(), "{unsampled:?} are new; CONTRIBUTING.md says how to raise the version");
     }
-    let unsampled = &kinds_of_file(fresh.path()) - &kinds_of_file(&present);
-    assert!(unsampled.is_empty(), "{unsampled:?} are new; CONTRIBUTING.md says how to add a sample");
 
-    for sample in DISK_VERSIONS_READ.map(|version| samples("disk", version)) {
+    for sample in RELEASED.iter().map(|&version| samples("disk", version)).chain([fresh.path().into()]) {
         tokio::join!(cluster_goes_on(&sample), postgres_decoder_feeds_a_replica(&sample), users_can_log_in(&sample));
     }
 }

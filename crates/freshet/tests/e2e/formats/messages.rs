@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 use tokio::net::TcpStream;
 
-use super::{WIRE_VERSIONS_READ, is_recording, samples};
+use super::{is_recording, samples};
 use crate::harness::{DEADLINE, Node, assert_mentions};
 
 const FILE: &str = "messages.txt";
@@ -70,16 +70,15 @@ async fn every_message_has_the_bytes_that_it_had() {
         assert_eq!(now, then, "the protocol has changed; CONTRIBUTING.md says how to add a version");
     }
 
-    for text in WIRE_VERSIONS_READ.map(read) {
-        let mut lines = text.lines().filter(|line| !line.is_empty());
-        while let Some(json) = lines.next() {
-            let received = received(lines.next().expect("record the bytes with RECORD=1")).await;
-            match parse(json) {
-                Message::Refused(Refusal::TooOld(why) | Refusal::Other(why)) => assert_mentions(&received, &[&why]),
-                Message::Refused(Refusal::Forked) => assert_eq!(received, "Err(Forked)"),
-                Message::Refused(Refusal::Overruled(on)) => assert_eq!(received, format!("Err(Overruled({on}))")),
-                message => assert_eq!(received, format!("Ok({message:?})")),
-            }
+    let text = read(WIRE_VERSION);
+    let mut lines = text.lines().filter(|line| !line.is_empty());
+    while let Some(json) = lines.next() {
+        let received = received(lines.next().expect("record the bytes with RECORD=1")).await;
+        match parse(json) {
+            Message::Refused(Refusal::TooOld(why) | Refusal::Other(why)) => assert_mentions(&received, &[&why]),
+            Message::Refused(Refusal::Forked) => assert_eq!(received, "Err(Forked)"),
+            Message::Refused(Refusal::Overruled(on)) => assert_eq!(received, format!("Err(Overruled({on}))")),
+            message => assert_eq!(received, format!("Ok({message:?})")),
         }
     }
 }

@@ -6,14 +6,10 @@ mod messages;
 mod recording;
 mod records;
 
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use freshet_types::{DISK_VERSION, WIRE_VERSION};
-
-/// To raise the start of either is to break with every node and directory of that version.
-const DISK_VERSIONS_READ: RangeInclusive<u16> = 7..=DISK_VERSION;
-const WIRE_VERSIONS_READ: RangeInclusive<u16> = 7..=WIRE_VERSION;
+/// The versions that have been released. None ever leaves this list, and their samples never change.
+const RELEASED: &[u16] = &[7];
 
 fn samples(kind: &str, version: u16) -> PathBuf {
     format!("{}/tests/samples/{kind}-{version}", env!("CARGO_MANIFEST_DIR")).into()

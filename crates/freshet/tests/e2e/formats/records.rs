@@ -9,7 +9,7 @@ use freshet_types::{
     Xid,
 };
 
-use super::{WIRE_VERSIONS_READ, is_recording, samples};
+use super::{RELEASED, is_recording, samples};
 
 const FILE: &str = "records.frame";
 const OPS: [Op; 10] = {
@@ -55,7 +55,8 @@ fn every_record_reads_as_it_did() {
         records().iter().for_each(|record| _ = frame.append(record));
         fs::write(samples("wire", WIRE_VERSION).join(FILE), frame.finish().compressed().payload).unwrap();
     }
-    for version in WIRE_VERSIONS_READ {
+    // Records are stored too, so those of every release must still be read.
+    for &version in RELEASED.iter().chain([&WIRE_VERSION]) {
         let read = decode(fs::read(samples("wire", version).join(FILE)).unwrap()).unwrap();
         let read: Vec<Record> = read.into_iter().map(repacked).collect();
         let known = if version == WIRE_VERSION { records().len() } else { read.len() };
