@@ -2,7 +2,7 @@
 //! the process. Nothing in it is needed after a session, and it is never synced.
 //!
 //! The physical WAL has values that must stay off the decoder's disk, and a long one does not say whose it is until its row
-//! comes. So all is enciphered, with a key that only this process has.
+//! comes. So all is enciphered with AES-GCM, under a key that only this process has.
 //!
 //! Putting never fails. What the disk has no room for stays in memory, and [`Spill::check`] then ends the session.
 
@@ -11,13 +11,15 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use freshet_env::{Env, File};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Interruption, Result};
 
 const PAGE_BYTES: u64 = 4096;
+
+type Tag = [u8; 16];
 
 /// The default has no disk, and keeps all in memory.
 #[derive(Clone, Default)]
@@ -26,7 +28,7 @@ pub struct Spill(Option<Arc<SpillFile>>);
 struct SpillFile {
     env: Env,
     path: PathBuf,
-    key: [u8; 32],
+    key: LessSafeKey,
     space: Mutex<Space>,
 }
 
@@ -47,12 +49,13 @@ pub(super) struct Spilled(Place);
 
 enum Place {
     Memory(Vec<u8>),
-    Disk { owner: Arc<SpillFile>, offset: u64, length: usize, nonce: u64, checksum: u64 },
+    Disk { owner: Arc<SpillFile>, offset: u64, length: usize, put: u64, tag: Tag },
 }
 
 impl Spill {
     pub fn new(env: &Env, path: PathBuf) -> Spill {
-        let key = std::array::from_fn(|_| env.random.next_u64() as u8);
+        let key: [u8; 32] = std::array::from_fn(|_| env.random.next_u64() as u8);
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &key).expect("the key has 256 bits"));
         Spill(Some(Arc::new(SpillFile { env: env.clone(), path, key, space: Mutex::default() })))
     }
 
@@ -66,36 +69,36 @@ impl Spill {
 
     pub(super) fn put(&self, mut bytes: Vec<u8>) -> Spilled {
         let Some(owner) = self.0.clone().filter(|_| !bytes.is_empty()) else { return Spilled(Place::Memory(bytes)) };
-        let (length, checksum, mut space) = (bytes.len(), xxh3_64(&bytes), owner.space.lock());
+        let (length, mut space) = (bytes.len(), owner.space.lock());
         space.puts += 1;
-        let (offset, nonce) = (space.take(length), space.puts);
-        owner.cipher(nonce, &mut bytes);
+        let (offset, put) = (space.take(length), space.puts);
+        let tag = owner.encipher(put, &mut bytes);
         if let Err(error) = owner.open(&mut space).and_then(|file| file.write_at(offset, &bytes)) {
             space.give_back(offset, length);
             space.failure = Some(owner.failure(&error));
-            owner.cipher(nonce, &mut bytes);
+            owner.decipher(put, &tag, &mut bytes, 0).expect("these bytes have not left memory");
             return Spilled(Place::Memory(bytes));
         }
         drop(space);
-        Spilled(Place::Disk { owner, offset, length, nonce, checksum })
+        Spilled(Place::Disk { owner, offset, length, put, tag })
     }
 }
 
 impl Spilled {
     pub fn append_to(&self, out: &mut Vec<u8>) -> Result<()> {
-        let (owner, offset, length, nonce, checksum) = match self.0 {
-            Place::Disk { ref owner, offset, length, nonce, checksum } => (owner, offset, length, nonce, checksum),
+        let (owner, offset, length, put, tag) = match self.0 {
+            Place::Disk { ref owner, offset, length, put, tag } => (owner, offset, length, put, tag),
             Place::Memory(ref bytes) => {
                 out.extend_from_slice(bytes);
                 return Ok(());
             }
         };
         let start = out.len();
+        out.reserve(length + tag.len());
         out.resize(start + length, 0);
         let (bytes, file) = (&mut out[start..], owner.space.lock().file.clone().expect("it holds these bytes"));
         file.read_at(offset, bytes).map_err(|error| owner.failure(&error))?;
-        owner.cipher(nonce, bytes);
-        if xxh3_64(bytes) == checksum { Ok(()) } else { Err(owner.failure(&"it gives back other bytes than it took")) }
+        owner.decipher(put, &tag, out, start)
     }
 
     pub fn read(&self) -> Result<Vec<u8>> {
@@ -123,19 +126,31 @@ impl SpillFile {
         Ok(space.file.insert(file).clone())
     }
 
-    /// It is its own inverse.
-    fn cipher(&self, nonce: u64, bytes: &mut [u8]) {
-        let mut pad = [0; PAGE_BYTES as usize];
-        let mut pads = blake3::Hasher::new_keyed(&self.key).update(&nonce.to_le_bytes()).finalize_xof();
-        for page in bytes.chunks_mut(pad.len()) {
-            pads.fill(&mut pad[..page.len()]);
-            page.iter_mut().zip(&pad).for_each(|(byte, pad)| *byte ^= pad);
-        }
+    /// Enciphers `bytes` in place, and returns the tag that authenticates them.
+    fn encipher(&self, put: u64, bytes: &mut [u8]) -> Tag {
+        let tag = self.key.seal_in_place_separate_tag(nonce(put), Aad::empty(), bytes);
+        tag.expect("AES-GCM takes up to 64 GB").as_ref().try_into().expect("AES-GCM has a tag of 16 bytes")
+    }
+
+    /// Deciphers `bytes[start..]` in place. Fails unless those are the bytes that got this tag.
+    fn decipher(&self, put: u64, tag: &Tag, bytes: &mut Vec<u8>, start: usize) -> Result<()> {
+        let end = bytes.len();
+        bytes.extend_from_slice(tag);
+        let is_intact = self.key.open_in_place(nonce(put), Aad::empty(), &mut bytes[start..]).is_ok();
+        bytes.truncate(end);
+        if is_intact { Ok(()) } else { Err(self.failure(&"it gives back other bytes than it took")) }
     }
 
     fn failure(&self, why: &dyn std::fmt::Display) -> Interruption {
         Interruption::Reconnect(format!("the decoder cannot keep its open jobs in {}: {why}", self.path.display()))
     }
+}
+
+/// Puts are numbered, so no nonce is used twice with one key.
+fn nonce(put: u64) -> Nonce {
+    let mut bytes = [0; 12];
+    bytes[..8].copy_from_slice(&put.to_le_bytes());
+    Nonce::assume_unique_for_key(bytes)
 }
 
 impl Space {
