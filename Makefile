@@ -1,18 +1,23 @@
 # One profile and one set of features for everything, so that RocksDB and DataFusion are built once.
 CARGO_FLAGS := --release --workspace --locked
 
-# RUSTFLAGS, if it is set, replaces the flag in .cargo/config.toml, which the build needs.
+# RUSTFLAGS, if it is set, replaces the flag in .cargo/config.toml, which the simulator needs.
 ifneq ($(origin RUSTFLAGS), undefined)
 override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build test deny simulate faults differential upheaval front-ends fuzz demo
+.PHONY: build dist test deny simulate faults differential upheaval front-ends fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
 	@scripts/install-dependencies build
 	cargo build $(CARGO_FLAGS)
+
+## A stripped archive and a Debian package, in target/dist.
+dist: build
+	@scripts/install-dependencies dist
+	scripts/dist target/release/freshet target/dist
 
 ## Formatting, lints and every test; and `make deny`, once that has installed its tool.
 ## Property tests draw the same cases each time. Plain `cargo test` draws new ones.
@@ -20,6 +25,7 @@ test: export PROPTEST_RNG_SEED ?= 1
 test:
 	@scripts/install-dependencies test
 	cargo fmt --all --check
+	shellcheck scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
 	cargo test $(CARGO_FLAGS) --no-fail-fast

@@ -242,3 +242,4 @@ The protocol that Raft replaced, whose code is gone:
 - [08](08-what-separate-machines-found.md) What separate machines found
 - [61](61-fuzzing.md) Fuzzing without a second build
 - [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
+- [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup

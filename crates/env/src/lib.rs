@@ -12,6 +12,8 @@ mod disk;
 mod network;
 mod pool;
 mod room;
+// The simulator seeds Tokio, which takes the flag in `.cargo/config.toml`. The product builds without.
+#[cfg(tokio_unstable)]
 pub mod sim;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "this is what the seams stand for")]
 mod system;

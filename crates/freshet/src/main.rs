@@ -1,6 +1,13 @@
 //! The one binary. Each verb has a file in [`commands`]; [`node`] is what the three roles share, and
 //! [`cluster`] runs a set of them on one machine.
 
+// These replace the standard `println!` and its kin, which panic once their reader has left, as
+// `head` does. A command then goes on to its end, and prints nothing more.
+#[macro_use]
+extern crate anstream;
+
+mod allocator;
+mod backup;
 mod cluster;
 mod commands;
 mod credentials;
@@ -19,10 +26,6 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Command;
-
-/// It replaces `malloc` too, and so serves RocksDB. Its settings are in `.cargo/config.toml`.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const EXAMPLES: &str = "\
 Every flag can also be a variable (--peer-listen is FRESHET_PEER_LISTEN) or a line in the --config file

@@ -1,10 +1,12 @@
 //! One file for each verb.
 
+mod backup;
 mod bench;
 mod certify;
 mod cluster;
 mod decoder;
 mod demo;
+mod generate;
 mod inspect;
 mod primary;
 mod replica;
@@ -27,6 +29,8 @@ pub enum Command {
     Replica(replica::Args),
     /// Lists, adds and removes voters, and hands the lead over
     Voters(voters::Args),
+    /// Saves the built-in primary's tables, views and rows as SQL, at one snapshot
+    Backup(backup::Args),
     /// Makes a new primary from a stopped voter or replica, once most voters are lost for good
     Restore(restore::Args),
     /// Starts or stops a whole cluster on this machine
@@ -50,6 +54,9 @@ pub enum Command {
     User(user::Command),
     /// Prints a log or a spool for a person
     Inspect(inspect::Args),
+    /// Writes shell completions or manual pages
+    #[command(subcommand)]
+    Generate(generate::Command),
 }
 
 impl Command {
@@ -64,6 +71,7 @@ impl Command {
             Command::Decoder(args) => run_node(decoder::run(args))?,
             Command::Replica(args) => run_node(replica::run(args))?,
             Command::Voters(args) => block_on(voters::run(args))?,
+            Command::Backup(args) => block_on(backup::run(args))?,
             Command::Restore(args) => run_node(restore::run(args))?,
             Command::Cluster(command) => block_on(cluster::run(command))?,
             Command::Source(command) => block_on(source::run(command))?,
@@ -74,6 +82,7 @@ impl Command {
             Command::Certify(args) => certify::run(args)?,
             Command::User(command) => user::run(command)?,
             Command::Inspect(args) => inspect::run(args)?,
+            Command::Generate(command) => generate::run(command)?,
         }
         Ok(ExitCode::SUCCESS)
     }

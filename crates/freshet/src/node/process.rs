@@ -15,7 +15,7 @@ use tikv_jemalloc_ctl::background_thread;
 
 use crate::settings::CONFIG_COPY;
 
-/// From this size on, by `.cargo/config.toml`, the allocator serves blocks from an arena of their own.
+/// From this size on, by [its settings](crate::allocator), the allocator serves blocks from an arena of their own.
 const HUGE_BYTES: usize = 2 << 20;
 
 const ALLOCATOR_SETTINGS: &str = "MALLOC_CONF";

@@ -1,6 +1,7 @@
 //! Tests of the real binary: real processes, sockets and disks, driven from outside. They are one
 //! test program, since each would link all of Freshet again.
 
+mod backup;
 mod bench;
 mod cascading;
 mod catching_up;
@@ -23,6 +24,7 @@ mod monitoring;
 mod night;
 mod oracle;
 mod own_sql;
+mod package;
 mod poor_machines;
 mod postgres_source;
 mod primary_crash;

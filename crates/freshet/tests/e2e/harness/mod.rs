@@ -44,7 +44,12 @@ pub async fn take_turn() -> SemaphorePermit<'static> {
 
 /// The binary under test, with none of the caller's settings.
 pub fn freshet() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_freshet"));
+    freshet_at(env!("CARGO_BIN_EXE_freshet").as_ref())
+}
+
+/// As [`freshet`], for the binary of any release.
+pub fn freshet_at(program: &std::path::Path) -> Command {
+    let mut command = Command::new(program);
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
         command.env_remove(name);
     }

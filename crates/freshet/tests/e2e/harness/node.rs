@@ -19,6 +19,8 @@ pub struct Node {
     pub flags: Vec<String>,
     /// Of its environment.
     pub variables: Vec<(&'static str, String)>,
+    /// An earlier release's binary, to run in place of the one under test.
+    pub program: Option<PathBuf>,
     pub data: PathBuf,
     pub sql_address: String,
     pub peer_address: String,
@@ -52,6 +54,7 @@ impl Node {
             role,
             flags: flags.iter().map(|flag| flag.to_string()).collect(),
             variables: Vec::new(),
+            program: None,
             data: directory.path().join("data"),
             sql_address: ports.address(0),
             peer_address: ports.address(1),
@@ -69,7 +72,7 @@ impl Node {
 
     /// What [`Node::start`] runs.
     pub fn command(&self) -> Command {
-        let mut command = freshet();
+        let mut command = self.program.as_deref().map_or_else(freshet, super::freshet_at);
         command.arg(self.role.to_string()).arg("--data").arg(&self.data).args(&self.flags).envs(self.variables.clone());
         command.args(["--peer-listen", &self.peer_address, "--http", &self.http_address]);
         if self.role != Role::Decoder {

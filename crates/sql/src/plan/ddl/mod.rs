@@ -5,7 +5,7 @@ mod alter;
 mod definition;
 mod literals;
 mod readers;
-mod relations;
+pub mod relations;
 pub(super) mod schema;
 mod view;
 

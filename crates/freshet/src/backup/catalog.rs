@@ -1,0 +1,120 @@
+//! Reads the definitions of a database's schemas, tables and views from its system tables.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
+
+const IS_USERS: &str = "nspname NOT IN ('pg_catalog', 'information_schema')";
+
+pub struct Catalog {
+    pub schemas: Vec<String>,
+    /// The tables and the views, by oid.
+    pub relations: Vec<Relation>,
+}
+
+/// A table or a view. It prints as its quoted name, with its schema.
+pub struct Relation {
+    pub schema: String,
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// As in CREATE TABLE: `PRIMARY KEY (id)`.
+    pub primary_key: Option<String>,
+    /// A view's query, as it was written. `None` for a table.
+    pub query: Option<String>,
+}
+
+pub struct Column {
+    pub name: String,
+    type_name: String,
+    is_not_null: bool,
+    default: Option<String>,
+}
+
+impl Catalog {
+    /// Fails unless the database is the built-in primary's.
+    pub async fn read(client: &Client) -> Result<Catalog> {
+        ensure!(
+            !rows(client, "SELECT 1 FROM pg_catalog.pg_am WHERE amname = 'lsm'").await?.is_empty(),
+            "this is PostgreSQL, or a replica of it; back that up with pg_dump"
+        );
+        let schemas = rows(client, &format!("SELECT nspname FROM pg_namespace WHERE {IS_USERS} ORDER BY 1")).await?;
+        let schemas = schemas.iter().map(|row| text(row, 0)).collect::<Result<_>>()?;
+
+        let mut relations = BTreeMap::new();
+        let query = format!(
+            "SELECT c.oid, nspname, relname, relkind FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
+             WHERE relkind IN ('r', 'v') AND {IS_USERS}"
+        );
+        let mut has_views = false;
+        for row in rows(client, &query).await? {
+            has_views |= row.get(3) == Some("v");
+            let (schema, name) = (text(&row, 1)?, text(&row, 2)?);
+            relations
+                .insert(oid(&row)?, Relation { schema, name, columns: Vec::new(), primary_key: None, query: None });
+        }
+
+        let query = "SELECT attrelid, attname, format_type(atttypid, atttypmod), attnotnull, adbin \
+             FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum ORDER BY attrelid, attnum";
+        for row in rows(client, query).await? {
+            let Some(relation) = relations.get_mut(&oid(&row)?) else { continue };
+            relation.columns.push(Column {
+                name: text(&row, 1)?,
+                type_name: text(&row, 2)?,
+                is_not_null: row.get(3) == Some("t"),
+                default: row.get(4).map(str::to_owned),
+            });
+        }
+
+        let query = "SELECT conrelid, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'p'";
+        for row in rows(client, query).await? {
+            relations.get_mut(&oid(&row)?).context("a key has no table")?.primary_key = Some(text(&row, 1)?);
+        }
+
+        // A release that has no views lacks `pg_get_viewdef` too.
+        if has_views {
+            let query = "SELECT oid, pg_get_viewdef(oid) FROM pg_class WHERE relkind = 'v'";
+            for row in rows(client, query).await? {
+                let Some(view) = relations.get_mut(&oid(&row)?) else { continue };
+                view.query = Some(text(&row, 1)?.trim().trim_end_matches(';').to_owned());
+            }
+        }
+        Ok(Catalog { schemas, relations: relations.into_values().collect() })
+    }
+}
+
+impl Column {
+    /// As in CREATE TABLE.
+    pub fn definition(&self) -> String {
+        let default = self.default.as_ref().map(|sql| format!(" DEFAULT {sql}")).unwrap_or_default();
+        let not_null = if self.is_not_null { " NOT NULL" } else { "" };
+        format!("{} {}{not_null}{default}", quoted(&self.name), self.type_name)
+    }
+}
+
+impl fmt::Display for Relation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", quoted(&self.schema), quoted(&self.name))
+    }
+}
+
+/// Every name is quoted, since a later release may reserve more words than this one.
+pub fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// The simple protocol gives text, whatever types a release has given its system tables' columns.
+async fn rows(client: &Client, query: &str) -> Result<Vec<SimpleQueryRow>> {
+    let messages = client.simple_query(query).await.context("cannot read the system tables")?;
+    let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
+    Ok(messages.into_iter().filter_map(row).collect())
+}
+
+fn text(row: &SimpleQueryRow, column: usize) -> Result<String> {
+    Ok(row.get(column).context("a system table has an unexpected NULL")?.to_owned())
+}
+
+fn oid(row: &SimpleQueryRow) -> Result<u64> {
+    Ok(text(row, 0)?.parse()?)
+}

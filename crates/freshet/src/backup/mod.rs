@@ -1,0 +1,86 @@
+//! Saves the built-in primary's database as a script for psql.
+//!
+//! Everything is read in one REPEATABLE READ transaction, through SQL that every release has had,
+//! so this is also the way forward from a release whose files the present one cannot open. The
+//! script is one transaction too, so a script that was cut short loads nothing.
+
+mod catalog;
+mod views;
+
+use std::io::Write;
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use tokio_postgres::Client;
+
+use catalog::{Catalog, Relation, quoted};
+
+/// psql would read the rows of a COPY that has failed as commands, so it must stop at an error.
+const PROLOGUE: &str = "\
+-- A backup of a Freshet database. Load it into an empty one: psql URL --file THIS_FILE
+\\set ON_ERROR_STOP on
+\\set QUIET on
+\\encoding UTF8
+BEGIN;
+";
+
+/// What a backup holds.
+#[derive(Default)]
+pub struct Summary {
+    pub tables: usize,
+    pub rows: u64,
+    pub views: usize,
+    /// The views that the script has only as comments.
+    pub unsaved_views: Vec<String>,
+}
+
+/// Writes the whole script to `out`, and flushes it. Memory does not grow with the rows.
+pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
+    let catalog = Catalog::read(client).await?;
+    let mut summary = Summary::default();
+
+    out.write_all(PROLOGUE.as_bytes())?;
+    for schema in &catalog.schemas {
+        writeln!(out, "CREATE SCHEMA IF NOT EXISTS {};", quoted(schema))?;
+    }
+    for table in catalog.relations.iter().filter(|relation| relation.query.is_none()) {
+        summary.rows += save_table(client, table, out).await.with_context(|| format!("cannot save {table}"))?;
+        summary.tables += 1;
+    }
+    for views::Saved { view, statements } in views::in_order(client, &catalog).await? {
+        match statements {
+            Some(statements) => {
+                writeln!(out, "\n{statements}")?;
+                summary.views += 1;
+            }
+            None => {
+                let statement = format!("CREATE VIEW {view} AS {}", view.query.as_deref().unwrap_or_default());
+                writeln!(out, "\n-- {}", statement.replace(['\n', '\r'], "\n-- "))?;
+                summary.unsaved_views.push(view.to_string());
+            }
+        }
+    }
+    client.batch_execute("COMMIT").await?;
+    writeln!(out, "\nCOMMIT;")?;
+    out.flush()?;
+    Ok(summary)
+}
+
+/// Returns the number of rows.
+async fn save_table(client: &Client, table: &Relation, out: &mut impl Write) -> Result<u64> {
+    let columns = table.columns.iter().map(catalog::Column::definition);
+    let parts: Vec<_> = columns.chain(table.primary_key.clone()).collect();
+    writeln!(out, "\nCREATE TABLE {table} (\n    {}\n);\nCOPY {table} FROM STDIN;", parts.join(",\n    "))?;
+
+    let mut chunks = pin!(client.copy_out(&format!("COPY {table} TO STDOUT")).await?);
+    let mut rows = 0;
+    while let Some(chunk) = chunks.try_next().await? {
+        // COPY escapes the newlines within values.
+        rows += chunk.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        out.write_all(&chunk)?;
+    }
+    writeln!(out, "\\.")?;
+    Ok(rows)
+}

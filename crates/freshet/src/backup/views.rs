@@ -1,0 +1,179 @@
+//! Finds statements that make each view again, and an order in which they can run.
+//!
+//! The server shows a view's query as it was written. It does not show the search path of that
+//! time, nor which columns its tables had then, and the text's meaning depends on both: after
+//! `ALTER TABLE t ADD COLUMN b`, a view of `SELECT * FROM t` still has no `b`. So we try the
+//! readings of the text in turn, at the backup's snapshot, and keep the first that gives the view's
+//! column types and rows. A view whose rows differ from run to run is matched by its types alone.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use freshet_sql::namespace::Reference;
+use freshet_sql::plan::relations_named_in;
+use freshet_sql::syntax::parse_query;
+use freshet_types::name::PUBLIC;
+use futures::TryStreamExt;
+use tokio_postgres::Client;
+use tokio_postgres::types::Type;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::catalog::{Catalog, Relation, quoted};
+
+pub struct Saved<'a> {
+    pub view: &'a Relation,
+    /// `None` if no reading of its text gives its rows, or if it reads such a view.
+    pub statements: Option<String>,
+}
+
+/// One way to make a view.
+struct Reading {
+    statements: String,
+    /// The tables and views that it names, as indexes into [`Catalog::relations`].
+    reads: Vec<usize>,
+}
+
+/// The index of each relation, by its schema and name.
+type Names<'a> = BTreeMap<(&'a str, &'a str), usize>;
+
+/// Every view, after those that it reads.
+pub async fn in_order<'a>(client: &Client, catalog: &'a Catalog) -> Result<Vec<Saved<'a>>> {
+    let relations = &catalog.relations;
+    let names: Names = relations.iter().enumerate().map(|(index, it)| ((&*it.schema, &*it.name), index)).collect();
+    let mut waiting = Vec::new();
+    for (index, view) in relations.iter().enumerate() {
+        let Some(query) = &view.query else { continue };
+        let reading = find_reading(client, catalog, &names, view, query).await;
+        waiting.push((index, reading.with_context(|| format!("cannot save {view}"))?));
+    }
+
+    // Views mostly read older ones, so this seldom takes more than two rounds.
+    let mut exists: Vec<_> = relations.iter().map(|relation| relation.query.is_none()).collect();
+    let mut saved = Vec::new();
+    loop {
+        let saved_before = saved.len();
+        waiting.retain(|(index, reading)| {
+            let Some(reading) = reading.as_ref().filter(|it| it.reads.iter().all(|&read| exists[read])) else {
+                return true;
+            };
+            exists[*index] = true;
+            saved.push(Saved { view: &relations[*index], statements: Some(reading.statements.clone()) });
+            false
+        });
+        if saved.len() == saved_before {
+            break;
+        }
+    }
+    saved.extend(waiting.into_iter().map(|(index, _)| Saved { view: &relations[index], statements: None }));
+    Ok(saved)
+}
+
+async fn find_reading(
+    client: &Client,
+    catalog: &Catalog,
+    names: &Names<'_>,
+    view: &Relation,
+    query: &str,
+) -> Result<Option<Reading>> {
+    let whole_view = format!("SELECT * FROM {view}");
+    let types = column_types(client, &whole_view).await?;
+    let rows = digest(client, &whole_view).await?;
+    let Ok(tree) = parse_query(query) else { return Ok(None) };
+    let named = relations_named_in(&tree);
+    let references = named.iter().map(Reference::of).collect::<Result<Vec<_>, _>>()?;
+
+    let columns = view.columns.iter().map(|column| quoted(&column.name)).collect::<Vec<_>>().join(", ");
+    // The second and third leave out columns that a `*` has gained: by name, and by place.
+    let forms = [
+        query.to_owned(),
+        format!("SELECT {columns} FROM ({query}) AS query"),
+        format!("SELECT {columns} FROM ({query}) AS query ({columns})"),
+    ];
+    let mut with_same_types = None;
+    for (reads, search_path) in search_paths(catalog, names, view, &references) {
+        let set_path = format!("SET LOCAL search_path = {search_path}");
+        client.batch_execute(&set_path).await?;
+        for form in &forms {
+            if types.is_none() || column_types(client, form).await? != types {
+                continue;
+            }
+            let statements = format!("{set_path};\nCREATE VIEW {view} ({columns}) AS {form};");
+            let reading = Reading { statements, reads: reads.clone() };
+            if digest(client, form).await? == rows {
+                return Ok(Some(reading));
+            }
+            with_same_types.get_or_insert(reading);
+        }
+    }
+    let is_repeatable = digest(client, &whole_view).await? == rows;
+    Ok(with_same_types.filter(|_| !is_repeatable))
+}
+
+/// Search paths under which the view's names mean different things, the likeliest first, each with
+/// the relations that the names then mean.
+fn search_paths(
+    catalog: &Catalog,
+    names: &Names<'_>,
+    view: &Relation,
+    references: &[Reference<'_>],
+) -> Vec<(Vec<usize>, String)> {
+    let has_a_name =
+        |schema: &&str| references.iter().any(|it| it.schema.is_none() && names.contains_key(&(*schema, &*it.table)));
+    let mut schemas: Vec<_> = catalog.schemas.iter().map(String::as_str).filter(has_a_name).collect();
+    schemas.sort_by_key(|&schema| (schema != view.schema, schema != PUBLIC));
+    if schemas.is_empty() {
+        schemas.push(PUBLIC);
+    }
+
+    let mut paths: Vec<(Vec<usize>, String)> = Vec::new();
+    for first in 0..schemas.len() {
+        let mut path = schemas.clone();
+        path[..=first].rotate_right(1);
+        // What is not found is a system table.
+        let find = |it: &Reference<'_>| match &it.schema {
+            Some(schema) => names.get(&(&**schema, &*it.table)).copied(),
+            None => path.iter().find_map(|&schema| names.get(&(schema, &*it.table)).copied()),
+        };
+        let reads: Vec<_> = references.iter().filter_map(find).collect();
+        let reads_itself = reads.contains(&names[&(&*view.schema, &*view.name)]);
+        if !reads_itself && paths.iter().all(|(earlier, _)| *earlier != reads) {
+            paths.push((reads, path.into_iter().map(quoted).collect::<Vec<_>>().join(", ")));
+        }
+    }
+    paths
+}
+
+/// `None` if the server refuses the query.
+async fn column_types(client: &Client, query: &str) -> Result<Option<Vec<Type>>> {
+    attempt(client, async {
+        let statement = client.prepare(query).await?;
+        Ok(statement.columns().iter().map(|column| column.type_().clone()).collect())
+    })
+    .await
+}
+
+/// A digest of the query's rows, whatever their order. `None` if the query fails.
+async fn digest(client: &Client, query: &str) -> Result<Option<u64>> {
+    attempt(client, async {
+        // The server sends each row of a COPY as a message of its own.
+        let rows = pin!(client.copy_out(&format!("COPY ({query}) TO STDOUT")).await?);
+        rows.try_fold(0, async |sum: u64, row| Ok(sum.wrapping_add(xxh3_64(&row)))).await
+    })
+    .await
+}
+
+/// Runs `work` within a savepoint, so that the snapshot outlasts the server's error, which is `None`.
+async fn attempt<T>(
+    client: &Client,
+    work: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<Option<T>> {
+    client.batch_execute("SAVEPOINT attempt").await?;
+    let outcome = match work.await {
+        Ok(value) => Some(value),
+        Err(error) if error.as_db_error().is_some() => None,
+        Err(error) => return Err(error.into()),
+    };
+    client.batch_execute("ROLLBACK TO attempt; RELEASE attempt").await?;
+    Ok(outcome)
+}

@@ -1,0 +1,179 @@
+//! `freshet backup`, and loading its script with psql.
+
+use std::path::Path;
+use std::process::Command;
+
+use freshet_net::status::Role;
+use tempfile::tempdir;
+
+use crate::harness::{Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+
+/// Every release has had all that is in here.
+const TABLES: &str = r#"
+    CREATE SCHEMA "Old ""Data"; CREATE SCHEMA empty;
+    CREATE TABLE orders (
+        id bigint PRIMARY KEY, note varchar(20) NOT NULL DEFAULT 'it''s :none', amount numeric(10,2) DEFAULT 1 + 1,
+        placed timestamptz DEFAULT now(), paid bool, doc jsonb, raw bytea, ratio float8, code char(3), day date, tag uuid
+    );
+    INSERT INTO orders VALUES
+        (1, E'a\tb\nc\\.\r', 12.5, '2024-02-29 23:59:59.123456+05', true, '{"a": [1, "é"]}', '\x00ff', 0.1::float8 + 0.2, 'E',
+            '0001-01-01', gen_random_uuid()),
+        (2, '\N', NULL, NULL, NULL, NULL, '', 'NaN', NULL, NULL, NULL);
+    INSERT INTO orders (id) SELECT g FROM generate_series(3, 30000) g;
+    ALTER TABLE orders ADD COLUMN late int DEFAULT 7;
+    CREATE TABLE "Old ""Data"."a.b;
+\q" (line text, "Select" int);
+    INSERT INTO "Old ""Data"."a.b;
+\q" VALUES ('twice', 1), ('twice', 1), ('\.', NULL);
+    CREATE TABLE "Old ""Data".orders (line int, "Number" int, PRIMARY KEY ("Number", line));
+    INSERT INTO "Old ""Data".orders VALUES (1, 2);
+"#;
+
+const VIEWS: &str = r#"
+    CREATE TABLE a (id int PRIMARY KEY, x int); CREATE TABLE b (id int PRIMARY KEY, y int);
+    INSERT INTO a VALUES (1, 10); INSERT INTO b VALUES (1, 20);
+    CREATE VIEW first AS SELECT 1 AS n;
+    CREATE VIEW renamed (p, q) AS SELECT * FROM a;
+    CREATE VIEW joined AS SELECT * FROM a JOIN b USING (id);
+    CREATE OR REPLACE VIEW first AS SELECT y AS n FROM joined;
+    CREATE VIEW drawn AS SELECT id, random() FROM a;
+    CREATE VIEW failing AS SELECT 1 / (x - 10) AS n FROM a;
+    ALTER TABLE a ADD COLUMN z int DEFAULT 30;
+    CREATE VIEW "Old ""Data".of_public AS SELECT count(*) FROM orders;
+    CREATE VIEW "Old ""Data".b AS SELECT id, y + 1 AS y FROM b;
+    SET search_path = "Old ""Data";
+    CREATE VIEW public.of_old AS SELECT count(*) FROM orders;
+    RESET search_path;
+"#;
+
+const TABLES_SHOWN: &[&str] = &[
+    "SELECT nspname FROM pg_namespace ORDER BY 1",
+    "SELECT table_schema, table_name, column_name, data_type, is_nullable, lower(column_default), character_maximum_length, \
+     numeric_precision, numeric_scale FROM information_schema.columns \
+     WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1, 2, ordinal_position",
+    "SELECT pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1",
+    "SELECT * FROM orders ORDER BY id",
+    "SELECT * FROM \"Old \"\"Data\".\"a.b;\n\\q\" ORDER BY 1",
+    r#"SELECT * FROM "Old ""Data".orders"#,
+];
+
+const VIEWS_SHOWN: &[&str] = &[
+    "SELECT * FROM first",
+    "SELECT p, q FROM renamed",
+    "SELECT * FROM joined",
+    "SELECT id FROM drawn",
+    r#"SELECT * FROM "Old ""Data".of_public"#,
+    r#"SELECT * FROM "Old ""Data".b"#,
+    "SELECT * FROM of_old",
+];
+
+fn backup(node: &Node, file: &Path) -> Command {
+    let mut command = freshet();
+    command.args(["backup", "--from-url", &node.url(), "--to"]).arg(file);
+    command
+}
+
+fn load(node: &Node, file: &Path) -> Command {
+    let mut psql = Command::new("psql");
+    psql.args([&node.url(), "--no-psqlrc", "--file"]).arg(file);
+    psql
+}
+
+async fn assert_round_trip(original: &Node, queries: &[&str]) {
+    let (directory, copy) = (tempdir().unwrap(), Node::primary(&[]).await);
+    let file = directory.path().join("backup.sql");
+    output_of(&mut backup(original, &file));
+    output_of(&mut load(&copy, &file));
+    let (original, copy) = (original.connect().await, copy.connect().await);
+    for query in queries {
+        let (expected, found) = (sql(&original, query).await, sql(&copy, query).await);
+        assert!(!expected.is_empty(), "{query}");
+        let difference = expected.iter().zip(&found).find(|(expected, found)| expected != found);
+        assert_eq!((difference, expected.len()), (None, found.len()), "{query}");
+    }
+}
+
+/// With `OLD_FRESHET`, the database that is saved runs on that earlier binary.
+async fn original() -> Node {
+    let mut node = Node::new(Role::Primary, &["--init"]);
+    node.program = std::env::var_os("OLD_FRESHET").map(Into::into);
+    node.start();
+    wait_for("the primary", async || connect(&node.url()).await.ok()).await;
+    node
+}
+
+#[tokio::test]
+async fn tables_and_rows_come_back_as_they_were() {
+    let primary = original().await;
+    sql(&primary.connect().await, TABLES).await;
+    assert_round_trip(&primary, TABLES_SHOWN).await;
+}
+
+#[tokio::test]
+async fn views_keep_their_meaning_and_come_after_what_they_read() {
+    let primary = original().await;
+    sql(&primary.connect().await, &[TABLES, VIEWS].concat()).await;
+    assert_round_trip(&primary, &[TABLES_SHOWN, VIEWS_SHOWN].concat()).await;
+}
+
+#[tokio::test]
+async fn a_backup_beside_transfers_is_of_one_snapshot() {
+    let (primary, copy) = tokio::join!(original(), Node::primary(&[]));
+    let client = primary.connect().await;
+    for table in ["checking", "savings"] {
+        let create = format!("CREATE TABLE {table} (id int PRIMARY KEY, cents int)");
+        sql(&client, &format!("{create}; INSERT INTO {table} SELECT g, 0 FROM generate_series(1, 100000) g")).await;
+    }
+    let transfer = "BEGIN; UPDATE checking SET cents = cents - 1 WHERE id = 1; \
+        UPDATE savings SET cents = cents + 1 WHERE id = 1; COMMIT";
+    sql(&client, transfer).await;
+
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    let mut saving = backup(&primary, &file).spawn().unwrap();
+    while saving.try_wait().unwrap().is_none() {
+        sql(&client, transfer).await;
+    }
+    output_of(&mut load(&copy, &file));
+    let sums = "SELECT c.cents + s.cents, s.cents > 0 FROM checking c JOIN savings s USING (id) WHERE id = 1";
+    assert_eq!(sql(&copy.connect().await, sums).await, ["0|t"]);
+}
+
+#[tokio::test]
+async fn a_view_that_cannot_be_made_again_is_named_and_the_rest_is_saved() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    let statements = "CREATE TABLE t (kind int); INSERT INTO t VALUES (1), (1);
+        CREATE VIEW kinds AS SELECT count(*) FROM (SELECT DISTINCT * FROM t) AS once;
+        CREATE VIEW reader AS SELECT * FROM kinds;
+        ALTER TABLE t ADD COLUMN id int; INSERT INTO t VALUES (1, 5)";
+    sql(&primary.connect().await, statements).await;
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    assert_mentions(&error_of(&mut backup(&primary, &file)), &[r#""public"."kinds""#, r#""public"."reader""#]);
+    output_of(&mut load(&copy, &file));
+    let counts = "SELECT count(*) FROM t; SELECT count(*) FROM pg_views WHERE schemaname = 'public'";
+    assert_eq!(sql(&copy.connect().await, counts).await, ["3", "0"]);
+}
+
+#[tokio::test]
+async fn a_script_that_is_cut_short_loads_nothing() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    sql(&primary.connect().await, "CREATE TABLE t (id int); INSERT INTO t SELECT generate_series(1, 1000)").await;
+    let script = output_of(freshet().args(["backup", "--from-url", &primary.url()]));
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    std::fs::write(&file, &script[..script.len() / 2]).unwrap();
+    load(&copy, &file).output().unwrap();
+    assert_eq!(sql(&copy.connect().await, "SELECT count(*) FROM pg_tables WHERE tablename = 't'").await, ["0"]);
+}
+
+#[tokio::test]
+async fn postgres_is_refused_and_the_last_backup_stays() {
+    let (postgres, directory) = (Postgres::start().await, tempdir().unwrap());
+    let file = directory.path().join("backup.sql");
+    std::fs::write(&file, "yesterday's").unwrap();
+    let url = format!("postgres://freshet@{}/postgres", postgres.address);
+    assert_mentions(&error_of(freshet().args(["backup", "--from-url", &url, "--to"]).arg(&file)), &["pg_dump"]);
+    assert_eq!(std::fs::read_to_string(&file).unwrap(), "yesterday's");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
