@@ -44,3 +44,7 @@ SQL shows only the text.
 | **Try readings of the text, and compare types and a digest of the rows** | Chosen. It works on every build, and costs two runs of each view |
 
 It is weak where a view is empty or not repeatable: then the likeliest reading with the right types is kept.
+
+`OLD_FRESHET=<binary>` runs the backup's tests on an earlier build. They pass on `f6fbb40` (format 4), and on `e46423e` (format 3) but for
+the one whose set-up makes views, which that build does not have. Their first run failed on `'x'::character varying` coming back in
+capitals, so they now compare defaults without case.

@@ -10,7 +10,10 @@
 //! Writers note in the `history` what they sent and what was acknowledged. That bounds what any prefix of the commit
 //! order can hold, and `check` holds every answer to those bounds. `night` conducts, `lag` does the arithmetic, and
 //! `report` and `chart` present it. The crate is only a SQL client: it knows nothing of Freshet's insides.
+//!
+//! [`application`] is a second load, shaped like a real application on PostgreSQL.
 
+pub mod application;
 mod args;
 mod chart;
 mod check;

@@ -1,6 +1,7 @@
 //! A real PostgreSQL as the source. Whatever happens, a replica's rows must be the source's.
 
 mod answers;
+mod application;
 mod between_readings;
 mod budgets;
 mod busy_copies;

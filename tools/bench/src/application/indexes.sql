@@ -1,0 +1,14 @@
+CREATE UNIQUE INDEX ON shop.accounts (lower(email));
+CREATE INDEX ON shop.accounts (created_at);
+CREATE INDEX ON shop.accounts (country, updated_at);
+CREATE INDEX ON shop.orders (account_id, created_at DESC);
+CREATE INDEX ON shop.orders (updated_at);
+CREATE INDEX ON shop.orders (status, created_at) WHERE status <> 'delivered';
+CREATE INDEX ON shop.payments (order_id);
+CREATE INDEX ON shop.payments (account_id);
+CREATE INDEX ON shop.payments (created_at);
+CREATE INDEX ON shop.events (account_id, created_at);
+CREATE INDEX ON shop.events USING gin (payload jsonb_path_ops);
+CREATE UNIQUE INDEX ON shop.invoices (number);
+CREATE INDEX ON shop.invoices (account_id);
+CREATE INDEX ON shop.invoices (due_at);
