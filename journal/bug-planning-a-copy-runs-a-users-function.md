@@ -1,6 +1,6 @@
 # To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights
 
-**Open.** Only a race is left, where a table cannot be read as its owner.
+**Open.** Only a race is left, where a table cannot be read as its owner, and it no longer wins a superuser's rights.
 
 - **How it showed:** We found it while mending [its siblings](bug-source-user-runs-code-as-decoder.md). With `CREATE INDEX ON
   t ((id + f(1)))`, where `f` is `IMMUTABLE`, the copy's session called `f` as the decoder's user.
@@ -15,7 +15,9 @@
   It is not used for a table with forced row security, nor for one whose owner has our user's rights. There each reader looks at the latest catalog, at first and about once a second, and
   the table is set aside if planning would run a function of a role that lacks those rights (`source/copy/planned-code.sql`). That follows operators, [negators and casts](bug-look-at-planned-code-misses-casts.md), defaults, parsed bodies and domains' checks.
   It lets pass what the planner does not call: a function of a column, unless it is SQL with a string for its body, which is inlined. And it lets pass one that is `SECURITY DEFINER`.
-- **What is left:** There, the owner of the table, or of a function or domain that its index names, can bring in code between that look and the query. So can one who is given a table during its copy.
+- **For a superuser:** A user that is one, or a member of one, does not query such a table at all (`copy/superuser.sql`). It is set aside, unless its owner can act as a superuser too,
+  or may not use its schema and so can make no index. `a_superuser_sets_aside_a_table_that_it_cannot_read_as_its_owner` tests that. The owner of a function that a superuser's index names is still trusted between two looks.
+- **What is left:** For any other user there, the owner of the table, or of a function or domain that its index names, can bring in code between that look and the query. So can one who is given a table during its copy.
   Nor does the catalog say what a function calls whose body is a string: one of a trusted role's is trusted with that too. `source check` names the roles that own such tables and functions.
 - **What a fix needs:** A way to read without the planner. `COPY table TO` calls nothing. But it refuses a stored generated column, even on 18, which an owner can add. And it takes no `WHERE`, so one connection would read
   the whole table under one lock, and migrations would wait. That was not built. `SHARE UPDATE EXCLUSIVE` would keep new indexes and statistics out, but cannot be had in those places either.

@@ -38,7 +38,9 @@ const CALLERS: &str = "
 #[derive(Clone, Deserialize)]
 pub(crate) struct Owner(pub Oid, String);
 
-pub(crate) const IS_READ_SO: &str = include_str!("is-read-as-owner.sql");
+/// SQL for whether the table in a row of `pg_class` is to be read as its owner.
+pub(crate) const IS_READ_SO: &str =
+    concat!(include_str!("is-read-as-owner.sql"), " AND\n", include_str!("may-bring-code.sql"));
 
 /// For those of these tables that are to be read so.
 pub(crate) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Owner>> {
@@ -67,10 +69,7 @@ impl Owner {
         match refusal.map(|refusal| spelling.refusal(&ddl, refusal)) {
             None => Ok(true),
             Some(refusal) if refusal.is_in_function || refusal.code == NOT_ALLOWED => {
-                warn!(
-                    "the tables of {name} are read with our user's own rights, which that role could abuse: {}",
-                    refusal.message
-                );
+                warn!("the tables of {name} cannot be read with that role's rights: {}", refusal.message);
                 Ok(false)
             }
             Some(refusal) => Err(refusal.into()),

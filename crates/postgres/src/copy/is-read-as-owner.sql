@@ -1,26 +1,7 @@
--- Whether the table in a row of pg_class is to be read as its owner. A standby can make no procedure, and forced row security
--- would hide rows. An owner who may not use the schema cannot read it, and need not if it has no user's code and can be given none.
+-- Whether the table in a row of pg_class can be read as its owner, who lacks our user's rights. A standby can make no
+-- procedure, and forced row security would hide rows.
 (
     NOT pg_has_role(relowner, current_user, 'MEMBER') AND pg_has_role(relowner, 'USAGE')
     AND NOT pg_is_in_recovery() AND NOT (relrowsecurity AND relforcerowsecurity)
     AND EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql')
-    AND (
-        has_schema_privilege(relowner, relnamespace, 'USAGE')
-        OR EXISTS (
-            SELECT FROM pg_depend WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
-                AND (classid, objid) IN (
-                    SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = pg_class.oid
-                    UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = pg_class.oid
-                )
-        )
-        OR EXISTS (
-            SELECT FROM pg_namespace, pg_roles AS stranger
-            WHERE pg_namespace.oid = relnamespace AND rolname <> 'pg_database_owner'
-                AND NOT pg_has_role(stranger.oid, current_user, 'MEMBER')
-                AND (
-                    pg_has_role(stranger.oid, nspowner, 'MEMBER')
-                    OR pg_has_role(stranger.oid, relowner, 'MEMBER') AND has_schema_privilege(stranger.oid, relnamespace, 'USAGE, CREATE')
-                )
-        )
-    )
 )

@@ -257,10 +257,31 @@ async fn a_table_is_copied_though_its_owner_may_not_use_its_schema_unless_it_cou
 }
 
 #[tokio::test]
-async fn so_is_one_on_a_source_without_plpgsql() {
+async fn so_is_one_on_a_source_without_plpgsql_by_a_user_that_is_no_superuser() {
     let owned =
-        "CREATE ROLE app; ALTER TABLE orders OWNER TO app; INSERT INTO orders VALUES (1); DROP EXTENSION plpgsql";
-    Trio::start(&format!("{ORDERS} {owned}")).await.assert_same("orders").await;
+        "CREATE ROLE app; ALTER TABLE orders OWNER TO app; INSERT INTO orders VALUES (1); DROP EXTENSION plpgsql;
+                 CREATE ROLE ann LOGIN REPLICATION IN ROLE app; GRANT CREATE ON DATABASE postgres TO ann";
+    Trio::start_as("ann", &format!("{ORDERS} {owned}"), &[]).await.assert_same("orders").await;
+}
+
+#[tokio::test]
+async fn a_superuser_sets_aside_a_table_that_it_cannot_read_as_its_owner() {
+    let tables = "CREATE ROLE app; ALTER TABLE orders OWNER TO app; INSERT INTO orders VALUES (1);
+        CREATE ROLE admin SUPERUSER; CREATE ROLE deputy IN ROLE admin;
+        CREATE TABLE notes AS SELECT 1 AS id; ALTER TABLE notes ADD PRIMARY KEY (id), OWNER TO deputy;";
+    let trigger = "CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'frozen'; END $$;
+        CREATE EVENT TRIGGER refuse ON ddl_command_start WHEN TAG IN ('CREATE PROCEDURE') EXECUTE FUNCTION refuse()";
+    for (hindrance, cause) in [
+        ("DROP EXTENSION plpgsql", "PL/pgSQL"),
+        ("ALTER TABLE orders ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "forced"),
+        (trigger, "event trigger"),
+    ] {
+        let trio = Trio::start_with(&format!("{ORDERS} {tables} {hindrance}"), &["--ignore-row-security"]).await;
+        assert_mentions(&trio.wait_until_set_aside("orders").await, &["its owner app", cause, "no superuser"]);
+        trio.assert_same("notes").await;
+        trio.run("ALTER TABLE orders OWNER TO admin; INSERT INTO orders VALUES (2)").await;
+        trio.assert_returns("orders").await;
+    }
 }
 
 /// With thousands of owners, the server's locks would not suffice to drop a procedure for each at once.
@@ -338,15 +359,17 @@ async fn nor_has_a_copy_from_a_standby() {
     let mut primary = Postgres::start_at_least(16, &["wal_level=logical"]).await;
     sql(&primary.connect().await, &format!("{} {READER}", climber())).await;
     let (standby, source) = (primary.standby().await, primary.connect().await);
-    let mut decoder = decoder_at(&standby.address, &REPORTS);
-    decoder.start();
-    wait_for("the decoder to be ready", async || {
-        sql(&source, "SELECT pg_log_standby_snapshot()").await;
-        decoder.status().await.ready.then_some(())
-    })
-    .await;
-    assert_not_spied_on(&standby);
-    wait_for("the reason", async || decoder.log().contains("climb(text), which belongs to app").then_some(())).await;
+    for (user, reason) in [("ann", "climb(text), which belongs to app"), ("freshet", "the source is a standby")] {
+        let mut decoder = decoder_as(user, &standby.address, &[&REPORTS[..], &["--slot", user]].concat());
+        decoder.start();
+        wait_for("the decoder to be ready", async || {
+            sql(&source, "SELECT pg_log_standby_snapshot()").await;
+            decoder.status().await.ready.then_some(())
+        })
+        .await;
+        assert_not_spied_on(&standby);
+        wait_for("the reason", async || decoder.log().contains(reason).then_some(())).await;
+    }
 }
 
 #[tokio::test]
