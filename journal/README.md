@@ -187,6 +187,7 @@ The protocol that Raft replaced, whose code is gone:
 
 ## Security
 
+- [225](225-what-is-kept-off-stays-off.md) What is kept off stays off, in row types and in new tables
 - [43](43-credentials.md) One folder of credentials, and what TLS costs
 - [44](44-floods.md) A flood displaces only itself
 - [77](77-a-lobby.md) A lobby for those who have not logged in

@@ -195,6 +195,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [In UTF-8, a name with one of the last 128 characters of Unicode was misspelled to the source](bug-last-characters-of-unicode-taken-for-bad-bytes.md)
 - Fixed: [The look at what planning would run misses casts and negators](bug-look-at-planned-code-misses-casts.md)
 - Fixed: [A standby decoder was counted among the replicas that had called](bug-standby-decoder-counts-as-a-replica.md)
+- Fixed: [What was kept off reached replicas through a row type, or a new table](bug-repack-log-shows-an-excluded-column.md)
 
 ## Harm to the source
 
@@ -332,6 +333,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A harmless index on a function of a JSON field sets its table aside](bug-index-on-a-field-sets-its-table-aside.md)
 - Fixed: [A table is copied for ever if a function in its index needs the search path](bug-indexs-function-without-a-path-is-copied-for-ever.md)
 - Fixed: [A decoder that had lost its disk could stop a replica for good, after its partner had gone on](bug-stale-doubt-stops-a-replica-for-good.md)
+- Fixed: [From 18, a `NOT NULL` that was `NOT VALID` made an index the key, and set its table aside](bug-unvalidated-not-null-sets-a-table-aside.md)
 
 ## Memory and delay
 

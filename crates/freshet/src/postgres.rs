@@ -76,6 +76,7 @@ impl PostgresArgs {
         let (excluded, ignores_row_security) = (self.exclude.clone(), self.ignore_row_security);
         let excluded_columns = self.exclude_columns.iter().map(|name| column_name(name)).collect::<Result<_, _>>()?;
         let collation_stand_ins = self.collation_stand_in.iter().cloned().collect();
+        let lifted_columns = self.lift.iter().filter_map(|text| text.strip_prefix("exclude-columns="));
         Ok(Source {
             server,
             slot: self.slot.clone(),
@@ -86,6 +87,7 @@ impl PostgresArgs {
             excluded_columns,
             ignores_row_security,
             lifted: self.lift.iter().map(|text| protection(text)).collect::<Result<_, _>>()?,
+            lifted_columns: lifted_columns.map(column_name).collect::<Result<_, _>>()?,
             collation_stand_ins,
             seen: Default::default(),
         })

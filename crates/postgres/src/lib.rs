@@ -68,6 +68,8 @@ pub struct Source {
     pub ignores_row_security: bool,
     /// What earlier settings kept off the replicas, and these need not.
     pub lifted: Vec<String>,
+    /// The columns among those. They are replicated unless `excluded_columns` names them.
+    pub lifted_columns: Vec<ColumnName>,
     /// For some of the source's collations, another that replicas are to use in its place, unchecked.
     pub collation_stand_ins: BTreeMap<String, String>,
     pub seen: Arc<Seen>,

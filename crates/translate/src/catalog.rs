@@ -116,7 +116,7 @@ impl Catalog {
 
     pub fn protections(&self) -> Protections {
         let mut kept_off = self.kept_off_before.clone();
-        kept_off.0.extend(KeptOff::among(self.tables.values().map(|table| &table.schema)).0);
+        kept_off.merge(KeptOff::among(self.tables.values().map(|table| &table.schema), &self.choices));
         let server_start = self.lineage.as_ref().map(|lineage| lineage.server_start.clone());
         Protections { choices: self.choices.clone(), kept_off, server_start }
     }

@@ -36,6 +36,14 @@ pub struct SentColumn {
     pub has_own_type: bool,
 }
 
+/// What decides whether a column is excluded while only an open transaction knows of it.
+#[derive(Clone, Copy)]
+pub struct Caution<'a> {
+    pub choices: &'a Choices,
+    /// Whether any of the source's row types may hold what is kept off the replicas.
+    pub may_have_private_rows: bool,
+}
+
 impl Layout {
     /// For rows that are read from the table itself.
     pub fn of(schema: &TableSchema) -> Layout {
@@ -52,11 +60,12 @@ impl Layout {
     /// `schemas` are those of the table that are known, the likeliest first. `None` if the key is not sent.
     ///
     /// A column that none of them has is excluded if its name is, in any table: this one may have been renamed too.
+    /// So is one whose type they do not vouch for, since that may be a row type. A wrong guess costs a copy.
     pub fn new(
         description: &Description,
         numbers: &[ColumnNumber],
         schemas: &[&TableSchema],
-        choices: &Choices,
+        Caution { choices, may_have_private_rows }: Caution<'_>,
     ) -> Option<Layout> {
         let sent = |(described, &number): (&DescribedColumn, _)| {
             let DescribedColumn { name, type_oid, type_modifier } = described.clone();
@@ -67,7 +76,11 @@ impl Layout {
             let mut excluded =
                 schemas.iter().flat_map(|schema| schema.columns.iter()).filter(|column| column.is_excluded);
             let is_known = schemas.iter().any(|schema| schema.column(number).is_some_and(|it| it.name == name));
-            let is_excluded = excluded.any(|column| column.number == number || column.name == name)
+            let mut shown = schemas.iter().flat_map(|schema| schema.columns.iter()).filter(|it| !it.is_excluded);
+            let may_hold_private_rows =
+                may_have_private_rows && type_oid >= FIRST_OWN_OID && !shown.any(|column| column.type_oid == type_oid);
+            let is_excluded = may_hold_private_rows
+                || excluded.any(|column| column.number == number || column.name == name)
                 || !is_known && choices.excluded_columns.iter().any(|excluded| excluded.column == name);
             SentColumn { name, number, ty, is_excluded, has_own_type: type_oid >= FIRST_OWN_OID }
         };
@@ -217,7 +230,8 @@ mod tests {
                 let description = Description { oid: 0, columns, identity: vec![0], logs_whole_rows: false };
                 for known in [&[before][..], &[after, before]] {
                     let numbers = Layout::guess(&description, known, None);
-                    let layout = Layout::new(&description, &numbers, known, &Choices::default()).unwrap();
+                    let caution = Caution { choices: &Choices::default(), may_have_private_rows: false };
+                    let layout = Layout::new(&description, &numbers, known, caution).unwrap();
                     let places = |numbers: Vec<ColumnNumber>| {
                         let place = |it: &Attribute| numbers.iter().position(|&number| number == it.number);
                         after.columns.iter().map(place).collect::<Vec<_>>()

@@ -49,6 +49,7 @@ pub use characters::Characters;
 pub use codec::{Codec, Scratch};
 use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
 pub use interruption::{Interruption, Result};
+use layout::Caution;
 pub use layout::Layout;
 use lineage::Loss;
 use overtaking::Races;
@@ -362,7 +363,9 @@ impl Translator {
         let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
             let earlier = transaction.used().rfind(|used| used.oid == oid).cloned();
             let described = transaction.relations.get_mut(&oid).or(self.relations.get_mut(&oid))?;
-            described.renew_reader(table.version, &tables.schemas(table), &log.catalog().choices, earlier.as_deref());
+            let may_have_private_rows = tables.readings.may_have_private_rows;
+            let caution = Caution { choices: &log.catalog().choices, may_have_private_rows };
+            described.renew_reader(table.version, &tables.schemas(table), caution, earlier.as_deref());
             described.reader.clone()
         });
         let Some(reader) = reader else {

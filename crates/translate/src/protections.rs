@@ -1,7 +1,7 @@
 //! All that a stream keeps off the replicas. It is a part of the [`Catalog`](super::Catalog) that must outlive the stream, so
 //! it is also a file beside that, and a row in every replica's store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Change, Format, Malformed, Op};
@@ -19,20 +19,41 @@ pub struct Protections {
     pub server_start: Option<String>,
 }
 
-/// The columns that earlier schemas exclude. They stay excluded whatever their tables are called now.
+/// What earlier schemas have decided about columns, whatever their tables are called now.
+///
+/// An excluded column has the name under which it was excluded. An empty name, which no column can have, marks
+/// a column that is replicated although the flags exclude one of its name from another table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptOff(pub BTreeMap<(Oid, ColumnNumber), String>);
 
 impl KeptOff {
-    pub fn among<'a>(tables: impl Iterator<Item = &'a TableSchema>) -> KeptOff {
+    /// What these schemas show. `choices` says which names are of interest in columns that are not excluded.
+    pub fn among<'a>(tables: impl Iterator<Item = &'a TableSchema>, choices: &Choices) -> KeptOff {
+        let named_with_table = choices.excluded_columns.iter().filter(|it| !it.table.is_empty());
+        let names: BTreeSet<&String> = named_with_table.map(|it| &it.column).collect();
         let mut kept_off = KeptOff::default();
         for table in tables {
-            let sent = table.columns.has_excluded().then(|| table.columns.clone());
-            let columns = sent.iter().flat_map(|it| it.iter()).chain(table.computed.iter().map(|(column, _)| column));
-            let excluded = columns.filter(|column| column.is_excluded);
-            kept_off.0.extend(excluded.map(|column| ((table.oid, column.number), column.name.clone())));
+            // The clone is unpacked, so the catalog's own columns stay small.
+            let sent = (table.columns.has_excluded() || !names.is_empty()).then(|| table.columns.clone());
+            let computed = table.computed.iter().map(|(column, _)| column);
+            for column in sent.iter().flat_map(|it| it.iter()).chain(computed) {
+                if column.is_excluded {
+                    kept_off.0.insert((table.oid, column.number), column.name.clone());
+                } else if names.contains(&column.name) {
+                    kept_off.0.insert((table.oid, column.number), String::new());
+                }
+            }
         }
         kept_off
+    }
+
+    /// Adds a later account. A column that either of the two excludes stays excluded.
+    pub fn merge(&mut self, later: KeptOff) {
+        for (column, name) in later.0 {
+            if !name.is_empty() || !self.0.contains_key(&column) {
+                self.0.insert(column, name);
+            }
+        }
     }
 }
 

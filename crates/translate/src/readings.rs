@@ -165,6 +165,8 @@ pub struct Readings {
     pub up_to_latest_whole: Option<Stretch>,
     /// Its history has all the WAL that the readings have come to.
     pub timeline: Option<u32>,
+    /// Whether any of the source's row types may hold what is kept off the replicas.
+    pub may_have_private_rows: bool,
 }
 
 impl Readings {
@@ -201,5 +203,6 @@ impl Readings {
         self.latest.clone_from(&newer.latest);
         self.latest_whole.clone_from(&newer.latest_whole);
         self.timeline = newer.timeline;
+        self.may_have_private_rows = newer.may_have_private_rows;
     }
 }

@@ -12,9 +12,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::catalog::Replicated;
-use super::choices::Choices;
 use super::codec::Codec;
-use super::layout::{Layout, SentColumn};
+use super::layout::{Caution, Layout, SentColumn};
 use super::pgoutput::{Description, Oid};
 use super::schema::{ColumnNumber, TableSchema};
 
@@ -72,7 +71,7 @@ impl Relation {
         &mut self,
         version: u64,
         schemas: &[&TableSchema],
-        choices: &Choices,
+        caution: Caution<'_>,
         earlier: Option<&RowReader>,
     ) {
         let description: Description = self.description.unpack();
@@ -81,7 +80,7 @@ impl Relation {
             Some(reader) => reader.layout().numbers(),
             None => Layout::guess(&description, schemas, earlier.map(RowReader::layout).as_ref()),
         };
-        self.reader = Layout::new(&description, &numbers, schemas, choices).map(|Layout { columns, key }| {
+        self.reader = Layout::new(&description, &numbers, schemas, caution).map(|Layout { columns, key }| {
             let mut types = Vec::new();
             let bare = |SentColumn { name: _, number, ty, is_excluded, has_own_type }| {
                 let index = types.iter().position(|known| *known == ty).unwrap_or(types.len());

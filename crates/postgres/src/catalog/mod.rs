@@ -3,6 +3,7 @@
 pub(crate) mod collations;
 pub(crate) mod conversion;
 pub(crate) mod currency;
+pub(crate) mod kept_off;
 pub(crate) mod large_objects;
 pub(crate) mod mirror;
 pub(crate) mod overrides;
@@ -16,13 +17,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_pgwal::value::is_readable;
 use freshet_translate::pgoutput::{Oid, SourceXid};
-use freshet_translate::protections::KeptOff;
 use freshet_translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use freshet_translate::{NAMING_OBJECTS, SourceType};
 use freshet_types::TableName;
 use freshet_value::format::{array_oid, type_name, type_oid, types};
+use kept_off::{Precedent, column_rows};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
+use tracing::warn;
 
 use crate::connection::{Connection, HANG_UP_IF_UNREAD, SAVEPOINT, array};
 use crate::{ColumnName, Result, Selection, Source};
@@ -50,7 +52,7 @@ pub(crate) fn beginning() -> String {
 
 /// The chosen tables, whether or not they can be followed.
 pub(crate) async fn schemas(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
-    schemas_keeping_off(sql, source, &KeptOff::default()).await
+    schemas_keeping_off(sql, source, &Precedent::default()).await
 }
 
 /// The same outside a transaction, for a command that has no second try. If the answer is lost, it connects again and asks in parts.
@@ -65,12 +67,13 @@ pub(crate) async fn schemas_over_any_link(sql: &mut Connection, source: &Source)
     }
 }
 
+/// The chosen tables for a stream, in which what has been kept off stays off.
 pub(crate) async fn schemas_keeping_off(
     sql: &mut Connection,
     source: &Source,
-    kept_off: &KeptOff,
+    precedent: &Precedent,
 ) -> Result<Vec<TableSchema>> {
-    Ok(schemas_since(sql, source, &Digests::new(), kept_off).await?.1)
+    Ok(schemas_since(sql, source, &Digests::new(), precedent).await?.1)
 }
 
 /// For each chosen table, a digest of the catalog rows that describe it.
@@ -81,6 +84,8 @@ pub(crate) type Digests = BTreeMap<Oid, i64>;
 enum Described {
     Digest(Oid, i64),
     Type(Oid, Arc<[SourceType]>, Arc<[(String, SourceXid)]>),
+    /// The schema, table and name of a column that is excluded from now on, although no flag names it.
+    Namesake(String, String, String),
     Table(Box<TableSchema>),
 }
 
@@ -89,7 +94,7 @@ pub(crate) async fn schemas_since(
     sql: &mut Connection,
     source: &Source,
     known: &Digests,
-    kept_off: &KeptOff,
+    precedent: &Precedent,
 ) -> Result<(Digests, Vec<TableSchema>)> {
     // Which columns are excluded depends on other tables too.
     let known = known.values().filter(|_| source.excluded_columns.is_empty());
@@ -109,6 +114,8 @@ pub(crate) async fn schemas_since(
             .replace("$DEPENDS_ON_WRITER", &without_comments(include_str!("writers-settings.sql")))
             .replace("$STORAGE", &without_comments(include_str!("storage.sql")))
             .replace("$TYPES", &without_comments(include_str!("types.sql")))
+            .replace("$KEPT_OFF", &without_comments(include_str!("kept-off.sql")))
+            .replace("$IS_PRECEDENT_COMPLETE", &precedent.is_complete.to_string())
             .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
             .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
             .replace("$MISSING_BYTES_MAX", &MISSING_BYTES_MAX.to_string())
@@ -124,7 +131,8 @@ pub(crate) async fn schemas_since(
             .replace("$IS_CHOSEN", &is_chosen)
             .replace("$IS_EXCLUDED", &is_among(&source.excluded))
             .replace("$EXCLUDED_COLUMNS", &column_rows(&source.excluded_columns))
-            .replace("$KEPT_OFF", &kept_off_rows(kept_off))
+            .replace("$LIFTED_COLUMNS", &column_rows(&source.lifted_columns))
+            .replace("$PRECEDENT", &precedent.rows())
     };
     let (mut digests, mut schemas, mut types) = (Digests::new(), Vec::new(), BTreeMap::new());
     let is_in_parts = source.seen.has_lost_schemas.load(Relaxed);
@@ -134,6 +142,13 @@ pub(crate) async fn schemas_since(
         let take = |row| match row {
             Described::Digest(oid, digest) => drop(digests.insert(oid, digest)),
             Described::Type(oid, within, parts) => drop(types.insert(oid, (within, parts))),
+            Described::Namesake(schema, table, column) => {
+                let name = ColumnName { schema, table, column };
+                warn!(
+                    "the new column {name} is kept off the replicas, because --exclude-columns has its name for another \
+                     table; if they may show it, restart the decoder once with --lift exclude-columns={name}"
+                );
+            }
             Described::Table(schema) => schemas.push(*schema),
         };
         let asked = sql.ask_rows_of_names(&format!("{HANG_UP_IF_UNREAD}; {query}"), take).await;
@@ -232,18 +247,6 @@ fn is_among(names: &[String]) -> String {
     let names = names.iter().filter_map(|name| TableName::parse(name));
     let pairs = names.map(|name| format!(", ({}, {})", escape_literal(&name.schema), escape_literal(&name.table)));
     format!("(nspname, relname) IN (('', ''){})", pairs.collect::<String>())
-}
-
-fn column_rows(columns: &[ColumnName]) -> String {
-    let row = |it: &ColumnName| {
-        format!(", ({})", [&it.schema, &it.table, &it.column].map(|name| escape_literal(name)).join(", "))
-    };
-    format!("('', '', ''){}", columns.iter().map(row).collect::<String>())
-}
-
-fn kept_off_rows(kept_off: &KeptOff) -> String {
-    let rows = kept_off.0.iter().map(|((oid, number), name)| format!(", ({oid}, {number}, {})", escape_literal(name)));
-    format!("(0, 0, ''){}", rows.collect::<String>())
 }
 
 /// They name the placeholders, and what takes those places may have line breaks.

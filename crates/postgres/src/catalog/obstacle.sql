@@ -87,9 +87,14 @@ LEFT JOIN publication ON true, LATERAL (VALUES (
     'the publication leaves changes out',
     format('run ALTER PUBLICATION %I SET (publish = ''insert, update, delete, truncate'')', $PUBLICATION) || or_another
 ), (
-    16, key && excluded_numbers,
+    16, key && excluded_numbers AND private_column IS NULL,
     '--exclude-columns names a column of its key',
-    'take that column out of --exclude-columns with --lift, or exclude the table'
+    coalesce(
+        (SELECT format('restart the decoder with --lift exclude-columns=%s.%I, or exclude the table', name, min(attname::text))
+         FROM withheld JOIN pg_attribute ON (attrelid, attnum) = (withheld_oid, withheld_number)
+         WHERE attrelid = candidate.oid AND attnum = ANY (key) HAVING NOT bool_or(is_named)),
+        'take that column out of --exclude-columns with --lift, or exclude the table'
+    )
 ), (
     -- Were it renamed, it would else reach the replicas under its new name.
     17, EXISTS (SELECT FROM excluded_column WHERE oid = candidate.oid AND NOT name = ANY (coalesce(names, '{}'))),
@@ -112,5 +117,10 @@ LEFT JOIN publication ON true, LATERAL (VALUES (
     21, relkind = 'r' AND $READS_WAL AND relam <> (SELECT oid FROM pg_am WHERE amname = 'heap'),
     'an extension stores its rows, and --read wal cannot decode them',
     'start the decoder with --read pgoutput, or exclude the table'
+), (
+    22, private_column IS NOT NULL,
+    format('its column %s can hold rows of %s', private_column[1], private_column[2]),
+    format('restart the decoder with %s.%s in --exclude-columns, or, if replicas may show those rows, '
+           'always give it --lift exclude-columns=%1$s.%2$s', name, private_column[1])
 )) AS checks (rank, has_failed, reason, remedy)
 WHERE has_failed ORDER BY rank LIMIT 1

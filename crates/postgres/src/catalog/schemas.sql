@@ -11,7 +11,7 @@ WITH RECURSIVE publication AS (
                     current_setting('server_version_num')::int >= 180000)
 ), candidate AS (
     SELECT class.oid, class.xmin, schema.xmin AS schema_xmin,
-           nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype,
+           nspname, relname, relkind, relpersistence, relispartition, relnamespace, reltype, reloftype,
            relfilenode, reltablespace, relam, relnatts, relowner, relreplident, relrowsecurity, format('%I.%I', nspname, relname) AS name
     FROM pg_class AS class JOIN pg_namespace AS schema ON schema.oid = relnamespace
     WHERE relkind IN ('r', 'p', 'f') AND relpersistence <> 't' AND nspname NOT IN ('pg_catalog', 'information_schema')
@@ -50,19 +50,15 @@ WITH RECURSIVE publication AS (
     UNION SELECT child, guard FROM guarded JOIN link ON parent = oid
 ), guards AS (
     SELECT oid, min(guard) AS guard FROM guarded GROUP BY oid
-), named_column (oid, name, is_anywhere) AS (
-    -- Without an oid if there is no such table, or none was named.
-    SELECT oid, column_name::name, relname = '' FROM (VALUES $EXCLUDED_COLUMNS) AS named (nspname, relname, column_name)
-    LEFT JOIN candidate USING (nspname, relname) WHERE column_name <> ''
-), excluded_column (oid, name) AS (
-    SELECT oid, name FROM named_column WHERE oid IS NOT NULL UNION SELECT child, name FROM excluded_column JOIN link ON parent = oid
-), kept_off (kept_oid, kept_number, kept_name) AS (
-    -- Excluded before, and so still, for as long as any column of that name is.
-    SELECT oid::oid, number, name::name FROM (VALUES $KEPT_OFF) AS earlier (oid, number, name)
-    WHERE name IN (SELECT name FROM named_column)
+), work_table AS (
+    -- pg_repack's log and its new copy of a table, which are named for that table's oid. They hold all its columns.
+    SELECT oid FROM candidate, substring(relname::text FROM '^(?:log|table)_([0-9]+)$') AS number
+    WHERE nspname = 'repack' AND number IS NOT NULL
+        AND (EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_repack') OR number IN (SELECT oid::text FROM candidate))
 ), chosen (oid) AS (
     SELECT oid FROM candidate LEFT JOIN memberships USING (oid)
     WHERE relkind <> 'f' AND relpersistence = 'p' AND $IS_CHOSEN AND oid NOT IN (TABLE excluded)
+        AND oid NOT IN (TABLE work_table)
     UNION
     SELECT child FROM chosen JOIN link ON parent = oid WHERE child NOT IN (TABLE excluded)
 ), children AS (
@@ -84,11 +80,15 @@ WITH RECURSIVE publication AS (
 ), asked AS (
     -- The digest does not cover the types that the database has made for itself.
     SELECT oid FROM digests WHERE has_own_types OR digest NOT IN (SELECT unnest($KNOWN::int8[]))
-), $TYPES
+), $TYPES, $KEPT_OFF
 SELECT json_build_object('Digest', json_build_array(oid::int8, digest)) FROM digests
 UNION ALL
 SELECT json_build_object('Type', json_build_array(type::int8, within, coalesce(parts, '[]')))
 FROM described_types LEFT JOIN described_parts USING (type)
+UNION ALL
+SELECT json_build_object('Namesake', json_build_array(nspname, relname, attname))
+FROM withheld JOIN asked ON asked.oid = withheld_oid JOIN candidate USING (oid)
+JOIN pg_attribute ON (attrelid, attnum) = (withheld_oid, withheld_number) WHERE NOT is_named AND kept_name IS NULL
 UNION ALL
 SELECT json_build_object('Table', described) FROM (
     SELECT
@@ -114,25 +114,33 @@ SELECT json_build_object('Table', described) FROM (
     LEFT JOIN guards USING (oid) CROSS JOIN LATERAL (
         SELECT
             array_agg(attnum) FILTER (WHERE is_sent) AS numbers,
-            array_agg(attnum) FILTER (WHERE attnotnull) AS not_null,
+            -- From 18, NOT NULL can be NOT VALID, and old rows may then hold NULL.
+            array_agg(attnum) FILTER (WHERE attnotnull AND NOT EXISTS (
+                SELECT FROM pg_constraint
+                WHERE conrelid = attrelid AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated
+            )) AS not_null,
             array_agg(attnum) FILTER (WHERE is_excluded) AS excluded_numbers,
             array_agg(attnum) FILTER (WHERE is_sent AND NOT is_excluded AND atttypid IN (
                 SELECT type FROM type_within WHERE part = ANY ($NAMING_OBJECTS::oid[])
             )) AS naming_numbers,
             array_agg(attname) AS names,
-            array_agg(attname) FILTER (WHERE NOT is_named) AS unnamed,
+            array_agg(attname) FILTER (WHERE is_named IS NOT TRUE) AS unnamed,
             min(quote_ident(attname)) FILTER (WHERE NOT is_named AND kept_name <> attname) AS renamed_secret,
+            min(ARRAY[quote_ident(attname), holding]) FILTER (WHERE holds_private_rows) AS private_column,
             bool_or(attgenerated = 'v') AS has_virtual,
             json_agg(attribute ORDER BY attnum) FILTER (WHERE is_sent) AS columns,
             json_agg(json_build_array(attribute, CASE WHEN NOT is_sent THEN (
                 SELECT $AS_SENT FROM ($EXPRESSION) AS expression (value) WHERE value COLLATE "C" ~ $SENDABLE
             ) END) ORDER BY attnum)
                 FILTER (WHERE NOT is_sent) AS computed
-        FROM pg_attribute LEFT JOIN kept_off ON (kept_oid, kept_number) = (attrelid, attnum), LATERAL (
+        FROM pg_attribute LEFT JOIN withheld ON (withheld_oid, withheld_number) = (attrelid, attnum)
+        LEFT JOIN private_type ON type = atttypid, LATERAL (
             SELECT attgenerated = '' OR attgenerated = 's' AND (TABLE sends_generated) AS is_sent,
-                   (attrelid, attname) IN (TABLE excluded_column)
-                       OR attname IN (SELECT name FROM named_column WHERE is_anywhere) AS is_named
-        ) AS treatment, LATERAL (SELECT is_named OR kept_name IS NOT NULL AS is_excluded) AS exclusion, json_build_object(
+                   holding IS NOT NULL AND is_named IS NOT TRUE
+                       AND (attrelid, attname) NOT IN (TABLE lifted_column) AS holds_private_rows
+        ) AS treatment, LATERAL (
+            SELECT withheld_oid IS NOT NULL OR holds_private_rows AS is_excluded
+        ) AS exclusion, json_build_object(
             'number', attnum,
             -- If one that is kept off is renamed, its table is set aside, and we remember the name that excluded it.
             'name', CASE WHEN is_named THEN attname ELSE coalesce(kept_name, attname) END,

@@ -89,7 +89,9 @@ impl Node {
         inherited.extend(recollection.filter(is_news).map(|(_, protections)| protections));
         let mut earlier = inherited.iter().map(|it| &it.choices).chain([&files.catalog.1.choices]);
         let checked = earlier.try_for_each(|choices| self.check_protections(choices));
-        Ok(checked.map(|()| KeptOff(inherited.iter().flat_map(|it| it.kept_off.0.clone()).collect())))
+        let mut kept_off = KeptOff::default();
+        inherited.iter().for_each(|it| kept_off.merge(it.kept_off.clone()));
+        Ok(checked.map(|()| kept_off))
     }
 
     /// With the database that it is of, which is ours if we have one.

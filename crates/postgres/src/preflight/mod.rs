@@ -12,6 +12,7 @@ use freshet_types::{TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
+use crate::catalog::kept_off::Precedent;
 use crate::connection::{Connection, array, wal};
 use crate::copy::as_owner;
 use crate::copy::planned_code::PlannedCode;
@@ -90,8 +91,14 @@ pub(crate) async fn check_may_read(source: &Source, catalog: &Catalog) -> Result
 }
 
 /// The chosen tables. Once there are replicas, one that was named and is missing has simply been dropped.
-pub(crate) async fn check_tables(sql: &mut Connection, source: &Source, is_first: bool) -> Result<Vec<TableSchema>> {
-    let (tables, mut problems) = (catalog::schemas(sql, source).await?, publication_problems(sql, source).await?);
+pub(crate) async fn check_tables(
+    sql: &mut Connection,
+    source: &Source,
+    precedent: &Precedent,
+    is_first: bool,
+) -> Result<Vec<TableSchema>> {
+    let tables = catalog::schemas_keeping_off(sql, source, precedent).await?;
+    let mut problems = publication_problems(sql, source).await?;
     problems.extend(misspellings(source, &tables).into_iter().filter(|_| is_first));
     verdict(problems).map(|()| tables)
 }

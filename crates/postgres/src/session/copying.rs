@@ -16,6 +16,7 @@ use futures::FutureExt;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
+use crate::catalog::kept_off::Precedent;
 use crate::catalog::poller::{CatalogPoller, Mailbox};
 use crate::catalog::settings::SettingsWatch;
 use crate::catalog::{self, overrides};
@@ -46,7 +47,7 @@ pub(super) async fn copy(
     slot.clear(session.witness).await?;
     let (source, is_first) = (&session.source, log.catalog().origin.is_none());
     let mut sql = Connection::for_sql(&source.server).await?;
-    let tables = preflight::check_tables(&mut sql, source, is_first).await?;
+    let tables = preflight::check_tables(&mut sql, source, &Precedent::of(log.catalog()), is_first).await?;
     let settings = outlet.meanwhile(log, settings.look(&mut sql, source)).await??;
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
     if is_first && source.choices().digest().is_some() {
@@ -63,7 +64,7 @@ pub(super) async fn copy(
     let catalog = log.catalog_mut();
     (catalog.origin, catalog.is_whole, catalog.publication) = (origin, false, publication);
     catalog.choices = source.choices();
-    catalog.kept_off_before.0.extend(KeptOff::among(tables.values()).0);
+    catalog.kept_off_before.merge(KeptOff::among(tables.values(), &catalog.choices));
     drop(tables);
     // From here on every node that has the stream shows whether a logical slot is ours, even if the copy is interrupted.
     log.commit_catalog();
@@ -98,9 +99,9 @@ async fn copy_tables(
     let NewSlot { start: SlotStart { lsn: start, restart, .. }, snapshot, awaited, holder } =
         outlet.meanwhile(log, new_slot::make(slot, source)).await??;
     let published: BTreeMap<_, _> = awaited.into_iter().map(|schema| (schema.oid, schema)).collect();
-    let kept_off = log.catalog().protections().kept_off;
+    let precedent = Precedent::of(log.catalog());
     let mut at_snapshot = connect_at(source, &snapshot).await?;
-    let schemas = catalog::schemas_keeping_off(&mut at_snapshot, source, &kept_off).await?;
+    let schemas = catalog::schemas_keeping_off(&mut at_snapshot, source, &precedent).await?;
     let overrides = overrides::read(&mut at_snapshot, source).await?;
     drop(at_snapshot);
     let replicated = |schema: TableSchema| {

@@ -302,7 +302,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     log.follow_timeline(slot.timeline);
     log.catalog_mut().whereabouts = whereabouts;
     log.catalog_mut().choices.take_up(source.choices());
-    log.catalog_mut().kept_off_before.0.extend(kept_off.0);
+    log.catalog_mut().kept_off_before.merge(kept_off);
     let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
     status.heed(shown.tip, verdict);
 

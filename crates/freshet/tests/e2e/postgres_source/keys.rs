@@ -2,8 +2,8 @@
 
 use futures::SinkExt;
 
-use super::{ORDERS, Trio, many_orders};
-use crate::harness::{assert_mentions, sql};
+use super::{ORDERS, Trio, decoder_at, many_orders};
+use crate::harness::{Node, Postgres, assert_mentions, sql};
 
 /// 320 kB that do not compress, and so are stored apart from their row.
 const TOASTED: &str = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 10000) g)";
@@ -109,4 +109,22 @@ async fn a_delete_does_not_overtake_an_insert_that_was_rolled_back() {
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
     assert!(!trio.decoder.log().contains("sent again"));
+}
+
+#[tokio::test]
+async fn an_index_is_no_key_while_its_columns_not_null_is_not_valid() {
+    let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
+    let table = |name| {
+        format!(
+            "CREATE TABLE {name} (email text UNIQUE, id int); INSERT INTO {name} VALUES (NULL, 1), (NULL, 2);
+             ALTER TABLE {name} ADD NOT NULL email NOT VALID;"
+        )
+    };
+    let schema = format!("{} {} ALTER TABLE whole REPLICA IDENTITY FULL", table("whole"), table("keyless"));
+    sql(&postgres.connect().await, &schema).await;
+    let mut decoder = decoder_at(&postgres.address, &[]);
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.assert_same("whole").await;
+    assert_mentions(&trio.wait_until_set_aside("keyless").await, &["REPLICA IDENTITY FULL"]);
 }

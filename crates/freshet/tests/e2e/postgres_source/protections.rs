@@ -16,7 +16,7 @@ const USERS: &str = "
     CREATE TABLE audit (id int PRIMARY KEY, note text); INSERT INTO audit VALUES (1, 'hunter-2');";
 const SECRETS: [&str; 2] = ["--exclude-columns=users.password", "--exclude=audit"];
 
-fn assert_has_no_secret(node: &Node) {
+pub(super) fn assert_has_no_secret(node: &Node) {
     let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&node.data));
     assert_eq!(stream.lines().find(|line| line.contains("hunter")), None, "in the {}'s stream", node.role);
 }

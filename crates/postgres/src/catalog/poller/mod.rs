@@ -31,6 +31,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use super::kept_off::{self, Precedent};
 use super::large_objects::LargeObjects;
 use super::{Digests, Fingerprint, currency, overrides};
 use crate::connection::{Connection, in_time, wal};
@@ -84,6 +85,8 @@ pub(crate) struct CatalogPoller<'a> {
     sql: Connection,
     mailbox: &'a Mailbox,
     publication: Oid,
+    /// Whether `schemas` began as the tables of a stream, so that any other is new.
+    has_stream: bool,
     /// As of the last reading.
     schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
     overrides: Overrides,
@@ -118,6 +121,7 @@ impl<'a> CatalogPoller<'a> {
             sql,
             mailbox,
             publication: known.publication,
+            has_stream: known.is_whole,
             schemas,
             overrides: known.overrides.clone(),
             digests,
@@ -222,8 +226,11 @@ impl<'a> CatalogPoller<'a> {
         if publication::has_strays(sql, source).await? {
             self.mailbox.has_strays.notify_one();
         }
-        let kept_off = KeptOff::among(self.schemas.borrow().values());
-        let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &kept_off).await?;
+        let columns = KeptOff::among(self.schemas.borrow().values(), &source.choices());
+        let precedent = Precedent { columns, is_complete: self.has_stream };
+        let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &precedent).await?;
+        let may_have_private_rows = kept_off::may_have_private_rows(sql, source).await?;
+        self.mailbox.readings.lock().may_have_private_rows = may_have_private_rows;
         let mut overrides = overrides::read(sql, source).await?;
         catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
         sql.frees_locks = false;

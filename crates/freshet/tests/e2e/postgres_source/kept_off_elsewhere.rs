@@ -1,0 +1,150 @@
+//! What is kept off the replicas stays off when the source copies it into another table.
+
+use super::Trio;
+use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
+use super::protections::assert_has_no_secret;
+use crate::harness::{assert_mentions, sql, wait_for};
+
+const USERS: &str = "
+    CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
+
+/// Waits until the table can be read, and returns all that the replica shows of it.
+async fn shown(trio: &Trio, table: &str) -> Vec<String> {
+    let (replica, query) = (trio.catch_up(&trio.replica).await, format!("SELECT * FROM {table} ORDER BY 1"));
+    wait_for("the table to stream", async || replica.simple_query(&query).await.ok()).await;
+    sql(&replica, &query).await
+}
+
+#[tokio::test]
+async fn a_table_that_holds_rows_which_are_kept_off_is_set_aside() {
+    let schema = format!(
+        "{USERS} CREATE TABLE audit AS SELECT 1 AS id, 'hunter-2' AS note;
+         CREATE TYPE wage AS (id int, note text); CREATE TABLE pay OF wage; ALTER TABLE pay ENABLE ROW LEVEL SECURITY;
+         CREATE TABLE files (id int, note text); CREATE TABLE letters () INHERITS (files);
+         CREATE TABLE towns (id int PRIMARY KEY, note text);
+         CREATE DOMAIN audits AS audit[]; CREATE TYPE nest AS (all_of audits);"
+    );
+    let holders = [
+        ("users", "ROW(1, 'hunter-3')", "public.users, which has an excluded column"),
+        ("nest[]", "ARRAY[ROW(ARRAY[ROW(1, 'hunter-4')::audit])::nest]", "public.audit, which is excluded"),
+        ("pay", "ROW(1, 'hunter-5')", "public.pay, which has row security"),
+        ("wage", "ROW(1, 'hunter-6')", "public.pay, which has row security"),
+        ("files", "ROW(1, 'hunter-7')", "public.letters, which is excluded"),
+    ];
+    let logs = |name: &str| -> String {
+        let log = |(number, (ty, value, _))| {
+            format!(
+                "CREATE TABLE {name}{number} (id int PRIMARY KEY, was {ty}); INSERT INTO {name}{number} VALUES (1, {value});"
+            )
+        };
+        holders.into_iter().enumerate().map(log).collect()
+    };
+    for read in [PGOUTPUT, WAL] {
+        let flags = [read[0], read[1], "--exclude=audit,letters", "--exclude-columns=users.password"];
+        let mut trio = Trio::start_with(&format!("{schema} {}", logs("old")), &flags).await;
+        trio.run(&logs("new")).await;
+        for (number, (_, _, why)) in holders.into_iter().enumerate() {
+            for table in [format!("old{number}"), format!("new{number}")] {
+                let remedy = format!("public.{table}.was in --exclude-columns");
+                assert_mentions(&trio.wait_until_set_aside(&table).await, &["its column was", why, &remedy]);
+            }
+        }
+        trio.decoder.flags.push("--exclude-columns=old0.was".into());
+        trio.decoder.restart().await;
+        assert_eq!(shown(&trio, "old0").await, ["1"]);
+        assert_has_no_secret(&trio.decoder);
+
+        if read == PGOUTPUT {
+            trio.run("CREATE TABLE visits (id int PRIMARY KEY, town towns); INSERT INTO visits VALUES (1, '(1,a)')")
+                .await;
+            trio.assert_returns("visits").await;
+            trio.run("ALTER TABLE towns ENABLE ROW LEVEL SECURITY").await;
+            assert_mentions(&trio.wait_until_set_aside("visits").await, &["--lift exclude-columns=public.visits.town"]);
+            trio.decoder.flags.push("--lift=exclude-columns=public.visits.town".into());
+            trio.decoder.restart().await;
+            trio.assert_returns("visits").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
+    let schema = format!(
+        "{USERS} ALTER TABLE users ENABLE ROW LEVEL SECURITY;
+         CREATE TABLE log (id int PRIMARY KEY); INSERT INTO log SELECT generate_series(1, 20000)"
+    );
+    let trio = Trio::start(&schema).await;
+    let migration = "CREATE DOMAIN old AS users; ALTER TABLE log ADD was old; UPDATE log SET was = ROW(id, 'hunter-2')";
+    let job = trio.begin(migration).await;
+    trio.catch_up(&trio.replica).await;
+    assert_has_no_secret(&trio.decoder);
+    sql(&job, "COMMIT").await;
+    assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
+    assert_has_no_secret(&trio.decoder);
+}
+
+/// These are the tables that pg_repack makes.
+#[tokio::test]
+async fn the_work_tables_of_pg_repack_are_not_followed() {
+    for read in [PGOUTPUT, WAL] {
+        let trio = Trio::start_with(USERS, &[read[0], read[1], "--exclude=users"]).await;
+        let oid = trio.run("SELECT 'users'::regclass::oid").await.concat();
+        trio.run(&format!(
+            "CREATE SCHEMA repack; CREATE TABLE repack.log_{oid} (id bigserial PRIMARY KEY, row users);
+             CREATE TABLE repack.table_{oid} (LIKE users INCLUDING ALL); INSERT INTO repack.table_{oid} TABLE users;
+             CREATE TABLE repack.log_2024 (id int PRIMARY KEY); INSERT INTO repack.log_2024 VALUES (1)"
+        ))
+        .await;
+        trio.assert_returns("repack.log_2024").await;
+        assert_eq!(trio.read("SELECT count(*) FROM freshet_tables").await, ["1"]);
+        assert_has_no_secret(&trio.decoder);
+    }
+}
+
+#[tokio::test]
+async fn a_new_column_with_an_excluded_name_is_kept_off_until_it_is_lifted_and_an_old_one_is_not() {
+    let schema = format!(
+        "{USERS} CREATE TABLE doors (id int PRIMARY KEY, password text) PARTITION BY LIST (id);
+         CREATE TABLE doors_1 PARTITION OF doors FOR VALUES IN (1); INSERT INTO doors VALUES (1, 'sesame');
+         CREATE TABLE profiles (id int PRIMARY KEY)"
+    );
+    let like_users = |name| format!("CREATE TABLE {name} (LIKE users INCLUDING ALL); INSERT INTO {name} TABLE users");
+    for read in [PGOUTPUT, WAL] {
+        let mut trio = Trio::start_with(&schema, &[read[0], read[1], "--exclude-columns=users.password"]).await;
+        trio.run(&like_users("users_new")).await;
+        trio.run("ALTER TABLE profiles ADD password text; INSERT INTO profiles TABLE users").await;
+        trio.run("CREATE TABLE doors_2 PARTITION OF doors FOR VALUES IN (2); INSERT INTO doors VALUES (2, 'friend')")
+            .await;
+        trio.run("CREATE TABLE banned (password text PRIMARY KEY); INSERT INTO banned VALUES ('hunter-2')").await;
+        assert_mentions(&trio.wait_until_set_aside("banned").await, &["--lift exclude-columns=public.banned.password"]);
+        wait_for_log(&trio.decoder, "--lift exclude-columns=users_new.password").await;
+
+        // The rule outlasts a copy of all tables, even by a decoder that has lost its disk.
+        let mut hidden = vec!["users_new", "profiles"];
+        for (table, loses_disk) in [("after_the_slot", false), ("after_the_disk", true)] {
+            trio.catch_up(&trio.replica).await;
+            trio.decoder.kill();
+            if loses_disk {
+                trio.decoder.wipe();
+            } else {
+                drop_slots(&trio.postgres).await;
+            }
+            trio.run(&like_users(table)).await;
+            trio.decoder.restart().await;
+            hidden.push(table);
+            for table in &hidden {
+                assert_eq!(shown(&trio, table).await, ["1"], "{table}");
+            }
+            assert_eq!(shown(&trio, "doors").await, ["1|sesame", "2|friend"]);
+            assert_has_no_secret(&trio.decoder);
+        }
+
+        trio.decoder.flags.push("--lift=exclude-columns=profiles.password".into());
+        trio.decoder.restart().await;
+        assert_eq!(shown(&trio, "profiles").await, ["1|hunter-1"]);
+        trio.decoder.flags.pop();
+        trio.decoder.restart().await;
+        assert_eq!(shown(&trio, "profiles").await, ["1|hunter-1"]);
+        assert_eq!(shown(&trio, "users_new").await, ["1"]);
+    }
+}
