@@ -14,6 +14,7 @@
   [if the server is unfit](bug-unfit-new-primary-leaves-lost-commits-shown.md), [if no frame can be sent](bug-restore-far-back-never-reaches-replicas.md),
   [if a peer is silent](bug-withdrawal-waits-for-silent-peers.md), [if the stream is new](bug-outdated-store-shows-lost-commits-for-seconds.md), and [if a disk is full](bug-full-disk-hides-a-restore.md).
   So it does if the decoder has lost its stream, and [waits for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md) or [for a source that is unfit](bug-emptied-decoder-and-unfit-source-hide-a-restore.md).
+- **The bound:** A replica now refuses once nobody has [vouched](236-a-bound-on-silence.md) for the source for five minutes. Within that time the bug stays.
 - **Test:** `lost_commits_are_withdrawn_while_the_decoder_is_down` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`, marked as
   expected to fail. The lost row still showed 3 s after the restore.
-- **Cost:** none, since nothing has changed.
+- **Cost:** Replicas refuse after five minutes without a decoder or the source, unless a flag or the session lifts the bound.

@@ -155,7 +155,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Replicas went on showing lost commits for as long as sessions failed before their verdict](bug-failed-session-hides-a-restore.md)
 - Fixed: [With `--read wal`, a failover to a standby that had half of a record was taken for a loss of commits](bug-failover-inside-a-record-costs-a-copy.md)
 - Fixed: [A replica that was behind went on showing lost commits, and more of them, after the decoder had found the loss](bug-lagging-replica-shows-lost-commits.md)
-- **Open:** [A restore with its clock set back, and then a second restart, can hide the loss of a commit that has a replication origin](bug-two-restarts-and-a-clock-hide-a-restore.md)
+- Fixed: [A restore with its clock set back, and then a second restart, can hide the loss of a commit that has a replication origin](bug-two-restarts-and-a-clock-hide-a-restore.md)
 - Fixed: [`WHERE` did not guard a fourth `LATERAL` subquery](bug-fourth-lateral-loses-its-guard.md)
 - Fixed: [An inner `USING` join showed the wrong side of an `interval minute`](bug-join-using-ignores-a-hidden-precision.md)
 - Fixed: [A `LATERAL` subquery was refused if only its own subqueries used the tables before it](bug-lateral-with-only-inner-references-is-refused.md)
@@ -163,7 +163,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A `LIMIT` took any rows of a series or of `VALUES` beside a correlated subquery](bug-series-loses-its-order-beside-a-subquery.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](bug-emptied-decoder-and-unfit-source-hide-a-restore.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](bug-old-decoder-leaves-lost-commits-shown.md)
-- **Open:** [Two restores of one history can give out the same positions, and `WAIT FOR LSN` then passes on a replica of the other](bug-two-restores-meet-by-chance.md)
+- Fixed: [The documented wait for one's own write missed an asynchronous commit](bug-wait-for-lsn-misses-an-asynchronous-commit.md)
+- Fixed: [Two restores of one history can give out the same positions, and `WAIT FOR LSN` then passes on a replica of the other](bug-two-restores-meet-by-chance.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](bug-waymark-hides-an-undone-restore.md)
 - Fixed: [A condition on a join's key can fail for a value of the other table](bug-condition-on-a-join-key-fails-for-the-other-table.md)
 - Fixed: [The rows that a `LIMIT` took of a series came in another order](bug-series-loses-its-order-after-a-limit.md)

@@ -116,3 +116,17 @@ tests:
         eval_time: 40m
         exp_samples:
           - { value: 1, labels: '{alertname="FreshetTableSetAside"}' }
+
+  - name: a silent source is told of before replicas refuse, and a failover is not
+    interval: 1m
+    input_series:
+      - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0x5 }
+      - { series: 'freshet_source_silence_seconds{instance="r1", role="replica"}', values: 1 1 1 61 121 181 }
+      - { series: 'freshet_source_silence_max_seconds{instance="r1", role="replica"}', values: 300x5 }
+      - { series: 'freshet_source_silence_seconds{instance="r2", role="replica"}', values: 1 1 1 1 1 61 }
+      - { series: 'freshet_source_silence_max_seconds{instance="r2", role="replica"}', values: 300x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetSourceSilent", instance="r1"}' }

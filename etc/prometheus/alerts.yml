@@ -58,6 +58,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind. `freshet status` says why."
 
+      # It fires while the replica still answers, with time left to bring a decoder or the source back.
+      - alert: FreshetSourceSilent
+        expr: freshet_source_silence_seconds{role="replica"} > 0.4 * freshet_source_silence_max_seconds
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} has had no word of PostgreSQL for {{ $value | humanizeDuration }},
+            and refuses queries after its --max-source-silence. See the decoders and the source.
+
       # It fires while a large transaction is still open, before its commit turns the backlog into lag.
       - alert: FreshetFallingBehind
         expr: avg_over_time(freshet_limited{limit=~"memory|processor|disk|link"}[5m]) > 0.5

@@ -9,6 +9,7 @@
 
 mod acceptor;
 mod disk;
+mod moment;
 mod network;
 mod pool;
 mod room;
@@ -26,6 +27,7 @@ use std::time::Duration;
 pub use acceptor::{Acceptor, HandshakeQueue};
 pub use disk::{Disk, File, Space, directory_of};
 use freshet_types::Timestamp;
+pub use moment::Moment;
 pub use network::{Connection, Listener, Network, Socket};
 pub use pool::WorkerPool;
 pub use room::Room;
@@ -47,6 +49,11 @@ pub struct Env {
 pub trait Clock: Send + Sync {
     /// May jump, in either direction.
     fn now(&self) -> Timestamp;
+
+    /// The present by this clock and the monotonic one, for an age that must outlast a suspend.
+    fn moment(&self) -> Moment {
+        Moment { instant: tokio::time::Instant::now(), by_clock: self.now() }
+    }
 
     /// For how much of a recent period this whole process is known to have stood still.
     fn stalled(&self, _period: Range<Timestamp>) -> Duration {

@@ -3,10 +3,11 @@
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use freshet_net::status::NodeStatus;
@@ -31,13 +32,37 @@ pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
 
 /// A table that is not streaming is named, and does not fail the check: every replica lacks it alike, and would be
 /// taken out of service together.
-async fn health(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
-    match monitor.status() {
-        NodeStatus { ready: true, tables, .. } => {
-            let tables: String = tables.not_streaming.iter().map(|table| format!("{table}\n")).collect();
-            (StatusCode::OK, format!("ready\n{tables}"))
-        }
-        NodeStatus { cause, .. } => (StatusCode::SERVICE_UNAVAILABLE, cause.unwrap_or("not ready".into()) + "\n"),
+///
+/// With `?max_lag=5s` a node that is further behind than that fails the check too.
+async fn health(State(monitor): State<Arc<Monitor>>, uri: Uri) -> impl IntoResponse {
+    let lag_max = match lag_bound(&uri) {
+        Ok(lag_max) => lag_max,
+        Err(why) => return (StatusCode::BAD_REQUEST, format!("max_lag is no time, such as 5s or 500ms: {why}\n")),
+    };
+    let status = monitor.status();
+    let failure = match status.ready {
+        true => lag_max.and_then(|lag_max| lag_beyond(&status, lag_max)),
+        false => Some(status.cause.clone().unwrap_or("not ready".into())),
+    };
+    if let Some(why) = failure {
+        return (StatusCode::SERVICE_UNAVAILABLE, why + "\n");
+    }
+    let tables: String = status.tables.not_streaming.iter().map(|table| format!("{table}\n")).collect();
+    (StatusCode::OK, format!("ready\n{tables}"))
+}
+
+fn lag_bound(uri: &Uri) -> Result<Option<Duration>, humantime::DurationError> {
+    let value = uri.query().unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("max_lag="));
+    value.map(humantime::parse_duration).transpose()
+}
+
+/// In plain words, how the node fails a bound on its lag, if it does.
+fn lag_beyond(status: &NodeStatus, lag_max: Duration) -> Option<String> {
+    match status.lag_seconds {
+        _ if status.is_leader() => None,
+        Some(lag) if lag <= lag_max.as_secs_f64() => None,
+        Some(lag) => Some(format!("it is {lag:.3} s behind, which is more than max_lag")),
+        None => Some("its lag is not known, so it may be more than max_lag".into()),
     }
 }
 

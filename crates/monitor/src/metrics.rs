@@ -46,6 +46,16 @@ pub fn encode(monitor: &Monitor) -> String {
         ("voters_spare", "How many more may be lost before writes stop", quorum.map(|quorum| quorum.spare() as f64)),
         ("lag_seconds", "The age of the newest heartbeat passed", status.lag_seconds),
         ("lag_worst_seconds", "The most that this has been in the last minute", monitor.worst_lag_seconds()),
+        (
+            "source_silence_seconds",
+            "How long ago a decoder last found all of this node's commits on its PostgreSQL source",
+            status.source_silence_seconds,
+        ),
+        (
+            "source_silence_max_seconds",
+            "The silence beyond which this replica refuses queries",
+            status.source_silence_max_seconds,
+        ),
         ("source_retained_bytes", "The WAL that a PostgreSQL source keeps for this decoder", retained_bytes),
         ("source_standby_in_sync", "0 while the active one of two decoders behind PostgreSQL goes on alone", in_sync),
     ];

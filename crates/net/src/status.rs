@@ -58,6 +58,12 @@ pub struct NodeStatus {
     pub received: Option<Lsn>,
     /// The age of the newest heartbeat that has been passed, by this machine's clock.
     pub lag_seconds: Option<f64>,
+    /// Behind PostgreSQL, how long ago a decoder last found all of this node's commits on the source.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_silence_seconds: Option<f64>,
+    /// On a replica behind PostgreSQL, how long that may be before it refuses queries, if there is a bound.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_silence_max_seconds: Option<f64>,
     /// On a replica, where commits spend their time. A status that is passed from node to node leaves it out.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub commit_times: Option<CommitTimes>,

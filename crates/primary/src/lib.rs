@@ -233,6 +233,10 @@ impl Database for Primary {
         Ok(self.node.durable.get())
     }
 
+    fn term_at(&self, lsn: Lsn) -> SqlResult<Option<u64>> {
+        Ok(self.node.store.history().tip(lsn).term.map(|term| term.id))
+    }
+
     async fn durable(&self, lsn: Lsn) -> SqlResult<()> {
         Ok(self.node.durable.reached(lsn).await?)
     }

@@ -21,6 +21,7 @@ pub mod offline;
 mod passing;
 mod peers;
 mod reads;
+mod silence;
 mod slow_commits;
 mod source_history;
 mod staging;
@@ -34,6 +35,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_env::{Env, Listener, Priority, Task};
 use freshet_log::LogOptions;
@@ -48,6 +50,8 @@ use crate::reads::Reads;
 
 /// A commit may have to wait while this much is sealed, which takes a tenth of a second or less.
 const SEAL_BYTES_MAX: u64 = 16 << 20;
+/// The default of [`ReplicaOptions::source_silence_max`], which outlasts an ordinary failover.
+pub const SOURCE_SILENCE_MAX: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Clone)]
 pub struct ReplicaOptions {
@@ -59,6 +63,9 @@ pub struct ReplicaOptions {
     pub apply: Apply,
     /// How much of a large transaction is sealed at a time. `None` suits it to the memory, and zero seals nothing.
     pub seal_bytes: Option<u64>,
+    /// Behind PostgreSQL, the replica calls itself not ready once it has had no vouch for this long.
+    /// Zero is no bound. Each session passes its own bound to [`Database::check_silence`].
+    pub source_silence_max: Duration,
     pub engine: EngineKind,
     pub log: LogOptions,
     /// Answers [`peer::Request::StatusReports`].
@@ -74,6 +81,7 @@ impl ReplicaOptions {
             retain_bytes: 1_000_000_000,
             apply: Apply::default(),
             seal_bytes: None,
+            source_silence_max: SOURCE_SILENCE_MAX,
             engine: EngineKind::Rocks,
             log: LogOptions::default(),
             gossip: None,

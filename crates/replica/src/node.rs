@@ -7,7 +7,7 @@ use freshet_net::peer::RouteId;
 use freshet_net::status::CopyProgress;
 use freshet_store::{Snapshot, Store};
 use freshet_stream::lanes::Consumer;
-use freshet_stream::{Stream, Trouble};
+use freshet_stream::{LatestVouch, Stream, Trouble};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Tip, Xid};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -44,6 +44,8 @@ pub(crate) struct Node {
     /// The tip of the store on disk, while that is closed and waits to be replaced by a newer.
     pub outdated: Mutex<Option<Tip>>,
     pub source_history: SourceHistory,
+    /// The latest that covered all that the replica held.
+    pub vouch: LatestVouch,
     pub parts: RwLock<Parts>,
     /// When the last term of the outdated store was last known to go on.
     pub proven_at: Mutex<Instant>,
@@ -135,6 +137,7 @@ impl Node {
             options,
             database: Mutex::default(),
             source_history: SourceHistory::default(),
+            vouch: LatestVouch::default(),
             parts: RwLock::default(),
             proven_at: Mutex::new(Instant::now()),
             activity: Mutex::default(),

@@ -109,7 +109,8 @@ impl Node {
     fn progress_report(&self, stream: &Stream) -> ProgressReport {
         let (route, is_relaying) = (self.route.lock().clone(), self.has_room_for_commits());
         let (timeline, withdrawn) = (self.timeline(), self.source_history.withdrawn());
-        ProgressReport { route, is_relaying, timeline, withdrawn, ..stream.progress_report() }
+        let vouch = self.vouch.get(&*self.env.clock);
+        ProgressReport { route, is_relaying, timeline, withdrawn, vouch, ..stream.progress_report() }
     }
 
     fn timeline(&self) -> Option<u32> {

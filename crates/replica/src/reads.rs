@@ -16,12 +16,34 @@ use crate::node::{Node, Parts};
 const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
 const PROOF_PAUSE: Duration = Duration::from_millis(5);
 
+// The layout of PostgreSQL's WAL. The first page of a file has the longer header.
+const WAL_PAGE_BYTES: u64 = 8192;
+const WAL_PAGE_HEADER_BYTES: u64 = 24;
+const WAL_FILE_BYTES_MIN: u64 = 1 << 20;
+const WAL_FILE_HEADER_BYTES: u64 = 40;
+
 #[derive(Clone)]
 pub(crate) struct Reads(pub Arc<Node>);
 
 impl Reads {
     fn shown(&self) -> SqlResult<Snapshot> {
         self.part_when_ready(Parts::shown)
+    }
+
+    async fn await_briefly(&self, position: fn(&Reads) -> SqlResult<Lsn>, lsn: Lsn) {
+        let applied = self.0.parts.read().store.as_ref().map(Store::watch_applied);
+        let reached = async {
+            let mut applied = applied?;
+            while position(self).ok()? < lsn {
+                applied.changed().await.ok()?;
+            }
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            Some(()) = reached => {}
+            () = sleep(REPLAY_WAIT_MAX) => {}
+        }
     }
 
     fn when_ready<T>(&self, read: impl FnOnce(&Store) -> T) -> SqlResult<T> {
@@ -53,6 +75,31 @@ impl Database for Reads {
         Ok(SourcePosition::passed_in(&snapshot)?.unwrap_or(snapshot.lsn()))
     }
 
+    fn log_position(&self) -> SqlResult<Lsn> {
+        Ok(self.shown()?.lsn())
+    }
+
+    /// A decoder goes on in the same log when its source has lost commits, so their terms stay in
+    /// the history. What tells them apart is that they lie before a withdrawal.
+    fn term_at(&self, lsn: Lsn) -> SqlResult<Option<u64>> {
+        let is_withdrawn = self.0.source_history.withdrawn().is_some_and(|withdrawn| lsn <= withdrawn.lsn);
+        let term = self.when_ready(|store| store.history().tip(lsn).term)?;
+        Ok(term.filter(|_| !is_withdrawn).map(|term| term.id))
+    }
+
+    /// After a record that fills its page, `pg_current_wal_insert_lsn()` is past the next page's header
+    /// (`XLogBytePosToRecPtr`), and an idle source never gets there. We do not know the size of its files,
+    /// so a record may really end where a long header would. `await_late_commits` then waits for that.
+    fn record_end_before(&self, lsn: Lsn) -> Lsn {
+        let header_bytes = match (lsn.0 % WAL_PAGE_BYTES, lsn.0 % WAL_FILE_BYTES_MIN) {
+            _ if !self.0.source_history.is_behind_postgres() => 0,
+            (WAL_PAGE_HEADER_BYTES, _) => WAL_PAGE_HEADER_BYTES,
+            (_, WAL_FILE_HEADER_BYTES) => WAL_FILE_HEADER_BYTES,
+            _ => 0,
+        };
+        Lsn(lsn.0 - header_bytes)
+    }
+
     fn check_has_used(&self, lsn: Lsn) -> SqlResult<()> {
         let is_leapt_over = self.0.parts.read().store.as_ref().is_some_and(|it| it.history().has_leapt_over(lsn));
         if !is_leapt_over || self.0.source_history.is_behind_postgres() {
@@ -68,19 +115,11 @@ impl Database for Reads {
     }
 
     async fn await_replay(&self, lsn: Lsn) {
-        let applied = self.0.parts.read().store.as_ref().map(Store::watch_applied);
-        let reached = async {
-            let mut applied = applied?;
-            while self.position().ok()? < lsn {
-                applied.changed().await.ok()?;
-            }
-            Some(())
-        };
-        tokio::select! {
-            biased;
-            Some(()) = reached => {}
-            () = sleep(REPLAY_WAIT_MAX) => {}
-        }
+        self.await_briefly(Reads::position, lsn).await;
+    }
+
+    async fn await_log_position(&self, lsn: Lsn) {
+        self.await_briefly(Reads::log_position, lsn).await;
     }
 
     /// The decoder learns of DDL by reading the catalog, so it can come to `lsn` while a commit before that has yet to
@@ -107,6 +146,10 @@ impl Database for Reads {
             () = passed => {}
             () = proved => {}
         }
+    }
+
+    fn check_silence(&self, bound: Duration) -> SqlResult<()> {
+        self.0.check_silence(bound)
     }
 
     async fn await_fresh(&self, bound: Duration) -> SqlResult<()> {

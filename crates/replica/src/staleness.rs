@@ -10,10 +10,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use freshet_env::Clock;
+use freshet_env::{Clock, Moment};
 use freshet_net::peer::Broken;
 use freshet_store::Store;
-use freshet_types::{Fault, Timestamp, Tip};
+use freshet_types::{Fault, Tip};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -56,27 +56,6 @@ impl Drop for Asking<'_> {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Moment {
-    instant: Instant,
-    by_clock: Timestamp,
-}
-
-impl Moment {
-    fn now(clock: &dyn Clock) -> Moment {
-        Moment { instant: Instant::now(), by_clock: clock.now() }
-    }
-
-    /// By whichever clock says more. Only the monotonic one says which came first.
-    fn since(self, earlier: Moment) -> Duration {
-        match self.instant > earlier.instant {
-            true => (self.instant - earlier.instant)
-                .max(Duration::from_secs_f64(self.by_clock.seconds_since(earlier.by_clock))),
-            false => Duration::ZERO,
-        }
-    }
-}
-
 /// The primary was at `position` at some moment between the two times.
 struct Sample {
     asked: Moment,
@@ -94,7 +73,7 @@ enum Freshness {
 impl Staleness {
     /// Returns once the store has every commit that was acknowledged `bound` ago, or says why it may not.
     pub async fn prove(&self, clock: &dyn Clock, bound: Duration, store: &Store) -> Result<(), String> {
-        let (began, mut samples, mut applied) = (Moment::now(clock), self.samples.subscribe(), store.watch_applied());
+        let (began, mut samples, mut applied) = (clock.moment(), self.samples.subscribe(), store.watch_applied());
         let is_recent = |sample: &Sample| began.since(sample.asked) < bound / QUESTIONS_IN_A_BOUND;
         loop {
             if !samples.borrow().taken.back().is_some_and(is_recent) {
@@ -126,7 +105,7 @@ impl Staleness {
         let _asking = Asking::begin(self);
         loop {
             self.wanted.notified().await;
-            let asked = Moment::now(clock);
+            let asked = clock.moment();
             let answer = ask_position().await;
             self.samples.send_modify(|samples| match answer {
                 Ok(position) => {
@@ -179,13 +158,13 @@ mod tests {
     fn freshness_counts_from_the_question_and_staleness_from_the_answer() {
         World::run(0, async |world| {
             let clock = world.machine("replica").env().clock;
-            let (mut samples, asked, seconds) = (Samples::default(), Moment::now(&*clock), Duration::from_secs);
+            let (mut samples, asked, seconds) = (Samples::default(), clock.moment(), Duration::from_secs);
             sleep(seconds(4)).await;
             samples
                 .add(Sample { asked, answered: Instant::now(), position: Tip { lsn: Lsn(10), term: None } }, |_| false);
             sleep(seconds(2)).await;
             let freshness =
-                |bound, applied| samples.freshness(seconds(bound), Moment::now(&*clock), |tip| tip.lsn <= Lsn(applied));
+                |bound, applied| samples.freshness(seconds(bound), clock.moment(), |tip| tip.lsn <= Lsn(applied));
             assert_eq!(
                 [freshness(6, 10), freshness(5, 10), freshness(6, 9)],
                 [Freshness::Fresh, Freshness::Unknown, Freshness::Unknown]

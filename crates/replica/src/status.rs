@@ -40,6 +40,17 @@ impl Node {
         let fork = stream.as_ref().and_then(|stream| stream.watch_fork().borrow().clone());
         let stopped_by =
             fork.or(full).or(activity.base_backup.map(|_| "copying a base backup".into())).or(self.trouble.latest());
+        let silence = self.silence_beyond(self.options.source_silence_max).filter(|_| is_ready);
+        let is_ready = is_ready && silence.is_none();
+        let stopped_by = match (silence, stopped_by) {
+            (Some(silence), Some(other)) => Some(format!("it refuses queries, because {silence}; {other}")),
+            (Some(silence), None) => Some(format!("it refuses queries, because {silence}; see the decoders")),
+            (None, other) => other,
+        };
+        status.source_silence_seconds = self.vouch.age(&*self.env.clock).map(|age| age.as_secs_f64());
+        let bound = Some(self.options.source_silence_max).filter(|bound| !bound.is_zero());
+        status.source_silence_max_seconds =
+            bound.filter(|_| self.source_history.is_behind_postgres()).map(|bound| bound.as_secs_f64());
         status.holdup = holdup.filter(|_| stopped_by.is_none());
         status.cause = stopped_by
             .or(holdup.map(|holdup| holdup.to_string()))

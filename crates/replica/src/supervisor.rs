@@ -298,11 +298,12 @@ async fn resume_once_disowned(node: &Node, store: &Store) -> Infallible {
 }
 
 async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible {
-    let target = loop {
+    let (target, asked) = loop {
+        let asked = node.env.clock.moment();
         if let Ok(target) = ask_position(node, stream).await {
             let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
             if store.has_applied(target) && !node.source_history.is_withdrawn(target) {
-                break target;
+                break (target, asked);
             }
         }
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
@@ -311,6 +312,7 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible
     let _ = node.has_upstream.subscribe().wait_for(|&has_one| has_one).await;
     let mut applied = store.watch_applied();
     while node.parts.read().shown().is_none() && applied.changed().await.is_ok() {}
+    node.vouch_by_position(target, asked);
     node.parts.write().is_ready = true;
     info!(at = %target.lsn, "caught up with the primary; answering queries");
     std::future::pending().await

@@ -182,6 +182,7 @@ impl Server {
             first_rows: None,
             after: Lsn::ZERO,
             max_staleness: None,
+            max_source_silence: Default::default(),
             search_path: Arc::default(),
             locale: Locale::default(),
             unfollowed_setting: None,

@@ -13,6 +13,8 @@ pub struct Limits {
     pub statement_timeout: Duration,
     /// The same.
     pub idle_in_transaction_timeout: Duration,
+    /// What a session has for `max_source_silence` until it sets its own. Zero is no bound.
+    pub source_silence_max: Duration,
 }
 
 impl Default for Limits {
@@ -24,6 +26,7 @@ impl Default for Limits {
             send_timeout: Duration::from_secs(5 * 60),
             statement_timeout: Duration::ZERO,
             idle_in_transaction_timeout: Duration::ZERO,
+            source_silence_max: Duration::ZERO,
         }
     }
 }
@@ -34,6 +37,7 @@ impl Limits {
         let timeouts = [
             ("statement_timeout", self.statement_timeout),
             ("idle_in_transaction_session_timeout", self.idle_in_transaction_timeout),
+            ("max_source_silence", self.source_silence_max),
         ];
         let millis = |timeout: Duration| timeout.as_micros().div_ceil(1000).min(i32::MAX as u128);
         timeouts.map(|(name, timeout)| (name.to_owned(), millis(timeout).to_string())).into()

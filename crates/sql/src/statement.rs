@@ -95,6 +95,8 @@ pub struct Context {
     /// The session's last commit, which its views must show even before it is acknowledged.
     pub after: Lsn,
     pub max_staleness: Option<Duration>,
+    /// Zero is no bound.
+    pub max_source_silence: Duration,
     pub search_path: Arc<SearchPath>,
     pub isolation: &'static str,
     /// `None` outside a session.
@@ -162,6 +164,7 @@ impl Context {
     }
 
     pub async fn await_fresh(&self) -> SqlResult<()> {
+        self.database.check_silence(self.max_source_silence)?;
         match self.max_staleness {
             Some(bound) => self.database.await_fresh(bound).await,
             None => Ok(()),

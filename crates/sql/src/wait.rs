@@ -1,6 +1,10 @@
 //! Waiting on a replica for a position in the primary's log, so as to read one's own writes. The command
 //! `WAIT FOR LSN` is PostgreSQL 19's. The function `wait_for_lsn` does the same, and takes parameters.
+//!
+//! Two histories can give out the same LSN, as after a restore. So either also takes a
+//! [`Target::InHistory`], as `freshet_position()` gives it, and fails on a node of another history.
 
+use std::fmt;
 use std::time::Duration;
 
 use freshet_types::database::{Database, Isolation, Transaction};
@@ -11,9 +15,81 @@ use crate::statement::Context;
 
 const SUCCESS: &str = "success";
 
+/// The place that a wait is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// As in `1/E9DC2CE`. Behind PostgreSQL it is a place in the source's WAL.
+    Bare(Lsn),
+    /// As in `1/E9DC2CE@5F3A90C1D2E4B607`: a place in Freshet's own log, and the random id of the
+    /// [term](freshet_types::Term) that it lies in.
+    InHistory { lsn: Lsn, term: u64 },
+}
+
+impl Target {
+    /// The place that the session has come to: it follows all that the session has read or committed.
+    pub fn of_session(context: &Context) -> SqlResult<Target> {
+        let lsn = context.database.log_position()?.max(context.after);
+        let term = context.database.term_at(lsn)?.ok_or_else(|| {
+            SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "this node cannot name its history yet")
+                .with_hint("Try again shortly.")
+        })?;
+        Ok(Target::InHistory { lsn, term })
+    }
+
+    /// Reads either form, as `Display` writes it.
+    pub fn parse(text: &str) -> SqlResult<Target> {
+        let in_history = text.split_once('@').filter(|(_, term)| term.len() == 16).and_then(|(lsn, term)| {
+            Some(Target::InHistory { lsn: lsn.parse().ok()?, term: u64::from_str_radix(term, 16).ok()? })
+        });
+        in_history.map_or_else(|| parse_lsn(text).map(Target::Bare), Ok)
+    }
+
+    /// How far the node has come, in the positions that the target is in.
+    fn progress(self, database: &dyn Database) -> SqlResult<Lsn> {
+        let position = match self {
+            Target::Bare(_) => database.position(),
+            Target::InHistory { .. } => database.log_position(),
+        };
+        match position {
+            // A replica that is filling itself again has no position for a while.
+            Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => Ok(Lsn::ZERO),
+            position => position,
+        }
+    }
+
+    /// Returns once a replica shows every commit up to the target.
+    async fn reach(self, database: &dyn Database) -> SqlResult<()> {
+        match self {
+            Target::Bare(lsn) => {
+                while database.is_replica() && self.progress(database)? < database.record_end_before(lsn) {
+                    database.await_replay(database.record_end_before(lsn)).await;
+                }
+                database.await_late_commits(database.record_end_before(lsn)).await;
+                database.check_has_used(lsn)
+            }
+            Target::InHistory { .. } if !database.is_replica() => Ok(()),
+            Target::InHistory { lsn, term } => {
+                while self.progress(database)? < lsn {
+                    database.await_log_position(lsn).await;
+                }
+                if database.term_at(lsn)? == Some(term) { Ok(()) } else { Err(of_another_history(self)) }
+            }
+        }
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Target::Bare(lsn) => write!(f, "{lsn}"),
+            Target::InHistory { lsn, term } => write!(f, "{lsn}@{term:016X}"),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wait {
-    pub lsn: Lsn,
+    pub target: Target,
     /// Zero is none.
     pub timeout: Duration,
     /// Whether any end but success is an error, and not a status.
@@ -22,26 +98,18 @@ pub struct Wait {
 
 impl Wait {
     /// Returns the status.
-    pub async fn run(self, database: &dyn Database) -> SqlResult<Value> {
-        // A replica that is filling itself again has no position for a while.
-        let position = || match database.position() {
-            Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW => Ok(Lsn::ZERO),
-            position => position,
-        };
-        let replaying = async {
-            while database.is_replica() && position()? < self.lsn {
-                database.await_replay(self.lsn).await;
-            }
-            database.await_late_commits(self.lsn).await;
-            database.check_has_used(self.lsn)?;
-            SqlResult::Ok(database.is_replica())
-        };
+    pub async fn run(self, context: &Context) -> SqlResult<Value> {
+        let database = &*context.database;
         let timeout = if self.timeout.is_zero() { Duration::MAX } else { self.timeout };
-        let (status, error) = match tokio::time::timeout(timeout, replaying).await {
+        let (status, error) = match tokio::time::timeout(timeout, self.target.reach(database)).await {
             Ok(Err(error)) => return Err(error),
-            Ok(Ok(true)) => (SUCCESS, None),
-            Ok(Ok(false)) => ("not in recovery", Some(not_in_recovery())),
-            Err(_) => ("timeout", Some(timed_out(self.lsn, position()?))),
+            Ok(Ok(())) if database.is_replica() => {
+                // A source that was restored meanwhile may have given out the same position again.
+                database.check_silence(context.max_source_silence)?;
+                (SUCCESS, None)
+            }
+            Ok(Ok(())) => ("not in recovery", Some(not_in_recovery())),
+            Err(_) => ("timeout", Some(timed_out(self.target, self.target.progress(database)?))),
         };
         error.filter(|_| self.throws).map_or(Ok(Value::Text(status.into())), Err)
     }
@@ -57,15 +125,18 @@ pub async fn call(
     let (Value::Text(lsn), Value::Text(timeout)) = (lsn, timeout) else {
         return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "wait_for_lsn takes no nulls"));
     };
-    let wait = Wait { lsn: parse_lsn(&lsn)?, timeout: duration(&timeout)?, throws: false };
-    let status = wait.run(&*context.database).await?;
+    let wait = Wait { target: Target::parse(&lsn)?, timeout: duration(&timeout)?, throws: false };
+    let status = wait.run(context).await?;
     if status == Value::Text(SUCCESS.into()) {
         let newest = context.database.begin(Isolation::ReadCommitted)?.view(context.after).await?.lsn();
         let view = transaction.view(context.after).await?;
-        let shows_all = match SourcePosition::passed_in(&*view)? {
-            // A change of schema that was slow to show may have come since, with no new position in the source's WAL.
-            Some(passed) if passed == wait.lsn => view.lsn() >= newest,
-            passed => passed.unwrap_or(view.lsn()) >= wait.lsn,
+        let shows_all = match (wait.target, SourcePosition::passed_in(&*view)?) {
+            (Target::InHistory { lsn, .. }, _) | (Target::Bare(lsn), None) => view.lsn() >= lsn,
+            (Target::Bare(lsn), Some(passed)) => {
+                let end = context.database.record_end_before(lsn);
+                // A change of schema that was slow to show may have come since, with no new position in the source's WAL.
+                passed > end || passed == end && view.lsn() >= newest
+            }
         };
         if !shows_all {
             return Err(holds_snapshot());
@@ -90,7 +161,13 @@ fn not_in_recovery() -> SqlError {
         .with_hint("This node is the primary, which shows every commit without waiting.")
 }
 
-fn timed_out(lsn: Lsn, position: Lsn) -> SqlError {
+fn of_another_history(target: Target) -> SqlError {
+    let message = format!("position {target} is not known to be of the history that this node holds");
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("A restore may have lost that commit, or this node follows another restore. Take a new position.")
+}
+
+fn timed_out(lsn: Target, position: Lsn) -> SqlError {
     let message =
         format!("timed out while waiting for target LSN {lsn} to be replayed; current standby_replay LSN {position}");
     SqlError::new(SqlState::QUERY_CANCELED, message).with_hint("Wait longer, or read from the primary.")

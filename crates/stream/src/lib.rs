@@ -26,6 +26,7 @@ mod stream;
 mod traces;
 mod trouble;
 pub mod verify;
+mod vouch;
 
 pub use checkpoint::RestartPositions;
 pub use feed::{Due, Feed, FeedScope};
@@ -33,3 +34,4 @@ pub use spool::{Chunk, Spool, inspect_spool};
 pub use stream::{Stream, StreamOptions};
 pub use traces::{Passage, Traces};
 pub use trouble::Trouble;
+pub use vouch::LatestVouch;

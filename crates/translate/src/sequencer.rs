@@ -367,6 +367,11 @@ impl Sequencer {
         if self.frame.is_empty() { 0 } else { self.frame.payload_bytes() }
     }
 
+    /// Whether the frame commits any of the source's transactions.
+    pub fn has_unsent_commits(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
     /// Whoever appends must ask this after every row and every commit.
     pub fn is_frame_full(&self) -> bool {
         self.unsent_bytes() >= FRAME_BYTES

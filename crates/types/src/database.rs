@@ -39,12 +39,34 @@ pub trait Database: Send + Sync {
     /// The durable end of the log on a primary; the visible position on a replica.
     fn position(&self) -> SqlResult<Lsn>;
 
+    /// [`Database::position`], but in Freshet's own log even behind PostgreSQL.
+    fn log_position(&self) -> SqlResult<Lsn> {
+        self.position()
+    }
+
+    /// The random id of the term in which this node's log reached `lsn`. `None` if the node has
+    /// forgotten that, or the commits up to there may have been lost since.
+    fn term_at(&self, _lsn: Lsn) -> SqlResult<Option<u64>> {
+        Ok(None)
+    }
+
+    /// What [`Database::position`] must reach for a wait for `lsn`. That is less than `lsn` only where
+    /// PostgreSQL has given the place of a record that it has yet to write.
+    fn record_end_before(&self, lsn: Lsn) -> Lsn {
+        lsn
+    }
+
     /// Waits until the log is durable through `lsn`. No byte of a reply may leave before this has
     /// returned for the reply's [`Transaction::rests_on`].
     async fn durable(&self, lsn: Lsn) -> SqlResult<()>;
 
     /// On a replica, waits until [`Database::position`] has reached `lsn`, or for a short while.
     async fn await_replay(&self, _lsn: Lsn) {}
+
+    /// On a replica, waits until [`Database::log_position`] has reached `lsn`, or for a short while.
+    async fn await_log_position(&self, lsn: Lsn) {
+        self.await_replay(lsn).await;
+    }
 
     /// Once [`Database::position`] has reached `lsn`, waits for any commit before that which was slow to show on the
     /// primary, and has shown by now.
@@ -58,6 +80,12 @@ pub trait Database: Send + Sync {
     /// Returns once the node is sure to show every commit that any primary had acknowledged `bound` ago, and
     /// fails with `57P03` if it cannot be.
     async fn await_fresh(&self, _bound: Duration) -> SqlResult<()> {
+        Ok(())
+    }
+
+    /// Fails with `57P03` on a replica that has had no word of its PostgreSQL source's history for
+    /// longer than `bound`. Zero is no bound.
+    fn check_silence(&self, _bound: Duration) -> SqlResult<()> {
         Ok(())
     }
 

@@ -27,6 +27,10 @@ pub struct PassedOn {
     #[arg(long, value_name = "SIZE")]
     pub seal_size: Option<ByteSize>,
 
+    /// Each replica's --max-source-silence
+    #[arg(long, value_name = "TIME")]
+    pub max_source_silence: Option<humantime::Duration>,
+
     /// Every node's --retain
     #[arg(long, value_name = "SIZE")]
     pub retain: Option<ByteSize>,
@@ -87,6 +91,7 @@ impl PassedOn {
                 ("--memory", bytes(self.replica_memory)),
                 ("--query-memory", bytes(Some(self.query_memory.unwrap_or_else(|| machine::query_memory(replicas))))),
                 ("--seal-size", bytes(self.seal_size)),
+                ("--max-source-silence", self.max_source_silence.map(|bound| bound.to_string())),
                 ("--apply", self.apply.map(|apply| apply.to_string())),
             ],
         });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use freshet_net::status::Role;
-use freshet_replica::{Apply, Replica, ReplicaOptions};
+use freshet_replica::{Apply, Replica, ReplicaOptions, SOURCE_SILENCE_MAX};
 
 use crate::machine;
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address, process};
@@ -50,6 +50,11 @@ pub struct Args {
     #[arg(long, value_name = "SIZE")]
     seal_size: Option<ByteSize>,
 
+    /// Behind PostgreSQL, refuse queries once no decoder has confirmed for this long that the source still has
+    /// this replica's commits, since it may have been restored. 0 is no bound. A session may set its own
+    #[arg(long, value_name = "TIME", default_value_t = SOURCE_SILENCE_MAX.into())]
+    max_source_silence: humantime::Duration,
+
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -61,12 +66,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let query_memory = args.query_memory.unwrap_or_else(|| machine::query_memory(1));
     let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
+    let sql = sql.with_source_silence_max(args.max_source_silence.into());
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = ReplicaOptions {
         memory_bytes: args.memory.as_u64(),
         retain_bytes: args.node.retain_bytes(),
         apply: args.apply,
         seal_bytes: args.seal_size.map(|size| size.as_u64()),
+        source_silence_max: args.max_source_silence.into(),
         log: args.node.log_options(),
         gossip: Some(node.monitor.clone()),
         ..ReplicaOptions::new(args.node.data.clone(), args.upstream)

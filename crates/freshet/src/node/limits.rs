@@ -46,6 +46,7 @@ impl LimitArgs {
             send_timeout: self.send_timeout.into(),
             statement_timeout: self.statement_timeout.map(Into::into).unwrap_or_default(),
             idle_in_transaction_timeout: self.idle_in_transaction_timeout.map(Into::into).unwrap_or_default(),
+            ..Limits::default()
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The SQL port of a voter or a replica.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use freshet_env::{Env, Listener, Task};
@@ -34,6 +35,12 @@ impl SqlPort {
             logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
         };
         Ok(SqlPort { env: node.env.clone(), listener: node.listen_for_clients(address)?, options })
+    }
+
+    /// Gives sessions this `max_source_silence` until they set their own.
+    pub fn with_source_silence_max(mut self, bound: Duration) -> SqlPort {
+        self.options.limits.source_silence_max = bound;
+        self
     }
 
     pub fn serve(self, sessions: Arc<dyn Sessions>) -> anyhow::Result<Task> {

@@ -11,8 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, Chain, Machine, Node, Setting, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
-    take_turn, wait_for,
+    Budgets, Chain, Machine, Node, Setting, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
 };
 
 #[tokio::test]
@@ -99,22 +98,22 @@ async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
     sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     original.kill();
     let common = restore(&original);
-    assert!(!wait_misleads_between(restore(&common), restore(&common)).await);
+    assert!(!wait_misleads_between(restore(&common), restore(&common), "pg_current_wal_lsn()").await);
 }
 
-/// A clock that stands still does for certain what one that is wrong does by chance.
+/// A clock that stands still does for certain what one that is wrong does by chance. Only a position that
+/// names its history can then tell the two apart.
 #[tokio::test]
 async fn not_even_if_the_two_go_on_from_one_place() {
     let mut original = Node::primary(&[]).await;
     sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     original.kill();
     let _machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1)]);
-    let misleads = wait_misleads_between(restore(&original), restore(&original)).await;
-    expect_failure("two-restores-meet-by-chance", Shows::Always, async { assert!(!misleads) }).await;
+    assert!(!wait_misleads_between(restore(&original), restore(&original), "freshet_position()").await);
 }
 
 /// Whether a replica of the `first` passes the position of a write to the `second`, and lacks it.
-async fn wait_misleads_between(mut first: Node, mut second: Node) -> bool {
+async fn wait_misleads_between(mut first: Node, mut second: Node, position: &str) -> bool {
     first.restart().await;
     let mut decoder = Node::new(Role::Decoder, &["--source", &first.peer_address]);
     decoder.restart().await;
@@ -128,10 +127,38 @@ async fn wait_misleads_between(mut first: Node, mut second: Node) -> bool {
     second.restart().await;
     let writer = second.connect().await;
     sql(&writer, "INSERT INTO t VALUES (-1, 'mine')").await;
-    let position = sql(&writer, "SELECT pg_current_wal_lsn()").await.remove(0);
+    let position = sql(&writer, &format!("SELECT {position}")).await.remove(0);
     let waited = rows_or_refusal(&reader, &format!("WAIT FOR LSN '{position}' WITH (timeout '1s', no_throw)")).await;
     waited.is_ok_and(|outcome| outcome == ["success"])
         && sql(&reader, "SELECT note FROM t WHERE id = -1").await != ["mine"]
+}
+
+#[tokio::test]
+async fn a_position_that_names_its_history_is_waited_for_like_any_other() {
+    let mut chain = Chain::start(Budgets::default()).await;
+    let writer = chain.primary.connect().await;
+    sql(&writer, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    let earlier = sql(&writer, "SELECT freshet_position()").await.remove(0);
+    chain.primary.restart().await;
+    let (writer, first, second) =
+        (chain.primary.connect().await, chain.replicas[0].connect().await, chain.replicas[1].connect().await);
+    for id in 1..=20 {
+        sql(&writer, &format!("INSERT INTO t VALUES ({id})")).await;
+        let function = if id % 2 == 0 { "freshet_position" } else { "pg_current_wal_insert_lsn" };
+        let written = sql(&writer, &format!("SELECT {function}()")).await.remove(0);
+        assert_eq!(sql(&first, &format!("WAIT FOR LSN '{written}'")).await, ["success"]);
+        assert_eq!(sql(&first, "SELECT count(*) FROM t").await, [id.to_string()]);
+        let seen = sql(&first, "SELECT freshet_position()").await.remove(0);
+        assert_eq!(sql(&second, &format!("SELECT wait_for_lsn('{seen}', '60s')")).await, ["success"]);
+        assert_eq!(sql(&second, "SELECT count(*) FROM t").await, [id.to_string()]);
+    }
+    assert_eq!(sql(&first, &format!("WAIT FOR LSN '{earlier}'")).await, ["success"], "it is of an earlier term");
+
+    let (lsn, _) = earlier.split_once('@').unwrap();
+    for (position, code) in [(format!("{lsn}@0000000000000001"), "55000"), (format!("{lsn}@12"), "22P02")] {
+        let refusal = first.simple_query(&format!("WAIT FOR LSN '{position}' WITH (no_throw)")).await.unwrap_err();
+        assert_eq!(refusal.code().unwrap().code(), code);
+    }
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use freshet_types::{DatabaseId, Fault, Tip};
 pub use link::{Link, Receiver, Sender};
 pub use message::{Message, Refusal, Request, WalReader};
 pub use partner::{PartnerReply, PartnerRequest};
-pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed, VoterReport};
+pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed, VoterReport, Vouch};
 pub use server::{Service, refer, serve};
 
 /// How often a side with nothing to say shows that it is there.

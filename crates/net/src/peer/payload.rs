@@ -1,8 +1,9 @@
 //! What the larger messages carry. The crate `stream` fills these in and acts on them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use freshet_types::{Checksum, Lsn, RecoveryPoint, Tip, Value, Xid};
+use freshet_types::{Checksum, Lsn, RecoveryPoint, Term, Tip, Value, Xid};
 use serde::{Deserialize, Serialize};
 
 /// What a reader has of the spools.
@@ -43,6 +44,30 @@ pub struct ProgressReport {
     pub withdrawn: Option<Tip>,
     /// Where the last term of what it holds begins.
     pub term_start: Lsn,
+    /// Behind PostgreSQL, the latest vouch that the sender has made or heard.
+    pub vouch: Option<Vouch>,
+    /// How many pings the sender had received on this link when it made the report. The watcher
+    /// knows when it sent each, and so how old the report can be.
+    pub pings: u64,
+}
+
+/// A decoder's word that its PostgreSQL source still had every commit of a log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The source had them this long ago, or later.
+    pub age: Duration,
+    /// The log's latest terms, oldest first. None is from before a loss of commits.
+    pub terms: Vec<Term>,
+    /// Where the log ends. `Lsn::MAX` while its last term is still reading the source.
+    pub through: Lsn,
+}
+
+impl Vouch {
+    /// Whether a log that ends at `tip` is a prefix of the one that is vouched for.
+    pub fn covers(&self, tip: Tip) -> bool {
+        let term = self.terms.iter().rfind(|term| term.start < tip.lsn);
+        tip.lsn <= self.through && term.is_some_and(|&term| Some(term) == tip.term)
+    }
 }
 
 /// What a voter tells the decoders that watch it.

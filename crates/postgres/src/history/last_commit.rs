@@ -37,19 +37,14 @@ const READING_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) enum Sighting {
     /// So the server's history has all that came before it, too.
     Found,
-    /// A commit is there that has the same time of an origin, and was made before ours was sent, unless the clock was set back.
+    /// A commit is there that has the same time of an origin, and seems to be from before ours was sent.
+    /// That proves nothing, since a restore may set the clock back, but is no evidence of a loss either.
     Likeness,
     /// Something else is in its place.
     Replaced,
     Recycled,
     /// There is no commit to look for, or the server sends no physical WAL that we know.
     Impossible,
-}
-
-impl Sighting {
-    fn may_be_ours(self) -> bool {
-        matches!(self, Sighting::Found | Sighting::Likeness)
-    }
 }
 
 /// The server's WAL must be flushed that far. With no second sender a session fails, and the next [looks first](look_beforehand).
@@ -113,10 +108,10 @@ pub(crate) async fn look_on_standbys(source: &Source, commit: CommitRecord) {
     let look = async |server: Server| -> Result<()> {
         let (host, mut sql) = (server.to_string(), Connection::for_sql(&server).await?);
         let start = sql.server_start().await?;
-        if !recall(source, &server, commit, &start).is_some_and(Sighting::may_be_ours)
+        if recall(source, &server, commit, &start) != Some(Sighting::Found)
             && wal::flushed(&mut sql).await? >= commit.end
             && let sighting = read(&server.pinned(start.clone()), commit).await?
-            && sighting.may_be_ours()
+            && sighting == Sighting::Found
         {
             info!("{host} has the last commit");
             source.seen.sightings.lock().insert(host, (commit, start, sighting));
@@ -148,7 +143,7 @@ pub(crate) async fn look_on_its_standbys(
     let mut answers: FuturesUnordered<_> = others.into_iter().map(|other| read_after(other, commit, &left)).collect();
     let first_to_have_it = async {
         loop {
-            if let Some(sighting) = answers.next().await?.ok().flatten().filter(|it| it.may_be_ours()) {
+            if let Some(sighting) = answers.next().await?.ok().flatten().filter(|&it| it == Sighting::Found) {
                 return Some(sighting);
             }
         }

@@ -9,9 +9,12 @@
 //! |---|---|
 //! | the server has not restarted | a reconnect, or the loss of the slot |
 //! | a landmark follows the last commit | anything, if the commits had paused |
-//! | its WAL, or its standby's, has the [last commit](crate::history::last_commit) | anything, until that WAL is recycled |
+//! | its WAL, or its standby's, has the [last commit](crate::history::last_commit) | anything, until that WAL is recycled, unless `pgoutput` gave it an origin's time |
 //! | its WAL has a later [commit of anybody's](freshet_translate::lineage::Waymark) | the same, if the source is a standby |
 //! | the slot sends the last commit again | a restart, or a failover that keeps the slot, unless that commit may have an origin |
+//!
+//! So only a landmark or a later commit proves a commit that has an origin, and that is [held back](crate::session::origins)
+//! until a landmark follows it.
 //!
 //! A later timeline proves nothing, since it may have begun after a restore. Nor does the place of a slot, since anybody
 //! can move that, nor the time of the last commit replayed, since a copy may have run beside the old primary.
@@ -80,7 +83,7 @@ pub(crate) async fn judge(
         return Ok(Verdict::Continues);
     }
     let sighting = last_commit::look_for(slot, commit).await?;
-    let sighting = found.weigh(sighting, &mut slot.connection, slot.source, slot.timeline, position).await?;
+    let sighting = ask_standbys_too(sighting, &mut slot.connection, slot.source, slot.timeline, position).await?;
     if let Some(verdict) = verdict_of(sighting, lineage, position) {
         return Ok(verdict);
     }
@@ -127,7 +130,7 @@ pub(crate) async fn judge_without_the_slot(
     }
     if let Some(replication) = sender.filter(|_| verdict.is_none()) {
         let sighting = last_commit::look_through(replication, source, position.last_commit).await?;
-        verdict = verdict_of(found.weigh(sighting, sql, source, timeline, position).await?, lineage, position);
+        verdict = verdict_of(ask_standbys_too(sighting, sql, source, timeline, position).await?, lineage, position);
     }
     Ok(match verdict {
         Some(Verdict::Continues) => Impression::Continues,
@@ -195,34 +198,20 @@ impl Findings {
             || self.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
         is_proved.then_some(Verdict::Continues)
     }
-
-    /// What the server's own WAL has shown, with what its standbys and these findings add.
-    async fn weigh(
-        &self,
-        mut sighting: Sighting,
-        sql: &mut Connection,
-        source: &Source,
-        timeline: u32,
-        position: SourcePosition,
-    ) -> Result<Sighting> {
-        let is_same_timeline = timeline == position.timeline;
-        if sighting == Sighting::Recycled && !is_same_timeline {
-            sighting = last_commit::look_on_its_standbys(sql, &source.server, position.last_commit).await?;
-        }
-        // A likeness rests on the clock. So nothing may show that the server has gone back, in its history or in time.
-        let has_started_too_soon = is_same_timeline && micros_of(&self.server_start) <= position.last_commit.sent_at;
-        Ok(match sighting {
-            Sighting::Likeness if has_started_too_soon || self.spare_landmark == Some(false) => Sighting::Impossible,
-            Sighting::Likeness => Sighting::Found,
-            other => other,
-        })
-    }
 }
 
-/// Since 2000, as the times of commits are.
-fn micros_of(server_start: &str) -> u64 {
-    const SECONDS_TO_2000: f64 = 946_684_800.0;
-    server_start.parse().map_or(0, |seconds: f64| ((seconds - SECONDS_TO_2000) * 1e6) as u64)
+/// What the server's own WAL has shown, or after a failover that has recycled it, what its standbys show.
+async fn ask_standbys_too(
+    sighting: Sighting,
+    sql: &mut Connection,
+    source: &Source,
+    timeline: u32,
+    position: SourcePosition,
+) -> Result<Sighting> {
+    if sighting == Sighting::Recycled && timeline != position.timeline {
+        return last_commit::look_on_its_standbys(sql, &source.server, position.last_commit).await;
+    }
+    Ok(sighting)
 }
 
 /// How far the WAL of a server on `timeline` can be that of the one that we `followed`. `None` if that is no ancestor.

@@ -25,6 +25,7 @@ mod rivals;
 mod serving;
 mod takeover;
 mod verify;
+mod vouching;
 mod withdrawals;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -37,6 +38,7 @@ use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
+use freshet_stream::LatestVouch;
 use freshet_translate::{Budget, Spill};
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
@@ -48,7 +50,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::hosts::choose_host;
-use crate::session::{self, Phase, Prospect, SessionStatus};
+use crate::session::{self, Phase, Prospect, SessionStatus, Shown};
 use crate::slot::ownership::Witness;
 use crate::slot::{former_databases, wal_limit};
 use crate::walsender::prober;
@@ -86,6 +88,9 @@ struct Node {
     timeline: Mutex<Option<u32>>,
     /// The same place with the catalog that holds there, if the stream is usable.
     usable: Mutex<Option<CatalogVersion>>,
+    /// What the source is held against for a vouch, if the stream is usable.
+    shown: Mutex<Option<Shown>>,
+    vouch: LatestVouch,
     /// We have yet to see what is on our disk, so the partner must not be told that it is nothing.
     is_opening: AtomicBool,
     /// The open transactions in the stream are from a session of this process.
@@ -131,6 +136,8 @@ pub fn start_decoder(
         synced: watch::Sender::default(),
         timeline: Mutex::default(),
         usable: Mutex::default(),
+        shown: Mutex::default(),
+        vouch: LatestVouch::default(),
         is_opening: AtomicBool::new(true),
         are_spools_ours: AtomicBool::new(false),
         followed: Mutex::default(),
@@ -161,7 +168,15 @@ impl FrontEnd for Node {
             };
             self.note_synced(&files);
             self.is_opening.store(false, Relaxed);
-            let is_to_begin_again = self.shell.while_good(&files.stream.clone(), self.run(&mut files)).await.is_some();
+            let stream = files.stream.clone();
+            let running = async {
+                tokio::select! {
+                    biased;
+                    ended = self.run(&mut files) => ended,
+                    never = self.keep_vouching(&stream) => match never {},
+                }
+            };
+            let is_to_begin_again = self.shell.while_good(&stream, running).await.is_some();
             self.is_opening.store(true, Relaxed);
             (*self.status.phase.lock(), *self.usable.lock(), *self.followed.lock()) = Default::default();
             self.status.slot.note_lost();
@@ -213,6 +228,7 @@ impl FrontEnd for Node {
             status.mirror = self.status.mirror.lines();
             status.tables = troubled.map(|table| (table.schema.name(), table.state())).collect();
         }
+        status.source_silence_seconds = self.vouch.age(&*self.shell.env.clock).map(|age| age.as_secs_f64());
         status.upstream = followed.or_else(|| Some(self.source_name()));
         status.totals.base_backups = self.copies.load(Relaxed);
     }
@@ -358,6 +374,7 @@ impl Node {
     fn note_synced(&self, files: &Files) {
         let end = files.stream.received();
         *self.usable.lock() = files.is_usable().then(|| (end, files.catalog.1.clone()));
+        *self.shown.lock() = files.is_usable().then(|| files.shown());
         self.source.seen.streams_publication.store(files.catalog.1.publication, Relaxed);
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
         self.synced.send_replace(end);

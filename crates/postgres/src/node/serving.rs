@@ -83,7 +83,8 @@ impl Service for Node {
                 let report = || {
                     let overruled = self.has_gone_on_without(&stream, tip).then_some(tip);
                     let withdrawn = overruled.or_else(|| self.withdrawn(&stream));
-                    ProgressReport { timeline: self.timeline(), withdrawn, ..stream.progress_report() }
+                    let vouch = self.vouch_to_report(&stream);
+                    ProgressReport { timeline: self.timeline(), withdrawn, vouch, ..stream.progress_report() }
                 };
                 tokio::select! {
                     ended = lanes::send_progress_reports(&stream, link, report) => ended,

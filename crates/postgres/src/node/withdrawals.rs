@@ -62,12 +62,19 @@ impl Node {
         known.into_iter().flatten().filter(|&tip| stream.compare(tip) != Comparison::Forked).max_by_key(|tip| tip.lsn)
     }
 
-    /// We may be behind our partner ourselves.
+    /// Takes the partner's withdrawals and vouches for ours, since we may be behind it ourselves.
     pub(super) async fn hear_withdrawals(&self, partner: &str) -> Infallible {
+        let clock = &*self.shell.env.clock;
+        let hear = |report: ProgressReport, made_after| {
+            *self.withdrawals.partners.lock() = report.withdrawn;
+            if let (Some(vouch), Some(made_after)) = (report.vouch, made_after) {
+                self.vouch.note(clock, vouch, made_after);
+            }
+        };
         loop {
             let request = Request::Watch { follower: String::new(), tip: Tip::default() };
             if let Ok((link, _)) = peer::dial(&self.shell.env, partner, self.database_id(), request).await {
-                let Err(_) = hear_reports(link, |report| *self.withdrawals.partners.lock() = report.withdrawn).await;
+                let Err(_) = hear_reports(clock, link, hear).await;
             }
             sleep(RETRY_PAUSE).await;
         }

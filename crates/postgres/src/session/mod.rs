@@ -9,6 +9,7 @@
 
 mod copying;
 mod jobs;
+mod origins;
 mod outlet;
 mod passing;
 mod proofs;
@@ -86,6 +87,8 @@ pub(crate) struct SessionStatus {
     pub fetched: Mutex<Option<Shown>>,
     /// The start and the timeline of the server on which a session last took the slot.
     pub met: Mutex<(Option<String>, u32)>,
+    /// The id of the term of a session that is running, once that has a final verdict on the history.
+    pub proved_term: Mutex<Option<u64>>,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
     sender_failures: SenderFailures,
@@ -208,6 +211,11 @@ pub(crate) async fn judge_in_passing(
     loss.inspect(|&loss| status.withdraw(shown.tip, loss));
 }
 
+/// Whether the host that we would follow proves to have all that replicas show. Nothing is withdrawn if not.
+pub(crate) async fn has_all_shown(source: &Source, status: &SessionStatus, shown: &Shown) -> bool {
+    status.judge.finds_proof(source, shown).await
+}
+
 /// `wait_for_node` is called once the slot is ours, with what the source has of earlier sessions.
 pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
     env: Env,
@@ -323,7 +331,9 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         }
         session.follow(slot, log, outlet, probed, confirmed).await
     };
+    let awaits_slot = (verdict == Verdict::ContinuesIfTheSlotAgrees).then_some(shown.position.passed);
     let ended = tokio::select! {
+        never = proofs::show_proved(&status.proved_term, term, session.durable.clone(), awaits_slot) => match never {},
         ended = hosts::watch_for_promotion(&source, timeline) => ended,
         ended = hosts::watch_for_move(&source.server) => ended,
         never = former_databases.keep_dropping() => match never {},

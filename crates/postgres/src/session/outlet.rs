@@ -8,6 +8,7 @@ use freshet_translate::{Batch, Budget, Catalog, Sequencer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
+use super::origins::OriginHold;
 use crate::connection::Connection;
 use crate::slot::position_limit::PositionLimit;
 use crate::walsender::prober::PERIOD;
@@ -31,6 +32,7 @@ pub(super) struct Outlet {
     /// For the next delivery.
     pub current_at: Option<Instant>,
     position_limit: PositionLimit,
+    origins: OriginHold,
     /// For frames, with their catalogs, that have left and are not yet durable. A larger one travels alone.
     memory: Arc<Semaphore>,
     memory_bytes: usize,
@@ -48,7 +50,17 @@ impl Outlet {
     ) -> Outlet {
         let (memory_bytes, now) = (budget.share_bytes, Instant::now());
         let memory = Arc::new(Semaphore::new(memory_bytes));
-        Outlet { sql, current_at: None, position_limit, memory, memory_bytes, deliveries, sent_at: now, listed_at: now }
+        Outlet {
+            sql,
+            current_at: None,
+            position_limit,
+            origins: OriginHold::default(),
+            memory,
+            memory_bytes,
+            deliveries,
+            sent_at: now,
+            listed_at: now,
+        }
     }
 
     pub async fn send(&mut self, log: &mut Sequencer) -> Result<()> {
@@ -56,6 +68,7 @@ impl Outlet {
             self.listed_at = Instant::now();
             log.list_running();
         }
+        self.origins.cover(log, &mut self.sql).await?;
         let batch = log.finish_frame();
         self.position_limit.cover(&mut self.sql, batch.frame.end).await?;
         let is_wide = batch.frame.payload.len() > self.memory_bytes.max(NARROW_FRAME_BYTES_MAX);

@@ -100,6 +100,17 @@ impl Judge {
         (has_lasted || is_pressing && prospect == Prospect::WaitsForAPerson).then_some(Loss::Unproved)
     }
 
+    /// Whether the host that we would follow has all of `shown`. `source` has all the hosts.
+    pub async fn finds_proof(&self, source: &Source, shown: &Shown) -> bool {
+        let Some(lineage) = &shown.lineage else { return false };
+        let Ok(source) = hosts::choose_host(source).await else { return false };
+        let Ok(Some((_, server_start, _, Impression::Continues))) = self.look(&source, shown, lineage).await else {
+            return false;
+        };
+        *self.proved.lock() = Some((server_start, shown.tip));
+        true
+    }
+
     /// While none can be chosen.
     pub async fn each_host(&self, source: &Source, shown: &Shown) -> Option<Loss> {
         let lineage = shown.lineage.as_ref().filter(|_| self.is_due())?;

@@ -3,14 +3,17 @@
 //! Invariant: a landmark follows the last commit before the slot may let go of the file of the WAL that has it. A standby
 //! takes none itself. Its landmarks go through its primary, if the URL has that, and nothing waits for them.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_env::{Env, Priority, Task};
 use freshet_net::sql_client::Server;
 use freshet_translate::Sequencer;
 use freshet_translate::lineage::Landmark;
-use freshet_types::Lsn;
+use freshet_types::{Lsn, SourcePosition};
+use parking_lot::Mutex;
 use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::waymarks::Waymarks;
@@ -33,6 +36,27 @@ pub(super) async fn leave_before_a_copy(log: &mut Sequencer, sql: &mut Connectio
         lineage.spare_landmark = left.or(lineage.spare_landmark.take());
     }
     Ok(())
+}
+
+/// Keeps `term` in `proved_term` from when the session's verdict is final until this future is dropped.
+/// If the verdict awaits the slot, that has answered once the stream has moved from `awaits_slot`.
+pub(super) async fn show_proved(
+    proved_term: &Mutex<Option<u64>>,
+    term: u64,
+    mut durable: watch::Receiver<SourcePosition>,
+    awaits_slot: Option<Lsn>,
+) -> Infallible {
+    struct ClearOnDrop<'a>(&'a Mutex<Option<u64>>);
+    impl Drop for ClearOnDrop<'_> {
+        fn drop(&mut self) {
+            *self.0.lock() = None;
+        }
+    }
+    let _clear = ClearOnDrop(proved_term);
+    if durable.wait_for(|position| Some(position.passed) != awaits_slot).await.is_ok() {
+        *proved_term.lock() = Some(term);
+    }
+    std::future::pending().await
 }
 
 pub(super) struct Proofs {

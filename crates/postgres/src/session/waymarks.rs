@@ -69,7 +69,9 @@ impl Waymarks {
         let (kept_from, shown_to) =
             (Lsn(kept_from.0 - kept_from.0 % self.segment_bytes), ours.end.max(lineage.landmark.lsn));
         let serves = move |start: Lsn, end: Lsn| kept_from <= start && start < end && shown_to <= end;
-        let is_served = serves(ours.start, ours.end) || lineage.waymark.is_some_and(|it| serves(it.start, it.end));
+        // A waymark has the server's own time, which we may lack for a commit that has an origin.
+        let is_served = serves(ours.start, ours.end) && !ours.may_have_origin
+            || lineage.waymark.is_some_and(|it| serves(it.start, it.end));
         if is_served || position.passed > self.from + SEARCH_BYTES_MAX {
             self.from = position.passed;
         } else if self.from < position.passed && self.next_at <= Instant::now() {

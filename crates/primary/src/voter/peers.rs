@@ -37,7 +37,7 @@ async fn answer_from(node: &Node, store: Store, request: Request, link: &mut Lin
                 let is_leader = group.is_leader();
                 VoterReport { committed: *committed.borrow(), is_leader }
             };
-            lanes::send_reports(link, || Message::VoterReport(report())).await
+            lanes::send_reports(link, |_| Message::VoterReport(report())).await
         }
         Request::Position { tip, .. } => link.sender.send(&Message::Tip(position(node, &store, tip).await?)).await,
         Request::BaseBackup => base_backup::send_store(node, &store, link).await,

@@ -55,6 +55,10 @@ impl Database for Standby {
         Ok(self.store.applied())
     }
 
+    fn term_at(&self, lsn: Lsn) -> SqlResult<Option<u64>> {
+        Ok(self.store.history().tip(lsn).term.map(|term| term.id))
+    }
+
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
         Ok(())
     }

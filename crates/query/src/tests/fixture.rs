@@ -64,6 +64,7 @@ impl Fixture {
             first_rows: None,
             after: Lsn::FIRST,
             max_staleness: None,
+            max_source_silence: Default::default(),
             search_path: Arc::default(),
             locale: Locale::default(),
             unfollowed_setting: None,

@@ -82,8 +82,11 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
 /// For a replica that can take no frame just now, and may still be answering. Only behind PostgreSQL can a report end that.
 pub(crate) async fn heed_doubts(node: &Node) -> Infallible {
     let shown = || node.parts.read().answering().map(Store::tip).filter(|_| node.source_history.is_behind_postgres());
-    let hear = |report| {
-        let Some(tip) = shown().filter(|&tip| node.source_history.puts_in_doubt(&report, tip)) else { return };
+    let hear = |report, made_after| {
+        let Some(tip) = shown() else { return };
+        if !node.source_history.puts_in_doubt(&report, tip) {
+            return node.hear_vouch(&report, made_after, tip);
+        }
         // An outdated store's positions mean nothing to the next.
         if node.parts.read().store.is_some() {
             node.source_history.withdraw(tip);
@@ -95,7 +98,7 @@ pub(crate) async fn heed_doubts(node: &Node) -> Infallible {
         if let Some(request) = shown().map(|tip| Request::Watch { follower: node.address(), tip })
             && let Ok((link, _)) = peer::dial(&node.env, address, database, request).await
         {
-            let Err(_) = hear_reports(link, hear).await;
+            let Err(_) = hear_reports(&*node.env.clock, link, hear).await;
         }
         sleep(RETRY_PAUSE).await;
     };
@@ -104,10 +107,13 @@ pub(crate) async fn heed_doubts(node: &Node) -> Infallible {
 }
 
 async fn watch(node: &Node, stream: &Stream, follower: &Follower, index: usize, choice: &Mutex<Choice>) -> Infallible {
-    let hear = |report| {
+    let hear = |report, made_after| {
         node.has_upstream.send_replace(true);
         match node.source_history.hear(&node.options.upstreams[index], &report, stream) {
-            Ok(()) => choice.lock().on_report(index, report),
+            Ok(()) => {
+                node.hear_vouch(&report, made_after, stream.tip());
+                choice.lock().on_report(index, report);
+            }
             Err(_) => choice.lock().on_watch_broken(index),
         }
     };

@@ -123,8 +123,7 @@ impl Session<'_> {
             return Err(wait::holds_snapshot());
         }
         let Client { requests, replies } = &mut *self.client;
-        let status =
-            attend(requests, replies, &self.context.interrupt, pin!(wait.run(&*self.context.database))).await?;
+        let status = attend(requests, replies, &self.context.interrupt, pin!(wait.run(&self.context))).await?;
         self.send_rows(&wait_columns(), &[vec![status]], call).await.map(|()| "WAIT")
     }
 

@@ -246,6 +246,7 @@ impl<'a> Session<'a> {
         self.context.in_transaction = self.has_queried();
         self.context.has_cursors = !self.context.in_transaction && self.has_held_cursors();
         self.context.max_staleness = self.settings.now().max_staleness();
+        self.context.max_source_silence = self.settings.now().max_source_silence();
         let timeout = self.settings.now().statement_timeout();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
     }

@@ -9,7 +9,7 @@ use super::Command;
 use super::words::Words;
 use crate::error::syntax_error;
 use crate::setting::{duration, switch};
-use crate::wait::{Wait, parse_lsn};
+use crate::wait::{Target, Wait};
 
 pub fn parse(words: &mut Words) -> SqlResult<Command> {
     words.expect("for lsn")?;
@@ -19,7 +19,7 @@ pub fn parse(words: &mut Words) -> SqlResult<Command> {
     ) {
         return Err(words.unexpected());
     }
-    let mut wait = Wait { lsn: parse_lsn(&words.value()?)?, timeout: Duration::ZERO, throws: true };
+    let mut wait = Wait { target: Target::parse(&words.value()?)?, timeout: Duration::ZERO, throws: true };
     let mut options = Vec::new();
     if words.take("with") {
         words.expect_token(Token::LParen)?;

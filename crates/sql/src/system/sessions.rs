@@ -44,7 +44,7 @@ fn in_base_unit(name: &str, shown: String) -> (String, Option<&'static str>) {
         .into_iter()
         .find_map(|(unit, shift)| Some(shown.strip_suffix(unit)?.parse::<u64>().ok()? << shift));
     match (duration(&shown), kilobytes) {
-        (Ok(time), _) if name.ends_with("_timeout") || name == "max_staleness" => {
+        (Ok(time), _) if name.ends_with("_timeout") || ["max_staleness", "max_source_silence"].contains(&name) => {
             (time.as_millis().to_string(), Some("ms"))
         }
         (_, Some(size)) if name.ends_with("_mem") => (size.to_string(), Some("kB")),

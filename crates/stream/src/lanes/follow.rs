@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use freshet_env::Moment;
 use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
 use freshet_net::trace::{Stage, Trace};
 use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip, Xid};
@@ -14,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::aside::Aside;
 use super::keep_listening;
 use super::pieces::Joiner;
+use super::progress::hear_reports;
 use crate::Stream;
 
 /// The commit lane asks for room again after this much, which may list a spool for every twenty bytes.
@@ -92,10 +94,10 @@ impl Follower {
         receive_chunks(&self.stream, link, &*self.consumer).await
     }
 
-    /// Passes on an upstream's progress reports.
-    pub async fn watch(&self, address: &str, hear: impl Fn(ProgressReport)) -> Ended {
+    /// Passes on an upstream's progress reports, as [`hear_reports`] does.
+    pub async fn watch(&self, address: &str, hear: impl Fn(ProgressReport, Option<Moment>)) -> Ended {
         let request = Request::Watch { follower: self.consumer.address(), tip: self.stream.tip() };
-        hear_reports(self.dial(address, request).await?, hear).await
+        hear_reports(&*self.stream.0.env.clock, self.dial(address, request).await?, hear).await
     }
 
     async fn dial(&self, address: &str, request: Request) -> Result<Link, Broken> {
@@ -200,22 +202,6 @@ pub async fn receive_frames(receiver: &mut Receiver, held: Lsn, expect: impl Fn(
         next = receiver.buffered()?;
     }
     Ok(frames)
-}
-
-/// `link` has asked for a watch.
-pub async fn hear_reports(mut link: Link, hear: impl Fn(ProgressReport)) -> Ended {
-    let hearing = async {
-        loop {
-            match link.receiver.receive(STALE_AFTER).await? {
-                Message::ProgressReport(report) => hear(report),
-                other => return Err(Broken::unexpected(&other)),
-            }
-        }
-    };
-    tokio::select! {
-        ended = hearing => ended,
-        ended = keep_listening(&mut link.sender) => ended,
-    }
 }
 
 /// The part of a log's next frame that comes after `held`.

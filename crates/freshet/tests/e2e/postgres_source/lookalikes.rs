@@ -12,7 +12,7 @@ use super::promises::drop_slots;
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::Link;
-use crate::harness::{Shows, connect, expect_failure, output_of, sql, wait_for};
+use crate::harness::{connect, output_of, sql, wait_for};
 
 /// As on a server whose WAL we do not know.
 pub(super) const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
@@ -174,9 +174,29 @@ async fn nor_if_it_is_put_right_and_the_server_restarts_again() {
     restore_and_set_the_clock_back(true, true).await.assert_returns("orders").await;
 }
 
-/// On a slow machine a landmark is left anyway.
+/// The decoder is killed as soon as the replica shows the commit, before a pause would bring a landmark.
 #[tokio::test]
 async fn not_even_if_no_landmark_is_lost_with_that_commit() {
-    let trio = restore_and_set_the_clock_back(false, true).await;
-    expect_failure("two-restarts-and-a-clock-hide-a-restore", Shows::Sometimes, trio.assert_returns("orders")).await;
+    restore_and_set_the_clock_back(false, true).await.assert_returns("orders").await;
+}
+
+/// The source is a subscriber that never pauses. Whatever replicas show, a landmark must follow.
+#[tokio::test]
+async fn a_restart_in_the_midst_of_commits_with_an_origin_costs_no_copy() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {HIDE_THE_WAL}"), &PGOUTPUT).await;
+    let source = trio.postgres.connect().await;
+    sql(&source, "SELECT pg_replication_origin_create('app'), pg_replication_origin_session_setup('app')").await;
+    let reader = trio.replica.connect().await;
+    let write = async {
+        for id in 1.. {
+            sql(&source, &format!("INSERT INTO orders VALUES ({id}, 'applied')")).await;
+        }
+    };
+    let shows_many = async || (sql(&reader, "SELECT count(*) > 500 FROM orders").await == ["t"]).then_some(());
+    tokio::select! { () = write => {}, () = wait_for("many commits", shows_many) => {} }
+    trio.decoder.kill();
+    trio.postgres.restart().await;
+    trio.decoder.restart().await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 0, "all tables were copied again");
 }

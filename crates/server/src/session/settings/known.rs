@@ -95,6 +95,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("max_identifier_length", "63", Nothing),
     setting("max_index_keys", "32", Nothing),
     setting("max_parallel_workers_per_gather", "2", TUNING),
+    setting("max_source_silence", "0", ANY_DURATION),
     setting("max_staleness", "0", ANY_DURATION),
     setting("plan_cache_mode", "auto", TUNING),
     setting("random_page_cost", "4", TUNING),

@@ -46,6 +46,7 @@ struct Values {
     // What every statement asks for, read out of `changed`.
     statement_timeout: Duration,
     max_staleness: Duration,
+    max_source_silence: Duration,
     idle_timeout: Duration,
     default_isolation: &'static str,
     default_read_only: bool,
@@ -100,6 +101,7 @@ impl Settings {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
             max_staleness: duration(texts.get("max_staleness")).expect(CHECKED),
+            max_source_silence: duration(texts.get("max_source_silence")).expect(CHECKED),
             default_isolation: isolation_level(texts.get("default_transaction_isolation")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
@@ -209,6 +211,11 @@ impl Settings {
 
     pub fn max_staleness(&self) -> Option<Duration> {
         Some(self.0.max_staleness).filter(|bound| !bound.is_zero())
+    }
+
+    /// Zero is no bound.
+    pub fn max_source_silence(&self) -> Duration {
+        self.0.max_source_silence
     }
 
     pub fn default_isolation(&self) -> &'static str {

@@ -6,7 +6,7 @@ use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
 use crate::activity::Activity;
 use crate::system::{SERVER_VERSION, server_version};
-use crate::wait::parse_lsn;
+use crate::wait::{Target, parse_lsn};
 
 pub(super) static FUNCTIONS: &[Function] = &[
     volatile("random", Float8, |a| Ok(Value::Float((a.context.random.next_u64() >> 11) as f64 / (1_u64 << 53) as f64))),
@@ -27,6 +27,8 @@ pub(super) static FUNCTIONS: &[Function] = &[
     Function { arguments: &[Int4], ..volatile("pg_terminate_backend", Bool, |a| signal(a, Activity::end)) },
     volatile("pg_current_wal_lsn", Text, primary_position),
     volatile("pg_current_wal_flush_lsn", Text, primary_position),
+    volatile("pg_current_wal_insert_lsn", Text, primary_position),
+    volatile("freshet_position", Text, |a| text(Target::of_session(a.context)?.to_string())),
     volatile("pg_last_wal_replay_lsn", Text, replica_position),
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),

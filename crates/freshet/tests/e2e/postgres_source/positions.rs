@@ -1,0 +1,59 @@
+//! The positions that clients wait for behind PostgreSQL.
+
+use tokio_postgres::error::SqlState;
+
+use super::lost_in_restores::LOST;
+use super::right_or_refused::try_sql;
+use super::{ORDERS, Trio};
+use crate::harness::{Node, sql};
+
+/// The next record's place is then past a page's header, where the WAL of an idle source never ends.
+#[tokio::test]
+async fn a_wait_for_the_insert_position_ends_though_the_last_record_fills_its_page() {
+    let trio = Trio::start(ORDERS).await;
+    let (writer, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    let fill_the_page = "DO $$BEGIN WHILE (pg_current_wal_insert_lsn() - '0/0') % 8192 <> 24 LOOP
+        PERFORM pg_logical_emit_message(false, 'test', repeat(' ', (random() * 40)::int)); END LOOP; END$$";
+    for _ in 0..3 {
+        for move_on in [fill_the_page, "SELECT pg_switch_wal()"] {
+            sql(&writer, move_on).await;
+            let position = sql(&writer, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
+            // Sooner than the source's own next record, which may be 15 s in coming.
+            assert_eq!(sql(&reader, &format!("SELECT wait_for_lsn('{position}', '10s')")).await, ["success"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_wait_for_the_insert_position_finds_an_asynchronous_commit() {
+    let trio = Trio::start(ORDERS).await;
+    let (writer, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
+    sql(&writer, "SET synchronous_commit = off").await;
+    for id in 1..=20 {
+        sql(&writer, &format!("INSERT INTO orders VALUES ({id}, 'mine')")).await;
+        let position = sql(&writer, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
+        assert_eq!(sql(&reader, &format!("WAIT FOR LSN '{position}'")).await, ["success"]);
+        assert_eq!(sql(&reader, "SELECT count(*) FROM orders").await, [id.to_string()]);
+    }
+}
+
+#[tokio::test]
+async fn a_replicas_position_holds_on_another_until_the_source_has_lost_commits() {
+    let mut trio = Trio::start(ORDERS).await;
+    let other = Node::replica(&[&trio.decoder], &[]).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    let seen = trio.read("SELECT freshet_position()").await.remove(0);
+    let (wait, reader) = (format!("WAIT FOR LSN '{seen}'"), other.connect().await);
+    assert_eq!(sql(&reader, &wait).await, ["success"]);
+    assert_eq!(sql(&reader, "SELECT note FROM orders").await, ["lost"]);
+
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    let reader = trio.replica.connect().await;
+    let refusal = try_sql(&reader, &wait).await.expect_err("the commit is not there");
+    assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+    let seen = sql(&reader, "SELECT freshet_position()").await.remove(0);
+    assert_eq!(sql(&reader, &format!("SELECT wait_for_lsn('{seen}', '60s')")).await, ["success"]);
+}
