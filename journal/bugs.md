@@ -163,6 +163,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A `LIMIT` took any rows of a series or of `VALUES` beside a correlated subquery](bug-series-loses-its-order-beside-a-subquery.md)
 - Fixed: [A decoder that had lost its disk told replicas nothing of a restore while the source was unfit](bug-emptied-decoder-and-unfit-source-hide-a-restore.md)
 - Fixed: [A decoder with an old disk left lost commits shown for 30 s, while it waited for its partner](bug-old-decoder-leaves-lost-commits-shown.md)
+- Fixed: [A replica that waited for room, with no transaction open, heard of no restore](bug-replica-that-waits-for-room-hears-nothing.md)
 - Fixed: [The documented wait for one's own write missed an asynchronous commit](bug-wait-for-lsn-misses-an-asynchronous-commit.md)
 - Fixed: [Two restores of one history can give out the same positions, and `WAIT FOR LSN` then passes on a replica of the other](bug-two-restores-meet-by-chance.md)
 - Fixed: [A commit by which a standby was known hid a restore that undid another](bug-waymark-hides-an-undone-restore.md)

@@ -20,6 +20,7 @@ use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
 use freshet_stream::lanes::{Consumer, Follower, hear_reports, look_ahead, look_for_cuts};
 use freshet_types::{Comparison, DatabaseId, Fault, Lsn, Tip};
+use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -75,7 +76,8 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
         () = node.env.room.wait() => {}
         never = heed_doubts(node) => match never {},
         _ = join_all(addresses.iter().map(look_in_spools)) => unreachable!("there is an upstream"),
-        _ = join_all((0..addresses.len()).map(look)) => node.env.room.wait().await,
+        // These end once no transaction is open, and the other branches must go on.
+        () = join_all((0..addresses.len()).map(look)).then(|_| std::future::pending()) => {}
     }
 }
 

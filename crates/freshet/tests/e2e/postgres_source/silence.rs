@@ -6,9 +6,9 @@ use tokio::time::sleep;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::lost_in_restores::LOST;
+use super::lost_in_restores::{LOST, put_back};
 use super::promises::drop_slots;
-use super::right_or_refused::try_sql;
+use super::right_or_refused::{try_sql, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Machine, Node, Setting, assert_mentions, sql, wait_for};
 
@@ -132,8 +132,25 @@ async fn and_while_its_disk_or_the_replicas_is_full() {
     }
 }
 
+/// No transaction is open, so the replica has no abort to look ahead for.
 #[tokio::test]
-async fn and_while_it_stands_by() {
+async fn a_replica_that_waits_for_room_hears_of_a_restore_long_before_the_bound() {
+    let mut trio = Trio::start(ORDERS).await;
+    let machine = Machine::under(&mut trio.replica, &[]);
+    trio.replica.restart().await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.catch_up(&trio.replica).await;
+    machine.set(Setting::NoInodes, 1);
+    trio.replica.wait_until("has long been full", |it| it.disk.is_full && it.lag_seconds > Some(3.0)).await;
+    trio.decoder.kill();
+    put_back(&mut trio, &backup).await;
+    trio.decoder.start();
+    until_lost_order_is_withdrawn(&trio.replica).await;
+}
+
+#[tokio::test]
+async fn a_decoder_vouches_while_it_stands_by() {
     let postgres = source_with(ORDERS).await;
     let mut decoders = [(); 2].map(|()| decoder_at(&postgres.address, &[]));
     let both = decoders.each_ref().map(|node| node.peer_address.clone()).join(",");
