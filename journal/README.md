@@ -183,6 +183,7 @@ The protocol that Raft replaced, whose code is gone:
 - [236](236-a-bound-on-silence.md) A bound on how long a replica answers with no word of its source
 - [237](237-commits-with-an-origin.md) Proving a commit that has a replication origin
 - [238](238-positions-that-name-their-history.md) Positions that name their history
+- [239](239-keeping-lost-commits.md) Keeping what may be the last copy of lost commits
 - [200](200-the-physical-wal.md) A second front end, which reads the physical WAL
 - [201](201-a-catalog-for-the-wal.md) Files, columns and keys, with no catalog of the time
 - [202](202-reading-a-job-again.md) After a restart, a job is read again beside new commits

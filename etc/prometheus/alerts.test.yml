@@ -130,3 +130,15 @@ tests:
         eval_time: 5m
         exp_samples:
           - { value: 1, labels: '{alertname="FreshetSourceSilent", instance="r1"}' }
+
+  - name: a kept copy is told of until it is removed
+    interval: 1m
+    input_series:
+      - { series: 'freshet_source_retained_bytes{instance="d1"}', values: 0x2 }
+      - { series: 'freshet_kept_copies{instance="r1"}', values: 0 1 1 }
+      - { series: 'freshet_kept_copies{instance="r2"}', values: 0 1 0 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { value: 1, labels: '{alertname="FreshetKeepsLostCommits", instance="r1"}' }

@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: "Tables have been waiting for a copy for half an hour. `freshet status` says which, and why."
 
+      - alert: FreshetKeepsLostCommits
+        expr: freshet_kept_copies > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps commits that PostgreSQL may have lost. `freshet status` says where."
+
       - alert: FreshetNoStandbyDecoder
         expr: freshet_source_standby_in_sync == 0
         for: 5m

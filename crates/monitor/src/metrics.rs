@@ -100,6 +100,7 @@ fn gauges(status: &NodeStatus) -> impl Iterator<Item = Figure> {
         ("store_segments", "The columnar files in a replica's store", disk.segments),
         ("store_segment_bytes", "Their part of its size", disk.segment_bytes),
         ("disk_free_bytes", "What is free on the disk that holds them", disk.free_bytes),
+        ("kept_copies", "Stores kept because the source may have lost commits", status.kept_copies.len() as u64),
         ("lock_waits", "Transactions that are waiting for another's lock", status.lock_waits),
         ("tables_copying", "Tables that are being copied from a PostgreSQL source", status.tables.copying),
         ("tables_set_aside", "Tables that are not replicated until a person acts", status.tables.set_aside),

@@ -89,7 +89,18 @@ pub struct NodeStatus {
     /// In plain words, what the active decoder's mirror of the source's catalog lacks, and why.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub mirror: Vec<String>,
+    /// The directories in which a replica keeps commits that its PostgreSQL source may have lost.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub kept_copies: Vec<String>,
     pub totals: Totals,
+}
+
+/// What a person is told of one of [`NodeStatus::kept_copies`].
+pub fn describe_kept_copy(dir: &str) -> String {
+    format!(
+        "commits that the source may have lost are kept in {dir}; \
+         read them with `freshet replica --salvage --data {dir} ...`, and then delete that directory"
+    )
 }
 
 impl NodeStatus {

@@ -19,7 +19,7 @@ use freshet_log::Next;
 use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
 use freshet_types::showing::Showing;
-use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, Term, Timestamp, Xid};
+use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid};
 use tokio::time::Instant;
 use tracing::info;
 
@@ -67,6 +67,18 @@ pub(crate) async fn apply(
     }
 }
 
+/// A decoder of PostgreSQL ends each batch of records with a source position, which has passed nothing
+/// once it has disowned the replicas' rows. Returns where the first such batch begins.
+fn start_of_disowning(records: &[Located]) -> Option<Lsn> {
+    let position = |located: &Located| match &located.record {
+        Record::Commit { changes } => SourcePosition::from_changes(changes),
+        _ => None,
+    };
+    let mut batches = records.split_inclusive(|located| position(located).is_some());
+    let disowning = batches.find(|batch| batch.last().and_then(position).is_some_and(|it| it.passed == Lsn::ZERO));
+    Some(disowning?.first()?.start)
+}
+
 struct Applier {
     node: Arc<Node>,
     stream: Stream,
@@ -84,10 +96,16 @@ struct Applier {
 
 impl Applier {
     async fn take(&mut self, frame: Frame) -> Result<(), Fault> {
-        for located in frame.records()? {
+        let records = frame.records()?;
+        let disowning_from = start_of_disowning(&records);
+        for located in records {
             let (start, end) = (located.start, located.end());
             if end <= self.end {
                 continue;
+            }
+            if disowning_from == Some(start) {
+                self.publish().await?;
+                self.node.keep_copy_of(&self.store);
             }
             if matches!(located.record, Record::StreamCommit { .. } | Record::StreamAbort { .. }) {
                 self.store.announce(end)?;

@@ -5,6 +5,7 @@
 //! store/<n>/   each base backup gets a new name, and the last is kept until the new one is whole
 //! stream/      the commit log and the spools
 //! seeds/       checkpoints on their way to other replicas
+//! kept/        stores with commits that the source may have lost
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -18,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ReplicaOptions;
 
-const COPY: &str = "copy";
-const STORES: &str = "store";
+pub(crate) const COPY: &str = "copy";
+pub(crate) const STORES: &str = "store";
 /// Left out of the store's budget for code, stacks and links' buffers.
 const OVERHEAD_BYTES: u64 = 96 << 20;
 /// So are the stagers' batches: usually two, each of which takes three times its size while it is sealed.

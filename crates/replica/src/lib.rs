@@ -16,11 +16,13 @@ mod applier;
 mod backlog_limit;
 mod collations;
 mod directory;
+mod kept_copies;
 mod node;
 pub mod offline;
 mod passing;
 mod peers;
 mod reads;
+mod salvage;
 mod silence;
 mod slow_commits;
 mod source_history;
@@ -66,6 +68,10 @@ pub struct ReplicaOptions {
     /// Behind PostgreSQL, the replica calls itself not ready once it has had no vouch for this long.
     /// Zero is no bound. Each session passes its own bound to [`Database::check_silence`].
     pub source_silence_max: Duration,
+    /// The files in `data` that a copy of lost commits needs too, to be a data directory.
+    pub inherited_files: &'static [&'static str],
+    /// `data` is such a copy, which is to be served as it is.
+    pub is_salvage: bool,
     pub engine: EngineKind,
     pub log: LogOptions,
     /// Answers [`peer::Request::StatusReports`].
@@ -82,6 +88,8 @@ impl ReplicaOptions {
             apply: Apply::default(),
             seal_bytes: None,
             source_silence_max: SOURCE_SILENCE_MAX,
+            inherited_files: &[],
+            is_salvage: false,
             engine: EngineKind::Rocks,
             log: LogOptions::default(),
             gossip: None,
@@ -132,11 +140,22 @@ pub struct Replica {
 
 impl Replica {
     pub fn start(env: &Env, options: ReplicaOptions, peers: Box<dyn Listener>) -> Result<Replica, Fault> {
-        if options.upstreams.is_empty() {
-            return Err(Fault::Setup("a replica needs a decoder or another replica to follow; pass --upstream".into()));
+        let refusal = match (options.is_salvage, kept_copies::is_kept_copy(env, &options.data)) {
+            (true, false) => Some("--salvage serves only a kept copy; give --data one that `freshet status` names"),
+            (false, true) => Some("--data is a kept copy of lost commits; pass --salvage to read it"),
+            (false, false) if options.upstreams.is_empty() => {
+                Some("a replica needs a decoder or another replica to follow; pass --upstream")
+            }
+            _ => None,
+        };
+        if let Some(why) = refusal {
+            return Err(Fault::Setup(why.into()));
         }
         let node = Arc::new(Node::new(env, options, peers.address()));
-        let runner = env.spawn("replica", Priority::Normal, supervisor::run(node.clone()));
+        let runner = match node.options.is_salvage {
+            true => env.spawn("replica", Priority::Normal, salvage::run(node.clone(), salvage::open(&node)?)),
+            false => env.spawn("replica", Priority::Normal, supervisor::run(node.clone())),
+        };
         Ok(Replica { peers: peer::serve(env, peers, node.clone()), runner, node })
     }
 

@@ -18,9 +18,10 @@ use crate::ReplicaOptions;
 use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
 use crate::directory::DataDirectory;
+use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
-use crate::source_history::SourceHistory;
+use crate::source_history::{SourceHistory, has_source_rows};
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -34,6 +35,7 @@ pub(crate) struct Node {
     /// Its own peer address, which it tells its upstreams.
     address: String,
     pub directory: DataDirectory,
+    pub kept_copies: KeptCopies,
     pub route_id: RouteId,
     /// The replicas through which it gets the stream, itself first.
     pub route: Mutex<Vec<RouteId>>,
@@ -131,6 +133,7 @@ impl Node {
             address,
             outdated: Mutex::default(),
             directory: DataDirectory::new(env, &options),
+            kept_copies: KeptCopies::new(env, &options),
             route_id,
             route: Mutex::new(vec![route_id]),
             has_upstream: watch::Sender::new(false),
@@ -154,6 +157,14 @@ impl Node {
             staleness: Staleness::default(),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
+        }
+    }
+
+    /// Call this before the store gives up rows that PostgreSQL may have lost.
+    pub fn keep_copy_of(&self, store: &Store) {
+        let database = *self.database.lock();
+        if let Some(database) = database.filter(|_| has_source_rows(store)) {
+            self.kept_copies.keep(store, database);
         }
     }
 

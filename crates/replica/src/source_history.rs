@@ -11,6 +11,7 @@
 //! once for each, until it has caught up.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_net::peer::{Broken, ProgressReport};
 use freshet_store::Store;
@@ -28,6 +29,8 @@ pub(crate) struct SourceHistory {
     withdrawn: watch::Sender<Option<Tip>>,
     /// The withdrawals that upstreams have reported, latest first. A change is signalled for one that is a session ahead of us.
     reported: watch::Sender<VecDeque<Tip>>,
+    /// The upstream that last refused our stream did not show that the source has all of it.
+    is_refused_unvouched: AtomicBool,
 }
 
 #[derive(Default)]
@@ -56,6 +59,11 @@ impl Timelines {
 
 pub(crate) fn timeline_of(store: &Store) -> Option<u32> {
     Some(SourcePosition::of(&store.snapshot()).ok()??.timeline)
+}
+
+/// Whether the store has rows of PostgreSQL's: a whole copy, which has not been disowned since.
+pub(crate) fn has_source_rows(store: &Store) -> bool {
+    matches!(SourcePosition::passed_in(&store.snapshot()), Ok(Some(passed)) if passed > Lsn::ZERO)
 }
 
 fn is_of_a_later_session(report: &ProgressReport, tip: Tip) -> bool {
@@ -108,9 +116,16 @@ impl SourceHistory {
 
     /// The upstream that has given this report does not go back to our `tip`.
     pub fn hear_refusal(&self, report: &ProgressReport, tip: Tip) {
+        let is_vouched = report.vouch.as_ref().is_some_and(|vouch| vouch.covers(tip));
+        self.is_refused_unvouched.store(!is_vouched, Relaxed);
         if self.is_behind_postgres() && is_of_a_later_session(report, tip) {
             self.withdraw(tip);
         }
+    }
+
+    /// Whether a store that no upstream can continue may have commits that the source has lost.
+    pub fn may_outdated_store_be_unique(&self) -> bool {
+        self.is_refused_unvouched.load(Relaxed)
     }
 
     /// For a store that can take no frame. Returns whether it must stop answering.

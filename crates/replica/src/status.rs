@@ -61,6 +61,7 @@ impl Node {
         let snapshot = store.as_ref().map(Store::snapshot);
         status.tables = snapshot.iter().flat_map(|it| it.tables_not_streaming().unwrap_or_default()).cloned().collect();
         status.collations = snapshot.map(|it| self.collation_problems.as_of(&it)).unwrap_or_default();
+        status.kept_copies = self.kept_copies.list().iter().map(|dir| dir.display().to_string()).collect();
         status.totals.refills = activity.refills;
         status.memory.budget_bytes = self.options.memory_bytes;
         status.memory.memtable_bytes = store_status.memtable_bytes;

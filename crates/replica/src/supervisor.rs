@@ -11,6 +11,8 @@
 //! | the store is damaged, contradicts itself, or holds what a decoder of PostgreSQL has taken back | everything |
 //! | the primary is on another history | nothing: the replica stops answering, and waits for a person |
 //! | the disk fails | nothing: the node halts |
+//!
+//! A store that may have commits which PostgreSQL has lost is [kept](crate::kept_copies) before it goes.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -35,6 +37,14 @@ use crate::{applier, stopgap, upstreams};
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
+    tokio::select! {
+        biased;
+        never = node.kept_copies.tend() => match never {},
+        ended = make_attempts(node.clone()) => ended,
+    }
+}
+
+async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
     loop {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
         let ended = node.stopping.run_until_cancelled(attempt.run()).await;
@@ -54,6 +64,9 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 if let Some(store) = close_outdated_store(&node) {
                     *node.outdated.lock() = Some(store.tip());
                     store.flush().or_else(Fault::unless_full_disk)?;
+                    if node.source_history.may_outdated_store_be_unique() {
+                        node.keep_copy_of(&store);
+                    }
                     store.retire();
                 }
                 format!("taking a new base backup, because {why}")
@@ -70,10 +83,14 @@ pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
                 }
                 // While the store waits to be replaced it is closed, so the fault is elsewhere.
                 if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
-                    let store = close_store().inspect(Store::retire);
+                    let is_overruled = matches!(fault, Fault::Diverged(_));
+                    let store = close_store();
+                    if let Some(store) = store.as_ref().filter(|_| is_overruled) {
+                        node.keep_copy_of(store);
+                    }
+                    store.iter().for_each(Store::retire);
                     // Even a store that is wrong gives way to no other history: it may have the last of those commits.
                     // Only PostgreSQL's word is final.
-                    let is_overruled = matches!(fault, Fault::Diverged(_));
                     if let Some(tip) = store.map(|store| store.tip()).filter(|tip| tip.term.is_some() && !is_overruled)
                     {
                         *node.outdated.lock() = Some(tip);
@@ -166,6 +183,7 @@ impl Attempt {
         // A job may have filled the disk through it, and nobody reads it any more to hear of the abort.
         Stream::destroy(&node.env, &node.directory.stream())?;
         let current = node.directory.next_store(database);
+        node.kept_copies.make_room(total_bytes);
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next waits for room.
             drop(incoming);

@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use freshet_replica::{Apply, Replica, ReplicaOptions, SOURCE_SILENCE_MAX};
 
 use crate::machine;
-use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, peer_address, process};
+use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, directory, peer_address, process};
 
 /// This much has room for the huge blocks that the allocator keeps, and which reports then use again.
 const ROOMY_MEMORY: ByteSize = ByteSize::mb(512);
@@ -26,7 +26,7 @@ pub struct Args {
 
     /// The --peer-listen addresses of decoders or other replicas, in order of preference. It turns to the next
     /// when one fails, and returns when that has recovered
-    #[arg(long, value_name = "ADDR,ADDR", required = true, value_delimiter = ',', value_parser = peer_address)]
+    #[arg(long, value_name = "ADDR,ADDR", required_unless_present = "salvage", value_delimiter = ',', value_parser = peer_address)]
     upstream: Vec<String>,
 
     /// Where SQL clients connect
@@ -55,6 +55,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value_t = SOURCE_SILENCE_MAX.into())]
     max_source_silence: humantime::Duration,
 
+    /// Follow nobody, and answer from a kept copy of commits that PostgreSQL may have lost, which --data names
+    #[arg(long)]
+    salvage: bool,
+
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -74,6 +78,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         apply: args.apply,
         seal_bytes: args.seal_size.map(|size| size.as_u64()),
         source_silence_max: args.max_source_silence.into(),
+        inherited_files: directory::INHERITED_FILES,
+        is_salvage: args.salvage,
         log: args.node.log_options(),
         gossip: Some(node.monitor.clone()),
         ..ReplicaOptions::new(args.node.data.clone(), args.upstream)

@@ -24,6 +24,8 @@ const LOCK: &str = "lock";
 const ROLE: &str = "role";
 /// An empty file, there if the node last ran with credentials.
 const CLOSED: &str = "closed";
+/// What makes a copy of a node's files a data directory of the same role, and no easier to read.
+pub const INHERITED_FILES: &[&str] = &[ROLE, CLOSED];
 /// In place of a role, while `freshet restore` fills the directory.
 const RESTORING: &str = "restoring";
 const ROLES: [Role; 3] = [Role::Primary, Role::Decoder, Role::Replica];

@@ -14,6 +14,7 @@ mod generated;
 mod harm;
 mod hosts;
 mod job_delays;
+mod kept_copies;
 mod kept_off_elsewhere;
 mod keys;
 mod late_withdrawals;

@@ -1,0 +1,94 @@
+//! A replica keeps what may be the last copy of commits that the source has lost.
+
+use std::fs;
+use std::path::PathBuf;
+
+use freshet_net::status::Role;
+
+use super::lost_in_restores::LOST;
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{Machine, Node, Setting, assert_mentions, error_of, freshet, output_of, sql};
+
+async fn kept_by(replica: &Node) -> Vec<PathBuf> {
+    replica.status().await.kept_copies.into_iter().map(PathBuf::from).collect()
+}
+
+async fn salvage(copy: PathBuf, query: &str) -> Vec<String> {
+    let mut reader = Node::new(Role::Replica, &["--salvage"]);
+    reader.data = copy;
+    reader.restart().await;
+    sql(&reader.connect().await, query).await
+}
+
+/// Restores the source to before `commit`, and waits until the replica has its rows again.
+async fn lose(trio: &mut Trio, commit: &str) {
+    let backup = trio.back_up().await;
+    trio.run(commit).await;
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn lost_commits_can_be_read_after_the_fresh_copy_until_a_person_removes_them() {
+    let mut trio = Trio::start(ORDERS).await;
+    lose(&mut trio, &format!("{} {LOST}", many_orders(100))).await;
+    trio.replica.restart().await;
+    let [copy] = kept_by(&trio.replica).await.try_into().unwrap();
+    let status = output_of(freshet().args(["status", &trio.replica.http_address]));
+    assert_mentions(&status, &[copy.to_str().unwrap(), "--salvage"]);
+
+    let counts = "SELECT count(*), count(*) FILTER (WHERE note = 'lost') FROM orders";
+    assert_eq!(salvage(copy.clone(), counts).await, ["20001|1"]);
+    let mut follower = Node::new(Role::Replica, &["--upstream", &trio.decoder.peer_address]);
+    follower.data = copy.clone();
+    assert_mentions(&error_of(&mut follower.command()), &["pass --salvage"]);
+    assert_mentions(&error_of(&mut Node::new(Role::Replica, &["--salvage"]).command()), &["only a kept copy"]);
+
+    fs::remove_dir_all(copy).unwrap();
+    trio.replica.wait_until("has noticed", |status| status.kept_copies.is_empty()).await;
+}
+
+/// The replica is then told to take a base backup, and gets no frame that disowns its rows.
+#[tokio::test]
+async fn so_they_can_if_the_decoder_has_lost_its_disk_too() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.restore(&backup).await;
+    trio.decoder.wipe();
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    let [copy] = kept_by(&trio.replica).await.try_into().unwrap();
+    assert_eq!(salvage(copy, "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn only_the_last_three_are_kept_and_none_on_a_disk_that_is_short() {
+    let mut trio = Trio::start(ORDERS).await;
+    let machine = Machine::under(&mut trio.replica, &[]);
+    trio.replica.restart().await;
+    for id in 1..=4 {
+        lose(&mut trio, &format!("INSERT INTO orders VALUES ({id}, 'lost')")).await;
+    }
+    let copies = kept_by(&trio.replica).await;
+    assert_eq!(copies.len(), 3);
+    assert_eq!(salvage(copies[0].clone(), "SELECT id FROM orders").await, ["2"]);
+
+    machine.set(Setting::NoInodes, 1);
+    trio.replica.wait_until("has made room", |status| status.kept_copies.is_empty()).await;
+    assert!(copies.iter().all(|copy| !copy.exists()));
+}
+
+#[tokio::test]
+async fn nothing_is_kept_of_a_source_that_has_only_restarted_and_lost_its_slot() {
+    let mut trio = Trio::start(ORDERS).await;
+    trio.run(LOST).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    trio.postgres.restart().await;
+    super::promises::drop_slots(&trio.postgres).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    assert_eq!((trio.copies().await, kept_by(&trio.replica).await), (1, Vec::new()));
+}
