@@ -8,7 +8,8 @@ RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,targe
 
 FROM debian:bookworm-slim
 # Behind PostgreSQL, a replica needs the source's collations: see docs/locales.md.
-RUN apt-get update && apt-get install -y --no-install-recommends locales libicu72 && rm -rf /var/lib/apt/lists/* \
+RUN apt-get update && apt-get install -y --no-install-recommends locales libicu72 libssl3 ca-certificates \
+    && rm -rf /var/lib/apt/lists/* \
     && localedef -i en_US -f UTF-8 en_US.UTF-8
 RUN useradd --system --uid 740 freshet && install -d -o freshet -m 700 /var/lib/freshet
 COPY --from=build /usr/local/bin/freshet /usr/local/bin/

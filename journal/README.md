@@ -191,6 +191,7 @@ The protocol that Raft replaced, whose code is gone:
 
 ## Security
 
+- [221](221-connecting-as-libpq-does.md) One connection layer, with libpq's rules
 - [225](225-what-is-kept-off-stays-off.md) What is kept off stays off, in row types and in new tables
 - [43](43-credentials.md) One folder of credentials, and what TLS costs
 - [44](44-floods.md) A flood displaces only itself

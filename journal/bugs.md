@@ -47,6 +47,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [Floats lost digits behind a pooler that dropped a setting](bug-pooler-drops-a-setting-and-floats-lose-digits.md)
+- Fixed: [`?port=` led to another server](bug-port-parameter-leads-to-another-server.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](bug-dropped-column-read-from-cache.md)
 - Fixed: [A recursive `UNION` lost rows](bug-recursive-union-loses-rows.md)
 - Fixed: [`date_part` of a date followed the session's time zone](bug-date-part-of-a-date.md)
@@ -174,6 +176,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Security
 
+- Fixed: [A revoked certificate passed, and a service's `sslmode` was ignored](bug-libpqs-safeguards-are-ignored.md)
+- Fixed: [A source that was given as keywords lost its `sslmode`](bug-keyword-string-loses-its-sslmode.md)
 - Fixed: [An ordinary user of the source had code run with the decoder's rights](bug-source-user-runs-code-as-decoder.md)
 - Fixed: [Row security was bypassed through partitions and children](bug-row-security-partitions-readable.md)
 - Fixed: [An excluded column's values reached the disks if a job added it](bug-excluded-new-column-reaches-disks.md)
@@ -232,6 +236,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Crashes and hangs
 
+- Fixed: [Client certificates, password files, services and sockets were refused](bug-usual-ways-to-log-in-are-refused.md)
+- Fixed: [Certificates that were made as PostgreSQL's manual says were refused](bug-certificates-of-the-manual-are-refused.md)
 - Fixed: [A large `LIMIT` on sorted distinct rows ended the node](bug-huge-limit-kills-node.md)
 - Fixed: [A short default, `VACUUM FULL` and an update halted every replica](bug-toasted-default-halts-every-replica.md)
 - Fixed: [With `--read wal`, commits of wide rows made the decoder panic at every start](bug-wal-commits-overflow-a-frame.md)

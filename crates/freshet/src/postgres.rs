@@ -69,7 +69,8 @@ impl PostgresArgs {
             None if self.tables.is_empty() => Selection::All,
             None => Selection::Tables(self.tables.clone()),
         };
-        let server = url.parse().context("--source takes a URL such as postgres://user@host:5432/database")?;
+        let server =
+            url.parse().context("cannot use --source, which takes a URL such as postgres://user@host:5432/database")?;
         if let Some(name) = self.exclude.iter().find(|name| TableName::parse(name).is_none()) {
             bail!("--exclude takes tables named as in SQL, and {name} is not one");
         }
@@ -148,8 +149,9 @@ impl PostgresArgs {
     }
 }
 
+/// Whether `source` names a PostgreSQL server, by a URL or by libpq's keywords, and not Freshet's voters.
 pub fn is_url(source: &str) -> bool {
-    source.contains("://")
+    freshet_net::sql_client::is_connection_string(source)
 }
 
 fn column_name(text: &str) -> anyhow::Result<ColumnName> {

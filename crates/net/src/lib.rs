@@ -3,7 +3,7 @@
 //! - [`peer`] is the protocol that nodes speak to each other.
 //! - [`status`] and [`status_report`] are what a node tells others of itself. Each role fills in its part.
 //! - [`credentials`] are a cluster's certificates and users, and the mutual TLS beneath the protocol.
-//! - [`sql_client`] connects to a server that speaks PostgreSQL's protocol.
+//! - [`sql_client`] connects to a server that speaks PostgreSQL's protocol, as libpq does.
 
 pub mod credentials;
 #[cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use freshet_net::sql_client::{Server, Socket};
+use freshet_net::sql_client::{LoginError, Server, Socket, is_connection_string};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_postgres::error::SqlState;
@@ -20,7 +20,7 @@ pub struct Node(Server);
 
 impl Node {
     pub async fn connect(&self) -> Result<Client> {
-        let connecting = async { anyhow::Ok(timeout(CONNECT_TIMEOUT, self.0.connect_to_any()).await??.0) };
+        let connecting = async { anyhow::Ok(timeout(CONNECT_TIMEOUT, self.0.connect()).await??.0) };
         connecting.await.with_context(|| self.unreachable())
     }
 
@@ -44,7 +44,7 @@ impl FromStr for Node {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Node> {
-        match text.contains("://") {
+        match is_connection_string(text) {
             true => text.parse().map(Node),
             false => format!("postgres://freshet@{text}/freshet").parse().map(Node),
         }
@@ -97,7 +97,11 @@ pub fn is_outage(error: &anyhow::Error) -> bool {
                 || *state == SqlState::T_R_SERIALIZATION_FAILURE
         }
         Some(None) => true,
-        None => error.is::<Elapsed>(),
+        None => match error.downcast_ref() {
+            Some(LoginError::Setup(_)) => false,
+            Some(_) => true,
+            None => error.is::<Elapsed>(),
+        },
     }
 }
 

@@ -51,7 +51,7 @@ pub struct Layout {
     #[arg(long, value_name = "N")]
     pub decoders: Option<usize>,
 
-    /// A PostgreSQL server to follow, in place of a primary. A password is best given as PGPASSWORD
+    /// A PostgreSQL server to follow, in place of a primary, named as for psql. A password is best kept in ~/.pgpass
     #[arg(long, value_name = "URL")]
     pub source: Option<String>,
 

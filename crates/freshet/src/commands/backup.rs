@@ -35,7 +35,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let server: Server = args.from_url.parse().context("--from-url is not valid")?;
-    let (client, _) = server.connect_to_any().await.with_context(|| format!("cannot connect to {server}"))?;
+    let (client, _) = server.connect().await.with_context(|| format!("cannot connect to {server}"))?;
     let summary = match &args.to {
         Some(path) => {
             save_to_file(&client, path).await.with_context(|| format!("nothing was saved in {}", path.display()))?

@@ -57,7 +57,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The server and its database. A password is best given as PGPASSWORD
+    /// The server and its database, as a URL or keywords, as for psql. A password is best kept in ~/.pgpass
     #[arg(long, value_name = "URL")]
     source: String,
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use freshet_net::sql_client::Server;
+use freshet_net::sql_client::{Server, Target};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -67,14 +67,37 @@ async fn within<T>(time: Duration, work: impl Future<Output = Result<T>>) -> Res
     timeout(time, work).await.unwrap_or_else(|_| Err(Interruption::Reconnect("it does not answer".into())))
 }
 
-/// The same source, at the host to follow. A URL's only host is taken for whatever it is.
+/// The same source, at the host to follow. A URL's only host is taken for whatever it is, unless
+/// `target_session_attrs` says what it must be.
 pub async fn choose_host(source: &Source) -> Result<Source> {
     let server = match source.server.hosts().as_slice() {
-        [only] => only.clone(),
+        [only] => check_suits(only, &source.slot).await?,
+        _ if source.server.target() == Target::PreferStandby => {
+            return Err(Interruption::Setup(
+                "a slot cannot move between servers as target_session_attrs=prefer-standby would; \
+                 give primary or standby"
+                    .into(),
+            ));
+        }
         hosts if source.server.wants_standby() => find_standby(hosts, &source.slot).await?,
         hosts => find_primary(hosts, &source.seen).await?.0,
     };
     Ok(Source { server, ..source.clone() })
+}
+
+/// A standby that has our slot still suits once it has been promoted, as in [`find_standby`].
+async fn check_suits(server: &Server, slot: &str) -> Result<Server> {
+    if !matches!(server.target(), Target::Any | Target::PreferStandby) {
+        let (host, sql) = Host::visit(server, slot, SLOW_LOGIN_TIMEOUT).await?;
+        sql.close().await;
+        let is_standby = host.timeline.is_none();
+        let suits = if server.wants_standby() { is_standby || host.has_slot } else { !is_standby };
+        if !suits {
+            let kind = if is_standby { "a standby" } else { "a primary" };
+            return Err(Interruption::Reconnect(format!("it is {kind}, which does not suit target_session_attrs")));
+        }
+    }
+    Ok(server.clone())
 }
 
 /// The same source, whose further connections fail unless they reach the server that `sql` has.

@@ -1,15 +1,15 @@
 //! Starts a session that behaves the same whatever the server's defaults are.
 //!
 //! Invariant: every setting that our SQL relies on is pinned here. A database's owner may give any of them another default,
-//! and need not be somebody whom we trust.
+//! and need not be somebody whom we trust. A pooler may drop them from the startup packet, so each is also set after the
+//! login, and then read back.
 
-use freshet_net::sql_client::Server;
-use freshet_types::Malformed;
-use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, SCRAM_SHA_256_PLUS, ScramSha256};
-use postgres_protocol::message::frontend;
+use freshet_net::sql_client::{LoginError, Server};
+use freshet_types::settings::DatabaseSettings;
+use postgres_protocol::escape::escape_literal;
+use tracing::debug;
 
-use super::Connection;
+use super::{Connection, Refusal};
 use crate::catalog::currency;
 use crate::{Interruption, Result};
 
@@ -56,90 +56,52 @@ const PREFERENCES: &str = "
         AS wanted (name, value) USING (name)
     WHERE source <> 'client'";
 
-mod request {
-    pub const NOTHING_MORE: u32 = 0;
-    pub const PASSWORD: u32 = 3;
-    pub const MD5: u32 = 5;
-    pub const SASL: u32 = 10;
+/// The value to which the setting `name` is pinned. It must be one of [`SETTINGS`].
+pub(crate) fn pinned(name: &str) -> &'static str {
+    SETTINGS.iter().find(|setting| setting.0 == name).expect("the setting is pinned").1
 }
 
-/// The settings that are named in `kept` are left as the source has them. `end_point` is the hash of the server's
-/// certificate, to which SCRAM can bind the login.
-pub(super) async fn log_in(
-    connection: &mut Connection,
-    server: &Server,
-    end_point: Option<Vec<u8>>,
-    replication: &str,
-    kept: &[&str],
-) -> Result<()> {
-    let config = server.config();
-    let user = config.get_user().ok_or_else(|| setup("name a user, as in postgres://user@host/database"))?;
-    let password = || config.get_password().ok_or_else(|| setup("it wants a password; set PGPASSWORD"));
-    let given = [
-        ("user", user),
-        ("database", config.get_dbname().unwrap_or(user)),
-        ("options", config.get_options().unwrap_or_default()),
-        ("replication", replication),
-    ];
-    let settings = SETTINGS.into_iter().filter(|(name, _)| !kept.contains(name));
-    connection.send(|out| frontend::startup_message(given.into_iter().chain(settings), out)).await?;
+/// Logs in to the host of `server`. The settings that are named in `kept` stay out of the startup packet,
+/// so their `reset_val` is the source's. Those that replicas follow keep that value, but for the search path.
+pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
+    let is_pinned = |name: &str| !kept.contains(&name);
+    let startup = SETTINGS.into_iter().filter(|(name, _)| is_pinned(name)).chain([("replication", replication)]);
+    let session = server.log_in(&startup.collect::<Vec<_>>()).await.map_err(|failure| match failure {
+        LoginError::Refused(fields) => Refusal::from_fields(&fields).into(),
+        LoginError::Setup(advice) => Interruption::Setup(advice),
+        other => Interruption::Reconnect(format!("cannot connect: {other}")),
+    })?;
+    let mut connection = Connection::over(session.socket);
+    connection.link = Some(session.link);
+    debug!(%server, link = ?connection.link, "logged in to the source");
 
-    let mut lacks_binding = server.requires_channel_binding();
-    loop {
-        let (kind, body) = challenge(connection).await?;
-        let offers_binding =
-            kind == request::SASL && body.split(|&byte| byte == 0).any(|it| it == SCRAM_SHA_256_PLUS.as_bytes());
-        let (mechanism, binding) = match &end_point {
-            Some(hash) if offers_binding => (SCRAM_SHA_256_PLUS, ChannelBinding::tls_server_end_point(hash.clone())),
-            _ if lacks_binding => {
-                return Err(setup(
-                    "the URL has channel_binding=require, and the server offers no login that is bound to TLS; \
-                     see that it is the right server, and that it asks for scram-sha-256 over TLS",
-                ));
-            }
-            Some(_) => (SCRAM_SHA_256, ChannelBinding::unrequested()),
-            None => (SCRAM_SHA_256, ChannelBinding::unsupported()),
-        };
-        let answer = match (kind, body) {
-            (request::NOTHING_MORE, _) => break,
-            (request::PASSWORD | request::MD5, _) if !server.is_as_named() => {
-                return Err(setup("it wants the password itself, and the URL does not name it"));
-            }
-            (request::PASSWORD, _) => password()?.to_vec(),
-            (request::MD5, salt) => {
-                let salt = salt.try_into().map_err(|_| Malformed("a salt is not four bytes"))?;
-                md5_hash(user.as_bytes(), password()?, salt).into()
-            }
-            (request::SASL, _) => {
-                scram(connection, mechanism, ScramSha256::new(password()?, binding)).await?;
-                lacks_binding = false;
-                continue;
-            }
-            _ => return Err(setup("it wants a kind of login that Freshet lacks; allow scram-sha-256 in pg_hba.conf")),
-        };
-        connection.send(|out| frontend::password_message(&answer, out)).await?;
+    let is_left = |name| !is_pinned(name) && name != "search_path" && DatabaseSettings::FOLLOWED.contains(&name);
+    let pinned: Vec<_> = SETTINGS.into_iter().filter(|&(name, _)| !is_left(name)).collect();
+    let sets: String = pinned.iter().map(|(name, value)| format!("SET {name} = {}; ", escape_literal(value))).collect();
+    let currency = if is_pinned(currency::SETTING) { currency::hold_default() } else { String::new() };
+    // The queries get a transaction of their own, which has the pinned isolation level.
+    connection.execute(&format!("BEGIN; {sets}COMMIT; {PREFERENCES}; {currency}")).await?;
+    read_back(&mut connection, &pinned).await?;
+    Ok(connection)
+}
+
+/// Fails unless a later message finds the `pinned` settings as they were set. It will not if a pooler
+/// resets the session between transactions, or gives the message to another.
+async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)]) -> Result<()> {
+    // The settings of TCP read as 0 on a Unix socket.
+    let pinned: Vec<_> = pinned.iter().filter(|(name, _)| !name.starts_with("tcp_")).collect();
+    let readings: Vec<_> = pinned.iter().map(|(name, _)| format!("pg_catalog.current_setting('{name}')")).collect();
+    let found = connection.execute(&format!("SELECT {}", readings.join(", "))).await?;
+    for (index, &&(name, value)) in pinned.iter().enumerate() {
+        let found = found.get(index).map_or("", String::as_str);
+        // `DateStyle` goes on with the order of fields, which ISO does not use.
+        let shown = found.split_once(", ").filter(|_| name == "DateStyle").map_or(found, |(style, _)| style);
+        if shown != value {
+            return Err(Interruption::Setup(format!(
+                "{name} was set to {value}, and reads back as {found}; a pooler on the way does not keep sessions, \
+                 so give the server's own address"
+            )));
+        }
     }
-    connection.next_row().await?;
-    if kept.contains(&"search_path") {
-        connection.execute("SET search_path = pg_catalog").await?;
-    }
-    let currency = if kept.contains(&currency::SETTING) { String::new() } else { currency::hold_default() };
-    connection.execute(&format!("{PREFERENCES}; {currency}")).await.map(drop)
-}
-
-async fn scram(connection: &mut Connection, mechanism: &str, mut scram: ScramSha256) -> Result<()> {
-    connection.send(|out| frontend::sasl_initial_response(mechanism, scram.message(), out)).await?;
-    scram.update(&challenge(connection).await?.1)?;
-    connection.send(|out| frontend::sasl_response(scram.message(), out)).await?;
-    Ok(scram.finish(&challenge(connection).await?.1)?)
-}
-
-async fn challenge(connection: &mut Connection) -> Result<(u32, Vec<u8>)> {
-    let (tag, body) = connection.receive().await?;
-    let (kind, rest) = body.split_first_chunk().filter(|_| tag == b'R').ok_or(Malformed("it is not PostgreSQL"))?;
-    Ok((u32::from_be_bytes(*kind), rest.to_vec()))
-}
-
-fn setup(advice: &str) -> Interruption {
-    Interruption::Setup(advice.into())
+    Ok(())
 }

@@ -2,7 +2,7 @@
 //! second kind, and the first needs no more than this: simple queries, whose rows are read as they come.
 
 pub(crate) mod hosts;
-mod login;
+pub(crate) mod login;
 pub(crate) mod names;
 pub(crate) mod wal;
 
@@ -10,7 +10,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use freshet_net::sql_client::{Server, Socket};
+use freshet_net::sql_client::{Link, Server, Socket};
 use freshet_translate::Transcoder;
 use freshet_translate::pgoutput::{self, Datum, data_row};
 use freshet_types::Malformed;
@@ -45,6 +45,8 @@ pub(crate) const HANG_UP_IF_UNREAD: &str = "SET LOCAL tcp_user_timeout = '1s'";
 
 pub(crate) struct Connection {
     socket: Box<dyn Socket>,
+    /// Whether the server is local, and how far its certificate was checked. `None` if there was no login.
+    pub link: Option<Link>,
     input: BytesMut,
     /// How much of an oversized message has yet to arrive, and be dropped.
     unwanted_bytes: usize,
@@ -72,18 +74,7 @@ impl Connection {
     }
 
     async fn open(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
-        let opened = Connection::open_once(server, replication, kept).await;
-        match opened.as_ref().err().and_then(|why| server.second_choice(&why.to_string())) {
-            Some(plain) => Connection::open_once(&plain, replication, kept).await,
-            None => opened,
-        }
-    }
-
-    async fn open_once(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
-        let dialled = server.dial_with_end_point().await;
-        let (socket, end_point) = dialled.map_err(|why| Interruption::Reconnect(format!("cannot connect: {why:#}")))?;
-        let mut connection = Connection::over(socket);
-        login::log_in(&mut connection, server, end_point, replication, kept).await?;
+        let mut connection = login::log_in(server, replication, kept).await?;
         if server.pin().is_some() {
             check_pin(server, &connection.server_start().await?)?;
         }
@@ -107,6 +98,7 @@ impl Connection {
     pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {
         Connection {
             socket,
+            link: None,
             input: BytesMut::new(),
             unwanted_bytes: 0,
             transcoder: None,

@@ -8,6 +8,7 @@ use freshet_translate::schema::TableSchema;
 use postgres_protocol::escape::escape_literal;
 
 use crate::catalog::{currency, sql_name};
+use crate::connection::login::pinned;
 
 /// The SQLSTATE with which [`statement`] fails.
 pub(super) const HAS_CHANGED: &str = "22012";
@@ -30,9 +31,10 @@ const PRINTING: [&str; 7] = [
 /// A condition that always holds. Before the first row, it puts back the settings that [a function](crate::copy::as_owner) may have
 /// changed while the query was planned. If `is_unconverted`, the rows come in the database's own encoding.
 pub(super) fn usual_printing(table: &TableSchema, is_unconverted: bool) -> String {
-    let encoding = if is_unconverted { "'SQL_ASCII'" } else { "NULL" };
-    let resets = PRINTING.map(|name| format!("set_config('{name}', NULL, true)")).join(", ");
-    let resets = format!("set_config('client_encoding', {encoding}, true), {resets}");
+    // Not `NULL`, which means the startup packet's value: a pooler may have dropped that.
+    let reset = |name, value| format!("set_config('{name}', '{value}', true)");
+    let encoding = reset("client_encoding", if is_unconverted { "SQL_ASCII" } else { pinned("client_encoding") });
+    let resets = format!("{encoding}, {}", PRINTING.map(|name| reset(name, pinned(name))).join(", "));
     let hold = |locale| format!(", set_config('{}', {}, true)", currency::SETTING, escape_literal(locale));
     format!("(SELECT num_nulls({resets}{}) >= 0)", table.money_locale().map(hold).unwrap_or_default())
 }

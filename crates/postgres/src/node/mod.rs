@@ -420,8 +420,7 @@ impl Node {
         let Some(database) = self.database_id() else { return };
         let lineage = self.released.borrow().catalog.lineage.clone();
         let enforced = wal_limit::enforce(&self.source, database, lineage.as_ref(), witness).await;
-        let config = self.source.server.config();
-        let Some(name) = config.get_dbname().or(config.get_user()) else { return };
+        let name = self.source.server.database();
         // In any language, the server names a database that it will not let us into.
         let is_shut_out = enforced.as_ref().is_err_and(|why| why.to_string().contains(name));
         let (oid, passed) = {

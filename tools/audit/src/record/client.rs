@@ -42,7 +42,7 @@ pub struct Client {
 impl Client {
     pub async fn connect(url: &str, timeout: Duration) -> Result<Client, Failure> {
         let server: Server = url.parse().map_err(|error| Failure { state: None, message: format!("{error:#}") })?;
-        let (client, connection) = match tokio::time::timeout(timeout, server.connect_to_any()).await {
+        let (client, connection) = match tokio::time::timeout(timeout, server.connect()).await {
             Ok(Ok(connected)) => connected,
             Ok(Err(error)) => return Err(error.downcast().map_or_else(|error| unanswered(&error), failure)),
             Err(_) => return Err(unanswered(&"no answer")),

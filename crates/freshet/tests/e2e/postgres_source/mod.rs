@@ -69,6 +69,7 @@ mod verify;
 mod views;
 mod waits;
 mod wal;
+mod ways_to_connect;
 
 use freshet_net::status::Role;
 use freshet_types::Lsn;

@@ -154,7 +154,8 @@ async fn it_does_without_if_the_servers_rules_or_ciphers_leave_no_other_way() {
         check(&format!("{}?sslmode={mode}", postgres.url()), &[]).output().unwrap().status.success()
     };
     postgres.restart_with("ssl_max_protocol_version=TLSv1.2").await;
-    postgres.restart_with("ssl_ciphers=ECDHE-ECDSA-AES128-SHA:AES128-SHA").await;
+    // The certificate's key is ECDSA, so no client can agree on this one.
+    postgres.restart_with("ssl_ciphers=AES128-SHA").await;
     let with_old_ciphers = ["require", "prefer"].map(|mode| logs_in(&postgres, mode));
     postgres.install("pg_hba.conf", b"hostnossl all freshet all trust\n");
     postgres.restart_with("ssl_ciphers=HIGH").await;

@@ -79,7 +79,7 @@ impl Secrets {
         self.url(node, &format!("{user}:{password}")).parse().unwrap()
     }
 
-    async fn log_in(&self, node: &Node, user: &str, password: &str) -> Result<Client, tokio_postgres::Error> {
+    async fn log_in(&self, node: &Node, user: &str, password: &str) -> anyhow::Result<Client> {
         Ok(self.server(node, user, password).connect().await?.0)
     }
 
@@ -121,9 +121,10 @@ impl Secured {
 
 /// The SQLSTATE and message of something that must fail.
 #[track_caller]
-fn refusal<T>(outcome: Result<T, tokio_postgres::Error>) -> String {
-    let error = outcome.err().expect("it should have been refused");
+fn refusal<T>(outcome: Result<T, impl Into<anyhow::Error>>) -> String {
+    let error = outcome.err().expect("it should have been refused").into();
     error
-        .as_db_error()
-        .map_or_else(|| format!("{error:?}"), |said| format!("{} {}", said.code().code(), said.message()))
+        .downcast_ref()
+        .and_then(tokio_postgres::Error::as_db_error)
+        .map_or_else(|| format!("{error:#?}"), |said| format!("{} {}", said.code().code(), said.message()))
 }

@@ -105,7 +105,7 @@ pub async fn session(url: &str) -> Client {
     let server: Server = url.parse().unwrap();
     let deadline = Instant::now() + DEADLINE;
     loop {
-        match server.connect_to_any().await {
+        match server.connect().await {
             Ok((client, _)) => return client,
             Err(error) => assert!(Instant::now() < deadline, "no leader takes a session: {error:#}"),
         }
