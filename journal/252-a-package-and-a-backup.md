@@ -39,11 +39,14 @@ SQL shows only the text.
 | Option | Verdict |
 |---|---|
 | Save the text as it is | Silently wrong after `ADD COLUMN` under a `*`, or with one name in two schemas |
-| Show the other two in a system table | Exact, but the old builds lack it, and loading needs a new form of `CREATE VIEW` |
+| Show the other two in a system table | Exact, but the old builds lack it, and loading would need a new form of `CREATE VIEW` |
 | Compare `EXPLAIN` of the view and of the text | Tried by hand: plans have generated column numbers and the value of `now()` |
-| **Try readings of the text, and compare types and a digest of the rows** | Chosen. It works on every build, and costs two runs of each view |
+| **Try readings of the text, and compare types and a digest of the rows** | Chosen first, and kept for old builds. It costs two runs of each view |
+| **The server rewrites the text:** each name gets its schema, and a table that has grown becomes a subquery of its old columns | Chosen after review. Exact, and no view is run |
 
-It is weak where a view is empty or not repeatable: then the likeliest reading with the right types is kept.
+We took the comparison of rows to be enough. A second reader showed at once that it is not: with two empty tables of one name, or a
+`NATURAL JOIN` whose new common column happens to agree, the wrong reading matches today and differs tomorrow. So against an old build the command
+now says that it has guessed. The rewrite fails for a column that is named with its schema on a table that has grown; that view is reported.
 
 `OLD_FRESHET=<binary>` runs the backup's tests on an earlier build. They pass on `f6fbb40` (format 4), and on `e46423e` (format 3) but for
 the one whose set-up makes views, which that build does not have. Their first run failed on `'x'::character varying` coming back in

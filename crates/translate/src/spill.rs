@@ -76,7 +76,7 @@ impl Spill {
         if let Err(error) = owner.open(&mut space).and_then(|file| file.write_at(offset, &bytes)) {
             space.give_back(offset, length);
             space.failure = Some(owner.failure(&error));
-            owner.decipher(put, &tag, &mut bytes, 0).expect("these bytes have not left memory");
+            owner.decipher(put, &tag, &mut bytes).expect("these bytes have not left memory");
             return Spilled(Place::Memory(bytes));
         }
         drop(space);
@@ -94,11 +94,10 @@ impl Spilled {
             }
         };
         let start = out.len();
-        out.reserve(length + tag.len());
         out.resize(start + length, 0);
         let (bytes, file) = (&mut out[start..], owner.space.lock().file.clone().expect("it holds these bytes"));
         file.read_at(offset, bytes).map_err(|error| owner.failure(&error))?;
-        owner.decipher(put, &tag, out, start)
+        owner.decipher(put, &tag, bytes)
     }
 
     pub fn read(&self) -> Result<Vec<u8>> {
@@ -132,12 +131,9 @@ impl SpillFile {
         tag.expect("AES-GCM takes up to 64 GB").as_ref().try_into().expect("AES-GCM has a tag of 16 bytes")
     }
 
-    /// Deciphers `bytes[start..]` in place. Fails unless those are the bytes that got this tag.
-    fn decipher(&self, put: u64, tag: &Tag, bytes: &mut Vec<u8>, start: usize) -> Result<()> {
-        let end = bytes.len();
-        bytes.extend_from_slice(tag);
-        let is_intact = self.key.open_in_place(nonce(put), Aad::empty(), &mut bytes[start..]).is_ok();
-        bytes.truncate(end);
+    /// Deciphers `bytes` in place. Fails unless they are the bytes that got this tag.
+    fn decipher(&self, put: u64, tag: &Tag, bytes: &mut [u8]) -> Result<()> {
+        let is_intact = self.key.open_in_place_separate_tag(nonce(put), Aad::empty(), tag, bytes).is_ok();
         if is_intact { Ok(()) } else { Err(self.failure(&"it gives back other bytes than it took")) }
     }
 

@@ -23,6 +23,8 @@ pub struct Relation {
     pub primary_key: Option<String>,
     /// A view's query, as it was written. `None` for a table.
     pub query: Option<String>,
+    /// A query that has the view's meaning in any session. Releases up to 0.1.0 cannot give one.
+    pub exact_query: Option<String>,
 }
 
 pub struct Column {
@@ -51,8 +53,10 @@ impl Catalog {
         for row in rows(client, &query).await? {
             has_views |= row.get(3) == Some("v");
             let (schema, name) = (text(&row, 1)?, text(&row, 2)?);
-            relations
-                .insert(oid(&row)?, Relation { schema, name, columns: Vec::new(), primary_key: None, query: None });
+            relations.insert(
+                oid(&row)?,
+                Relation { schema, name, columns: Vec::new(), primary_key: None, query: None, exact_query: None },
+            );
         }
 
         let query = "SELECT attrelid, attname, format_type(atttypid, atttypmod), attnotnull, adbin \
@@ -78,6 +82,11 @@ impl Catalog {
             for row in rows(client, query).await? {
                 let Some(view) = relations.get_mut(&oid(&row)?) else { continue };
                 view.query = Some(text(&row, 1)?.trim().trim_end_matches(';').to_owned());
+            }
+        }
+        if !rows(client, "SELECT 1 FROM pg_class WHERE relname = 'freshet_view_queries'").await?.is_empty() {
+            for row in rows(client, "SELECT oid, query FROM pg_catalog.freshet_view_queries").await? {
+                relations.get_mut(&oid(&row)?).context("a query has no view")?.exact_query = Some(text(&row, 1)?);
             }
         }
         Ok(Catalog { schemas, relations: relations.into_values().collect() })

@@ -31,6 +31,8 @@ pub struct Summary {
     pub tables: usize,
     pub rows: u64,
     pub views: usize,
+    /// The views whose meaning was inferred from their present rows.
+    pub guessed_views: Vec<String>,
     /// The views that the script has only as comments.
     pub unsaved_views: Vec<String>,
 }
@@ -54,6 +56,7 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
             Some(statements) => {
                 writeln!(out, "\n{statements}")?;
                 summary.views += 1;
+                summary.guessed_views.extend(view.exact_query.is_none().then(|| view.to_string()));
             }
             None => {
                 let statement = format!("CREATE VIEW {view} AS {}", view.query.as_deref().unwrap_or_default());

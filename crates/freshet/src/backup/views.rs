@@ -1,10 +1,10 @@
 //! Finds statements that make each view again, and an order in which they can run.
 //!
-//! The server shows a view's query as it was written. It does not show the search path of that
-//! time, nor which columns its tables had then, and the text's meaning depends on both: after
-//! `ALTER TABLE t ADD COLUMN b`, a view of `SELECT * FROM t` still has no `b`. So we try the
-//! readings of the text in turn, at the backup's snapshot, and keep the first that gives the view's
-//! column types and rows. A view whose rows differ from run to run is matched by its types alone.
+//! A view's text means what it did under the search path and with the columns of its day: after
+//! `ALTER TABLE t ADD COLUMN b`, a view of `SELECT * FROM t` still has no `b`. The server gives a
+//! query that depends on neither. Releases up to 0.1.0 give only the text, so there we try its
+//! readings in turn, at the backup's snapshot, and keep the first that has the view's column types
+//! and rows. That is a guess wherever another reading would differ only on other rows.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -23,7 +23,7 @@ use super::catalog::{Catalog, Relation, quoted};
 
 pub struct Saved<'a> {
     pub view: &'a Relation,
-    /// `None` if no reading of its text gives its rows, or if it reads such a view.
+    /// `None` if no statement was found that gives its rows, or if it reads such a view.
     pub statements: Option<String>,
 }
 
@@ -78,12 +78,19 @@ async fn find_reading(
 ) -> Result<Option<Reading>> {
     let whole_view = format!("SELECT * FROM {view}");
     let types = column_types(client, &whole_view).await?;
-    let rows = digest(client, &whole_view).await?;
-    let Ok(tree) = parse_query(query) else { return Ok(None) };
+    let Ok(tree) = parse_query(view.exact_query.as_deref().unwrap_or(query)) else { return Ok(None) };
     let named = relations_named_in(&tree);
     let references = named.iter().map(Reference::of).collect::<Result<Vec<_>, _>>()?;
 
     let columns = view.columns.iter().map(|column| quoted(&column.name)).collect::<Vec<_>>().join(", ");
+    if let Some(query) = &view.exact_query {
+        let find = |it: &Reference<'_>| names.get(&(it.schema.as_deref()?, &*it.table)).copied();
+        let reads = references.iter().filter_map(find).collect();
+        let reading = Reading { statements: format!("CREATE VIEW {view} ({columns}) AS {query};"), reads };
+        return Ok((column_types(client, query).await? == types).then_some(reading));
+    }
+
+    let rows = digest(client, &whole_view).await?;
     // The second and third leave out columns that a `*` has gained: by name, and by place.
     let forms = [
         query.to_owned(),

@@ -13,8 +13,7 @@ use crate::backup::{self, Summary};
 
 const EXAMPLES: &str = "\
 It reads through SQL while writes go on, so the server may be a voter or a replica, of this release or an earlier one.
-Each view is run at least twice, to check that its saved text gives the same rows. Users are not saved: they are in the
-directory of --credentials. psql loads the result into an empty database, in one transaction.
+psql loads the result into an empty database, in one transaction. Users are not saved: they are among the credentials.
 
 Examples:
   freshet backup --from-url postgres://freshet@127.0.0.1:7400/freshet --to orders.sql
@@ -43,9 +42,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => backup::save(&client, &mut BufWriter::new(io::stdout())).await?,
     };
     eprintln!("Saved {} tables with {} rows, and {} views.", summary.tables, summary.rows, summary.views);
+    if !summary.guessed_views.is_empty() {
+        eprintln!(
+            "This release of the server does not say what its views' names meant, so that was inferred from their rows. \
+             Check any whose tables have gained columns, or have namesakes in other schemas: {}.",
+            summary.guessed_views.join(", ")
+        );
+    }
     ensure!(
         summary.unsaved_views.is_empty(),
-        "these views are saved only as comments, since their text no longer gives their rows, or they read such a \
+        "these views are saved only as comments, since no query was found that gives their rows, or they read such a \
          view: {}. A table may have gained columns since; replace each view with one that names its columns and schemas",
         summary.unsaved_views.join(", ")
     );

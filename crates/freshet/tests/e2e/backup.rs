@@ -117,6 +117,29 @@ async fn views_keep_their_meaning_and_come_after_what_they_read() {
 }
 
 #[tokio::test]
+async fn a_view_keeps_its_meaning_where_its_present_rows_do_not_show_it() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    let statements = "CREATE SCHEMA tenant; CREATE TABLE t (x int); CREATE TABLE tenant.t (x int);
+        CREATE TABLE l (id int, x int); CREATE TABLE r (id int, y int);
+        CREATE VIEW joined AS SELECT id, y FROM l NATURAL JOIN r;
+        CREATE VIEW kinds AS WITH l AS (SELECT DISTINCT * FROM r AS named (a, b)) SELECT count(*) FROM l;
+        CREATE VIEW outer_column AS SELECT id FROM l WHERE EXISTS (SELECT FROM r WHERE r.y = x);
+        ALTER TABLE r ADD COLUMN x int;
+        SET search_path = tenant; CREATE VIEW public.tenants AS SELECT * FROM t";
+    sql(&primary.connect().await, statements).await;
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    output_of(&mut backup(&primary, &file));
+    output_of(&mut load(&copy, &file));
+    let later = "INSERT INTO tenant.t VALUES (1); INSERT INTO t VALUES (2);
+        INSERT INTO l VALUES (3, 4); INSERT INTO r VALUES (3, 4, 5), (3, 4, 6);
+        SELECT * FROM tenants; SELECT * FROM joined; SELECT * FROM kinds; SELECT * FROM outer_column";
+    for node in [&primary, &copy] {
+        assert_eq!(sql(&node.connect().await, later).await, ["1", "3|4", "3|4", "1", "3"]);
+    }
+}
+
+#[tokio::test]
 async fn a_backup_beside_transfers_is_of_one_snapshot() {
     let (primary, copy) = tokio::join!(original(), Node::primary(&[]));
     let client = primary.connect().await;
@@ -143,7 +166,7 @@ async fn a_backup_beside_transfers_is_of_one_snapshot() {
 async fn a_view_that_cannot_be_made_again_is_named_and_the_rest_is_saved() {
     let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
     let statements = "CREATE TABLE t (kind int); INSERT INTO t VALUES (1), (1);
-        CREATE VIEW kinds AS SELECT count(*) FROM (SELECT DISTINCT * FROM t) AS once;
+        CREATE VIEW kinds AS SELECT public.t.kind FROM public.t;
         CREATE VIEW reader AS SELECT * FROM kinds;
         ALTER TABLE t ADD COLUMN id int; INSERT INTO t VALUES (1, 5)";
     sql(&primary.connect().await, statements).await;

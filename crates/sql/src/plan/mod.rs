@@ -47,7 +47,7 @@ mod templated;
 use std::fmt;
 use std::sync::Arc;
 
-pub use ddl::relations::named_in as relations_named_in;
+pub use ddl::relations::{each_named_in as each_relation_named_in, named_in as relations_named_in};
 use freshet_types::database::Transaction;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;

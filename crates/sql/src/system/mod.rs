@@ -37,6 +37,7 @@ mod relations;
 mod roles;
 mod sessions;
 mod vacant;
+mod view_queries;
 pub(crate) mod views;
 
 pub(crate) use catalog::Age;
@@ -99,7 +100,7 @@ pub(crate) fn of_node() -> impl Iterator<Item = &'static SystemTable> {
 }
 
 fn all() -> impl Iterator<Item = &'static SystemTable> {
-    [pg_catalog::TABLES, vacant::TABLES, roles::TABLES, information_schema::TABLES]
+    [pg_catalog::TABLES, vacant::TABLES, roles::TABLES, information_schema::TABLES, view_queries::TABLES]
         .into_iter()
         .flatten()
         .chain(of_node())

@@ -3,21 +3,26 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{ObjectName, Query, Visit, Visitor};
+use sqlparser::ast::{ObjectName, Query, VisitMut, VisitorMut};
 
 use crate::scalar::identifier;
 
+/// The names of the tables and views that the query reads, and of the functions in its FROM clauses.
 pub fn named_in(query: &Query) -> Vec<ObjectName> {
-    let mut search = Search::default();
-    let ControlFlow::Continue(()) = query.visit(&mut search);
-    search.found
+    let mut found = Vec::new();
+    each_named_in(&mut query.clone(), |name| found.push(name.clone()));
+    found
 }
 
-#[derive(Default)]
-struct Search {
+/// Lets `visit` change each name that [`named_in`] gives.
+pub fn each_named_in(query: &mut Query, visit: impl FnMut(&mut ObjectName)) {
+    let ControlFlow::Continue(()) = query.visit(&mut Search { scopes: Vec::new(), visit });
+}
+
+struct Search<F> {
     /// One for each query around the place that is being visited.
     scopes: Vec<WithNames>,
-    found: Vec<ObjectName>,
+    visit: F,
 }
 
 struct WithNames {
@@ -26,10 +31,10 @@ struct WithNames {
     known: usize,
 }
 
-impl Visitor for Search {
+impl<F: FnMut(&mut ObjectName)> VisitorMut for Search<F> {
     type Break = Infallible;
 
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Infallible> {
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         let tables = query.with.iter().flat_map(|with| &with.cte_tables);
         let names: Vec<_> = tables.map(|table| identifier(&table.alias.name).into_owned()).collect();
         let known = if query.with.as_ref().is_some_and(|with| with.recursive) { names.len() } else { 0 };
@@ -37,7 +42,7 @@ impl Visitor for Search {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<Infallible> {
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
         self.scopes.pop();
         if let Some(outer) = self.scopes.last_mut() {
             outer.known += 1;
@@ -45,11 +50,11 @@ impl Visitor for Search {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Infallible> {
+    fn pre_visit_relation(&mut self, name: &mut ObjectName) -> ControlFlow<Infallible> {
         let bare = name.0[0].as_ident().filter(|_| name.0.len() == 1).map(identifier);
         let mut known = self.scopes.iter().flat_map(|scope| scope.names.iter().take(scope.known));
         if !known.any(|it| bare.as_deref() == Some(it)) {
-            self.found.push(name.clone());
+            (self.visit)(name);
         }
         ControlFlow::Continue(())
     }

@@ -1,0 +1,95 @@
+//! `freshet_view_queries`: for each view of the built-in primary's, a query that has its meaning in
+//! any session. `freshet backup` saves those.
+//!
+//! A view remembers which tables its names meant, and how many columns each had. So a name gets its
+//! schema, and a table that has gained columns since is replaced by a subquery of the earlier ones:
+//!
+//! ```text
+//! SELECT * FROM t      becomes      SELECT * FROM (SELECT "a" FROM "public"."t") AS "t"
+//! ```
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use freshet_types::{SqlError, SqlResult, Table, TableName, ViewQuery};
+use sqlparser::ast::{Ident, ObjectName, SetExpr, TableFactor, VisitMut, VisitorMut};
+
+use super::{Kind, SystemTable};
+use crate::namespace::{Reference, SearchPath};
+use crate::plan::each_relation_named_in;
+use crate::quote::{quote_name, quote_table};
+use crate::statement::Context;
+use crate::syntax::{parse_query, printed};
+
+pub const TABLES: &[SystemTable] =
+    &[table!(pg_catalog.freshet_view_queries with queries, |all| for (oid, query) in all => {
+        oid: Oid = oid,
+        query: Text = query,
+    })];
+
+/// Every table and view, by its spelled name.
+type Tables<'a> = BTreeMap<&'a str, &'a Table>;
+
+fn queries(context: &Context) -> SqlResult<Vec<(i64, String)>> {
+    let relations = context.relations()?;
+    let tables: Tables = relations.relations().map(|it| (&*it.definition.name, &*it.definition)).collect();
+    let views = relations.of_kind(Kind::View).filter(|it| !super::is_reserved(&it.name.schema));
+    let views = views.filter_map(|it| Some((it.oid, it.definition.view.as_ref()?)));
+    views.map(|(oid, view)| Ok((oid, exact_query(view, &tables)?))).collect()
+}
+
+fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
+    let (mut query, path) = (parse_query(&view.sql)?, SearchPath(view.search_path.clone()));
+    let was_meant = |name: &TableName<'_>| {
+        super::computed(name).is_some() || view.reads.iter().any(|(read, _)| *read == name.spelled())
+    };
+    each_relation_named_in(&mut query, |name| {
+        let qualify = |it: TableName<'_>| [it.schema, it.table].map(|part| Ident::with_quote('"', part)).to_vec();
+        let meant = Reference::of(name).ok().and_then(|it| it.candidates(&path).find(was_meant).map(qualify));
+        if let Some(parts) = meant {
+            *name = ObjectName::from(parts);
+        }
+    });
+    match query.visit(&mut Narrowing { view, tables }) {
+        ControlFlow::Continue(()) => Ok(printed(&query)),
+        ControlFlow::Break(error) => Err(error),
+    }
+}
+
+/// Hides the columns that a view's tables have gained.
+struct Narrowing<'a> {
+    view: &'a ViewQuery,
+    tables: &'a Tables<'a>,
+}
+
+impl Narrowing<'_> {
+    fn narrow(&self, factor: &mut TableFactor) -> SqlResult<()> {
+        let TableFactor::Table { name, alias: given_alias, args: None, .. } = factor else { return Ok(()) };
+        // By now only a WITH query's name has no schema.
+        let Reference { schema: Some(schema), table } = Reference::of(name)? else { return Ok(()) };
+        let name = TableName::new(schema, table);
+        let Some((read, width)) = self.view.reads.iter().find(|(read, _)| *read == name.spelled()) else {
+            return Ok(());
+        };
+        let Some(table) = self.tables.get(&**read).filter(|table| table.columns.len() > *width) else { return Ok(()) };
+
+        let columns: Vec<_> = table.columns[..*width].iter().map(|column| quote_name(&column.name)).collect();
+        let (columns, table, alias) = (columns.join(", "), quote_table(&name), quote_name(&name.table));
+        let wrapper = parse_query(&format!("SELECT 1 FROM (SELECT {columns} FROM {table}) AS {alias}"))?;
+        let SetExpr::Select(mut select) = *wrapper.body else { unreachable!("the text is a plain SELECT") };
+        let mut subquery = select.from.remove(0).relation;
+        if let (TableFactor::Derived { alias, .. }, Some(given)) = (&mut subquery, given_alias.take()) {
+            *alias = Some(given);
+        }
+        *factor = subquery;
+        Ok(())
+    }
+}
+
+impl VisitorMut for Narrowing<'_> {
+    type Break = SqlError;
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
+        self.narrow(factor).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+}
