@@ -102,6 +102,9 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## SQL
 
+- [233](233-arms-in-turn.md) The arms of `UNION ALL` in turn, only where that can show
+- [234](234-fences.md) Fences that only conditions which cannot fail pass
+- [235](235-versions-and-encodings.md) What differs among PostgreSQL's versions and encodings
 - [22](22-between-client-and-parser.md) Between the client and the libraries that parse for us
 - [23](23-an-evaluator-for-writes.md) Why writes have an evaluator of their own
 - [25](25-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does

@@ -49,6 +49,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 - Fixed: [Floats lost digits behind a pooler that dropped a setting](bug-pooler-drops-a-setting-and-floats-lose-digits.md)
 - Fixed: [`?port=` led to another server](bug-port-parameter-leads-to-another-server.md)
+- Fixed: [`UNION ALL` gave the rows of whichever arm was ready first](bug-union-all-gives-its-default-first.md)
+- Fixed: [A cast failed for rows that a `MATERIALIZED` query, `OFFSET 0` or `EXCEPT` had left out](bug-condition-passes-a-fence.md)
+- Fixed: [`CASE` guarded nothing in a join with no equality](bug-case-in-a-join-guards-nothing.md)
+- Fixed: [From PostgreSQL 17 on, `E'\v'` was still read as the letter](bug-escape-v-is-read-as-a-letter.md)
+- Fixed: [`width_bucket`, `corr`, intervals and `to_char` gave another version's results](bug-results-of-other-versions.md)
+- Fixed: [Outside UTF-8, a computed `jsonb` had its keys in another order, and a long name was cut elsewhere](bug-jsonb-orders-its-keys-by-utf-8.md)
+- Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](bug-subquery-loses-its-columns-name.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](bug-dropped-column-read-from-cache.md)
 - Fixed: [A recursive `UNION` lost rows](bug-recursive-union-loses-rows.md)
 - Fixed: [`date_part` of a date followed the session's time zone](bug-date-part-of-a-date.md)

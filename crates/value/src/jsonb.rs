@@ -1,6 +1,9 @@
 //! `jsonb`. A value is stored as the text that PostgreSQL prints for it: one space after each comma and colon, numbers
 //! without exponents, and an object's keys once each, the shorter first. Two texts may still be equal values, as
 //! `[1.0]` and `[1]` are.
+//!
+//! PostgreSQL measures keys in the bytes of its database's encoding. A [`Jsonb`] that has been parsed has them in the order of
+//! UTF-8, by which they are looked up, and is [put in the source's](Jsonb::in_order_of) before its order can show.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +13,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::error::check_length;
+use crate::locale::Encoding;
 use crate::{format, numeric};
 
 /// Everything here recurses, and must fit a thread's stack.
@@ -56,6 +60,29 @@ impl Jsonb {
                 Jsonb::Number(number)
             }
         })
+    }
+
+    /// Sorts each object's keys as a database in `encoding` does, or refuses if that order is not known.
+    /// Members cannot be looked up in the result.
+    pub fn in_order_of(mut self, encoding: Encoding) -> SqlResult<Jsonb> {
+        if !matches!(encoding, Encoding::Utf8 | Encoding::SqlAscii) {
+            self.sort_keys(encoding)?;
+        }
+        Ok(self)
+    }
+
+    fn sort_keys(&mut self, encoding: Encoding) -> SqlResult<()> {
+        match self {
+            Jsonb::Array(items) => items.iter_mut().try_for_each(|item| item.sort_keys(encoding)),
+            Jsonb::Object(pairs) => {
+                pairs.sort_by_cached_key(|(key, _)| (encoding.bytes_at_most(key), key.clone()));
+                if !pairs.windows(2).all(|pair| is_surely_before(&pair[0].0, &pair[1].0, encoding)) {
+                    return Err(Encoding::refusal("the order of jsonb keys"));
+                }
+                pairs.iter_mut().try_for_each(|(_, item)| item.sort_keys(encoding))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn to_value(&self) -> Value {
@@ -128,6 +155,21 @@ impl Jsonb {
                 wanted.iter().all(|(key, wanted)| self.member(key).is_some_and(|item| item.covers(wanted)))
             }
             _ => false,
+        }
+    }
+}
+
+/// Whether two keys, which are in the order of their greatest lengths and their code points, are in the source's order too.
+fn is_surely_before(first: &str, second: &str, encoding: Encoding) -> bool {
+    match encoding {
+        Encoding::Utf8 | Encoding::SqlAscii | Encoding::Latin1 => true,
+        // Every character beyond ASCII comes after all of ASCII.
+        Encoding::OneByte => {
+            let difference = first.chars().zip(second.chars()).find(|(ours, theirs)| ours != theirs);
+            first.chars().count() < second.chars().count() || difference.is_none_or(|(ours, _)| ours.is_ascii())
+        }
+        Encoding::Other => {
+            first.is_ascii() && second.is_ascii() || encoding.bytes_at_most(first) < second.chars().count()
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::array::Array;
 use crate::error::mistyped;
 use crate::format::type_name;
 use crate::jsonb::Jsonb;
-use crate::locale::{Collation, Derivation, Locale};
+use crate::locale::{Collation, Derivation, Encoding, Locale};
 use crate::numeric::NUMERIC;
 use crate::typing::{check_known, is_string};
 
@@ -59,7 +59,11 @@ impl SortKeys<'_> {
             (Field::Text(text), Type::Citext(_)) => {
                 self.text(&self.locale.collations.get(&Derivation::Default)?.lower(utf8(text)?)?, out)?;
             }
-            (Field::Text(text), Type::Jsonb) => self.document(&Jsonb::parse(utf8(text)?)?, out)?,
+            (Field::Text(text), Type::Jsonb) => {
+                // Equality needs no order of keys, and where text has no known order, nor has a jsonb.
+                let known = Some(self.locale.conventions.encoding).filter(|&it| it == Encoding::Latin1);
+                self.document(&Jsonb::parse(utf8(text)?)?.in_order_of(known.unwrap_or_default())?, out)?
+            }
             (Field::Text(text), Type::Char(_)) => self.text(utf8(text)?.trim_end_matches(' '), out)?,
             (Field::Text(text), _) if is_string(ty) => self.text(utf8(text)?, out)?,
             (_, Type::Array(element)) => self.array(&Array::decode(value)?, *element, out)?,

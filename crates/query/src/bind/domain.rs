@@ -22,6 +22,7 @@ use super::shared::{ROWS_MAX, as_mark, count_nodes, is_volatile, mark};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::error::Explained;
+use crate::functions::fence::{fenced, is_fence};
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::same::same;
 
@@ -209,6 +210,8 @@ impl Binder<'_> {
             LogicalPlan::Projection(projection) => {
                 return project(domain, self.push_limit(domain, limit, &projection.input)?, &projection.expr);
             }
+            // The limit gets a fence of its own.
+            _ if is_fence(input) => return self.push_limit(domain, limit, input.inputs()[0]),
             LogicalPlan::Sort(sort) => (input.clone(), sort.expr.clone()),
             _ => (input.clone(), Vec::new()),
         };
@@ -222,7 +225,8 @@ impl Binder<'_> {
         let last = fetch.map_or(u64::MAX, |fetch| (skip + fetch) as u64);
         let kept = number.expr().gt(lit(skip as u64)).and(number.expr().lt_eq(lit(last)));
         let numbered = number.defined_as(row_number(exprs(&keys), order));
-        Ok(Keyed { plan: build(plan, |plan| plan.window([numbered])?.filter(kept))?, keys })
+        let limited = build(plan, |plan| plan.window([numbered])?.filter(kept))?;
+        Ok(Keyed { plan: fenced(limited).explained()?, keys })
     }
 
     fn push_aggregate(&mut self, domain: &Domain, aggregate: &Aggregate) -> SqlResult<Keyed> {

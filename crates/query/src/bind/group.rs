@@ -19,6 +19,7 @@ use super::{Binder, refuse};
 use crate::columns;
 use crate::error::{Explained, external};
 use crate::functions::comparable::sorts_as_stored;
+use crate::functions::fence::fenced;
 
 /// How to ask of a group what was asked of a row.
 pub struct Grouping {
@@ -78,6 +79,9 @@ impl Binder<'_> {
             self.count_copy(&plan)?;
             let next = self.group_once(plan.clone(), &keys, set, &carried)?;
             all = build(all, |plan| plan.union(next))?;
+        }
+        if by.sets.len() > 1 {
+            all = fenced(all).explained()?;
         }
         Ok((all, Grouping { ungrouped: ungrouped.into_iter().cloned().collect(), keys, ambiguous: by.ambiguous }))
     }

@@ -41,6 +41,7 @@ mod views;
 mod volatile;
 mod window;
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -61,6 +62,7 @@ use self::limits::Conditions;
 use self::query::CommonTable;
 use self::relation::build;
 use self::scope::Scope;
+pub use self::shared::ROWS_MAX;
 use super::error::Explained;
 
 pub struct Report {
@@ -95,6 +97,8 @@ struct Binder<'a> {
     /// Whether the query has been found too large without that.
     keeps_rows: bool,
     kept: Kept,
+    /// The name of each scalar subquery's column, by the address of the subquery in its syntax tree.
+    subquery_names: BTreeMap<usize, String>,
 }
 
 /// A parameter that nothing gives a type is text. The caller may know of others, so none is an error.
@@ -150,6 +154,7 @@ impl<'a> Binder<'a> {
             copying: Copying::Allowed,
             keeps_rows: false,
             kept: Kept::new(),
+            subquery_names: BTreeMap::new(),
         }
     }
 
@@ -200,6 +205,7 @@ impl<'a> Binder<'a> {
     /// row out of nothing. It moves none past a limit.
     fn finish(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
         let plan = self.unnest(plan)?;
+        let plan = self.with_arms_in_turn(plan)?;
         let kept = self.take_kept(&plan);
         let plan = shared::compute_once(plan, kept).and_then(growth::bound_growth).explained()?;
         limits::check_nesting(&plan)?;

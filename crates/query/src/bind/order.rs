@@ -15,6 +15,7 @@ use super::shared::as_mark;
 use super::window::row_number;
 use super::{Binder, identifier, refuse};
 use crate::error::Explained;
+use crate::functions::fence::is_fence;
 
 /// The output that `expr` stands for, if any. A number is its position, and a bare name is its name before it is a column's.
 pub fn named_output(expr: &ast::Expr, outputs: &[(String, Typed)], clause: &str) -> SqlResult<Option<usize>> {
@@ -73,8 +74,8 @@ impl Binder<'_> {
                 let columns = projection.expr.iter().chain(order.iter().map(|by| &by.expr)).cloned();
                 Ok((build(input, |plan| plan.project(columns))?, order))
             }
-            LogicalPlan::Limit(limit) => {
-                let (input, order) = self.with_sort_keys((*limit.input).clone())?;
+            _ if matches!(plan, LogicalPlan::Limit(_)) || is_fence(&plan) => {
+                let (input, order) = self.with_sort_keys(plan.inputs()[0].clone())?;
                 Ok((plan.with_new_exprs(plan.expressions(), vec![input]).explained()?, order))
             }
             // Shared rows can gain no column, but they are kept in their order, and so can be numbered.
@@ -95,6 +96,7 @@ fn is_sorted(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Sort(_) => true,
         LogicalPlan::Projection(_) | LogicalPlan::Limit(_) => is_sorted(plan.inputs()[0]),
+        _ if is_fence(plan) => is_sorted(plan.inputs()[0]),
         _ => as_mark(plan).is_some_and(|mark| is_sorted(&mark.cte)),
     }
 }

@@ -1,5 +1,6 @@
 //! A query's outer layer: WITH, the body, and LIMIT.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, outer_columns_within};
 use super::set::{common_collation, keeps_columns};
-use super::shared::{ROWS_MAX, share};
+use super::shared::{ROWS_MAX, is_volatile, share};
 use super::{Binder, identifier, refuse, window};
 use crate::columns::data_type;
 use crate::functions::comparable::sorts_as_stored;
@@ -58,7 +59,7 @@ impl Binder<'_> {
         self.count_relations(1)?;
         let outer_tables = self.common_tables.len();
         if let Some(with) = with {
-            self.with(with)?;
+            self.with(with, query)?;
         }
         let relation = match &**body {
             SetExpr::Select(select) => self.select(select, order)?,
@@ -80,10 +81,11 @@ impl Binder<'_> {
             SetExpr::Select(select) => self.select(select, &[]),
             SetExpr::Query(query) => self.query(query),
             SetExpr::Values(values) => self.values(values),
-            SetExpr::SetOperation { .. } => match self.set_operations(body)? {
-                (relation, true) => self.distinct(relation),
-                (relation, false) => Ok(relation),
-            },
+            SetExpr::SetOperation { .. } => {
+                let (relation, has_duplicates) = self.set_operations(body)?;
+                let relation = if has_duplicates { self.distinct(relation)? } else { relation };
+                if admits_no_condition(body) { relation.fenced() } else { Ok(relation) }
+            }
             SetExpr::Table(_) => Err(SqlError::unsupported("TABLE").with_hint("Write SELECT * FROM instead.")),
             _ => Err(SqlError::unsupported("a write inside a query")),
         }
@@ -104,8 +106,8 @@ impl Binder<'_> {
         Ok((self.set_operation(left, *op, all, right)?, !all))
     }
 
-    fn with(&mut self, with: &ast::With) -> SqlResult<()> {
-        let first = self.common_tables.len();
+    fn with(&mut self, with: &ast::With, query: &ast::Query) -> SqlResult<()> {
+        let (first, mentions) = (self.common_tables.len(), count_mentions(query));
         for (index, cte) in with.cte_tables.iter().enumerate() {
             refuse(
                 with.recursive && uses_any(cte, &with.cte_tables[index + 1..]),
@@ -117,8 +119,16 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
             let recursive = if with.recursive { self.recursive(cte)? } else { None };
+            let is_recursive = recursive.is_some();
             let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
             let relation = Relation { plan: share(self.unnest(relation.plan)?)?, ..relation };
+            let is_materialized = match cte.materialized {
+                Some(ast::CteAsMaterialized::Materialized) => true,
+                Some(ast::CteAsMaterialized::NotMaterialized) => is_volatile(&relation.plan),
+                None => mentions.get(&name).is_some_and(|&count| count > 1) || is_volatile(&relation.plan),
+            };
+            // No condition moves into a recursion anyway.
+            let relation = if is_materialized && !is_recursive { relation.fenced()? } else { relation };
             self.common_tables.push(CommonTable { name, relation, uses: 0 });
         }
         Ok(())
@@ -250,8 +260,8 @@ impl Binder<'_> {
             }
             Some(fetch) => return Err(SqlError::unsupported(fetch)),
         };
-        if skip.is_none() && take.is_none() {
-            return Ok(relation);
+        if skip.unwrap_or(0) == 0 && take.is_none() {
+            return if clause.is_some() || fetch.is_some() { relation.fenced() } else { Ok(relation) };
         }
         // Once its own subqueries are joins, a correlated query may be shared, and can then gain no column.
         let uses_outer_rows = is_correlated(&relation.plan) || !outer_columns_within(&relation.plan).is_empty();
@@ -268,7 +278,7 @@ impl Binder<'_> {
         let plan = build(plan, |plan| {
             plan.window([ranked])?.filter(rank.expr().lt_eq(lit(count as u64)))?.sort(order)?.project(shown)
         })?;
-        Ok(Relation { plan, ..relation })
+        Relation { plan, ..relation }.fenced()
     }
 
     fn row_count(
@@ -301,6 +311,29 @@ fn made_whole(plan: LogicalPlan, whole: &Attribute, columns: &[Attribute]) -> Sq
 fn taken_apart(plan: LogicalPlan, whole: &Attribute, columns: &[Attribute]) -> SqlResult<LogicalPlan> {
     let value = |(index, column): (usize, &Attribute)| column.defined_as(column_of(whole.expr(), index, column.ty));
     build(plan, |plan| plan.project(columns.iter().enumerate().map(value)))
+}
+
+/// Counts how often each bare name stands in a `FROM`. One that an inner query hides counts too, which costs only a fence.
+fn count_mentions(query: &ast::Query) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    let _ = ast::visit_relations(query, |name| {
+        if let Ok(Reference { schema: None, table }) = Reference::of(name) {
+            *counts.entry(table.to_string()).or_default() += 1;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    counts
+}
+
+/// Whether PostgreSQL moves no condition into any arm of a set operation, since there is an `EXCEPT` or a limit in it.
+fn admits_no_condition(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::SetOperation { left, op, right, .. } => {
+            *op == SetOperator::Except || admits_no_condition(left) || admits_no_condition(right)
+        }
+        SetExpr::Query(arm) => arm.limit_clause.is_some() || arm.fetch.is_some() || admits_no_condition(&arm.body),
+        _ => false,
+    }
 }
 
 /// Under RECURSIVE a later query's name hides a table's.

@@ -14,6 +14,7 @@ use sqlparser::ast;
 
 use super::{Binder, identifier};
 use crate::error::Explained;
+use crate::functions::fence::fenced;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Typed {
@@ -98,6 +99,11 @@ impl Relation {
             attribute.name = identifier(&column.name);
         }
         Ok(self.named(None, &table))
+    }
+
+    /// Puts a [fence](crate::functions::fence) above the rows.
+    pub fn fenced(self) -> SqlResult<Relation> {
+        Ok(Relation { plan: fenced(self.plan).explained()?, ..self })
     }
 
     pub fn collated(mut self, collations: impl IntoIterator<Item = Derivation>) -> Relation {

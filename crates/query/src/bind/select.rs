@@ -6,7 +6,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::{SortExpr, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
-use freshet_sql::scalar::{Purpose, alias_name, output_name};
+use freshet_sql::scalar::{Purpose, alias_name, output_name_given};
 use freshet_sql::statement::check_width;
 use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
@@ -21,6 +21,8 @@ use super::scope::{Clause, columns_of};
 use super::set_functions::unnested;
 use super::window::{reorders, row_number, with_windows};
 use super::{Binder, refuse};
+use crate::error::Explained;
+use crate::functions::fence::fenced;
 
 /// What a SELECT computes. The first `shown` values are its answer; the rest only order it.
 struct Outputs {
@@ -104,7 +106,12 @@ impl Binder<'_> {
             }
             let keeps_order =
                 !matches!(select.distinct, Some(Distinct::Distinct)) && !windows.iter().any(|(_, call)| reorders(call));
+            let has_windows = !windows.is_empty();
             plan = with_windows(with_drawn(plan, drawn)?, windows, &input_order)?;
+            // A window keeps conditions out even if nothing reads it, and DataFusion then drops it.
+            if has_windows {
+                plan = fenced(plan).explained()?;
+            }
 
             let (mut ties, first_tie) = (if keeps_order { input_order } else { Vec::new() }, outputs.values.len());
             if !sets.is_empty() {
@@ -149,9 +156,9 @@ impl Binder<'_> {
             check_width(values.len())?;
             let plain =
                 |options: &ast::WildcardAdditionalOptions| *options == ast::WildcardAdditionalOptions::default();
-            let (name, expr) = match item {
-                SelectItem::UnnamedExpr(expr) => (output_name(expr), expr),
-                SelectItem::ExprWithAlias { expr, alias } => (alias_name(alias)?, expr),
+            let (alias, expr) = match item {
+                SelectItem::UnnamedExpr(expr) => (None, expr),
+                SelectItem::ExprWithAlias { expr, alias } => (Some(alias_name(alias)?), expr),
                 SelectItem::Wildcard(options) if plain(options) => {
                     values.extend(self.expand(None)?);
                     continue;
@@ -166,7 +173,9 @@ impl Binder<'_> {
             };
             untyped.resize(values.len(), None);
             untyped.push(self.is_untyped(expr).then(|| Arc::new(expr.clone())));
-            values.push((name, self.expr(expr)?));
+            let value = self.expr(expr)?;
+            let bound_name = |query: &ast::Query| self.subquery_names.get(&std::ptr::from_ref(query).addr()).cloned();
+            values.push((alias.unwrap_or_else(|| output_name_given(expr, &bound_name)), value));
         }
         check_width(values.len())?;
         Ok(Outputs { shown: values.len(), values, untyped })
@@ -220,7 +229,7 @@ impl Binder<'_> {
         let rank = self.attribute("rank", Type::Int8);
         let ranked = rank.defined_as(row_number(keys, sorts[leading..].to_vec()));
         let plan = build(rows.plan, |plan| plan.window([ranked])?.filter(rank.expr().eq(lit(1_u64))))?;
-        Ok(Relation { plan, ..rows })
+        Relation { plan, ..rows }.fenced()
     }
 }
 

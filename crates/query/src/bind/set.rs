@@ -15,6 +15,7 @@ use sqlparser::ast::{self, SetOperator};
 use super::Binder;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::Clause;
+use super::shared::keep_order;
 use super::unnest::has_subquery;
 use super::window::row_number;
 use crate::error::Explained;
@@ -116,6 +117,11 @@ impl Binder<'_> {
         }
         let plan = match op {
             SetOperator::Union => {
+                let [left, right] = [left, right].map(|arm| match all {
+                    true => keep_order(arm.plan).map(|plan| Relation { plan, ..arm }),
+                    false => Ok(arm),
+                });
+                let (left, right) = (left?, right?);
                 let mut arms = self.arms(left, &mut attributes)?;
                 arms.push(Arc::new(self.convert(right, &attributes)?));
                 LogicalPlan::Union(Union::try_new_with_loose_types(arms).explained()?)

@@ -46,7 +46,7 @@ pub fn share(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
 }
 
 /// DataFusion drops a subquery's ORDER BY unless it has a limit.
-fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
+pub fn keep_order(plan: LogicalPlan) -> SqlResult<LogicalPlan> {
     match &plan {
         LogicalPlan::Sort(_) => build(plan, |plan| plan.limit(0, Some(ROWS_MAX))),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {

@@ -43,7 +43,9 @@ impl Binder<'_> {
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
         let rows = self.query(query)?;
-        let value = only_column(&rows.attributes)?.typed().seen_from_outside();
+        let column = only_column(&rows.attributes)?;
+        self.subquery_names.insert(std::ptr::from_ref(query).addr(), column.name.clone());
+        let value = column.typed().seen_from_outside();
         Ok(Typed { expr: scalar_subquery(Arc::new(rows.plan)), ..value })
     }
 

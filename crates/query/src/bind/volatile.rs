@@ -17,6 +17,7 @@ use super::relation::{build, extend, filtered};
 use super::shared::is_volatile;
 use super::unnest::has_subquery;
 use crate::error::{Explained, external};
+use crate::functions::fence::is_fence;
 use crate::functions::pinned::pinned;
 
 impl Binder<'_> {
@@ -73,6 +74,7 @@ impl Binder<'_> {
     /// Returns whether it could. A function in the query's own FROM is joined, and one in a subquery's select list is not.
     fn ask_of_one_table(&mut self, rows: &mut LogicalPlan, condition: &Expr, is_own_from: bool) -> SqlResult<bool> {
         let table = match rows {
+            _ if is_fence(rows) => return Ok(false),
             LogicalPlan::Filter(filter) => {
                 return self.ask_of_one_table(Arc::make_mut(&mut filter.input), condition, is_own_from);
             }

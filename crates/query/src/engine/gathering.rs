@@ -23,6 +23,7 @@ use datafusion::physical_plan::union::UnionExec;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+use super::arms_in_turn::ArmsInTurn;
 use super::tap::Tap;
 use crate::scan::reader::GATHERED_BYTES_MAX;
 
@@ -53,6 +54,7 @@ pub fn gather_by_weight(plan: Plan) -> Result<Plan> {
 /// Whether one part of it can give rows before another has read any, even one that reads all its input first.
 fn has_arms(plan: &Plan) -> bool {
     plan.is::<UnionExec>()
+        || plan.is::<ArmsInTurn>()
         || plan.is::<RecursiveQueryExec>()
         || !reads_all_first(plan) && plan.children().into_iter().any(has_arms)
 }

@@ -12,6 +12,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::union::UnionExec;
 use futures::{TryStreamExt, stream};
 
+use super::arms_in_turn::ArmsInTurn;
 use super::tap::Tap;
 use super::unordered::Unordered;
 
@@ -21,7 +22,10 @@ pub fn slice_last_projection(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Exe
     if plan.downcast_ref::<ProjectionExec>().is_some_and(may_lengthen) {
         return Ok(plan.map_children(|input| Ok(Transformed::yes(sliced(input))))?.data);
     }
-    let passes_batches_on = plan.is::<CoalescePartitionsExec>() || plan.is::<UnionExec>() || plan.is::<Unordered>();
+    let passes_batches_on = plan.is::<CoalescePartitionsExec>()
+        || plan.is::<UnionExec>()
+        || plan.is::<ArmsInTurn>()
+        || plan.is::<Unordered>();
     if !passes_batches_on {
         return Ok(plan);
     }

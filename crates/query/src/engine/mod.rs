@@ -12,6 +12,7 @@
 //! And what fails on the data may have been computed for a row that is dropped later, so the query gets [a second plan](carry_failures).
 
 mod admission;
+mod arms_in_turn;
 mod cancel;
 mod cancellation;
 mod computed_rows;
@@ -19,6 +20,7 @@ mod copied_conditions;
 mod copied_values;
 mod deferring;
 mod estimate;
+mod fences;
 mod few_groups;
 mod gathering;
 mod join_sides;
@@ -78,7 +80,7 @@ use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
 use self::sort_memory::{Spills, is_of_a_sort, share_sorts_memory};
 use self::spill_room::SpillRoom;
-use self::spilling_sorts::let_sorts_spill;
+use self::spilling_sorts::{let_sorts_spill, let_whole_sorts_spill};
 use self::subquery_order::sequence_subqueries;
 use self::window_memory::charge_windows;
 use crate::bind::{carry_failures, may_fail_late};
@@ -392,7 +394,7 @@ impl Query {
         let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
         let physical = physical
             .and_then(pass_keys_to_scans)
-            .and_then(|plan| if tuning.hash_joins { Ok(plan) } else { let_sorts_spill(plan) })
+            .and_then(|plan| if tuning.hash_joins { let_whole_sorts_spill(plan) } else { let_sorts_spill(plan) })
             .and_then(defer_failures)
             .and_then(sequence_subqueries)
             .and_then(charge_windows)

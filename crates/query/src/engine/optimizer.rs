@@ -18,6 +18,7 @@ use super::copied_conditions::MoveConditions;
 use super::semi_joins::reduce_semi_joins;
 use crate::dependencies::{Rule, without_dependencies};
 use crate::functions::bound::specialize;
+use crate::functions::fence::without_fences;
 use crate::joins::{Samples, order_joins};
 
 /// The binder leaves these nothing to do, and each would walk the whole plan several times.
@@ -45,7 +46,7 @@ fn stoppable(rules: Vec<Rule>) -> Vec<Rule> {
 /// The session has the [`first_rules`].
 pub fn optimize(plan: &LogicalPlan, samples: &Samples, session: &SessionState) -> Result<LogicalPlan> {
     let plan = reduce_semi_joins(session.optimize(plan)?)?;
-    let plan = use_kernels(order_joins(plan, samples, session)?)?;
+    let plan = use_kernels(without_fences(order_joins(plan, samples, session)?)?)?;
     let last_rules: Vec<Rule> = vec![Arc::new(CommonSubexprEliminate::new()), Arc::new(OptimizeProjections::new())];
     let once = OptimizerContext::new().with_max_passes(1);
     Optimizer::with_rules(stoppable(last_rules)).optimize(plan, &once, |_, _| {})

@@ -26,6 +26,7 @@ use datafusion::physical_plan::joins::{NestedLoopJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
+use super::arms_in_turn::TakeArmsInTurn;
 use super::join_sides::HoldLeftSides;
 use super::projections::ProjectKeptRows;
 use super::slow_orders::AvoidSlowOrders;
@@ -49,6 +50,7 @@ pub fn physical_rules(pool_bytes: usize) -> Vec<Arc<dyn PhysicalOptimizerRule + 
     let places_sorts = places_sorts.expect("DataFusion has this rule");
     rules.insert(places_sorts, Arc::new(HideOrderings));
     rules.insert(places_sorts, Arc::new(AvoidSlowOrders { pool_bytes }));
+    rules.insert(places_sorts, Arc::new(TakeArmsInTurn));
     rules
 }
 

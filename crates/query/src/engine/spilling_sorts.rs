@@ -16,6 +16,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 
 use super::tap::Tap;
+use crate::bind::ROWS_MAX;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -23,8 +24,17 @@ type Plan = Arc<dyn ExecutionPlan>;
 const KEPT_ROWS_MAX: usize = 512;
 
 pub fn let_sorts_spill(plan: Plan) -> Result<Plan> {
+    replace_sorts(plan, |limit| limit.is_none_or(|rows| rows > KEPT_ROWS_MAX))
+}
+
+/// For a first attempt: only the sorts whose limit is there to keep DataFusion from dropping them.
+pub fn let_whole_sorts_spill(plan: Plan) -> Result<Plan> {
+    replace_sorts(plan, |limit| limit.is_some_and(|rows| rows >= ROWS_MAX))
+}
+
+fn replace_sorts(plan: Plan, is_replaced: fn(Option<usize>) -> bool) -> Result<Plan> {
     let spilling = plan.transform_up(|node| match node.downcast_ref::<SortExec>() {
-        Some(sort) if sort.fetch().is_none_or(|rows| rows > KEPT_ROWS_MAX) => {
+        Some(sort) if is_replaced(sort.fetch()) => {
             let mut sorted = by_columns(sort)?;
             if let Some(rows) = sort.fetch() {
                 sorted = Arc::new(LocalLimitExec::new(sorted, rows));

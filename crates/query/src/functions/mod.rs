@@ -10,6 +10,7 @@
 //! collect      a group's values as an array     rows_of        an array as a list to unnest
 //! pairs        correlation and regression       whole_row      a row as one value, and back
 //! pinned       a condition that must stay in its join
+//! fence        a filter that no condition which can fail moves past
 //! alike        one of two equal values, if it does not matter which
 //! deferred     a subquery that fails only if it is asked for
 //! attempt      any failure, as a value
@@ -23,6 +24,7 @@ pub mod comparable;
 pub mod deferred;
 pub mod exact;
 pub mod extreme;
+pub mod fence;
 pub mod floats;
 pub mod in_order;
 pub mod numbered_copy;

@@ -51,7 +51,8 @@ impl Pairs {
         NAMES.iter().find(|known| known.0 == name).map(|known| known.1)
     }
 
-    /// Before version 19, PostgreSQL found in a constant whatever spread its roundings left.
+    /// Before version 19, PostgreSQL found in a constant whatever spread its roundings left, and let them take a
+    /// correlation past 1.
     pub fn function(self, major_version: u32) -> Arc<AggregateUDF> {
         Arc::new(
             Function {
@@ -144,6 +145,9 @@ impl Accumulator for Total {
             let [before, x, y, xx, yy, xy] = self.moments;
             let (n, x, y) = (before + 1.0, x + new_x, y + new_y);
             let (dx, dy, scale) = (new_x * n - x, new_y * n - y, if before > 0.0 { 1.0 / (n * before) } else { 0.0 });
+            // While a column has had only one value, version 19 adds nothing to its spreads.
+            let [dx, dy] = [(dx, self.constants[0]), (dy, self.constants[1])]
+                .map(|(distance, constant)| if self.knows_constants && !constant.is_nan() { 0.0 } else { distance });
             self.moments = [n, x, y, xx + dx * dx * scale, yy + dy * dy * scale, xy + dx * dy * scale];
         }
         Ok(())
@@ -182,7 +186,9 @@ impl Accumulator for Total {
             _ => None,
         };
         let constant = constant.filter(|it| self.knows_constants && !it.is_nan());
-        Ok(self.statistic.of(moments).map(|computed| constant.unwrap_or(computed)).into())
+        let is_clamped = self.knows_constants && matches!(self.statistic, Pairs::Correlation | Pairs::Determination);
+        let computed = self.statistic.of(moments).map(|it| if is_clamped { it.clamp(-1.0, 1.0) } else { it });
+        Ok(computed.map(|computed| constant.unwrap_or(computed)).into())
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, Operato
 use freshet_types::KeyRange;
 
 use super::sample::{Sample, Samples};
+use crate::functions::fence::is_fence;
 use crate::scan::StoredTable;
 use crate::scan::hierarchy::Hierarchy;
 use crate::scan::ranges::key_ranges;
@@ -75,6 +76,7 @@ impl Estimate {
         };
         match node {
             LogicalPlan::Projection(projection) => Estimate { rows: input.rows, columns: named(&projection.expr) },
+            _ if is_fence(node) => input,
             LogicalPlan::Filter(filter) => {
                 let scanned = if let LogicalPlan::TableScan(scan) = &*filter.input { &scan.filters[..] } else { &[] };
                 let conditions = split_conjunction(&filter.predicate).into_iter().filter(|it| !scanned.contains(it));

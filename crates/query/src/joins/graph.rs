@@ -15,6 +15,8 @@ use datafusion::logical_expr::expr_rewriter::replace_col;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection};
 
+use crate::functions::fence::is_fence;
+
 /// A set of inputs, with a bit for each.
 pub type Inputs = u64;
 
@@ -169,7 +171,7 @@ fn movable(plan: &LogicalPlan) -> Option<&Join> {
                 && join.on.iter().all(|(left, right)| is_key(left) && is_key(right))
                 && join.filter.as_ref().is_none_or(|filter| !filter.is_volatile())
         }),
-        LogicalPlan::Filter(filter) if is_plain(&filter.predicate) => movable(&filter.input),
+        LogicalPlan::Filter(filter) if is_plain(&filter.predicate) && !is_fence(plan) => movable(&filter.input),
         LogicalPlan::Projection(only) if only.expr.iter().all(|it| as_column(it).is_some()) => movable(&only.input),
         _ => None,
     }

@@ -44,6 +44,7 @@ impl Session<'_> {
         }
         let _parsing = self.room_to_parse(&query).await?;
         let declared = type_oids.into_iter().map(declared_type).collect::<SqlResult<_>>()?;
+        let query = syntax::as_source_reads(&query, self.settings.now().conventions())?.into_owned();
         let lookup = TypeLookup::recognize(&query);
         let wording = match lookup {
             Some(lookup) => Wording { text: lookup.equivalent.to_owned(), declared: Default::default() },

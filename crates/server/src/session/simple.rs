@@ -28,6 +28,7 @@ impl Session<'_> {
         self.statements.remove(&Name::default());
         self.portals.remove(&Name::default());
         let claim = self.room_to_parse(text).await?;
+        let text = &*syntax::as_source_reads(text, self.settings.now().conventions())?;
         if text.len() <= PARSED_ONCE_BYTES_MAX {
             let (mut steps, mut trees) = (Vec::new(), 0);
             for statement in syntax::statements(text) {

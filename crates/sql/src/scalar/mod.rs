@@ -16,6 +16,10 @@ mod output_names;
 mod stored_literals;
 mod types;
 
+pub use self::names::{
+    IDENTIFIER_BYTES_MAX, identifier, is_current_schema, name_in_schema, refuse_negated_position, truncated,
+    unparenthesized,
+};
 pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_literal_of, check_overloads,
     comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type, text_of_key,
@@ -24,7 +28,6 @@ pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
 pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, set_columns};
 pub use labels::LiteralLabels;
-pub use names::{identifier, is_current_schema, name_in_schema, refuse_negated_position, truncated, unparenthesized};
-pub use output_names::{alias_name, output_name};
+pub use output_names::{alias_name, output_name, output_name_given};
 pub use stored_literals::StoredLiterals;
 pub use types::type_of;

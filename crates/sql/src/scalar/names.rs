@@ -6,7 +6,8 @@ use freshet_types::name::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast::{self, Ident, ObjectName, ObjectNamePart, TrimWhereField};
 
-const IDENTIFIER_BYTES_MAX: usize = 63;
+/// PostgreSQL cuts a longer name.
+pub const IDENTIFIER_BYTES_MAX: usize = 63;
 
 /// Cut to PostgreSQL's length.
 pub fn truncated(name: &str) -> &str {

@@ -13,7 +13,15 @@ use crate::syntax::as_collate;
 
 /// The name of an output column that has no alias.
 pub fn output_name(expr: &ast::Expr) -> String {
-    own_name(expr).or_else(|| fallback_name(expr)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
+    output_name_given(expr, &|_| None)
+}
+
+/// Gives the name of a scalar subquery's column.
+type SubqueryName<'a> = &'a dyn Fn(&ast::Query) -> Option<String>;
+
+/// As [`output_name`], for a caller that has bound the subqueries, and so knows what a `*` in one stands for.
+pub fn output_name_given(expr: &ast::Expr, subquery_name: SubqueryName<'_>) -> String {
+    own_name(expr, subquery_name).or_else(|| fallback_name(expr)).unwrap_or(Cow::Borrowed("?column?")).into_owned()
 }
 
 /// The parser takes `mood 'sad'` for a column and its alias, where PostgreSQL reads a literal of the type `mood`.
@@ -25,8 +33,22 @@ pub fn alias_name(alias: &ast::Ident) -> SqlResult<String> {
     Ok(identifier(alias).into_owned())
 }
 
+/// The name of a query's first column, as far as its text shows it.
+fn first_name(body: &ast::SetExpr) -> Option<String> {
+    match body {
+        ast::SetExpr::Values(_) => Some("column1".to_owned()),
+        ast::SetExpr::Query(query) => first_name(&query.body),
+        ast::SetExpr::SetOperation { left, .. } => first_name(left),
+        _ => match body.as_select()?.projection.first()? {
+            ast::SelectItem::UnnamedExpr(expr) => Some(output_name(expr)),
+            ast::SelectItem::ExprWithAlias { alias, .. } => Some(identifier(alias).into_owned()),
+            _ => None,
+        },
+    }
+}
+
 /// A name that comes from a column or a function, and survives a cast.
-fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
+fn own_name<'e>(mut expr: &'e ast::Expr, subquery_name: SubqueryName<'_>) -> Option<Cow<'e, str>> {
     use ast::Expr::*;
     while let Nested(inner)
     | Cast { expr: inner, .. }
@@ -39,12 +61,7 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
         Identifier(name) => return Some(identifier(name)),
         CompoundIdentifier(parts) => return parts.last().map(identifier),
         Function(function) => return function.name.0.last()?.as_ident().map(identifier),
-        Subquery(query) if matches!(*query.body, ast::SetExpr::Values(_)) => "column1",
-        Subquery(query) => match query.body.as_select()?.projection.first()? {
-            ast::SelectItem::UnnamedExpr(expr) => return Some(Cow::Owned(output_name(expr))),
-            ast::SelectItem::ExprWithAlias { alias, .. } => return Some(identifier(alias)),
-            _ => return None,
-        },
+        Subquery(query) => return subquery_name(query).or_else(|| first_name(&query.body)).map(Cow::Owned),
         Exists { negated: false, .. } => "exists",
         AtTimeZone { .. } => "timezone",
         Array(_) => "array",
@@ -53,7 +70,7 @@ fn own_name(mut expr: &ast::Expr) -> Option<Cow<'_, str>> {
                 .iter()
                 .rev()
                 .find_map(|part| if let ast::AccessExpr::Dot(name) = part { Some(name) } else { None });
-            return own_name(last.unwrap_or(root));
+            return own_name(last.unwrap_or(root), subquery_name);
         }
         Extract { .. } => "extract",
         Ceil { .. } => "ceil",

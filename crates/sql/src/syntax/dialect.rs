@@ -1,6 +1,8 @@
 //! Where sqlparser's reading of PostgreSQL is not PostgreSQL's own. Left alone, it would refuse some of
 //! these spellings, and take others for an alias.
 
+use std::collections::BTreeMap;
+
 use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast::{DataType, Expr, ObjectNamePart};
 use sqlparser::dialect::PostgreSqlDialect;
@@ -74,6 +76,8 @@ const FOREIGN_WORDS: [Keyword; 23] = {
 /// - `SELECT x ON CONFLICT`, in which the parser takes ON for an alias, is given a `WHERE true`.
 /// - `x>-1` becomes `x > -1`.
 /// - [Other databases' keywords](FOREIGN_WORDS) are names like any other.
+/// - `LIMIT ALL`, which the parser drops although it keeps conditions out of a subquery, becomes `LIMIT NULL`.
+/// - `ROLLUP ((a + 1) * 2)`, in which the parser takes `(a + 1)` for a list of keys, becomes `ROLLUP (((a + 1) * 2))`.
 /// - `x ISNULL` becomes `x IS NULL`.
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
@@ -126,6 +130,8 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     respell_collate(tokens);
     respell_qualified_any(tokens);
     respell_trim(tokens);
+    respell_limit_all(tokens);
+    enclose_grouping_keys(tokens);
     Ok(())
 }
 
@@ -265,6 +271,64 @@ fn respell_trim(tokens: &mut [TokenWithSpan]) {
         {
             tokens[index - 1].token = Token::SingleQuotedString(" ".to_owned());
         }
+    }
+}
+
+fn respell_limit_all(tokens: &mut [TokenWithSpan]) {
+    for start in 0..tokens.len() {
+        let next = (keyword_of(&tokens[start]) == Keyword::LIMIT).then(|| visible(tokens, start + 1).next());
+        if let Some(next) = next.flatten().filter(|&at| keyword_of(&tokens[at]) == Keyword::ALL) {
+            tokens[next].token = Token::make_keyword("NULL");
+        }
+    }
+}
+
+/// An open parenthesis, as [`enclose_grouping_keys`] sees it.
+#[derive(Default)]
+struct Parenthesis {
+    /// Whether it follows `ROLLUP`, `CUBE` or `SETS`.
+    lists_keys: bool,
+    /// The place of the present item's first token.
+    item_start: Option<usize>,
+    /// Whether that item has anything outside its first pair of parentheses, or is a subquery.
+    is_expression: bool,
+}
+
+/// Puts parentheses around each key of grouping sets that begins with one, and is no list of keys.
+fn enclose_grouping_keys(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{CUBE, NoKeyword, ROLLUP, SELECT, SETS, VALUES, WITH};
+    if !tokens.iter().any(|it| matches!(keyword_of(it), ROLLUP | CUBE | SETS)) {
+        return;
+    }
+    let (mut open, mut added, mut last) = (Vec::<Parenthesis>::new(), BTreeMap::new(), NoKeyword);
+    for at in visible(tokens, 0) {
+        let token = &tokens[at].token;
+        match (open.last_mut().filter(|list| list.lists_keys), token) {
+            (Some(list), Token::Comma | Token::RParen) => {
+                let start = list.item_start.take().filter(|&start| tokens[start].token == Token::LParen);
+                if let Some(start) = start.filter(|_| list.is_expression) {
+                    added.extend([(start, Token::LParen), (at, Token::RParen)]);
+                }
+            }
+            (Some(list), _) => {
+                let second = visible(tokens, at + 1).next().map(|next| keyword_of(&tokens[next]));
+                list.is_expression = list.item_start.is_some() || matches!(second, Some(SELECT | WITH | VALUES));
+                list.item_start.get_or_insert(at);
+            }
+            (None, _) => {}
+        }
+        match token {
+            Token::LParen => {
+                open.push(Parenthesis { lists_keys: matches!(last, ROLLUP | CUBE | SETS), ..Parenthesis::default() })
+            }
+            Token::RParen => drop(open.pop()),
+            _ => {}
+        }
+        last = keyword_of(&tokens[at]);
+    }
+    for (at, token) in std::mem::take(tokens).into_iter().enumerate() {
+        tokens.extend(added.remove(&at).map(|added| TokenWithSpan::new(added, token.span)));
+        tokens.push(token);
     }
 }
 

@@ -30,8 +30,11 @@ const UNITS: [(Unit, &str); 12] = [
     (Unit::Years(1000), "millennium millennia"),
 ];
 const CLOCK_UNITS: u16 = 0b11111;
+/// How near to half a microsecond the errors of floats can decide which way it is rounded.
+const HALF_TOLERANCE: f64 = 1e-3;
 
-pub fn parse(text: &str) -> SqlResult<Interval> {
+/// Reads an interval as PostgreSQL 15 and later do. Behind 14, which rounds otherwise, refuses one whose rounding is in doubt.
+pub fn parse(text: &str, major_version: u32) -> SqlResult<Interval> {
     let sum = match text.trim_ascii().to_ascii_lowercase().as_str() {
         "infinity" | "+infinity" => return Ok(Interval::INFINITY),
         "-infinity" => return Ok(Interval::NEG_INFINITY),
@@ -40,10 +43,14 @@ pub fn parse(text: &str) -> SqlResult<Interval> {
             &words.strip_prefix('@').unwrap_or(words).trim_ascii_start().replace(" - ", " -").replace(" + ", " +"),
         ),
     };
-    let Some(Sum { months, days, micros, .. }) = sum else {
+    let Some(Sum { months, days, micros, is_rounded, .. }) = sum else {
         return Err(SqlError::unsupported(format_args!("the interval '{text}'"))
             .with_hint("Write quantities and units, each unit once, as in '1 day 2 hours'."));
     };
+    if is_rounded && major_version == 14 {
+        return Err(SqlError::unsupported(format_args!("the interval '{text}' before PostgreSQL 15"))
+            .with_hint("Write whole months and whole microseconds."));
+    }
     let fit = || {
         Some(Interval { months: months.try_into().ok()?, days: days.try_into().ok()?, micros: micros.try_into().ok()? })
     };
@@ -95,6 +102,8 @@ struct Sum {
     micros: i128,
     /// A bit for each of [`UNITS`].
     given: u16,
+    /// Whether it had a part of a month in its years, or half a microsecond.
+    is_rounded: bool,
 }
 
 impl Sum {
@@ -118,12 +127,14 @@ impl Sum {
             Unit::Days(each) => (self.days, days) = (self.days + whole * i128::from(each), fraction * each as f64),
             Unit::Month => (self.months, days) = (self.months + whole, fraction * 30.0),
             Unit::Years(each) => {
+                self.is_rounded |= (fraction * 12.0 * each as f64).fract() != 0.0;
                 self.months +=
                     whole * i128::from(each * 12) + (fraction * each as f64 * 12.0).round_ties_even() as i128;
             }
         }
         micros += days.fract() * MICROS_PER_DAY as f64;
         self.days += days as i128;
+        self.is_rounded |= (micros.fract().abs() - 0.5).abs() < HALF_TOLERANCE;
         self.micros += micros as i128 + if micros.fract().abs() > 0.5 { micros.signum() as i128 } else { 0 };
         Some(())
     }

@@ -31,7 +31,8 @@ pub use text::{parse_printed, parse_text, utf8, write_text};
 pub use crate::calendar::{
     MICROS_PER_DAY, checked_date, checked_timestamp, date_of, is_infinite_date, is_infinite_timestamp, midnight_of,
 };
-use crate::locale::Locale;
+use crate::locale::{Encoding, Locale};
+use crate::typing::element_type;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Format {
@@ -44,6 +45,14 @@ impl Format {
     pub fn parse(self, bytes: &[u8], ty: Type, locale: &Locale) -> SqlResult<Value> {
         match self {
             Format::Text => parse_text(utf8(bytes)?, ty, locale),
+            // Only the locale says in which order the source has a document's keys.
+            Format::Binary
+                if locale.conventions.encoding != Encoding::Utf8 && element_type(ty).unwrap_or(ty) == Type::Jsonb =>
+            {
+                let mut text = Vec::new();
+                write_text(&parse_binary(bytes, ty)?, ty, &mut text, locale);
+                parse_text(utf8(&text)?, ty, locale)
+            }
             Format::Binary => parse_binary(bytes, ty),
         }
     }

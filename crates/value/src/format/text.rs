@@ -22,11 +22,15 @@ pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
 }
 
 pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
+    let refuse_later_form = |error| match locale.conventions.major_version >= 16 && is_later_form_of_number(text) {
+        true => SqlError::unsupported("a number with underscores, or one that is not decimal"),
+        false => error,
+    };
     Ok(match ty {
         Type::Bool => Value::Bool(parse_bool(text).ok_or_else(|| invalid_text(text, ty))?),
-        Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(parse_integer(text, ty)?),
+        Type::Int2 | Type::Int4 | Type::Int8 => Value::Int(parse_integer(text, ty).map_err(refuse_later_form)?),
         Type::Float4 | Type::Float8 => Value::Float(float::parse(text, ty)?),
-        Type::Numeric(_) => numeric::parse(text)?,
+        Type::Numeric(_) => numeric::parse(text).map_err(refuse_later_form)?,
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Citext(_) => Value::Text(text.to_owned()),
         Type::Bytea => match locale.conventions.encoding.bytes(text, "a cast to bytea")? {
             bytes if bytes.len() == text.len() => Value::Bytes(parse_bytea(text)?),
@@ -42,11 +46,11 @@ pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         })?),
         Type::Uuid => Value::Uuid(parse_uuid(text).ok_or_else(|| invalid_text(text, ty))?),
         Type::Json => jsonb::from_str::<IgnoredAny>(text).map(|_| Value::Text(text.to_owned()))?,
-        Type::Jsonb => Jsonb::parse(text)?.to_value(),
+        Type::Jsonb => Jsonb::parse(text)?.in_order_of(locale.conventions.encoding)?.to_value(),
         Type::Oid(_) => super::oid::parse(text, ty)?,
         Type::Time => Value::Int(time_of_day::parse(text)?),
         Type::Interval => {
-            let value = Value::Interval(interval::parse(text)?);
+            let value = Value::Interval(interval::parse(text, locale.conventions.major_version)?);
             locale.check_interval(&value).map(|()| value)?
         }
         Type::Inet | Type::Cidr => network::parse(text, ty)?,
@@ -113,6 +117,13 @@ fn parse_bool(text: &str) -> Option<bool> {
     let text = text.trim_ascii().to_ascii_lowercase();
     let [falsy, truthy] = WORDS.map(|words| words.iter().any(|word| word.starts_with(&text)));
     (falsy != truthy).then_some(truthy)
+}
+
+/// Whether the text looks like `1_000` or `0x1F`, which PostgreSQL reads from version 16 on.
+fn is_later_form_of_number(text: &str) -> bool {
+    let digits = text.trim_ascii().trim_start_matches(['+', '-']);
+    matches!(digits.as_bytes(), [b'0', b'x' | b'X' | b'o' | b'O' | b'b' | b'B', _, ..])
+        || digits.contains('_') && digits.replace('_', "").parse::<f64>().is_ok()
 }
 
 fn parse_integer(text: &str, ty: Type) -> SqlResult<i64> {

@@ -12,7 +12,9 @@ pub enum Encoding {
     Latin1,
     /// The bytes are ours, but each counts as a character.
     SqlAscii,
-    /// We know its bytes only for ASCII.
+    /// Each character is one byte, and we know which only for ASCII.
+    OneByte,
+    /// A character may have several bytes, and we know them only for ASCII.
     Other,
 }
 
@@ -25,6 +27,9 @@ impl Encoding {
             "UTF8" => Encoding::Utf8,
             "LATIN1" => Encoding::Latin1,
             "SQL_ASCII" => Encoding::SqlAscii,
+            _ if ["LATIN", "WIN", "KOI8", "ISO_8859_"].iter().any(|family| name.starts_with(family)) => {
+                Encoding::OneByte
+            }
             _ => Encoding::Other,
         }
     }
@@ -35,7 +40,17 @@ impl Encoding {
             Encoding::Utf8 | Encoding::SqlAscii => Ok(text.as_bytes().into()),
             _ if text.is_ascii() => Ok(text.as_bytes().into()),
             Encoding::Latin1 => text.chars().map(|it| u8::try_from(it).map_err(|_| Encoding::refusal(what))).collect(),
-            Encoding::Other => Err(Encoding::refusal(what)),
+            Encoding::OneByte | Encoding::Other => Err(Encoding::refusal(what)),
+        }
+    }
+
+    /// The most bytes that the text can have on the source. That is exact in all but [`Encoding::Other`].
+    pub fn bytes_at_most(self, text: &str) -> usize {
+        const CHARACTER_BYTES_MAX: usize = 4;
+        match self {
+            Encoding::Utf8 | Encoding::SqlAscii => text.len(),
+            Encoding::Latin1 | Encoding::OneByte => text.chars().count(),
+            Encoding::Other => text.chars().map(|it| if it.is_ascii() { 1 } else { CHARACTER_BYTES_MAX }).sum(),
         }
     }
 

@@ -24,6 +24,7 @@ mod locales;
 mod lookalikes;
 mod lost_in_failovers;
 mod lost_in_restores;
+mod meaning;
 mod migrations;
 mod mirror_trouble;
 mod missing_chunks;

@@ -354,6 +354,7 @@ impl<'a> Binder<'a> {
 /// An int if it fits, else a bigint, else a numeric.
 fn number(digits: &str) -> SqlResult<Typed> {
     Ok(match digits.parse::<i64>() {
+        _ if digits.contains('_') => return Err(SqlError::unsupported("a number with underscores")),
         Ok(value) if i32::try_from(value).is_ok() => Typed::constant(Value::Int(value), Type::Int4),
         Ok(value) => Typed::constant(Value::Int(value), Type::Int8),
         Err(_) => Typed::constant(parse_text(digits, NUMERIC, Locale::c())?, NUMERIC),

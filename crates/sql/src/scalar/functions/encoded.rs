@@ -26,6 +26,9 @@ pub(super) fn call(body: Body, a: Arguments<'_>) -> SqlResult<Value> {
             let suffix = format!("_{}", a.integer(1)?);
             text(cut_name(a.text(0)?, NAME_BYTES_MAX - suffix.len(), encoding)?.to_owned() + &suffix)
         }
+        _ if matches!(encoding, Encoding::OneByte | Encoding::Other) && matches_by_number(a) => {
+            Err(Encoding::refusal("a range or a numeric escape in a pattern"))
+        }
         _ if encoding != Encoding::SqlAscii => body(a),
         ("length" | "char_length" | "character_length", _) => Ok(Value::Int(bytes()?.len() as i64)),
         _ if tells_characters_apart(a) => Err(Encoding::refusal(a.name)),
@@ -35,11 +38,9 @@ pub(super) fn call(body: Body, a: Arguments<'_>) -> SqlResult<Value> {
 
 /// To so many of the source's bytes.
 fn cut_name(name: &str, bytes_max: usize, encoding: Encoding) -> SqlResult<&str> {
-    const CHARACTER_BYTES_MAX: usize = 4;
-    let widest = |it: char| if it.is_ascii() { 1 } else { CHARACTER_BYTES_MAX };
     let end = match encoding {
-        Encoding::Latin1 => Some(name.char_indices().nth(bytes_max).map_or(name.len(), |it| it.0)),
-        Encoding::Other => Some(name.len()).filter(|_| name.chars().map(widest).sum::<usize>() <= bytes_max),
+        Encoding::Latin1 | Encoding::OneByte => Some(name.char_indices().nth(bytes_max).map_or(name.len(), |it| it.0)),
+        Encoding::Other => Some(name.len()).filter(|_| encoding.bytes_at_most(name) <= bytes_max),
         Encoding::Utf8 | Encoding::SqlAscii => Some(name.len().min(bytes_max)),
     };
     end.and_then(|end| name.get(..end)).ok_or_else(|| Encoding::refusal("a long name"))
@@ -47,6 +48,19 @@ fn cut_name(name: &str, bytes_max: usize, encoding: Encoding) -> SqlResult<&str>
 
 fn is_beyond_ascii(value: &Value) -> bool {
     matches!(value, Value::Text(text) if !text.is_ascii())
+}
+
+/// Whether the call has a regular expression that may go by the numbers of characters beyond ASCII. The source's are its bytes.
+fn matches_by_number(a: Arguments<'_>) -> bool {
+    let is_search = matches!(a.name, "~" | "~*" | "substring" | "matches of") || a.name.starts_with("regexp_");
+    let pattern = a.text_or(1, "").unwrap_or_default();
+    let mut pairs = pattern.chars().zip(pattern.chars().skip(1));
+    is_search
+        && pairs.any(|pair| match pair {
+            ('\\', 'u' | 'U' | 'x') => true,
+            ('-', end) => !end.is_ascii() && pattern.contains('['),
+            _ => false,
+        })
 }
 
 /// Whether it matters to the call that a character of several bytes is one.

@@ -55,6 +55,12 @@ fn sum(a: Arguments<'_>, addend: freshet_types::Interval) -> SqlResult<Value> {
 }
 
 fn product(a: Arguments<'_>, interval: usize, factor: usize) -> SqlResult<Value> {
+    if a.float(factor)?.is_infinite()
+        && a.interval(interval)?.is_finite()
+        && a.context.locale.conventions.major_version >= 17
+    {
+        return Err(SqlError::unsupported("an interval times infinity"));
+    }
     interval::multiply(a.interval(interval)?, a.float(factor)?).map(Value::Interval)
 }
 

@@ -238,8 +238,9 @@ pub fn frame_place(number: &Value) -> SqlResult<i64> {
 fn bucket(a: Arguments<'_>) -> SqlResult<Value> {
     let (count, ty, direction) = (a.integer(3)?, a.types[0], compare(a.field(1), a.field(2)));
     let special = |index| if ty == Float8 { a.float(index).ok() } else { numeric::special(a.field(index)) };
+    let version = a.context.locale.conventions.major_version;
     let is_bounded = [1, 2].into_iter().all(|index| special(index).is_none_or(f64::is_finite));
-    if count <= 0 || direction.is_eq() || !is_bounded || special(0).is_some_and(f64::is_nan) {
+    if count <= 0 || direction.is_eq() || !is_bounded || version < 19 && special(0).is_some_and(f64::is_nan) {
         let message = "width_bucket takes a number, two finite bounds that differ, and a count above zero";
         return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_WIDTH_BUCKET, message));
     }
@@ -249,20 +250,32 @@ fn bucket(a: Arguments<'_>) -> SqlResult<Value> {
     if compare(a.field(0), a.field(2)) != direction {
         return fit_integer(Some(count + 1), Int4).map(Value::Int);
     }
+    if ty == Float8 {
+        return float_bucket(a.float(0)?, a.float(1)?, a.float(2)?, count, version).map(Value::Int);
+    }
     let from_start = |index: usize| Arithmetic::Subtract.apply(&a.values[index], &a.values[1], ty);
-    let before = match (from_start(0)?, from_start(2)?) {
-        // The two orders can round to different buckets.
-        (Value::Float(part), Value::Float(all)) if a.context.locale.conventions.major_version < 16 => {
-            (count as f64 * part / all) as i64
-        }
-        (Value::Float(part), Value::Float(all)) => ((count as f64 * (part / all)) as i64).min(count - 1),
-        (part, all) => {
-            let scaled = Arithmetic::Multiply.apply(&part, &numeric::from_integer(count), ty)?;
-            match powers::whole_quotient((&scaled).into(), (&all).into())? {
-                Value::Numeric(whole) => whole.digits as i64,
-                _ => count,
-            }
-        }
+    let (scaled, all) =
+        (Arithmetic::Multiply.apply(&from_start(0)?, &numeric::from_integer(count), ty)?, from_start(2)?);
+    // Before version 18 the quotient was rounded, like any other, before its fraction was cut off.
+    let whole = match version {
+        ..18 => numeric::round((&Arithmetic::Divide.apply(&scaled, &all, ty)?).into(), 0, Rounding::Down)?,
+        _ => powers::whole_quotient((&scaled).into(), (&all).into())?,
     };
-    Ok(Value::Int(before + 1))
+    let before = if let Value::Numeric(whole) = whole { whole.digits as i64 } else { count };
+    fit_integer(Some(if version < 16 { before } else { before.min(count - 1) } + 1), Int4).map(Value::Int)
+}
+
+/// The bucket of a value between the bounds, by the very steps of that version's `width_bucket_float8`: each step rounds.
+fn float_bucket(value: f64, start: f64, end: f64, count: i64, version: u32) -> SqlResult<i64> {
+    if version < 16 {
+        let bucket = count as f64 * (value - start) / (end - start) + 1.0;
+        // What C makes of a float that is no int depends on the source's processor.
+        let is_int = bucket < f64::from(i32::MAX) + 1.0;
+        return is_int
+            .then_some(bucket as i64)
+            .ok_or_else(|| SqlError::unsupported("width_bucket of numbers so large"));
+    }
+    let scale = if (end - start).is_finite() { 1.0 } else { 0.5 };
+    let share = (value * scale - start * scale) / (end * scale - start * scale);
+    Ok(((count as f64 * share) as i64).min(count - 1) + 1)
 }

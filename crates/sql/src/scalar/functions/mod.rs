@@ -282,6 +282,11 @@ impl<'a> Arguments<'a> {
         Jsonb::parse(self.text(index)?)
     }
 
+    /// A document as a result, with its keys in the source's order.
+    fn jsonb_value(self, document: Jsonb) -> SqlResult<Value> {
+        Ok(document.in_order_of(self.context.locale.conventions.encoding)?.to_value())
+    }
+
     fn keys(self) -> SortKeys<'a> {
         SortKeys { collation: self.collated, locale: &self.context.locale }
     }

@@ -40,7 +40,7 @@ pub fn read(a: Arguments<'_>) -> SqlResult<Value> {
         .with_hint("Here the text must have the template's punctuation, and nothing more.")
     };
     let (mut fields, mut rest) = (Fields::default(), source.trim_ascii());
-    let pieces = template::of_time(template)?;
+    let pieces = template::of_time(template, a.context.locale.conventions.major_version)?;
     if source.starts_with(|first: char| first.is_ascii_whitespace()) && !matches!(pieces[..], [Piece::Field(..), ..]) {
         return Err(misfit());
     }

@@ -27,8 +27,11 @@ pub enum Piece<'a> {
     Quoted(char),
 }
 
-pub fn of_time(template: &str) -> SqlResult<Vec<Piece<'_>>> {
-    pieces(template, TIME_FIELDS)
+pub fn of_time(template: &str, major_version: u32) -> SqlResult<Vec<Piece<'_>>> {
+    let pieces = pieces(template, TIME_FIELDS)?;
+    // Version 14 knows these fields only in capitals.
+    let is_later = |piece: &Piece<'_>| matches!(piece, Piece::Field(_, "of" | "tzh" | "tzm"));
+    if major_version == 14 && pieces.iter().any(is_later) { Err(refusal(template)) } else { Ok(pieces) }
 }
 
 pub fn of_number(template: &str) -> SqlResult<Vec<Piece<'_>>> {

@@ -49,7 +49,7 @@ pub fn of_timestamp(a: Arguments<'_>) -> SqlResult<Value> {
         offset: zone.map_or(0, |zone| zone.offset_at(instant)),
         zone: zone.map_or(Some(""), |zone| matches!(zone.name(), "UTC" | "Etc/UTC").then_some("UTC")),
     };
-    write(&parts, a.text(1)?)
+    write(&parts, a)
 }
 
 pub fn of_interval(a: Arguments<'_>) -> SqlResult<Value> {
@@ -61,12 +61,13 @@ pub fn of_interval(a: Arguments<'_>) -> SqlResult<Value> {
     if months < 0 || day < 0 || micros < 0 {
         return Err(refusal(a.text(1)?).with_hint("It has a negative part."));
     }
-    write(&Parts { year: months / 12, month: months % 12, day, micros, date: None, offset: 0, zone: None }, a.text(1)?)
+    write(&Parts { year: months / 12, month: months % 12, day, micros, date: None, offset: 0, zone: None }, a)
 }
 
-fn write(parts: &Parts, template: &str) -> SqlResult<Value> {
+fn write(parts: &Parts, a: Arguments<'_>) -> SqlResult<Value> {
+    let template = a.text(1)?;
     let (mut out, mut is_padded, mut follows_number) = (String::new(), true, false);
-    for piece in template::of_time(template)? {
+    for piece in template::of_time(template, a.context.locale.conventions.major_version)? {
         let (was_padded, followed_number) =
             (std::mem::replace(&mut is_padded, true), std::mem::take(&mut follows_number));
         match piece {

@@ -39,7 +39,7 @@ pub static FUNCTIONS: &[Polymorphic] = &[
 
 fn finish(a: Arguments<'_>, json: String) -> SqlResult<Value> {
     check_length(json.len())?;
-    if a.returns == JSONB { Ok(Jsonb::parse(&json)?.to_value()) } else { text(json) }
+    if a.returns == JSONB { a.jsonb_value(Jsonb::parse(&json)?) } else { text(json) }
 }
 
 fn argument(a: Arguments<'_>, index: usize) -> SqlResult<String> {

@@ -17,7 +17,7 @@ pub static FUNCTIONS: &[Polymorphic] = &[
     function("-", &[DOCUMENT, TEXTS], DOCUMENT, |a| without(a, &a.texts(1)?)),
     function("-", &[DOCUMENT, INT], DOCUMENT, |a| match a.jsonb(0)? {
         mut array @ Jsonb::Array(_) => {
-            edit(&mut array, &[Some(&a.integer(1)?.to_string())], Edit::Remove).map(|()| array.to_value())
+            edit(&mut array, &[Some(&a.integer(1)?.to_string())], Edit::Remove).and_then(|()| a.jsonb_value(array))
         }
         _ => Err(invalid("only an array has an integer index")),
     }),
@@ -26,10 +26,10 @@ pub static FUNCTIONS: &[Polymorphic] = &[
         edited(a, Edit::Set { value: a.jsonb(2)?, may_add: a.values.get(3) != Some(&Value::Bool(false)) })
     })
     .optional(1),
-    function("jsonb_strip_nulls", &[DOCUMENT], DOCUMENT, |a| Ok(strip_nulls(a.jsonb(0)?).to_value())),
+    function("jsonb_strip_nulls", &[DOCUMENT], DOCUMENT, |a| a.jsonb_value(strip_nulls(a.jsonb(0)?))),
     function("jsonb_pretty", &[DOCUMENT], TEXT, |a| {
         let mut out = String::new();
-        pretty(&a.jsonb(0)?, 0, &mut out).and_then(|()| text(out))
+        pretty(&a.jsonb(0)?.in_order_of(a.context.locale.conventions.encoding)?, 0, &mut out).and_then(|()| text(out))
     }),
 ];
 
@@ -52,12 +52,12 @@ fn set_member(members: &mut Vec<(String, Jsonb)>, name: String, value: Jsonb) {
 fn concatenate(a: Arguments<'_>) -> SqlResult<Value> {
     check_length(a.text(0)?.len() + a.text(1)?.len())?;
     let items = |document| if let Jsonb::Array(items) = document { items } else { vec![document] };
-    Ok(match (a.jsonb(0)?, a.jsonb(1)?) {
+    a.jsonb_value(match (a.jsonb(0)?, a.jsonb(1)?) {
         (Jsonb::Object(mut members), Jsonb::Object(added)) => {
             added.into_iter().for_each(|(name, value)| set_member(&mut members, name, value));
-            Jsonb::Object(members).to_value()
+            Jsonb::Object(members)
         }
-        (left, right) => Jsonb::Array(items(left).into_iter().chain(items(right)).collect()).to_value(),
+        (left, right) => Jsonb::Array(items(left).into_iter().chain(items(right)).collect()),
     })
 }
 
@@ -68,13 +68,13 @@ fn without(a: Arguments<'_>, names: &[Option<&str>]) -> SqlResult<Value> {
         Jsonb::Array(items) => items.retain(|item| !matches!(item, Jsonb::String(it) if names.contains(&Some(it)))),
         _ => return Err(invalid("cannot delete from scalar")),
     }
-    Ok(document.to_value())
+    a.jsonb_value(document)
 }
 
 fn edited(a: Arguments<'_>, change: Edit) -> SqlResult<Value> {
     match a.jsonb(0)? {
         mut document @ (Jsonb::Object(_) | Jsonb::Array(_)) => {
-            edit(&mut document, &a.texts(1)?, change).map(|()| document.to_value())
+            edit(&mut document, &a.texts(1)?, change).and_then(|()| a.jsonb_value(document))
         }
         _ => Err(invalid("a scalar has no paths")),
     }

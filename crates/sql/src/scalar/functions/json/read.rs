@@ -153,7 +153,8 @@ fn part(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 pub fn index_in_path(step: &str) -> Option<i64> {
-    step.trim_ascii_start().parse::<i32>().ok().map(i64::from)
+    // White space as C's `strtol` has it, with the vertical tab.
+    step.trim_start_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']).parse::<i32>().ok().map(i64::from)
 }
 
 fn at<'a>(a: Arguments<'a>, path: impl Iterator<Item = Field<'a>>) -> SqlResult<Value> {
@@ -196,6 +197,7 @@ fn has_each(a: Arguments<'_>) -> SqlResult<Vec<bool>> {
 
 fn scalar(a: Arguments<'_>) -> SqlResult<Value> {
     match (a.jsonb(0)?, a.returns) {
+        (Jsonb::Null, _) if a.context.locale.conventions.major_version >= 18 => Ok(Value::Null),
         (Jsonb::Bool(truth), Bool) => Ok(Value::Bool(truth)),
         (Jsonb::Number(number), ty) if ty != Bool => cast(number, NUMERIC, ty, Coercion::Explicit, &a.context.locale),
         _ => {

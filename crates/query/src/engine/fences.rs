@@ -1,0 +1,62 @@
+//! Moves conditions past a [fence](crate::functions::fence), if they cannot fail however far down they go.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, Result};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+
+use crate::bind::can_fail;
+use crate::functions::fence::{fenced, is_fence};
+
+/// Whether `plan` is a fence, or a run of filters that ends in one.
+pub fn ends_in_fence(plan: &LogicalPlan) -> bool {
+    is_fence(plan) || matches!(plan, LogicalPlan::Filter(filter) if ends_in_fence(&filter.input))
+}
+
+/// Moves the harmless conditions beneath the fence, in a plan that [ends in one](ends_in_fence).
+pub fn pass_fence(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let (mut conditions, mut fence) = (Vec::new(), &plan);
+    while !is_fence(fence)
+        && let LogicalPlan::Filter(filter) = fence
+    {
+        conditions.splice(..0, split_conjunction(&filter.predicate).into_iter().cloned());
+        fence = &filter.input;
+    }
+    let rows = fence.inputs()[0];
+    let is_harmless = |condition: &Expr| {
+        !condition.is_volatile() && !can_fail(condition) && !any_can_fail(&columns_of([condition]), rows)
+    };
+    let (passing, held): (Vec<_>, Vec<_>) = conditions.into_iter().partition(is_harmless);
+    if passing.is_empty() {
+        return Ok(Transformed::no(plan));
+    }
+    filtered(fenced(filtered(rows.clone(), passing)?)?, held).map(Transformed::yes)
+}
+
+/// Whether any of these columns of `rows` is computed by something that can fail. A condition takes that in as it moves down.
+fn any_can_fail(columns: &HashSet<Column>, rows: &LogicalPlan) -> bool {
+    let places = Vec::from_iter(columns.iter().filter_map(|id| rows.schema().maybe_index_of_column(id)));
+    match rows {
+        _ if places.is_empty() => false,
+        LogicalPlan::Projection(projection) => {
+            let mut values = places.iter().map(|&place| &projection.expr[place]);
+            any_can_fail(&columns_of(values.clone()), &projection.input) || values.any(can_fail)
+        }
+        LogicalPlan::Union(union) => union.inputs.iter().any(|arm| {
+            any_can_fail(&places.iter().map(|&place| arm.schema().qualified_field(place).into()).collect(), arm)
+        }),
+        _ => rows.inputs().into_iter().any(|input| any_can_fail(columns, input)),
+    }
+}
+
+fn columns_of<'e>(values: impl IntoIterator<Item = &'e Expr>) -> HashSet<Column> {
+    values.into_iter().flat_map(Expr::column_refs).cloned().collect()
+}
+
+fn filtered(rows: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
+    let Some(condition) = conjunction(conditions) else { return Ok(rows) };
+    Filter::try_new(condition, Arc::new(rows)).map(LogicalPlan::Filter)
+}
