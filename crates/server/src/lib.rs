@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! login, authentication        from a socket to a user
+//! binding, revocations         a login as a source's role; taking rights from open sessions
 //! registry, limits             how many sessions, how long, and how to cancel one
 //! scheduler                    which thread a session runs on
 //! client                       a socket as messages; holds replies until they are durable
@@ -11,11 +12,13 @@
 //! ```
 
 mod authentication;
+mod binding;
 mod client;
 mod copy;
 mod limits;
 mod login;
 mod registry;
+mod revocations;
 mod scheduler;
 mod session;
 mod source_defaults;
@@ -31,10 +34,12 @@ use freshet_query::Reports;
 use freshet_sql::activity::Activity;
 use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
+use freshet_sql::rights::Rights;
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::{Database, Sessions};
 use freshet_types::{Fault, Lsn, SqlError, SqlResult, SqlState, Timestamp};
 use freshet_value::locale::Locale;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use limits::Limits;
@@ -44,6 +49,7 @@ use scheduler::Scheduler;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{Client, Severity};
+use crate::revocations::Revocations;
 use crate::session::Session;
 use crate::source_defaults::SourceDefaultsCache;
 
@@ -80,7 +86,7 @@ pub fn serve(
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
     let SqlOptions { cluster, limits, logins, spill_dir, .. } = options;
-    let (registry, logins) = (Registry::new(limits.connections_max), logins.map(Arc::new));
+    let (registry, logins) = (Arc::new(Registry::new(limits.connections_max)), logins.map(Arc::new));
     let server = Server {
         env: env_of_sessions,
         memory,
@@ -90,12 +96,21 @@ pub fn serve(
         reports,
         helpers,
         plans,
-        source_defaults: SourceDefaultsCache::default(),
+        source_defaults: Arc::default(),
+        rights: Arc::default(),
         registry,
         limits,
         logins,
     };
-    Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener)))
+    let revocations = Revocations {
+        sessions: server.sessions.clone(),
+        registry: server.registry.clone(),
+        logins: server.logins.clone(),
+        source_defaults: server.source_defaults.clone(),
+        rights: server.rights.clone(),
+    };
+    let revocations = env.spawn("revocations", Priority::Normal, revocations.run());
+    Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener, revocations)))
 }
 
 struct Server {
@@ -107,16 +122,17 @@ struct Server {
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
-    source_defaults: SourceDefaultsCache,
-    registry: Registry,
+    source_defaults: Arc<SourceDefaultsCache>,
+    rights: Arc<Rights>,
+    registry: Arc<Registry>,
     limits: Limits,
     logins: Option<Arc<Logins>>,
 }
 
 impl Server {
-    async fn accept(self: Arc<Self>, listener: Box<dyn Listener>) -> Result<(), Fault> {
+    async fn accept(self: Arc<Self>, listener: Box<dyn Listener>, revocations: Task) -> Result<(), Fault> {
         let acceptor = Acceptor::new(&self.env, "session", self.limits.connections_max + SPARE_CONNECTIONS, HANDSHAKES);
-        let mut connections = Connections { server: self.clone(), acceptor };
+        let mut connections = Connections { server: self.clone(), acceptor, revocations: Some(revocations) };
         let greet = |socket, peer| {
             AssertUnwindSafe(self.clone().greet(socket, peer)).catch_unwind().map(|outcome| outcome.ok().flatten())
         };
@@ -144,7 +160,7 @@ impl Server {
         }
     }
 
-    async fn run_session(&self, client: &mut Client, login: Login, peer: &str) -> SqlResult<()> {
+    async fn run_session(&self, client: &mut Client, mut login: Login, peer: &str) -> SqlResult<()> {
         let (settings, slot) = login.admit(client, self, peer).await?;
         let _claim = self.memory.for_connection()?;
         let context = self.context(login.user, login.database.clone(), slot.activity.clone());
@@ -229,12 +245,17 @@ async fn part(client: Client, peer: &str, outcome: SqlResult<()>) {
 struct Connections {
     server: Arc<Server>,
     acceptor: Acceptor,
+    /// `None` once it has been stopped.
+    revocations: Option<Task>,
 }
 
 impl Drop for Connections {
     fn drop(&mut self) {
         let stopped = self.acceptor.stop();
-        let interrupt_the_busy = async { self.server.registry.stop_all() };
+        let interrupt_the_busy = async {
+            self.server.registry.stop_all();
+            OptionFuture::from(self.revocations.take().map(Task::stop)).await;
+        };
         futures::executor::block_on(tokio::task::unconstrained(futures::future::join(stopped, interrupt_the_busy)));
     }
 }

@@ -32,7 +32,7 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// As though the client had asked for them.
+    /// The timeouts that are set, as though the client had asked for them. So they overrule a source's defaults.
     pub(super) fn settings(&self) -> Vec<(String, String)> {
         let timeouts = [
             ("statement_timeout", self.statement_timeout),
@@ -40,6 +40,7 @@ impl Limits {
             ("max_source_silence", self.source_silence_max),
         ];
         let millis = |timeout: Duration| timeout.as_micros().div_ceil(1000).min(i32::MAX as u128);
-        timeouts.map(|(name, timeout)| (name.to_owned(), millis(timeout).to_string())).into()
+        let set = timeouts.into_iter().filter(|(_, timeout)| !timeout.is_zero());
+        set.map(|(name, timeout)| (name.to_owned(), millis(timeout).to_string())).collect()
     }
 }

@@ -1,8 +1,7 @@
 //! The start of a connection. A node with credentials asks for [proof](super::authentication) of who the client is.
-//! One without declines encryption, and lets any user in to the one database.
+//! One without declines encryption, and lets any user in. Behind PostgreSQL the login is then [bound](super::binding) to the source.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_net::credentials::Access;
 use freshet_sql::activity::Activity;
@@ -14,7 +13,7 @@ use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtoco
 use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion};
 
 use super::registry::{CancelKey, Slot};
-use super::{Server, authentication};
+use super::{Server, authentication, binding};
 use crate::client::{Client, protocol_violation};
 use crate::session::Settings;
 
@@ -28,6 +27,8 @@ const LEADER_ONLY: &str = "leader_only";
 pub struct Login {
     pub user: User,
     pub database: Arc<dyn Database>,
+    /// The name that the client gave for it.
+    database_name: String,
     settings: Vec<(String, String)>,
 }
 
@@ -45,22 +46,31 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
     }
     client.replies.bind(database.clone());
     client.replies.send(Authentication::Ok);
-    Ok(Some(Login { user, database, settings }))
+    let database_name =
+        startup.parameters.get("database").filter(|name| !name.is_empty()).map_or(&*user.name, |it| it).to_owned();
+    Ok(Some(Login { user, database, database_name, settings }))
 }
 
 impl Login {
     pub async fn admit<'a>(
-        &self,
+        &mut self,
         client: &mut Client,
         server: &'a Server,
         peer: &str,
     ) -> SqlResult<(Settings, Slot<'a>)> {
-        let source = server.source_defaults.get(&*self.database, Duration::ZERO).await?;
+        let source = binding::await_source(&server.source_defaults, &*self.database).await?;
+        if let Some(source) = &source {
+            binding::check_database(&self.database_name, source)?;
+            self.user.role = binding::bind(&self.user.name, source, &server.rights, &*self.database).await?;
+        }
         let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
         let (user, peer, started) = (self.user.name.clone(), peer.to_owned(), server.env.clock.now());
-        let slot =
-            server.registry.admit(&*server.env.random, Activity { user, peer, started, ..Activity::default() })?;
+        let slot = server.registry.admit(
+            &*server.env.random,
+            &self.user,
+            Activity { user, peer, started, ..Activity::default() },
+        )?;
         settings.reported().for_each(|status| client.replies.send(status));
         client.replies.send(BackendKeyData::new(slot.key.process, SecretKey::I32(slot.key.secret)));
         Ok((settings, slot))
@@ -116,7 +126,12 @@ async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, i
                 .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
         }
     };
-    Ok(User { name: name.as_str().into(), may_write: access == Access::ReadWrite, tables: tables.map(Into::into) })
+    Ok(User {
+        name: name.as_str().into(),
+        may_write: access == Access::ReadWrite,
+        tables: tables.map(Into::into),
+        role: None,
+    })
 }
 
 fn requested_settings(startup: &Startup) -> SqlResult<Vec<(String, String)>> {

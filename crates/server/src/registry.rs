@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_env::Random;
 use freshet_sql::activity::{Activities, Activity};
+use freshet_sql::statement::User;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,10 +17,16 @@ pub struct CancelKey {
     pub secret: i32,
 }
 
-type Sessions = FxHashMap<i32, (i32, Arc<Activity>)>;
+struct Registered {
+    secret: i32,
+    user: User,
+    activity: Arc<Activity>,
+}
+
+type Sessions = FxHashMap<i32, Registered>;
 
 pub struct Registry {
-    /// By process id, each with its secret.
+    /// By process id.
     sessions: Arc<Mutex<Sessions>>,
     sessions_max: usize,
 }
@@ -36,7 +43,7 @@ impl Registry {
         Registry { sessions: Arc::default(), sessions_max }
     }
 
-    pub fn admit(&self, random: &dyn Random, activity: Activity) -> SqlResult<Slot<'_>> {
+    pub fn admit(&self, random: &dyn Random, user: &User, activity: Activity) -> SqlResult<Slot<'_>> {
         let mut sessions = self.sessions.lock();
         if sessions.len() >= self.sessions_max {
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already")
@@ -47,25 +54,30 @@ impl Registry {
             let key = CancelKey { process: (bits >> 33) as i32 | 1, secret: bits as i32 };
             if let Entry::Vacant(entry) = sessions.entry(key.process) {
                 let activity = Arc::new(Activity { pid: key.process, ..activity });
-                entry.insert((key.secret, activity.clone()));
+                entry.insert(Registered { secret: key.secret, user: user.clone(), activity: activity.clone() });
                 return Ok(Slot { registry: self, key, activity });
             }
         }
     }
 
     pub fn interrupt(&self, key: CancelKey) {
-        if let Some((_, session)) = self.sessions.lock().get(&key.process).filter(|(secret, _)| *secret == key.secret) {
-            session.interrupt.raise();
+        if let Some(session) = self.sessions.lock().get(&key.process).filter(|it| it.secret == key.secret) {
+            session.activity.interrupt.raise();
         }
     }
 
     pub fn stop_all(&self) {
-        self.sessions.lock().values().for_each(|(_, session)| session.interrupt.stop());
+        self.sessions.lock().values().for_each(|session| session.activity.interrupt.stop());
+    }
+
+    /// Each session, with its user as that was at the login.
+    pub fn users(&self) -> Vec<(User, Arc<Activity>)> {
+        self.sessions.lock().values().map(|session| (session.user.clone(), session.activity.clone())).collect()
     }
 
     pub fn activities(&self) -> Activities {
         let sessions = self.sessions.clone();
-        Arc::new(move || sessions.lock().values().map(|(_, session)| session.clone()).collect())
+        Arc::new(move || sessions.lock().values().map(|session| session.activity.clone()).collect())
     }
 }
 
@@ -84,7 +96,7 @@ mod tests {
     #[test]
     fn a_stopping_node_does_not_say_that_the_user_cancelled() {
         let registry = Registry::new(1);
-        let slot = registry.admit(&*Env::system().random, Activity::default()).unwrap();
+        let slot = registry.admit(&*Env::system().random, &User::default(), Activity::default()).unwrap();
         registry.stop_all();
         slot.activity.interrupt.clear();
         assert_eq!(slot.activity.interrupt.check().unwrap_err().state, SqlState::ADMIN_SHUTDOWN);

@@ -1,4 +1,4 @@
-//! What a session behind PostgreSQL starts with: the source's settings, its time zones and its collations.
+//! What a session behind PostgreSQL starts with: the source's settings, its roles, its time zones and its collations.
 //!
 //! The node reads them from its store once for all its sessions, and again only when they have changed.
 //! As on the source, a changed setting reaches only sessions that log in afterwards. A new collation reaches all.
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_types::database::{Database, Isolation, View};
+use freshet_types::roles::{SourceRole, SourceRoles};
 use freshet_types::settings::{DatabaseSettings, SourceIdentity};
 use freshet_types::{Lsn, SqlResult};
 use freshet_value::locale::{Collations, Encoding, SourceOverrides, TimeZone};
@@ -27,6 +28,8 @@ pub struct SourceDefaults {
     pub collations: Arc<Collations>,
     pub overrides: Arc<SourceOverrides>,
     pub identity: Arc<SourceIdentity>,
+    /// `None` until a decoder of this release has connected to the source.
+    pub roles: Option<SourceRoles>,
     row: Vec<u8>,
 }
 
@@ -34,6 +37,11 @@ pub struct SourceDefaults {
 pub struct SourceDefaultsCache(Mutex<Option<(Arc<SourceDefaults>, Instant)>>);
 
 impl SourceDefaultsCache {
+    /// Whether any session has found the database to have a source.
+    pub fn has_source(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
     /// As they were `age_max` ago, or later. `None` if the database has no source.
     pub async fn get(&self, database: &dyn Database, age_max: Duration) -> SqlResult<Option<Arc<SourceDefaults>>> {
         let known = self.0.lock().clone();
@@ -52,6 +60,11 @@ impl SourceDefaultsCache {
 }
 
 impl SourceDefaults {
+    /// The source's role of this name.
+    pub fn role(&self, name: &str) -> Option<&SourceRole> {
+        self.roles.as_ref()?.by_name.get(name)
+    }
+
     fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {
         let DatabaseSettings { defaults: mut settings, collations, identity, .. } =
             DatabaseSettings::from_main_row(&row)?;
@@ -63,6 +76,7 @@ impl SourceDefaults {
             overrides: SourceOverrides::read(view)?.into(),
             collations: Collations::of_source(&collations).into(),
             identity: identity.into(),
+            roles: SourceRoles::read(view)?,
             row,
         })
     }

@@ -7,8 +7,10 @@
 //! plan        writes, DDL and reads by key        wait     reading one's own writes on a replica
 //! statement   what a running statement is given   memory   what sessions may hold
 //! lookup      finding it, and who may read it     activity what each session is doing
+//! rights      the source's roles and grants       access   holding a statement to those
 //! ```
 
+pub mod access;
 pub mod activity;
 pub mod error;
 pub mod interrupt;
@@ -18,6 +20,7 @@ pub mod namespace;
 pub mod placement;
 pub mod plan;
 pub mod quote;
+pub mod rights;
 pub mod scalar;
 pub mod setting;
 pub mod statement;

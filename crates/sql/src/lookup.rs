@@ -4,9 +4,11 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use freshet_types::database::View;
+use freshet_types::mirror::Mirror;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 
-use crate::namespace::{PG_CATALOG, Reference, SearchPath};
+use crate::access::{Readable, Request};
+use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::statement::Context;
 use crate::system::names::kind_of_relation;
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
@@ -17,11 +19,17 @@ pub enum Found {
     View(TableName<'static>, ViewQuery),
 }
 
+/// A relation that the statement may read, in whole or in part.
+pub struct Allowed {
+    pub found: Found,
+    pub readable: Readable,
+}
+
 impl Reference<'_> {
     /// What it means to the session's user, who must have access to that.
-    pub fn find(&self, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {
+    pub fn find(&self, context: &Context, view: &dyn View) -> SqlResult<Option<Allowed>> {
         for name in self.candidates(&context.search_path) {
-            if let Some(found) = find_exactly(&name, true, context, view)? {
+            if let Some(found) = find_exactly(&name, None, context, view)? {
                 return Ok(Some(found));
             }
             if self.schema.is_none() && context.locale.overrides.have_relation(&name.schema, &name.table) {
@@ -38,11 +46,11 @@ impl Reference<'_> {
     }
 
     /// What it meant when the view was made. A source prints every name of a view with its schema.
-    pub fn find_for_view(&self, within: &ViewQuery, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {
+    pub fn find_for_view(&self, within: &ViewQuery, context: &Context, view: &dyn View) -> SqlResult<Option<Allowed>> {
         for name in self.candidates(&SearchPath(within.search_path.clone())) {
             let was_read = within.reads.iter().any(|(read, _)| *read == name.spelled());
             if (was_read || context.has_source() || system::is_reserved(&name.schema))
-                && let Some(found) = find_exactly(&name, within.is_security_invoker, context, view)?
+                && let Some(found) = find_exactly(&name, Some(within), context, view)?
             {
                 return Ok(Some(found));
             }
@@ -74,31 +82,46 @@ fn tables_are_changing(name: &dyn Display) -> SqlError {
     SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Try again once this replica has caught up.")
 }
 
+/// `within` is the view in whose query the name stands, if it does.
 fn find_exactly(
     name: &TableName<'_>,
-    needs_access: bool,
+    within: Option<&ViewQuery>,
     context: &Context,
     view: &dyn View,
-) -> SqlResult<Option<Found>> {
-    if system::is_reserved(&name.schema) {
-        return find_in_system(name, context, view);
-    }
-    let check_access = |kind| match needs_access && !context.user.may_read(name) {
-        true => {
-            Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {kind} {}", name.table))
-                .with_hint("An operator can allow it, with `freshet user set --tables`."))
+) -> SqlResult<Option<Allowed>> {
+    let is_system = system::is_reserved(&name.schema);
+    let found = if is_system { find_in_system(name, context, view)? } else { find_in_catalog(name, context, view)? };
+    let Some(found) = found else { return Ok(None) };
+    let kind = if matches!(found, Found::View(..)) { "view" } else { "table" };
+    if !is_system {
+        if within.is_none_or(|within| within.is_security_invoker) && !context.user.may_read(name) {
+            let message = format!("permission denied for {kind} {}", name.table);
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_hint("An operator can allow it, with `freshet user set --tables`."));
         }
-        false => context.catalog.as_ref().map_or(Ok(()), |catalog| catalog.note_reading(Age::Tables)),
-    };
-    let Some(table) = view.table(&name.spelled())? else {
-        let Some(query) = views::source_view(name, &context.locale.overrides, view)? else { return Ok(None) };
-        return check_access("view").map(|()| Some(Found::View(name.clone().into_owned(), query)));
-    };
-    if let Some(query) = &table.view {
-        return check_access("view").map(|()| Some(Found::View(name.clone().into_owned(), query.clone())));
+        context.catalog.as_ref().map_or(Ok(()), |catalog| catalog.note_reading(Age::Tables))?;
     }
-    check_access("table")?;
-    view.check_available(&table).map(|()| Some(Found::Stored(table)))
+    let request = Request { name, kind, within };
+    let readable = match &found {
+        Found::Stored(table) => {
+            let readable = request.check(|| Mirror::table_oid(table.id, view), context, view)?;
+            view.check_available(table).map(|()| readable)?
+        }
+        Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
+        Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
+        // It describes this node, and the source has no say in that.
+        Found::System(_) => Readable::All,
+    };
+    Ok(Some(Allowed { found, readable }))
+}
+
+fn find_in_catalog(name: &TableName<'_>, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {
+    let query = match view.table(&name.spelled())? {
+        Some(table) if table.view.is_none() => return Ok(Some(Found::Stored(table))),
+        Some(table) => table.view.clone(),
+        None => views::source_view(name, &context.locale.overrides, view)?,
+    };
+    Ok(query.map(|query| Found::View(name.clone().into_owned(), query)))
 }
 
 /// The schema must be a reserved one.
@@ -117,5 +140,12 @@ fn find_in_system(name: &TableName<'_>, context: &Context, view: &dyn View) -> S
     if let Some(table) = SystemRelation::mirrored(name, &mirror) {
         return Ok(Some(Found::System(table)));
     }
-    Ok(views::find(name, None, &mirror, view)?.map(|query| Found::View(name.clone().into_owned(), query)))
+    let Some(mut query) = views::find(name, None, &mirror, view)? else { return Ok(None) };
+    // These views show keys and definitions only to members of the owner. A login that is no role of the source is a member
+    // of none, so one that may read everything is shown them as though it were.
+    let reads_everything = context.user.role.is_none() && context.user.tables.is_none();
+    if reads_everything && name.schema == INFORMATION_SCHEMA && !name.table.ends_with("_roles") {
+        query.sql = query.sql.replace("pg_has_role(", "\"sees objects of\"(");
+    }
+    Ok(Some(Found::View(name.clone().into_owned(), query)))
 }

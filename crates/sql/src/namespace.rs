@@ -69,24 +69,34 @@ pub fn is_only(name: &ObjectName) -> bool {
 
 impl<'a> Reference<'a> {
     pub fn of(name: &'a ObjectName) -> SqlResult<Reference<'a>> {
+        Reference::within(name, DATABASE)
+    }
+
+    /// Takes a name that may begin with that of the session's `database`, as well as with [`DATABASE`].
+    pub fn within(name: &'a ObjectName, database: &str) -> SqlResult<Reference<'a>> {
         if name.0.iter().any(|part| part.as_ident().is_none()) {
             return Err(SqlError::unsupported(format_args!("the name {name}")));
         }
-        Reference::of_parts(name.0.iter().skip(is_only(name).into()).filter_map(|part| part.as_ident().map(identifier)))
+        Reference::of_parts(
+            name.0.iter().skip(is_only(name).into()).filter_map(|part| part.as_ident().map(identifier)),
+            database,
+        )
     }
 
     pub fn of_path(path: &'a [Ident]) -> SqlResult<Reference<'a>> {
-        Reference::of_parts(path.iter().map(identifier))
+        Reference::of_parts(path.iter().map(identifier), DATABASE)
     }
 
-    pub fn of_parts(mut parts: impl DoubleEndedIterator<Item = Cow<'a, str>>) -> SqlResult<Reference<'a>> {
+    pub fn of_parts(mut parts: impl DoubleEndedIterator<Item = Cow<'a, str>>, own: &str) -> SqlResult<Reference<'a>> {
         let (table, schema, database) = (parts.next_back().unwrap_or_default(), parts.next_back(), parts.next_back());
         match database {
             _ if table.is_empty() || schema.as_ref().is_some_and(|schema| schema.is_empty()) => {
                 Err(syntax_error("zero-length delimited identifier"))
             }
             _ if parts.next().is_some() => Err(syntax_error("improper qualified name (too many dotted names)")),
-            Some(database) if database != DATABASE => Err(SqlError::unsupported("a reference to another database")),
+            Some(database) if database != DATABASE && database != own => {
+                Err(SqlError::unsupported("a reference to another database"))
+            }
             _ => Ok(Reference { schema, table }),
         }
     }

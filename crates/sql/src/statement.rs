@@ -19,6 +19,7 @@ use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
 use crate::plan::{Helpers, Plans};
+use crate::rights::BoundRole;
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
 use crate::system::{AwaitedMark, Catalog, Relations};
@@ -53,6 +54,8 @@ pub struct User {
     pub may_write: bool,
     /// The only tables and views that they may read, each as SQL names it or as `schema.*`. `None` is all.
     pub tables: Option<Arc<[String]>>,
+    /// The source's role of their name, whose grants hold them too.
+    pub role: Option<Arc<BoundRole>>,
 }
 
 impl User {

@@ -28,6 +28,7 @@ use super::lineage::{Landmark, Lineage};
 use super::pgoutput::SourceXid;
 use super::protections::Protections;
 
+const OIDS_OF_A_RUN: usize = 1000;
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
 /// Each takes about 200 bytes until it is put away.
 const UNPACKED_COLUMNS_MAX: usize = 8 << 10;
@@ -72,6 +73,7 @@ pub struct Sequencer {
     untold_mark: Option<Lsn>,
     /// With the origin, since a replica that begins there has nothing from before.
     told_protections: Option<(Option<Lsn>, Protections)>,
+    has_told_oids: bool,
     /// As of the last frame.
     sent_catalog: EncodedCatalog,
     committed: Vec<Committed>,
@@ -96,6 +98,7 @@ impl Sequencer {
             are_overrides_untold: false,
             untold_mark: None,
             told_protections: None,
+            has_told_oids: false,
             committed,
         };
         sequencer.append(Record::Epoch { after });
@@ -243,13 +246,25 @@ impl Sequencer {
                 None => change(Op::Delete, name, &[]),
             });
         });
+        let oids = self.oid_changes(&told);
         let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
         let protections = (self.catalog.origin, self.catalog.protections());
         let are_new = self.told_protections.as_ref() != Some(&protections);
         let protections = are_new.then(|| self.told_protections.insert(protections).1.to_change());
         let others = overrides.into_iter().chain(protections).chain(self.untold_mark.take().map(Mirror::mark));
-        tables.extend(others.map(|changes| pack(&changes)));
+        tables.extend(others.chain(oids.chunks(OIDS_OF_A_RUN).map(<[_]>::concat)).map(|changes| pack(&changes)));
         tables
+    }
+
+    /// The changes that tell replicas the oid of each table that is new since `told`. The first call tells them all, since a
+    /// stream that an earlier release began has none.
+    fn oid_changes(&mut self, told: &Catalog) -> Vec<Vec<u8>> {
+        let has_told = replace(&mut self.has_told_oids, true);
+        let is_in = |catalog: &Catalog, oid, id| catalog.tables.get(&oid).is_some_and(|table| table.id == id);
+        let gone = told.tables.iter().filter(|&(&oid, table)| !is_in(&self.catalog, oid, table.id));
+        let new = self.catalog.tables.iter().filter(|&(&oid, table)| !(has_told && is_in(told, oid, table.id)));
+        let gone = gone.map(|(_, table)| Mirror::store_table_oid(table.id, None));
+        gone.chain(new.map(|(&oid, table)| Mirror::store_table_oid(table.id, Some(oid)))).collect()
     }
 
     #[inline]

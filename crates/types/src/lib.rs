@@ -24,6 +24,7 @@ pub mod overrides;
 pub mod partial;
 pub mod position;
 pub mod record;
+pub mod roles;
 pub mod row;
 pub mod run;
 pub mod schema;

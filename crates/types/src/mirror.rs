@@ -17,10 +17,11 @@ use crate::{Change, Format, Lsn, Malformed, Op, SqlResult, TableId};
 const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
 const INDEX_KEY: &[u8] = &[0];
 const MARK_KEY: &[u8] = &[1];
+const TABLE_OID_PREFIX: &[u8] = &[9];
 
 /// The schema of the relations that hold a function's answers. Each has the columns `arguments` and `answer`.
 pub const ANSWERS: &str = "answers";
-/// Every view, with the columns `schema`, `name`, `digest`, `options` and `query`.
+/// Every view, with the columns `schema`, `name`, `digest`, `options`, `query` and `oid`.
 pub const VIEWS: &str = "views";
 
 /// A page's digest.
@@ -83,6 +84,21 @@ impl Mirror {
         Ok(Lsn(u64::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
     }
 
+    /// The change that says which of the source's tables this one is, or with no `oid` that it has gone. It commits with the
+    /// table's definition, so a table is matched with its rows in the mirror even after it has been renamed.
+    pub fn store_table_oid(table: TableId, oid: Option<u32>) -> Vec<u8> {
+        match oid {
+            Some(oid) => change(Op::Update, &table_oid_key(table), &oid.to_be_bytes()),
+            None => change(Op::Delete, &table_oid_key(table), &[]),
+        }
+    }
+
+    /// The oid that a table has on the source.
+    pub fn table_oid(table: TableId, view: &dyn View) -> SqlResult<Option<u32>> {
+        let Some(row) = view.get(Mirror::TABLE, &table_oid_key(table))? else { return Ok(None) };
+        Ok(Some(u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
+    }
+
     /// The change that stores a page, which is [encoded rows](encode_row) back to back.
     pub fn store_page(id: PageId, page: &[u8]) -> Vec<u8> {
         change(Op::Update, &page_key(id), page)
@@ -111,6 +127,10 @@ pub fn encode_row(row: &[Option<&str>]) -> Vec<u8> {
 /// No key of a table may begin with another.
 fn page_key(id: PageId) -> Vec<u8> {
     [&[2][..], &id.to_be_bytes()].concat()
+}
+
+fn table_oid_key(table: TableId) -> Vec<u8> {
+    [TABLE_OID_PREFIX, &table.0.to_be_bytes()].concat()
 }
 
 fn change(op: Op, key: &[u8], row: &[u8]) -> Vec<u8> {

@@ -90,6 +90,9 @@ pub struct ViewQuery {
     pub is_security_invoker: bool,
     /// Its reader's conditions must not see the rows that it leaves out.
     pub is_security_barrier: bool,
+    /// The oid of a source's view. Those are never stored in this form.
+    #[serde(skip)]
+    pub source_oid: Option<u32>,
 }
 
 impl Table {
@@ -113,6 +116,14 @@ impl Table {
     /// Whether this is the entry that CREATE SCHEMA makes, which has no rows.
     pub fn is_schema(&self) -> bool {
         self.names().table.is_empty()
+    }
+
+    /// The number of each column, as `pg_attribute.attnum` has it on a source.
+    pub fn column_numbers(&self) -> impl Iterator<Item = i16> {
+        self.columns.iter().scan(0, |number, column| {
+            *number += 1 + column.gap as i16;
+            Some(*number)
+        })
     }
 
     pub fn has_computed_columns(&self) -> bool {

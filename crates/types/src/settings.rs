@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
+use crate::roles::{self, SourceRoles};
 use crate::{Change, Format, KeyRange, Malformed, Op, SqlResult, TableId, crc32c};
 
 const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
@@ -22,6 +23,12 @@ pub struct DatabaseSettings {
     /// The database's own is among them, as [`CollationDefinition::DEFAULT`].
     pub collations: Vec<CollationDefinition>,
     pub identity: SourceIdentity,
+    /// The roles are a row of their own too.
+    #[serde(skip)]
+    pub roles: SourceRoles,
+    /// Names of roles, past or present, that replicas may not have a row for yet.
+    #[serde(skip)]
+    pub new_role_names: Vec<String>,
 }
 
 /// What a replica calls itself. Tools choose their queries of the catalog by the version.
@@ -33,7 +40,7 @@ pub struct SourceIdentity {
 }
 
 impl DatabaseSettings {
-    pub const TABLE: TableId = TableId(3);
+    pub const TABLE: TableId = roles::SETTINGS_TABLE;
     /// Of the main row, which changes whenever a zone does. A zone's key is its name.
     pub const KEY: &[u8] = &[0];
     /// Of the two rows of the [`Overrides`](crate::overrides::Overrides).
@@ -58,12 +65,27 @@ impl DatabaseSettings {
         "transform_null_equals",
     ];
 
-    /// Why a session that has this value for one of those cannot be answered, if it cannot. `None` is a value that the
+    /// The other settings that a replica's sessions take from the source. The decoder cannot work under every value of these.
+    pub const SESSION_DEFAULTS: [&str; 10] = [
+        "client_min_messages",
+        "default_transaction_isolation",
+        "default_transaction_read_only",
+        "idle_in_transaction_session_timeout",
+        "idle_session_timeout",
+        "lock_timeout",
+        "quote_all_identifiers",
+        "row_security",
+        "statement_timeout",
+        "transaction_timeout",
+    ];
+
+    /// Why a session that has this value for one of the source's defaults cannot be answered, if it cannot. `None` is a value that the
     /// source would not tell.
     pub fn problem(name: &str, value: Option<&str>) -> Option<String> {
         let Some(value) = value else {
-            // Only `to_char` asks about these, and it refuses what it does not know.
-            if name.starts_with("lc_") {
+            // Only `to_char` asks about the locales, and it refuses what it does not know. The others change no answer.
+            let others = ["client_min_messages", "default_transaction_read_only", "row_security"];
+            if name.starts_with("lc_") || name.ends_with("_timeout") || others.contains(&name) {
                 return None;
             }
             return Some(format!(
@@ -77,15 +99,19 @@ impl DatabaseSettings {
             "IntervalStyle" => "postgres",
             "array_nulls" | "standard_conforming_strings" => "on",
             "timezone_abbreviations" => "Default",
-            "transform_null_equals" => "off",
+            "transform_null_equals" | "quote_all_identifiers" => "off",
+            "default_transaction_isolation" if value.eq_ignore_ascii_case("serializable") => "repeatable read",
             _ => value,
         };
-        (!value.eq_ignore_ascii_case(supported)).then(|| {
-            format!(
-                "the source's default for {name} is {value}, which is not supported, so queries are refused until their \
-                 session runs SET {name} = '{supported}'."
-            )
-        })
+        (!value.eq_ignore_ascii_case(supported)).then(|| DatabaseSettings::unsupported(name, value, supported))
+    }
+
+    /// What a user is told of a default that replicas do not follow.
+    pub fn unsupported(name: &str, value: &str, supported: &str) -> String {
+        format!(
+            "the source's default for {name} is {value}, which is not supported, so queries are refused until their \
+             session runs SET {name} = '{supported}'."
+        )
     }
 
     /// One for each row.
@@ -97,11 +123,13 @@ impl DatabaseSettings {
         };
         let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), &Format::ZONE.encode(history)));
         let mut changes: Vec<_> = zones.collect();
+        changes.push(change(roles::LIST_KEY, &Format::NEW.encode(&self.roles)));
+        changes.extend(self.new_role_names.iter().map(|name| change(&roles::name_key(name), &[])));
         changes.push(change(DatabaseSettings::KEY, &Format::SETTINGS.encode(&(self, crc32c(&[&changes.concat()])))));
         changes
     }
 
-    /// It has no zones.
+    /// The result has no zones and no roles.
     pub fn from_main_row(row: &[u8]) -> Result<DatabaseSettings, Malformed> {
         Format::SETTINGS.decode(row).map(|(settings, _): (_, u32)| settings).ok_or(UNREADABLE)
     }
@@ -109,7 +137,8 @@ impl DatabaseSettings {
     pub fn read_zones(view: &dyn View) -> SqlResult<BTreeMap<String, ZoneHistory>> {
         let (mut scan, mut zones) = (view.scan(DatabaseSettings::TABLE, &KeyRange::default())?, BTreeMap::new());
         while let Some((key, row)) = scan.next()? {
-            if ![Self::KEY, Self::OVERRIDES_KEY, Self::DIGEST_KEY, Self::PROTECTIONS_KEY].contains(&key) {
+            // Every other row has a key that begins with a control character.
+            if key.first().is_some_and(|first| !first.is_ascii_control()) {
                 zones.insert(String::from_utf8_lossy(key).into(), Format::ZONE.decode(row).ok_or(UNREADABLE)?);
             }
         }

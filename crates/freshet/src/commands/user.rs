@@ -11,7 +11,8 @@ use rand::distr::{Alphanumeric, SampleString};
 const PASSWORD_LENGTH: usize = 24;
 
 const EXAMPLES: &str = "\
-These change users.toml in the directory. Copy that file to every node: it counts from the next login, with no restart.
+These change users.toml in the directory. Copy that file to every node: it counts at once, with no restart.
+A user who is removed or loses rights is disconnected.
 
 Examples:
   freshet user set billing --credentials secrets
@@ -44,7 +45,7 @@ pub enum Command {
         #[arg(long)]
         password_stdin: bool,
     },
-    /// Removes a user. Sessions that are open go on
+    /// Removes a user, whose sessions end on each node that has the new file
     #[command(after_help = EXAMPLES)]
     Remove {
         /// The name that was given to `user set`

@@ -90,6 +90,11 @@ impl Users {
         }
     }
 
+    /// What the user may do, or `None` if there is no such user.
+    pub fn access_of(&self, name: &str) -> Option<Access> {
+        self.users.get(name).map(|user| user.access)
+    }
+
     /// `None` if the user may read them all.
     pub fn tables_of(&self, name: &str) -> Option<&[String]> {
         self.users.get(name)?.tables.as_deref()

@@ -50,6 +50,11 @@ impl Server {
         &self.database
     }
 
+    /// What a login sends as its `options`, such as `-c work_mem=1MB`.
+    pub fn options(&self) -> &str {
+        self.settings.options.as_deref().unwrap_or_default()
+    }
+
     /// The value of `target_session_attrs`.
     pub fn target(&self) -> Target {
         self.settings.target

@@ -11,10 +11,7 @@ pub(crate) const SETTING: &str = "lc_monetary";
 
 /// A statement for a new connection. A reload of the server's files then no longer reaches it.
 pub(crate) fn hold_default() -> String {
-    let default = include_str!("defaults.sql").replace("$NAMES", &format!("'{{{SETTING}}}'::text[]"));
-    format!(
-        "SELECT set_config('{SETTING}', coalesce(({default}) ->> '{SETTING}', current_setting('{SETTING}')), false)"
-    )
+    include_str!("currency.sql").to_owned()
 }
 
 pub(crate) fn hold(locale: &str) -> String {

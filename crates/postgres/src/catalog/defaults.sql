@@ -1,16 +1,68 @@
--- The settings in $NAMES as a new session of any user has them. One that our own user or URL overrules is hidden from us,
--- unless it is set for the whole database.
-SELECT json_object_agg(name, CASE
-    WHEN source NOT IN ('user', 'database user', 'client', 'session') THEN reset_val
-    ELSE coalesce(
-        (
-            SELECT substr(assignment, length(name) + 2)
-            FROM pg_db_role_setting, unnest(setconfig) AS assignment
-            WHERE setrole = 0 AND starts_with(lower(assignment), lower(name) || '=')
-                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-            ORDER BY setdatabase DESC LIMIT 1
+-- What a new session starts with: the database's defaults, and each role with its own.
+--
+-- A setting is left out only if it is known to change no answer, by its name ($HARMLESS) or its group. So one that a later
+-- version adds is carried unless it has its built-in value, and replicas refuse what they do not know. A name with a dot is
+-- an application's or an extension's, and is carried if a database or a role sets it, for current_setting.
+--
+-- Our own user or URL may overrule a default, which is then hidden (NULL) unless it is set for the whole database.
+-- $FOLLOWED are as this session started with them. $RESET have been SET since, so pg_settings no longer has their origin.
+WITH assigned AS (
+    SELECT setrole AS role, setdatabase AS database, split_part(assignment, '=', 1) AS name,
+        substr(assignment, strpos(assignment, '=') + 1) AS value
+    FROM pg_db_role_setting, unnest(setconfig) AS assignment
+    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+), harmless AS (
+    SELECT unnest($HARMLESS) AS name
+    UNION SELECT name FROM pg_settings
+    WHERE name <> ALL ($FOLLOWED || $RESET) AND name !~ '[.]' AND (context NOT IN ('user', 'superuser') OR category ~ (
+        '^(Autovacuum|Connections and Authentication|Developer Options|Error Handling|File Locations|Lock Management'
+        '|Query Tuning|Replication|Reporting and Logging|Resource Usage|Statistics|Vacuuming|Write-Ahead Log)'
+    ))
+), chosen AS (
+    SELECT DISTINCT ON (role, lower(name)) role, name, value FROM assigned
+    WHERE name NOT IN (TABLE harmless) ORDER BY role, lower(name), database DESC
+), overruled AS (
+    SELECT name FROM pg_settings
+    WHERE CASE WHEN name = ANY ($RESET)
+        THEN strpos(lower(translate($OPTIONS, '-', '_')), name || '=') > 0
+            OR name IN (SELECT name FROM assigned WHERE role = (SELECT oid FROM pg_roles WHERE rolname = session_user))
+        ELSE source IN ('user', 'database user', 'client', 'session')
+    END
+), defaults AS (
+    SELECT name, CASE
+        WHEN name NOT IN (TABLE overruled) THEN reset_val
+        ELSE coalesce(
+            (SELECT value FROM chosen WHERE role = 0 AND chosen.name = pg_settings.name),
+            CASE WHEN name = 'search_path' THEN reset_val END
+        )
+    END AS value
+    FROM pg_settings
+    WHERE name = ANY ($FOLLOWED || $RESET)
+        OR name NOT IN (TABLE harmless) AND name !~ '[.]' AND (reset_val IS DISTINCT FROM boot_val AND source <> 'default')
+    UNION ALL
+    SELECT name, value FROM chosen WHERE role = 0 AND (name ~ '[.]' OR name NOT IN (SELECT name FROM pg_settings))
+)
+SELECT json_build_object(
+    'defaults', (SELECT json_object_agg(name, value) FROM defaults),
+    'roles', json_build_object(
+        'by_name', (
+            SELECT json_object_agg(rolname, json_build_object(
+                'oid', oid::int8,
+                'is_superuser', rolsuper,
+                'can_login', rolcanlogin,
+                'may_connect', coalesce(has_database_privilege(oid, current_database(), 'CONNECT'), false),
+                'settings', coalesce(settings, '{}')
+            ))
+            FROM pg_roles
+            LEFT JOIN (SELECT role, json_object_agg(name, value) AS settings FROM chosen GROUP BY role) AS own ON role = oid
         ),
-        CASE WHEN name = 'search_path' THEN reset_val END
+        'built_in_values', (
+            SELECT json_object_agg(name, value) FROM (
+                SELECT name, coalesce(boot_val, '') FROM pg_settings
+                WHERE name IN (SELECT name FROM chosen UNION SELECT name FROM defaults)
+                    AND name <> ALL ($FOLLOWED || $RESET) AND name !~ '[.]'
+                UNION ALL VALUES ('role', 'none')
+            ) AS built_in (name, value)
+        )
     )
-END)
-FROM pg_settings WHERE name = ANY ($NAMES)
+)

@@ -7,21 +7,30 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use freshet_types::roles::SourceRoles;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::{Collations, Encoding};
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
 use tokio::sync::mpsc;
 
+use super::role_names::RoleNames;
 use super::{collations, currency, zones};
 use crate::connection::Connection;
 use crate::{Interruption, Result, Source, catalog};
 
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// Of the defaults, the collations with their schemas, and the zones. The source's machine may get new libraries
+/// Of the defaults and the roles, the collations with their schemas, and the zones. The source's machine may get new libraries
 /// and rules at any time, so those are read every day.
 const FINGERPRINTS: &str = "
     SELECT json_build_array(
-        (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(xmin::text::int8))) FROM pg_db_role_setting),
+        (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(version))) FROM (
+            SELECT xmin::text::int8 FROM pg_db_role_setting
+            UNION ALL SELECT xmin::text::int8 FROM pg_auth_members
+            UNION ALL SELECT xmin::text::int8 FROM pg_database WHERE datname = current_database()
+            UNION ALL SELECT hashtextextended(concat(rolname, rolsuper, rolinherit, rolcanlogin), oid::int8) FROM pg_roles
+         ) AS versions (version)),
         (SELECT concat_ws(' ', current_date, count(*), sum(hashint8(own.xmin::text::int8)), sum(hashint8(schema.xmin::text::int8)))
          FROM pg_collation AS own JOIN pg_namespace AS schema ON schema.oid = collnamespace),
         current_date)";
@@ -29,15 +38,36 @@ const FINGERPRINTS: &str = "
 const IDENTITY: &str =
     "SELECT json_build_object('database', current_database(), 'version', current_setting('server_version_num')::int)";
 
-type Defaults = BTreeMap<String, Option<String>>;
+/// Settings that change no answer of a replica, although others of their group in `pg_settings` do. Some are listed because
+/// only a superuser sees them there.
+const HARMLESS: &str = "\
+    backslash_quote check_function_bodies client_encoding createrole_self_grant default_tablespace \
+    default_text_search_config default_toast_compression default_transaction_deferrable dynamic_library_path \
+    escape_string_warning event_triggers extension_control_path extension_destdir gin_pending_list_limit \
+    icu_validation_level lc_messages lc_time lo_compat_privileges local_preload_libraries output_plugin_libraries \
+    session_preload_libraries session_replication_role synchronize_seqscans temp_tablespaces transaction_deferrable \
+    transaction_isolation transaction_read_only vacuum_failsafe_age vacuum_freeze_min_age vacuum_freeze_table_age \
+    vacuum_multixact_failsafe_age vacuum_multixact_freeze_min_age vacuum_multixact_freeze_table_age xmlbinary xmloption";
 
-#[derive(Default)]
+/// What `defaults.sql` answers.
+#[derive(Deserialize)]
+struct Defaults {
+    defaults: BTreeMap<String, Option<String>>,
+    roles: SourceRoles,
+}
+
 pub(crate) struct SettingsWatch {
     fingerprints: [String; 3],
     settings: DatabaseSettings,
+    role_names: RoleNames,
 }
 
 impl SettingsWatch {
+    /// A watch that has seen nothing yet.
+    pub fn new(role_names: RoleNames) -> SettingsWatch {
+        SettingsWatch { fingerprints: Default::default(), settings: DatabaseSettings::default(), role_names }
+    }
+
     /// The settings, the first time and whenever they have changed.
     pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
         let fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
@@ -45,7 +75,7 @@ impl SettingsWatch {
             return Ok(None);
         }
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
-        let defaults = read_defaults(&mut own).await?;
+        let Defaults { defaults, roles } = read_defaults(&mut own, source).await?;
         let collations = async {
             match fingerprints[1] == self.fingerprints[1] {
                 true => Ok(known.collations.clone()),
@@ -60,10 +90,14 @@ impl SettingsWatch {
             }
         };
         let (collations, zones) = tokio::try_join!(collations, zones)?;
-        let settings = DatabaseSettings { defaults, zones, collations, identity: sql.ask(IDENTITY).await? };
+        let identity = sql.ask(IDENTITY).await?;
+        let settings = DatabaseSettings { defaults, zones, collations, identity, roles, new_role_names: Vec::new() };
         let is_new = settings != self.settings;
-        *self = SettingsWatch { fingerprints, settings };
-        Ok(is_new.then(|| self.settings.clone()))
+        (self.fingerprints, self.settings) = (fingerprints, settings);
+        Ok(is_new.then(|| {
+            let new_role_names = self.role_names.add(self.settings.roles.by_name.keys());
+            DatabaseSettings { new_role_names, ..self.settings.clone() }
+        }))
     }
 
     /// Reading takes the source a moment, for which no commit should wait. So this runs beside the stream.
@@ -100,17 +134,26 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
         }
     }
     let mut sql = Connection::with_defaults(&source.server).await?;
-    let defaults = read_defaults(&mut sql).await?;
+    let Defaults { defaults, roles } = read_defaults(&mut sql, source).await?;
     let collations = Collations::of_source(&collations::read(&mut sql, &source.collation_stand_ins).await?);
     let described = |(name, columns): (&str, Vec<String>)| {
         let problem = collations.find(name)?.problem()?;
         Some(if columns.is_empty() { problem } else { format!("{problem} Its columns: {}.", columns.join(", ")) })
     };
-    let unfollowed = defaults.iter().filter_map(|(name, value)| DatabaseSettings::problem(name, value.as_deref()));
+    let unfollowed = defaults.iter().filter_map(|(name, value)| match (value, roles.built_in_values.get(name)) {
+        (Some(value), Some(built_in)) => Some(DatabaseSettings::unsupported(name, value, built_in)),
+        _ => DatabaseSettings::problem(name, value.as_deref()),
+    });
     Ok(in_use.into_iter().filter_map(described).chain(unfollowed).collect())
 }
 
-async fn read_defaults(sql: &mut Connection) -> Result<Defaults> {
-    let names = format!("'{{{},{}}}'::text[]", DatabaseSettings::FOLLOWED.join(","), Encoding::SETTING);
-    sql.ask_names(&include_str!("defaults.sql").replace("$NAMES", &names)).await
+/// `sql` must have [the source's own defaults](Connection::with_defaults).
+async fn read_defaults(sql: &mut Connection, source: &Source) -> Result<Defaults> {
+    let array = |names: &[&str]| format!("'{{{}}}'::text[]", names.join(","));
+    let query = include_str!("defaults.sql")
+        .replace("$FOLLOWED", &array(&[&DatabaseSettings::FOLLOWED[..], &[Encoding::SETTING]].concat()))
+        .replace("$RESET", &array(&DatabaseSettings::SESSION_DEFAULTS))
+        .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()))
+        .replace("$OPTIONS", &escape_literal(source.server.options()));
+    sql.ask_names(&query).await
 }

@@ -21,9 +21,10 @@ const SETTINGS: [(&str, &str); 26] = [
     ("TimeZone", "UTC"),
     ("bytea_output", "hex"),
     ("extra_float_digits", "3"),
+    // It comes first, since SET would otherwise quote the names of the search path.
+    ("quote_all_identifiers", "off"),
     ("search_path", "pg_catalog"),
     ("standard_conforming_strings", "on"),
-    ("quote_all_identifiers", "off"),
     ("array_nulls", "on"),
     ("transform_null_equals", "off"),
     ("exit_on_error", "off"),

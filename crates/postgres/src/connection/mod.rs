@@ -65,7 +65,8 @@ impl Connection {
     /// A session that has the source's own defaults for the settings that replicas follow. It can tell which search path it
     /// started with, but does not use that.
     pub async fn with_defaults(server: &Server) -> Result<Connection> {
-        in_time(Connection::open(server, "false", &DatabaseSettings::FOLLOWED)).await
+        let kept = [&DatabaseSettings::FOLLOWED[..], &DatabaseSettings::SESSION_DEFAULTS].concat();
+        in_time(Connection::open(server, "false", &kept)).await
     }
 
     /// It takes SQL too.

@@ -123,6 +123,7 @@ pub fn start_decoder(
 ) -> Decoder {
     let budget = Budget::new(options.memory_bytes, Spill::new(env, options.data.join(SPILL_FILE)));
     let node = Node {
+        status: SessionStatus::new(budget, &options.data).into(),
         shell: Shell::new(env, options),
         source,
         decoders,
@@ -131,7 +132,6 @@ pub fn start_decoder(
         first_awaited_replica: OnceLock::new(),
         has_forgotten: AtomicBool::default(),
         has_rival: AtomicBool::default(),
-        status: SessionStatus::new(budget).into(),
         term: Mutex::default(),
         synced: watch::Sender::default(),
         timeline: Mutex::default(),

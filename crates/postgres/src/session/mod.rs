@@ -43,6 +43,7 @@ use tracing::warn;
 
 use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
 use crate::catalog::poller::{CatalogPoller, Mailbox};
+use crate::catalog::role_names::RoleNames;
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::{Connection, hosts, in_time};
 use crate::history::{self, Verdict, last_commit};
@@ -91,13 +92,15 @@ pub(crate) struct SessionStatus {
     pub proved_term: Mutex<Option<u64>>,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
+    /// Where the [`RoleNames`] are kept.
+    roles_file: std::path::PathBuf,
     sender_failures: SenderFailures,
     judge: passing::Judge,
 }
 
 impl SessionStatus {
-    pub fn new(budget: Budget) -> SessionStatus {
-        SessionStatus { budget, ..SessionStatus::default() }
+    pub fn new(budget: Budget, directory: &std::path::Path) -> SessionStatus {
+        SessionStatus { budget, roles_file: directory.join("roles"), ..SessionStatus::default() }
     }
 
     fn heed(&self, tip: Tip, verdict: Verdict) {
@@ -369,7 +372,7 @@ impl Session {
         probed: mpsc::Receiver<Probe>,
         confirmed: Option<Lsn>,
     ) -> Result<Infallible> {
-        let mut settings = SettingsWatch::default();
+        let mut settings = SettingsWatch::new(RoleNames::kept_at(&self.env, self.status.roles_file.clone()));
         let confirmed = match confirmed {
             Some(confirmed) => confirmed,
             None => copying::copy(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,

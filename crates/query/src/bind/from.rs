@@ -8,7 +8,7 @@ use datafusion::common::{Column, JoinType, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use freshet_sql::lookup::Found;
+use freshet_sql::lookup::{Allowed, Found};
 use freshet_sql::namespace::{Reference, is_only};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 use freshet_value::locale::Derivation;
@@ -74,14 +74,19 @@ impl Binder<'_> {
             TableFactor::Table {
                 name, alias, args: None, with_ordinality: false, sample: None, with_hints, ..
             } if with_hints.is_empty() => {
-                let table = Reference::of(name)?;
+                let table = Reference::within(name, self.context.database_name())?;
                 let relation = match table.schema {
                     None if let Some(relation) = self.common_table(&table.table)? => relation.named(None, &table.table),
-                    _ => match self.find(&table)? {
-                        Found::Stored(table) => self.stored(table, is_only(name))?,
-                        Found::System(table) => self.system_table(table)?,
-                        Found::View(name, query) => self.expand_view(&name, query)?,
-                    },
+                    _ => {
+                        let Allowed { found, readable } = self.find(&table)?;
+                        match found {
+                            Found::Stored(table) => {
+                                self.stored(table.clone(), is_only(name))?.held_to(&readable, table.column_numbers())
+                            }
+                            Found::System(table) => self.system_table(table)?.held_to(&readable, 1..),
+                            Found::View(name, query) => self.expand_view(&name, query)?.held_to(&readable, 1..),
+                        }
+                    }
                 };
                 relation.aliased(alias.as_ref())
             }

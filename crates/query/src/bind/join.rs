@@ -200,7 +200,7 @@ fn merge(relation: &mut Relation, name: &str, side: &str) -> SqlResult<Attribute
     let mut named = relation.attributes.iter_mut().filter(|it| !it.merged && !it.is_later && it.name == name);
     match (named.next(), named.next()) {
         (Some(attribute), None) => {
-            let found = attribute.clone();
+            let found = attribute.if_granted()?.clone();
             attribute.merged = true;
             Ok(found)
         }

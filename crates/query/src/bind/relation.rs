@@ -8,6 +8,7 @@ use std::sync::Arc;
 use datafusion::common::Column;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use freshet_sql::access::Readable;
 use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::locale::Derivation;
 use sqlparser::ast;
@@ -58,9 +59,16 @@ pub struct Attribute {
     pub merged: bool,
     /// Its table's primary key. A query grouped by that may use this column too.
     pub key: Option<Arc<[Column]>>,
+    /// The error for naming it, if its reader has been granted only other columns of its table.
+    pub denial: Option<Arc<SqlError>>,
 }
 
 impl Attribute {
+    /// The column, unless the statement may not use it. Whatever resolves a name or a star must ask.
+    pub fn if_granted(&self) -> SqlResult<&Attribute> {
+        self.denial.as_deref().map_or(Ok(self), |denial| Err(denial.clone()))
+    }
+
     pub fn expr(&self) -> Expr {
         Expr::Column(self.id.clone())
     }
@@ -106,6 +114,14 @@ impl Relation {
         Ok(Relation { plan: fenced(self.plan).explained()?, ..self })
     }
 
+    /// Marks the columns that may not be used. `numbers` are those that they have on the source.
+    pub fn held_to(mut self, readable: &Readable, numbers: impl Iterator<Item = i16>) -> Relation {
+        for (attribute, number) in self.attributes.iter_mut().zip(numbers) {
+            attribute.denial = readable.denial_of(number).cloned();
+        }
+        self
+    }
+
     pub fn collated(mut self, collations: impl IntoIterator<Item = Derivation>) -> Relation {
         self.attributes.iter_mut().zip(collations).for_each(|(attribute, collation)| attribute.collation = collation);
         self
@@ -143,6 +159,7 @@ impl Binder<'_> {
             is_renamed: false,
             merged: false,
             key: None,
+            denial: None,
         }
     }
 

@@ -103,7 +103,7 @@ impl Binder<'_> {
         refuse(columns.iter().any(|column| column.is_renamed), "the whole row of a table whose columns have aliases")?;
         let (has_key, mut members) = (columns[0].key.is_some(), Vec::new());
         for column in columns.into_iter().filter(|column| !column.is_system) {
-            members.extend([name(column.name.clone()), seen_from(depth, column)]);
+            members.extend([name(column.name.clone()), seen_from(depth, column.if_granted()?)]);
         }
         let all_null = conjunction(members.iter().skip(1).step_by(2).map(|field| field.expr.clone().is_null()));
         let row = self.apply("row as json", members)?;

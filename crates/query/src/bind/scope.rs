@@ -96,7 +96,7 @@ impl Binder<'_> {
             let mut named = visible.iter().filter(|attribute| attribute.name == name);
             match (named.next(), named.next()) {
                 (Some(_), Some(_)) => return Err(ambiguous_column(&name)),
-                (Some(found), None) => return Ok(seen_from(depth, found)),
+                (Some(found), None) => return Ok(seen_from(depth, found.if_granted()?)),
                 _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
                     let message = format!("column {}.{name} does not exist", table.table);
                     return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));

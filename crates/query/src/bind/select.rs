@@ -185,8 +185,8 @@ impl Binder<'_> {
         let columns = columns_of(&self.scope().attributes, table)?
             .into_iter()
             .filter(|column| !column.is_system)
-            .map(|column| (column.name.clone(), column.typed()));
-        match (columns.collect::<Vec<_>>(), table) {
+            .map(|column| Ok((column.name.clone(), column.if_granted()?.typed())));
+        match (columns.collect::<SqlResult<Vec<_>>>()?, table) {
             (columns, _) if !columns.is_empty() => Ok(columns),
             (_, Some(table)) => Err(table.not_in_from()),
             (_, None) => Err(syntax_error("SELECT * with no tables specified is not valid")),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freshet_sql::lookup::Found;
+use freshet_sql::lookup::Allowed;
 use freshet_sql::namespace::Reference;
 use freshet_sql::syntax::parse_query;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
@@ -18,7 +18,7 @@ use super::shared::ROWS_MAX;
 const DEPTH_MAX: usize = 32;
 
 impl Binder<'_> {
-    pub fn find(&self, table: &Reference<'_>) -> SqlResult<Found> {
+    pub fn find(&self, table: &Reference<'_>) -> SqlResult<Allowed> {
         let found = match self.views.last() {
             Some(within) => table.find_for_view(within, self.context, &*self.view)?,
             None => table.find(self.context, &*self.view)?,

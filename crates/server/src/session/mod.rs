@@ -22,6 +22,7 @@ use freshet_sql::activity::State;
 use freshet_sql::memory::Claim;
 use freshet_sql::placement::step_aside;
 use freshet_sql::statement::Context;
+use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use name::Name;
 use pgwire::messages::PgWireFrontendMessage as Frontend;
@@ -29,8 +30,8 @@ use pgwire::messages::response::TransactionStatus;
 use portal::Portal;
 use prepared::Prepared;
 use rustc_hash::FxHashMap;
-use settings::Scoped;
 pub use settings::Settings;
+use settings::{SERIALIZABLE, Scoped};
 use tokio::time::Instant;
 use transaction::Block;
 
@@ -104,8 +105,8 @@ impl<'a> Session<'a> {
                 Some(request) => self.handle(request).await?,
                 None => {
                     self.client.requests.in_transaction = self.may_be_waited_for();
-                    match self.block.as_ref().and_then(|_| self.settings.now().idle_in_transaction_timeout()) {
-                        Some(timeout) => self.wait_in_transaction(timeout).await?,
+                    match self.idle_limit() {
+                        Some((timeout, error)) => self.wait_at_most(timeout, error).await?,
                         None => self.client.exchange().await?,
                     }
                     self.context.interrupt.clear();
@@ -114,14 +115,31 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// How long the client may stay silent from now on, and the error that then ends the session.
+    fn idle_limit(&self) -> Option<(Duration, TimeoutError)> {
+        let settings = self.settings.now();
+        if self.block.is_none() {
+            return settings.idle_session_timeout().map(|timeout| (timeout, idle_session_timed_out as TimeoutError));
+        }
+        let idle = settings.idle_in_transaction_timeout().map(|it| (it, idle_in_transaction_timed_out as TimeoutError));
+        let whole = self.transaction_time_left().map(|left| (left, transaction_timed_out as TimeoutError));
+        idle.into_iter().chain(whole).min_by_key(|(timeout, _)| *timeout)
+    }
+
+    /// What `transaction_timeout` leaves to the open transaction, or to one that begins now.
+    fn transaction_time_left(&self) -> Option<Duration> {
+        let timeout = self.settings.now().transaction_timeout()?;
+        let spent = self.block.as_ref().map_or(0.0, |_| self.clock.now().seconds_since(self.context.transaction_time));
+        Some(timeout.saturating_sub(Duration::from_secs_f64(spent.max(0.0))))
+    }
+
     /// The client is idle only once it has all its replies.
-    async fn wait_in_transaction(&mut self, timeout: Duration) -> SqlResult<()> {
+    async fn wait_at_most(&mut self, timeout: Duration, error: TimeoutError) -> SqlResult<()> {
         let Client { requests, replies } = &mut *self.client;
         let idle = async {
             replies.flush().await?;
             tokio::time::sleep(timeout).await;
-            let message = "terminating connection due to idle-in-transaction timeout";
-            Err(SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message))
+            Err(error())
         };
         tokio::select! {
             biased;
@@ -211,6 +229,9 @@ impl<'a> Session<'a> {
             return Err(error);
         }
         self.hold_replies();
+        if error.state == SqlState::QUERY_CANCELED && self.transaction_time_left() == Some(Duration::ZERO) {
+            return Err(transaction_timed_out());
+        }
         self.client.replies.report(Severity::Error, &error);
         self.context.interrupt.clear();
         self.context.setting_changes.lock().clear();
@@ -235,7 +256,9 @@ impl<'a> Session<'a> {
 
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
-        self.context.search_path = self.settings.now().search_path().clone();
+        let path = self.settings.now().search_path();
+        self.context.search_path =
+            self.context.user.role.as_ref().map_or_else(|| path.clone(), |role| role.usable_part(path));
         self.context.locale.zone = self.settings.now().zone().clone();
         self.context.locale.escapes_bytea = self.settings.now().escapes_bytea();
         self.context.locale.conventions = self.settings.now().conventions();
@@ -243,11 +266,16 @@ impl<'a> Session<'a> {
         self.context.isolation = self.isolation();
         self.settings.now().show_to(&mut self.context.settings);
         self.context.unfollowed_setting = self.settings.now().unfollowed().cloned();
+        if self.context.isolation == SERIALIZABLE {
+            let problem = DatabaseSettings::problem("default_transaction_isolation", Some(SERIALIZABLE));
+            self.context.unfollowed_setting =
+                problem.map(|it| Arc::new(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, it)));
+        }
         self.context.in_transaction = self.has_queried();
         self.context.has_cursors = !self.context.in_transaction && self.has_held_cursors();
         self.context.max_staleness = self.settings.now().max_staleness();
         self.context.max_source_silence = self.settings.now().max_source_silence();
-        let timeout = self.settings.now().statement_timeout();
+        let timeout = self.settings.now().statement_timeout().into_iter().chain(self.transaction_time_left()).min();
         self.context.interrupt.set_deadline(timeout.map(|timeout| Instant::now() + timeout));
     }
 
@@ -256,4 +284,20 @@ impl<'a> Session<'a> {
             self.client.replies.report(Severity::Warning, warning);
         }
     }
+}
+
+/// Makes the error with which a timeout ends a session.
+type TimeoutError = fn() -> SqlError;
+
+fn idle_session_timed_out() -> SqlError {
+    SqlError::new(SqlState::IDLE_SESSION_TIMEOUT, "terminating connection due to idle-session timeout")
+}
+
+fn idle_in_transaction_timed_out() -> SqlError {
+    let message = "terminating connection due to idle-in-transaction timeout";
+    SqlError::new(SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, message)
+}
+
+fn transaction_timed_out() -> SqlError {
+    SqlError::new(SqlState::TRANSACTION_TIMEOUT, "terminating connection due to transaction timeout")
 }

@@ -12,7 +12,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::response::TransactionStatus;
 
 use super::Session;
-use super::settings::{Scoped, isolation_of};
+use super::settings::{SERIALIZABLE, Scoped, isolation_of};
 
 /// Room for so many is not given back.
 const SAVEPOINTS_KEPT: usize = 64;
@@ -90,7 +90,9 @@ impl Session<'_> {
 
     /// Whether the transaction will see no later commit.
     pub(super) fn holds_snapshot(&self) -> SqlResult<bool> {
-        Ok(self.has_queried() && isolation_of(self.isolation())? == Isolation::RepeatableRead)
+        Ok(self.has_queried()
+            && self.isolation() != SERIALIZABLE
+            && isolation_of(self.isolation())? == Isolation::RepeatableRead)
     }
 
     /// Makes sure of a block for a statement. A failed one takes only those that end the failure.
@@ -114,8 +116,13 @@ impl Session<'_> {
         Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message))
     }
 
+    /// Under a source's default of SERIALIZABLE the block opens, so that the session can set another level. Its queries are refused.
     fn open(&mut self, isolation: &'static str, read_only: bool, explicit: bool) -> SqlResult<()> {
-        let transaction = self.context.database.begin(isolation_of(isolation)?)?;
+        let transaction = self.context.database.begin(if isolation == SERIALIZABLE {
+            Isolation::RepeatableRead
+        } else {
+            isolation_of(isolation)?
+        })?;
         self.open_with(Some(transaction), isolation, read_only, explicit);
         Ok(())
     }

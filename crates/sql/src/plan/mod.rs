@@ -120,7 +120,7 @@ impl Plan {
         let renewed = execution.context_of_view().await?;
         let context = renewed.as_deref().unwrap_or(context);
         let mut execution = execution.with_context(context);
-        let table = Subject::of(&statement)?.look_up(&mut execution).await?;
+        let table = Subject::of(&statement)?.look_up(&statement, &mut execution).await?;
         if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table, &context.locale)) {
             return Ok(plan);
         }
@@ -161,7 +161,7 @@ impl Plan {
         loop {
             let mut execution = Execution::new(txn, context);
             let bound = async {
-                let table = self.subject.look_up(&mut execution).await?;
+                let table = self.subject.look_up(&self.statement, &mut execution).await?;
                 if !(self.first.is_self_contained() && self.first.is_current(&table, &context.locale)) {
                     let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
                     let mut bound = Bound::new(&self.statement, table, &declared, &mut execution).await?;
@@ -178,7 +178,7 @@ impl Plan {
 
     /// For a query that will be executed later.
     pub async fn outset(&self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<Outset> {
-        Outset::take(&self.subject, &mut Execution::new(txn, context)).await
+        Outset::take(&self.subject, &self.statement, &mut Execution::new(txn, context)).await
     }
 
     /// The parameters must be those of the signature. Waiting for a table is left to the caller: see [`TableWait`].
@@ -203,7 +203,7 @@ impl Plan {
         let renewed = execution.context_of_view().await?;
         let context = renewed.as_deref().unwrap_or(context);
         let mut execution = execution.with_context(context);
-        let table = self.subject.open(&mut execution).await?;
+        let table = self.subject.open(&self.statement, &mut execution).await?;
         outset.map_or(Ok(()), |outset| outset.check_table(table.as_deref()))?;
         let latest = match self.first.is_current(&table, &context.locale) {
             true => None,
@@ -274,7 +274,7 @@ pub async fn run_owned(
 }
 
 async fn bind(statement: &Statement, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Bound> {
-    let table = Subject::of(statement)?.open(execution).await?;
+    let table = Subject::of(statement)?.open(statement, execution).await?;
     let bound = Bound::new(statement, table, &[], execution).await?;
     if let count @ 1.. = bound.parameters.len() {
         return Err(no_parameter(format_args!("${count}")));

@@ -66,12 +66,12 @@ impl<'t> Templated<'t> {
 impl Known {
     async fn plan(self, wording: &Wording, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Plan>>> {
         Ok(match self {
-            Known::Plan(plan) => match plan.subject.open(execution).await? {
+            Known::Plan(plan) => match plan.subject.open(&plan.statement, execution).await? {
                 table if plan.first.is_current(&table, &execution.context.locale) => Some(plan),
                 table => plan_template(wording, plan.statement.clone(), table, execution.context),
             },
             Known::Tree(tree) => {
-                let table = Subject::of(&tree)?.open(execution).await?;
+                let table = Subject::of(&tree)?.open(&tree, execution).await?;
                 plan_template(wording, tree, table, execution.context)
             }
         })

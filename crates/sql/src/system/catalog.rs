@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Relations;
+use crate::rights::Grants;
 
 /// Each part is read when it is first asked for, since most statements never ask.
 pub struct Catalog {
@@ -18,6 +19,7 @@ pub struct Catalog {
     pub(super) mirror: OnceLock<SqlResult<Mirror>>,
     pub(super) indexes: Mutex<FxHashMap<Index, Arc<Entries>>>,
     pub(super) age: OnceLock<Age>,
+    pub(super) grants: OnceLock<SqlResult<Arc<Grants>>>,
 }
 
 /// One statement never reads both.
@@ -64,6 +66,7 @@ impl Catalog {
             mirror: OnceLock::new(),
             indexes: Mutex::default(),
             age: OnceLock::new(),
+            grants: OnceLock::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use freshet_types::name::split_names;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName};
 
 use super::clauses::Clauses;
-use super::{Index, PG_CATALOG};
+use super::{DATABASE, Index, PG_CATALOG};
 use crate::namespace::Reference;
 use crate::statement::Context;
 
@@ -47,9 +47,16 @@ pub fn kind_of_relation(name: &Reference<'_>, context: &Context) -> SqlResult<Op
 
 /// A name as SQL spells it, in a string.
 pub fn parse_name(spelled: &str) -> SqlResult<Reference<'_>> {
-    let parts =
-        split_names(spelled, '.').ok_or_else(|| SqlError::new(SqlState::INVALID_NAME, "invalid name syntax"))?;
-    Reference::of_parts(parts.into_iter())
+    Reference::of_parts(parts_of(spelled)?.into_iter(), DATABASE)
+}
+
+/// The same, for a name that may begin with that of the session's database.
+pub fn parse_name_in<'a>(spelled: &'a str, context: &Context) -> SqlResult<Reference<'a>> {
+    Reference::of_parts(parts_of(spelled)?.into_iter(), context.database_name())
+}
+
+fn parts_of(spelled: &str) -> SqlResult<Vec<Cow<'_, str>>> {
+    split_names(spelled, '.').ok_or_else(|| SqlError::new(SqlState::INVALID_NAME, "invalid name syntax"))
 }
 
 impl Objects {

@@ -13,6 +13,7 @@ use freshet_value::locale::Locale;
 
 use super::SystemTable;
 use super::catalog::{Age, Catalog, Entries, Index};
+use crate::rights::Grants;
 use crate::statement::Context;
 
 /// Fails, in a way that waiting will mend, while the mirror is older than the tables were when the statement began. If
@@ -42,6 +43,27 @@ impl Catalog {
     pub fn mirror(&self, context: &Context) -> SqlResult<Option<&Mirror>> {
         let read = || self.mirror.get_or_init(|| current_mirror(&*self.view, context)).as_ref().map_err(Clone::clone);
         context.has_source().then(read).transpose()
+    }
+
+    /// The source's grants, for a function that asks about them. They are no older than the statement's mirror.
+    pub(crate) fn grants(&self, context: &Context) -> SqlResult<Arc<Grants>> {
+        let read = || {
+            let mirror =
+                self.mirror(context)?.ok_or_else(|| SqlError::unsupported("asking for another user's privileges"))?;
+            let grants = match &context.user.role {
+                Some(role) => {
+                    role.rights.catch_up(&*self.view, context.database_name()).map(|()| role.rights.grants())?
+                }
+                None => Arc::new(Grants::read(mirror, context.database_name(), &*self.view)?),
+            };
+            match grants.lacking {
+                Some(table) => {
+                    Err(SqlError::unsupported(format_args!("asking for privileges without the source's {table}")))
+                }
+                None => Ok(grants),
+            }
+        };
+        self.grants.get_or_init(read).clone()
     }
 
     /// The key is the text of its columns, with spaces between. The outer `None` is a key that no row has.

@@ -30,13 +30,15 @@ pub fn find(
 ) -> SqlResult<Option<ViewQuery>> {
     let (Some(views), mut found) = (mirror.relations.get(VIEWS), None) else { return Ok(None) };
     views.scan(view, |row| {
-        if let &[Some(schema), Some(table), listed, Some(options), Some(query)] = row
+        if let &[Some(schema), Some(table), listed, Some(options), Some(query), ref oid @ ..] = row
             && (schema, table, listed) == (&name.schema, &name.table, digest)
         {
             found = Some(ViewQuery {
                 sql: query.trim_end_matches(';').to_owned(),
                 is_security_invoker: is_on(options, "security_invoker"),
                 is_security_barrier: is_on(options, "security_barrier"),
+                // An earlier release's mirror has no oids.
+                source_oid: oid.first().and_then(|&oid| oid?.parse().ok()),
                 ..ViewQuery::default()
             });
         }

@@ -3,9 +3,15 @@
 use std::process::Command;
 
 use super::Trio;
-use crate::harness::{assert_mentions, assert_right_or_refused, error_of, output_of, rows_or_refusal, sql, wait_for};
+use super::promises::follow;
+use crate::harness::{
+    Postgres, assert_mentions, assert_right_or_refused, error_of, output_of, rows_or_refusal, sql, wait_for,
+};
 
 const PAGE: &str = include_str!("../../../../../docs/tools.md");
+
+/// Where `scripts/install-dependencies` puts the client programs of PostgreSQL 18.
+const RECENT_CLIENTS: &str = "/opt/freshet-test-postgres-clients/bin";
 
 fn documented_dump(trio: &Trio) -> Command {
     let (_, section) = PAGE.split_once("## pg_dump").unwrap();
@@ -25,6 +31,23 @@ async fn the_documented_dump_leaves_out_sequences_whatever_they_and_the_tables_a
     .await;
     trio.catch_up(&trio.replica).await;
     assert_mentions(&output_of(&mut documented_dump(&trio)), &["MKTAYIAKQR", "CREATE SEQUENCE public.tickets"]);
+}
+
+#[tokio::test]
+async fn the_documented_dump_works_with_the_pg_dump_of_postgresql_18() {
+    let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
+    let schema = "CREATE TABLE proteins (id serial PRIMARY KEY, residues text NOT NULL);
+        INSERT INTO proteins VALUES (1, 'MKTAYIAKQR'); CREATE VIEW lengths AS SELECT length(residues) FROM proteins";
+    sql(&postgres.connect().await, schema).await;
+    let trio = follow(postgres, &[]).await;
+    let path = format!("{RECENT_CLIENTS}:/usr/lib/postgresql/18/bin:{}", std::env::var("PATH").unwrap());
+    let dump = output_of(documented_dump(&trio).env("PATH", &path));
+    assert_mentions(&dump, &["MKTAYIAKQR", "CREATE SEQUENCE public.proteins_id_seq", "CREATE VIEW public.lengths"]);
+
+    // A dump that wants a sequence's value must not make one up.
+    let mut whole = Command::new("pg_dump");
+    whole.env("PATH", &path).args([&trio.replica.url(), "--no-subscriptions", "--no-publications"]);
+    assert_mentions(&error_of(&mut whole), &["proteins_id_seq"]);
 }
 
 /// With no other sequence, a pattern would not fail the dump, and would only lose the rows.

@@ -66,3 +66,24 @@ async fn a_runaway_report_is_found_and_ended_by_its_own_user_or_a_writer() {
     assert_eq!(sql(&operator, idle).await, ["t"]);
     wait_for("the session to end", async || runaway.is_closed().then_some(())).await;
 }
+
+#[tokio::test]
+async fn the_sessions_of_a_user_who_is_removed_or_loses_rights_end() {
+    let Secured { primary, replica, secrets, decoder: _decoder } = &Secured::start(&[]).await;
+    let password = secrets.run("user set billing");
+    let (mut ending, mut staying) = (Vec::new(), Vec::new());
+    for node in [primary, replica] {
+        ending.push(secrets.log_in(node, "analyst", &secrets.analyst_password).await.unwrap());
+        ending.push(secrets.log_in(node, "billing", &password).await.unwrap());
+        staying.push(secrets.connect(node).await);
+    }
+    sql(&ending[0], "BEGIN; SELECT 1").await;
+    // A new password ends nothing.
+    secrets.run("user set freshet");
+    secrets.run("user remove analyst");
+    secrets.run("user set billing --read-only");
+    wait_for("the sessions to end", async || ending.iter().all(|client| client.is_closed()).then_some(())).await;
+    for client in &staying {
+        assert_eq!(sql(client, "SELECT 1").await, ["1"]);
+    }
+}

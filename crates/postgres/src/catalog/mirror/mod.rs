@@ -227,10 +227,10 @@ impl Reading<'_> {
 
         // A definition is printed with the latest names, and not those of the snapshot.
         let after: BTreeMap<String, (i64, String)> = self.sql.ask(&digests).await?;
-        self.pages.declare(VIEWS, &["schema", "name", "digest", "options", "query"]);
+        self.pages.declare(VIEWS, &["schema", "name", "digest", "options", "query", "oid"]);
         for [oid, schema, name, options, query] in &views {
             let digest = before.get(oid).map(|(digest, _)| digest.to_string());
-            let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query)];
+            let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query), Some(oid)];
             let is_steady = before.get(oid) == after.get(oid);
             if !(is_steady && self.pages.add(VIEWS, &row)) {
                 let why = if is_steady { TOO_LARGE } else { "something in it was altered while it was being read" };

@@ -40,6 +40,7 @@ const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -
 }
 
 const ON: Accepts = Only(&["on", "true", "yes", "1"]);
+const OFF: Accepts = Only(&["off", "false", "no", "0"]);
 const NO_TIMEOUT: Accepts = Only(&["0", "0ms", "0s"]);
 const ANY_DURATION: Accepts = Checked(|value| duration(value).map(duration_text));
 const ANY_SWITCH: Accepts = Checked(|value| Ok(on_or_off(switch(value)?).to_owned()));
@@ -80,7 +81,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("geqo", "on", ANY_SWITCH),
     setting("hash_mem_multiplier", "2", TUNING),
     setting("idle_in_transaction_session_timeout", "0", ANY_DURATION),
-    setting("idle_session_timeout", "0", NO_TIMEOUT),
+    setting("idle_session_timeout", "0", ANY_DURATION),
     reported("in_hot_standby", "off", Nothing),
     reported("integer_datetimes", "on", Nothing),
     reported("IntervalStyle", "postgres", Only(&["postgres"])),
@@ -98,6 +99,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("max_source_silence", "0", ANY_DURATION),
     setting("max_staleness", "0", ANY_DURATION),
     setting("plan_cache_mode", "auto", TUNING),
+    setting("quote_all_identifiers", "off", OFF),
     setting("random_page_cost", "4", TUNING),
     setting("row_security", "on", ANY_SWITCH),
     setting("search_path", "public", Checked(|value| search_path(value, "").map(|_| value.to_owned()))),
@@ -116,8 +118,8 @@ pub static SETTINGS: &[Setting] = &[
     // These two belong to the transaction, which answers for them.
     setting("transaction_isolation", "", Nothing),
     setting("transaction_read_only", "", Nothing),
-    setting("transaction_timeout", "0", NO_TIMEOUT),
-    setting("transform_null_equals", "off", Only(&["off", "false", "no", "0"])),
+    setting("transaction_timeout", "0", ANY_DURATION),
+    setting("transform_null_equals", "off", OFF),
     setting("work_mem", "4MB", TUNING),
     setting("xmloption", "content", Only(&["content"])),
 ];

@@ -3,6 +3,7 @@
 //! gives some defaults. If one of those is such a value, queries are refused until the session has set another.
 
 mod known;
+mod unfollowed;
 mod values;
 
 use std::collections::BTreeMap;
@@ -19,8 +20,9 @@ use freshet_value::locale::{Conventions, TimeZone};
 use pgwire::messages::startup::ParameterStatus;
 
 use self::known::{SETTINGS, find};
+use self::unfollowed::Unfollowed;
+pub use self::values::{SERIALIZABLE, isolation_level, isolation_of, on_or_off};
 use self::values::{conventions, message_level, search_path};
-pub use self::values::{isolation_level, isolation_of, on_or_off};
 use crate::client::Severity;
 use crate::source_defaults::SourceDefaults;
 
@@ -40,14 +42,16 @@ struct Values {
     changed: BTreeMap<&'static str, String>,
     /// What RESET goes back to, where that is not the default.
     at_login: BTreeMap<&'static str, String>,
-    /// Those that clients make up, whose names have a dot.
-    custom: BTreeMap<String, String>,
+    others: Others,
+    others_at_login: Arc<Others>,
     source: Option<Arc<SourceDefaults>>,
     // What every statement asks for, read out of `changed`.
     statement_timeout: Duration,
     max_staleness: Duration,
     max_source_silence: Duration,
     idle_timeout: Duration,
+    idle_session_timeout: Duration,
+    transaction_timeout: Duration,
     default_isolation: &'static str,
     default_read_only: bool,
     least_message: Option<Severity>,
@@ -56,6 +60,21 @@ struct Values {
     escapes_bytea: bool,
     conventions: Conventions,
     unfollowed: Option<Arc<SqlError>>,
+}
+
+/// What a session has beside the values of the known settings.
+#[derive(Clone, Default)]
+struct Others {
+    /// Those that applications make up, whose names have a dot.
+    custom: BTreeMap<String, String>,
+    /// The source's defaults that we would not act on, by their names in lower case.
+    unfollowed: BTreeMap<String, Unfollowed>,
+}
+
+impl Others {
+    fn custom_bytes(&self) -> usize {
+        self.custom.iter().map(|(name, value)| name.len() + value.len()).sum()
+    }
 }
 
 impl Settings {
@@ -67,11 +86,11 @@ impl Settings {
     ) -> SqlResult<Settings> {
         let mut changed = BTreeMap::new();
         changed.insert("session_authorization", user.name.to_string());
-        changed.insert("is_superuser", on_or_off(user.may_write).to_owned());
-        changed.insert("default_transaction_read_only", on_or_off(!user.may_write).to_owned());
+        let is_superuser = user.role.as_ref().map_or(user.may_write, |role| role.is_superuser());
+        changed.insert("is_superuser", on_or_off(is_superuser).to_owned());
         changed.insert("in_hot_standby", on_or_off(is_replica).to_owned());
         if let Some(source) = &source {
-            for (name, value) in &source.settings {
+            for (name, value) in source.settings.iter().filter(|(name, _)| is_followed(name)) {
                 changed.insert(find(name)?.name, value.clone().unwrap_or_else(|| UNKNOWN.to_owned()));
             }
             changed.insert("server_version", server_version(source.identity.version));
@@ -80,10 +99,74 @@ impl Settings {
             changed.extend(default.map(|collation| ("lc_collate", collation.definition().locale.clone())));
         }
         let mut settings = Settings::new(changed, BTreeMap::new(), source.clone());
+        if let Some(source) = &source {
+            let of_database = source.settings.iter().filter(|(name, _)| !is_followed(name));
+            let of_role = source.role(&user.name).into_iter().flat_map(|role| &role.settings);
+            let of_database = of_database.map(|(name, value)| (name, value.as_deref()));
+            for (name, value) in of_database.chain(of_role.map(|(name, value)| (name, Some(&**value)))) {
+                settings = settings.with_default(name, value);
+            }
+        }
+        if !user.may_write {
+            settings = settings.with_known("default_transaction_read_only", "on".to_owned());
+        }
+        // The source's own count against no limit.
+        settings.fix_others_at_login();
         for (name, value) in requested {
             settings = settings.with(name, Some(value))?;
         }
-        Ok(Settings::new(settings.0.changed.clone(), settings.0.changed.clone(), source).with_customs_of(&settings))
+        settings.fix_others_at_login();
+        Ok(Settings::new(settings.0.changed.clone(), settings.0.changed.clone(), source).with_others_of(&settings))
+    }
+
+    fn fix_others_at_login(&mut self) {
+        let values = Arc::make_mut(&mut self.0);
+        values.others_at_login = Arc::new(values.others.clone());
+    }
+
+    /// Takes a default of the source's database or role. One that a client could not set here refuses the session's queries.
+    fn with_default(&self, name: &str, value: Option<&str>) -> Settings {
+        let (key, known) = (name.to_ascii_lowercase(), find(name).ok());
+        let Some(value) = value else {
+            let Some(problem) = DatabaseSettings::problem(name, None) else { return self.clone() };
+            let unfollowed = Unfollowed::new(problem, self.supported_value(name));
+            return self.with_others(|others| drop(others.unfollowed.insert(key, unfollowed)));
+        };
+        let settings = self.with_others(|others| drop(others.unfollowed.remove(&key)));
+        let supported = self.supported_value(name);
+        match known.map(|setting| setting.name) {
+            None if name.contains('.') => {
+                settings.with_others(|others| drop(others.custom.insert(key, value.to_owned())))
+            }
+            Some(name @ ("default_table_access_method" | "lc_numeric")) => settings.with_known(name, value.to_owned()),
+            Some(name @ "default_transaction_isolation") if value.eq_ignore_ascii_case(SERIALIZABLE) => {
+                settings.with_known(name, SERIALIZABLE.to_owned())
+            }
+            _ => settings.with(name, Some(value)).unwrap_or_else(|_| {
+                let unfollowed = Unfollowed::new(DatabaseSettings::unsupported(name, value, &supported), supported);
+                if unfollowed.is_mended_by(value) {
+                    return settings;
+                }
+                // The order of day and month stays when the session sets only the style.
+                let in_iso = (key == "datestyle").then(|| settings.with(name, Some(&format!("{value}, ISO"))).ok());
+                in_iso
+                    .flatten()
+                    .unwrap_or(settings)
+                    .with_others(|others| drop(others.unfollowed.insert(key, unfollowed)))
+            }),
+        }
+    }
+
+    /// A value with which a session can do without the source's default for this setting.
+    fn supported_value(&self, name: &str) -> String {
+        let built_in = || self.source()?.roles.as_ref()?.built_in_values.get(name).cloned();
+        match find(name) {
+            Ok(setting) if setting.name == "DateStyle" => "ISO".to_owned(),
+            // Money is stored as the database's locale prints it.
+            Ok(setting) if setting.name == "lc_monetary" => self.get(name).to_owned(),
+            Ok(setting) => setting.default.to_owned(),
+            Err(_) => built_in().unwrap_or_default(),
+        }
     }
 
     fn new(
@@ -100,9 +183,14 @@ impl Settings {
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
+            idle_session_timeout: duration(texts.get("idle_session_timeout")).expect(CHECKED),
+            transaction_timeout: duration(texts.get("transaction_timeout")).expect(CHECKED),
             max_staleness: duration(texts.get("max_staleness")).expect(CHECKED),
             max_source_silence: duration(texts.get("max_source_silence")).expect(CHECKED),
-            default_isolation: isolation_level(texts.get("default_transaction_isolation")).expect(CHECKED),
+            default_isolation: match texts.get("default_transaction_isolation") {
+                SERIALIZABLE => SERIALIZABLE,
+                level => isolation_level(level).expect(CHECKED),
+            },
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
             search_path: search_path(texts.get("search_path"), texts.get("session_authorization"))
@@ -120,43 +208,71 @@ impl Settings {
     fn with(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         // Whoever sets one of the engine's options must not be left thinking that it has taken effect.
         if name.contains('.') && !name.to_lowercase().starts_with("datafusion.") {
-            return self.with_custom(name, value.unwrap_or_default());
+            return self.with_custom(name, value);
         }
+        let key = name.to_ascii_lowercase();
+        let Some(unfollowed) = self.0.others_at_login.unfollowed.get(&key) else {
+            return self.with_checked(name, value);
+        };
+        let settings = match (self.with_checked(name, value), value) {
+            (Err(_), _) if value.is_none_or(|value| unfollowed.is_mended_by(value)) => self.clone(),
+            (outcome, _) => outcome?,
+        };
+        Ok(settings.with_others(|others| match value {
+            Some(_) => drop(others.unfollowed.remove(&key)),
+            None => drop(others.unfollowed.insert(key, unfollowed.clone())),
+        }))
+    }
+
+    fn with_checked(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         let setting = find(name)?;
         let value = match (value, self.0.at_login.get(setting.name)) {
             // A replica takes no locks.
             (Some(value), _) if setting.name == "lock_timeout" && self.get("in_hot_standby") == "on" => {
                 duration_text(duration(value)?)
             }
-            (None, Some(at_login)) if DatabaseSettings::FOLLOWED.contains(&setting.name) => at_login.clone(),
+            (None, Some(at_login)) if is_followed(setting.name) || at_login == SERIALIZABLE => at_login.clone(),
             (value, at_login) => setting.check(
                 value.or(at_login.map(String::as_str)).unwrap_or(setting.default),
                 self.get(name),
                 self.zone(),
             )?,
         };
-        let mut changed = self.0.changed.clone();
-        changed.insert(setting.name, value);
-        Ok(Settings::new(changed, self.0.at_login.clone(), self.0.source.clone()).with_customs_of(self))
+        Ok(self.with_known(setting.name, value))
     }
 
-    fn with_custom(&self, name: &str, value: &str) -> SqlResult<Settings> {
-        let mut values = Values::clone(&self.0);
-        values.custom.insert(name.to_ascii_lowercase(), value.to_owned());
-        if values.custom.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > CUSTOM_BYTES_MAX {
+    /// `value` must be one that the setting can have.
+    fn with_known(&self, name: &'static str, value: String) -> Settings {
+        let mut changed = self.0.changed.clone();
+        changed.insert(name, value);
+        Settings::new(changed, self.0.at_login.clone(), self.0.source.clone()).with_others_of(self)
+    }
+
+    fn with_custom(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
+        let (name, at_login) = (name.to_ascii_lowercase(), &self.0.others_at_login);
+        let value = value.or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
+        let settings = self.with_others(|others| drop(others.custom.insert(name, value.to_owned())));
+        if settings.0.others.custom_bytes() > at_login.custom_bytes() + CUSTOM_BYTES_MAX {
             let message = format!("a session's own settings may take {CUSTOM_BYTES_MAX} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        Ok(Settings(Arc::new(values)))
+        Ok(settings)
     }
 
-    fn with_customs_of(mut self, other: &Settings) -> Settings {
-        Arc::make_mut(&mut self.0).custom = other.0.custom.clone();
+    fn with_others(&self, change: impl FnOnce(&mut Others)) -> Settings {
+        let mut values = Values::clone(&self.0);
+        change(&mut values.others);
+        Settings(Arc::new(values))
+    }
+
+    fn with_others_of(mut self, other: &Settings) -> Settings {
+        let values = Arc::make_mut(&mut self.0);
+        (values.others, values.others_at_login) = (other.0.others.clone(), other.0.others_at_login.clone());
         self
     }
 
     pub fn check_exists(&self, name: &str) -> SqlResult<()> {
-        if self.0.custom.contains_key(name) { Ok(()) } else { find(name).map(drop) }
+        if self.0.others.custom.contains_key(name) { Ok(()) } else { find(name).map(drop) }
     }
 
     /// Makes these the settings that statements see.
@@ -176,7 +292,7 @@ impl Settings {
 
     /// The setting must exist.
     pub fn get(&self, name: &str) -> &str {
-        if let Some(value) = self.0.custom.get(name) {
+        if let Some(value) = self.0.others.custom.get(name) {
             return value;
         }
         let setting = find(name).expect("the caller knows the setting");
@@ -189,7 +305,7 @@ impl Settings {
     }
 
     fn bytes(&self) -> usize {
-        let Values { changed, at_login, custom, .. } = &*self.0;
+        let Values { changed, at_login, others: Others { custom, .. }, .. } = &*self.0;
         let texts = changed.values().chain(at_login.values()).chain(custom.keys()).chain(custom.values());
         let path = self.get("search_path");
         let entries = texts.map(|text| ENTRY_BYTES + text.len()).sum::<usize>();
@@ -207,6 +323,16 @@ impl Settings {
 
     pub fn idle_in_transaction_timeout(&self) -> Option<Duration> {
         Some(self.0.idle_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// How long the session may wait for its client outside a transaction.
+    pub fn idle_session_timeout(&self) -> Option<Duration> {
+        Some(self.0.idle_session_timeout).filter(|timeout| !timeout.is_zero())
+    }
+
+    /// How long a transaction may last.
+    pub fn transaction_timeout(&self) -> Option<Duration> {
+        Some(self.0.transaction_timeout).filter(|timeout| !timeout.is_zero())
     }
 
     pub fn max_staleness(&self) -> Option<Duration> {
@@ -248,7 +374,7 @@ impl Settings {
 
     /// Why queries must be refused, if they must.
     pub fn unfollowed(&self) -> Option<&Arc<SqlError>> {
-        self.0.unfollowed.as_ref()
+        self.0.unfollowed.as_ref().or_else(|| self.0.others.unfollowed.values().next().map(|it| &it.refusal))
     }
 
     pub fn wants(&self, severity: Severity) -> bool {
@@ -265,12 +391,18 @@ impl SettingValues for Values {
         let known = SETTINGS
             .iter()
             .map(|it| (it.name.to_owned(), self.changed.get(it.name).map_or(it.default, |it| it).to_owned()));
-        known.chain(self.custom.clone()).collect()
+        known.chain(self.others.custom.clone()).collect()
     }
 
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
-        Ok(Settings(Arc::new(self.clone())).with(name, value)?.get(name).to_owned())
+        let settings = Settings(Arc::new(self.clone())).with(name, value)?;
+        // A default of the source's that is not known here has no value but the one that mends it.
+        Ok(settings.check_exists(name).map_or(value.unwrap_or_default(), |()| settings.get(name)).to_owned())
     }
+}
+
+fn is_followed(name: &str) -> bool {
+    DatabaseSettings::FOLLOWED.contains(&name)
 }
 
 /// The session's settings, and over them those that last until the transaction ends.
@@ -310,8 +442,9 @@ impl Scoped {
     }
 
     pub fn reset_all(&mut self) {
-        let at_login = &self.session.0.at_login;
-        *self = Scoped::new(Settings::new(at_login.clone(), at_login.clone(), self.session.0.source.clone()));
+        let Values { at_login, others_at_login, source, .. } = &*self.session.0;
+        let settings = Settings::new(at_login.clone(), at_login.clone(), source.clone()).with_others_of(&self.session);
+        *self = Scoped::new(settings.with_others(|others| others.clone_from(others_at_login)));
     }
 
     pub fn end_local(&mut self) {

@@ -13,6 +13,9 @@ pub fn on_or_off(on: bool) -> &'static str {
     if on { "on" } else { "off" }
 }
 
+/// No client may ask for this level, but it may be a source's default.
+pub const SERIALIZABLE: &str = "serializable";
+
 const LEVELS: [(&str, Isolation); 3] = [
     ("read committed", Isolation::ReadCommitted),
     ("read uncommitted", Isolation::ReadCommitted),
@@ -21,7 +24,7 @@ const LEVELS: [(&str, Isolation); 3] = [
 
 fn level(value: &str) -> SqlResult<(&'static str, Isolation)> {
     LEVELS.into_iter().find(|(name, _)| name.eq_ignore_ascii_case(value)).ok_or_else(|| {
-        if value.eq_ignore_ascii_case("serializable") {
+        if value.eq_ignore_ascii_case(SERIALIZABLE) {
             SqlError::unsupported("SERIALIZABLE").with_hint("Use REPEATABLE READ, and FOR UPDATE where needed.")
         } else {
             invalid(value, "an isolation level")
@@ -52,7 +55,11 @@ pub fn encoding(value: &str) -> SqlResult<String> {
 
 pub fn date_style(value: &str, present: &str) -> SqlResult<String> {
     let (mut style, mut order) = present.split_once(", ").unwrap_or(("ISO", "MDY"));
-    for word in value.to_ascii_lowercase().split(',').map(str::trim) {
+    let lower = value.to_ascii_lowercase();
+    if lower.contains("german") {
+        order = "DMY";
+    }
+    for word in lower.split(',').map(str::trim) {
         match word {
             "iso" => style = "ISO",
             "sql" | "postgres" | "german" => style = "",
@@ -85,7 +92,7 @@ pub fn message_level(value: &str) -> SqlResult<Severity> {
     match value.to_ascii_lowercase().trim_end_matches(['1', '2', '3', '4', '5']) {
         "debug" | "log" | "info" | "notice" => Ok(Severity::Notice),
         "warning" => Ok(Severity::Warning),
-        "error" => Ok(Severity::Error),
+        "error" | "fatal" | "panic" => Ok(Severity::Error),
         _ => Err(invalid(value, "a level of messages")),
     }
 }

@@ -45,14 +45,14 @@ impl Shop {
     }
 }
 
-struct Sessions {
-    source: Client,
-    replica: Client,
+pub(super) struct Sessions {
+    pub source: Client,
+    pub replica: Client,
 }
 
 impl Sessions {
     /// `statements` has one on each line. Both must give the same rows, or both an error other than a refusal.
-    async fn assert_same(&self, statements: &str) {
+    pub async fn assert_same(&self, statements: &str) {
         let mut differences = Vec::new();
         for statement in statements.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with("--")) {
             match (answer(&self.source, statement).await, answer(&self.replica, statement).await) {
@@ -83,7 +83,7 @@ impl Sessions {
 }
 
 /// An error is its SQLSTATE, and then its words.
-async fn answer(client: &Client, statement: &str) -> Result<Vec<String>, String> {
+pub(super) async fn answer(client: &Client, statement: &str) -> Result<Vec<String>, String> {
     let messages = client.simple_query(statement).await.map_err(|error| {
         let error = error.as_db_error().expect("the server answers");
         format!("{} {error}", error.code().code())

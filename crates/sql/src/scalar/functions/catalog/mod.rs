@@ -70,6 +70,8 @@ pub(super) static FUNCTIONS: &[Function] = &[
         let (name, suffix) = (a.text(0)?, format!("_{}", a.integer(1)?));
         text(format!("{}{suffix}", &name[..name.floor_char_boundary(63 - suffix.len())]))
     }),
+    // It stands for `pg_has_role` in the information schema, for a login that may read everything.
+    immutable("sees objects of", &[OID, Text], Type::Bool, |_| Ok(Value::Bool(true))),
     immutable("pg_my_temp_schema", &[], OID, |_| Ok(Value::Int(0))),
     immutable("pg_size_pretty", &[Int8], Text, |a| text(pretty_size(a.integer(0)?))),
     immutable("vector as array", &[Text], Text, |a| match a.text(0)? {

@@ -16,7 +16,7 @@ use crate::scalar::type_of;
 use crate::statement::Context;
 use crate::system::names::{
     COLLATIONS, CONFIGURATIONS, FUNCTIONS, OPERATOR_CLASSES, OPERATOR_FAMILIES, Objects, RELATIONS, STATISTICS, TYPES,
-    look_up, parse_name, schema_name, schema_oid, without_needless_schemas,
+    look_up, parse_name, parse_name_in, schema_name, schema_oid, without_needless_schemas,
 };
 use crate::system::{Cell, Index, PG_CATALOG};
 
@@ -26,10 +26,7 @@ pub(super) static READERS: &[Function] = &[
     reader("current_schema", &[], Text, |a| Ok(existing_schemas(a.context)?.first().copied().value())),
     reader("current_schemas", &[Bool], Text, current_schemas),
     // These three are casts. The second argument is the name of the type.
-    reader("oid of name", &[Text, Text], OID, |a| {
-        let (name, kind) = (a.text(0)?, kind_at(a, 1)?);
-        oid_of(name, kind, a.context)?.ok_or_else(|| undefined(name, kind)).map(Value::Int)
-    }),
+    reader("oid of name", &[Text, Text], OID, |a| existing_oid(a.text(0)?, kind_at(a, 1)?, a.context).map(Value::Int)),
     reader("name of oid", &[OID, Text], Text, |a| text(name_of(a.integer(0)?, kind_at(a, 1)?, a.context)?)),
     reader("names of oids", &[Text, Text], Text, |a| {
         let name =
@@ -128,8 +125,14 @@ fn oid_or_null(a: Arguments<'_>) -> SqlResult<Value> {
     Ok(oid_of(a.text(0)?, kind, a.context)?.value())
 }
 
+/// The oid of the object that `name` means, as a cast to `regclass` or its kin finds it.
+pub(super) fn existing_oid(name: &str, kind: OidKind, context: &Context) -> SqlResult<i64> {
+    oid_of(name, kind, context)?.ok_or_else(|| undefined(name, kind))
+}
+
 fn oid_of(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<i64>> {
-    let in_schema = |objects: Objects| SqlResult::Ok(objects.find(&parse_name(name)?, context)?.map(|(_, oid)| oid));
+    let in_schema =
+        |objects: Objects| SqlResult::Ok(objects.find(&parse_name_in(name, context)?, context)?.map(|(_, oid)| oid));
     let alone = || split_names(name, '.').filter(|parts| parts.len() == 1).map(|parts| parts[0].to_string());
     let oid = match kind {
         _ if name.parse::<u32>().is_ok() => Some(name.to_owned()),

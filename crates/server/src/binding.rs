@@ -1,0 +1,80 @@
+//! Binds a login to the followed database, and to the source's role of the same name if there is one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_sql::namespace::DATABASE;
+use freshet_sql::rights::{BoundRole, Rights};
+use freshet_types::database::{Database, Isolation};
+use freshet_types::roles::{SourceRole, SourceRoles};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
+
+use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
+
+/// How long a login waits for the roles, which a store that an earlier release filled lacks at first.
+const ROLES_WAIT_MAX: Duration = Duration::from_secs(15);
+const ROLES_PAUSE: Duration = Duration::from_millis(50);
+
+/// The source's defaults as they are now, with its roles. `None` if the database has no source.
+pub async fn await_source(
+    cache: &SourceDefaultsCache,
+    database: &dyn Database,
+) -> SqlResult<Option<Arc<SourceDefaults>>> {
+    let waiting = async {
+        loop {
+            match cache.get(database, Duration::ZERO).await {
+                Ok(Some(source)) if source.roles.is_none() => tokio::time::sleep(ROLES_PAUSE).await,
+                known => return known,
+            }
+        }
+    };
+    tokio::time::timeout(ROLES_WAIT_MAX, waiting).await.unwrap_or_else(|_| {
+        Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this replica does not know the source's roles yet")
+            .with_hint("Try again shortly. `freshet status` shows whether its decoder has reached the source."))
+    })
+}
+
+/// Fails unless `asked` names the followed database. Another may have the same tables, with other rows.
+pub fn check_database(asked: &str, source: &SourceDefaults) -> SqlResult<()> {
+    let followed = &source.identity.database;
+    if asked == followed || asked == DATABASE {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{asked}\" does not exist on this replica"))
+        .with_hint(format!("It follows only \"{followed}\". Connect to that.")))
+}
+
+/// The role that a login of this name is bound to, or `None` if no role has ever had the name. Fails if the source would
+/// refuse the login.
+pub async fn bind(
+    name: &str,
+    source: &SourceDefaults,
+    rights: &Arc<Rights>,
+    database: &dyn Database,
+) -> SqlResult<Option<Arc<BoundRole>>> {
+    let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
+    let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
+    match source.role(name) {
+        None if SourceRoles::have_ever_had(name, &*view)? => Err(refused(format!("role \"{name}\" does not exist"))
+            .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name.")),
+        None => Ok(None),
+        Some(SourceRole { can_login: false, .. }) => {
+            Err(refused(format!("role \"{name}\" is not permitted to log in"))
+                .with_hint("This login has the name of a role of the source. Give that LOGIN, or use another name."))
+        }
+        Some(SourceRole { may_connect: false, .. }) => {
+            let message = format!("permission denied for database \"{}\"", source.identity.database);
+            Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+                .with_detail("User does not have CONNECT privilege."))
+        }
+        Some(role) => {
+            // The node keeps the grants current only while it has sessions. A statement that needs them reports a failure.
+            let _ = rights.catch_up(&*view, &source.identity.database);
+            Ok(Some(Arc::new(BoundRole {
+                oid: role.oid,
+                is_superuser: role.is_superuser.into(),
+                rights: rights.clone(),
+            })))
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Makes a loss of rights reach the sessions that are open.
+//!
+//! A task of its own reads the source's grants as they change, so that no statement has to. It ends the sessions of a user
+//! who has been removed from `users.toml` or has less there now, and of a login whose name no longer means the same role.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_net::credentials::{Access, Logins, Users};
+use freshet_sql::rights::Rights;
+use freshet_sql::statement::User;
+use freshet_types::database::{Isolation, Sessions};
+use freshet_types::{Fault, Lsn, SqlResult};
+
+use crate::registry::Registry;
+use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
+
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// What the task shares with the server.
+pub struct Revocations {
+    pub sessions: Arc<dyn Sessions>,
+    pub registry: Arc<Registry>,
+    pub logins: Option<Arc<Logins>>,
+    pub source_defaults: Arc<SourceDefaultsCache>,
+    pub rights: Arc<Rights>,
+}
+
+impl Revocations {
+    /// Runs until it is dropped.
+    pub async fn run(self) -> Result<(), Fault> {
+        loop {
+            tokio::time::sleep(PAUSE).await;
+            // Sessions are listed first, so that none is held against a state from before its login.
+            let open = self.registry.users();
+            if open.is_empty() {
+                continue;
+            }
+            // A file that is being copied into place removes nobody. Each login logs why it cannot be read.
+            let users = self.logins.as_ref().and_then(|logins| logins.users().ok());
+            // A node that can take no snapshot answers no query either.
+            let source = self.read_source().await.unwrap_or_default();
+            for (user, session) in open {
+                let why = users.as_ref().and_then(|users| change_of_user(&user, users));
+                if let Some(why) = why.or_else(|| follow_role(&user, source.as_deref()?)) {
+                    tracing::info!(user = &*user.name, peer = session.peer, "a session is ended, because {why}");
+                    session.end();
+                }
+            }
+        }
+    }
+
+    /// Brings the grants up to date, and returns the source's roles if there is a source.
+    async fn read_source(&self) -> SqlResult<Option<Arc<SourceDefaults>>> {
+        if !self.source_defaults.has_source() {
+            return Ok(None);
+        }
+        let database = self.sessions.open()?;
+        let Some(source) = self.source_defaults.get(&*database, Duration::ZERO).await? else { return Ok(None) };
+        let known = self.rights.snapshot();
+        let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
+        if view.lsn() < known {
+            self.rights.forget_snapshot();
+        }
+        // A statement that needs the grants reports the same error.
+        let _ = self.rights.catch_up(&*view, &source.identity.database);
+        Ok(Some(source).filter(|source| source.roles.is_some()))
+    }
+}
+
+/// Why the user's session must end, if `users.toml` now gives them less than it did at the login.
+fn change_of_user(user: &User, users: &Users) -> Option<&'static str> {
+    let Some(access) = users.access_of(&user.name) else { return Some("its user has been removed") };
+    let has_lost_tables = users
+        .tables_of(&user.name)
+        .is_some_and(|now| user.tables.as_ref().is_none_or(|before| before.iter().any(|table| !now.contains(table))));
+    (has_lost_tables || user.may_write && access == Access::ReadOnly).then_some("its user has lost rights")
+}
+
+/// Notes whether the user's role is a superuser now. Returns why the session must end, if it must.
+fn follow_role(user: &User, source: &SourceDefaults) -> Option<&'static str> {
+    match (&user.role, source.role(&user.name)) {
+        (None, None) => None,
+        (None, Some(_)) => Some("the source now has a role of its user's name"),
+        (Some(bound), Some(role)) if bound.oid == role.oid => {
+            bound.is_superuser.store(role.is_superuser, Relaxed);
+            None
+        }
+        (Some(_), _) => Some("the source has dropped or renamed its role"),
+    }
+}

@@ -1,0 +1,57 @@
+//! A PostgreSQL source's roles, as far as a login needs them. They travel with the
+//! [settings](crate::settings), so a replica knows them before it lets anybody in, whatever becomes of
+//! the [mirror](crate::mirror).
+//!
+//! One row lists the roles that there are. Each name that a role has ever had also gets a row of its own,
+//! which is never deleted. A login whose name has such a row and is not listed has lost its role, and is
+//! refused. Without that, `DROP ROLE` would give it every table.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::database::View;
+use crate::{Format, Malformed, SqlResult, TableId};
+
+/// The reserved table of the settings, which holds the roles too.
+pub(crate) const SETTINGS_TABLE: TableId = TableId(3);
+pub(crate) const LIST_KEY: &[u8] = &[9];
+pub(crate) const NAME_PREFIX: &[u8] = &[10];
+
+/// The roles that the source has now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceRoles {
+    pub by_name: BTreeMap<String, SourceRole>,
+    /// PostgreSQL's built-in value of each setting that the database or a role sets and replicas do not know.
+    pub built_in_values: BTreeMap<String, String>,
+}
+
+/// One row of `pg_roles`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceRole {
+    pub oid: u32,
+    pub is_superuser: bool,
+    pub can_login: bool,
+    /// Whether it has `CONNECT` on the followed database.
+    pub may_connect: bool,
+    /// What `ALTER ROLE … SET` gives it in the followed database, as that was written.
+    pub settings: BTreeMap<String, String>,
+}
+
+impl SourceRoles {
+    /// Reads the list. It is missing from an earlier release's store, until the decoder has connected.
+    pub fn read(view: &dyn View) -> SqlResult<Option<SourceRoles>> {
+        let decode = |row: Vec<u8>| Format::NEW.decode(&row).ok_or(Malformed("the source's roles do not decode"));
+        Ok(view.get(SETTINGS_TABLE, LIST_KEY)?.map(decode).transpose()?)
+    }
+
+    /// Whether any role has had this name, since the source was first followed.
+    pub fn have_ever_had(name: &str, view: &dyn View) -> SqlResult<bool> {
+        Ok(view.get(SETTINGS_TABLE, &name_key(name))?.is_some())
+    }
+}
+
+/// The key ends in a zero byte, since no key of a table may begin with another.
+pub(crate) fn name_key(name: &str) -> Vec<u8> {
+    [NAME_PREFIX, name.as_bytes(), &[0]].concat()
+}
