@@ -191,6 +191,7 @@ The protocol that Raft replaced, whose code is gone:
 - [201](201-a-catalog-for-the-wal.md) Files, columns and keys, with no catalog of the time
 - [202](202-reading-a-job-again.md) After a restart, a job is read again beside new commits
 - [203](203-judging-the-wal.md) Judging the second front end
+- [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
 
 ## Security
 
@@ -199,6 +200,7 @@ The protocol that Raft replaced, whose code is gone:
 - [43](43-credentials.md) One folder of credentials, and what TLS costs
 - [44](44-floods.md) A flood displaces only itself
 - [77](77-a-lobby.md) A lobby for those who have not logged in
+- [229](229-a-login-is-a-role.md) A login is the source's role of its name
 
 ## Operation
 

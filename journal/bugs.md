@@ -180,6 +180,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The rows that a `LIMIT` took of a series came in another order](bug-series-loses-its-order-after-a-limit.md)
 - **Open:** [A `USING` column of intervals does not count as its left table's column](bug-using-column-of-intervals-is-not-its-left-column.md)
 - Fixed: [Beside a `LATERAL` subquery, `WHERE` was asked before `ON`](bug-where-comes-before-on-beside-a-lateral.md)
+- Fixed: [A login to another database got the followed one's rows](bug-other-databases-name-gets-these-rows.md)
+- Fixed: [A database's default isolation level and timeouts were dropped](bug-databases-isolation-level-is-ignored.md)
+- Fixed: [`pg_dump` 18 could not dump a replica](bug-pg-dump-18-fails.md)
 
 ## Security
 
@@ -209,6 +212,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The look at what planning would run misses casts and negators](bug-look-at-planned-code-misses-casts.md)
 - Fixed: [A standby decoder was counted among the replicas that had called](bug-standby-decoder-counts-as-a-replica.md)
 - Fixed: [What was kept off reached replicas through a row type, or a new table](bug-repack-log-shows-an-excluded-column.md)
+- Fixed: [A view that masks a column by role showed it to an outsider](bug-view-that-asks-for-a-role-answers-wrongly.md)
+- Fixed: [A removed user's connections lived on](bug-removed-user-stays-connected.md)
 
 ## Harm to the source
 
