@@ -254,3 +254,4 @@ The protocol that Raft replaced, whose code is gone:
 - [61](61-fuzzing.md) Fuzzing without a second build
 - [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
+- [248](248-printing-stored-values.md) Printing stored values of every type

@@ -48,7 +48,8 @@ async fn health(State(monitor): State<Arc<Monitor>>, uri: Uri) -> impl IntoRespo
         return (StatusCode::SERVICE_UNAVAILABLE, why + "\n");
     }
     let tables: String = status.tables.not_streaming.iter().map(|table| format!("{table}\n")).collect();
-    (StatusCode::OK, format!("ready\n{tables}"))
+    let columns: String = status.tables.refused_columns.iter().map(|column| format!("{column}\n")).collect();
+    (StatusCode::OK, format!("ready\n{tables}{columns}"))
 }
 
 fn lag_bound(uri: &Uri) -> Result<Option<Duration>, humantime::DurationError> {

@@ -146,6 +146,7 @@ impl Monitor {
         status.open_transactions.truncate(TRANSACTIONS_LISTED_MAX);
         status.commit_times = None;
         status.tables.not_streaming.truncate(TABLES_LISTED_MAX);
+        status.tables.refused_columns.truncate(TABLES_LISTED_MAX);
         let follows = match &status.group {
             Some(group) => group.leader.as_ref().and_then(|leader| self.known_nodes.lock().name_of_voter(leader)),
             None => status.upstream.as_ref().and_then(|_| self.known_nodes.lock().follows()),

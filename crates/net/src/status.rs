@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use freshet_types::{Lsn, TableState, Xid};
+use freshet_types::{Lsn, RefusedColumn, TableState, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::CommitTimes;
@@ -161,6 +161,9 @@ pub struct TablesStatus {
     pub set_aside: u64,
     /// Those that are set aside come first. A status that is passed from node to node lists only some.
     pub not_streaming: Vec<TableStatus>,
+    /// The columns that it refuses in tables that it answers for. These are cut short in the same way.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub refused_columns: Vec<RefusedColumn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,7 +178,7 @@ pub struct TableStatus {
 
 impl TablesStatus {
     pub fn is_empty(&self) -> bool {
-        self.not_streaming.is_empty()
+        self.not_streaming.is_empty() && self.refused_columns.is_empty()
     }
 
     /// How many are counted, and not listed.
@@ -193,7 +196,12 @@ impl FromIterator<(String, TableState)> for TablesStatus {
         let mut not_streaming: Vec<_> = tables.into_iter().filter_map(describe).collect();
         not_streaming.sort_by_key(|table| table.remedy.is_none());
         let set_aside = not_streaming.partition_point(|table| table.remedy.is_some()) as u64;
-        TablesStatus { copying: not_streaming.len() as u64 - set_aside, set_aside, not_streaming }
+        TablesStatus {
+            copying: not_streaming.len() as u64 - set_aside,
+            set_aside,
+            not_streaming,
+            refused_columns: Vec::new(),
+        }
     }
 }
 

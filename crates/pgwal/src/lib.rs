@@ -4,6 +4,7 @@
 //! ```text
 //! bytes ─ pages ─→ records ─ event ─→ rows, commits and aborts
 //!                                       └─ tuple, toast ─→ each column's bytes ─ value ─→ values
+//!                                                                               └─ print ─→ text
 //! ```
 //!
 //! Whatever it does not know is an error, and never a guess. The WAL holds other databases' rows and the verifiers of
@@ -12,6 +13,7 @@
 pub mod event;
 mod fields;
 pub mod pages;
+pub mod print;
 pub mod record;
 pub mod toast;
 pub mod tuple;

@@ -93,6 +93,11 @@ impl<'a> Values<'a> {
         Ok(Some(value))
     }
 
+    /// How many bytes the values so far have taken.
+    pub(crate) fn bytes_read(&self) -> usize {
+        self.offset
+    }
+
     /// Whether the values that were read account for every byte, as they do if their shapes were right.
     pub fn is_spent(&self) -> bool {
         self.offset == self.data.len()

@@ -60,6 +60,8 @@ impl Node {
             (activity.upstream, activity.base_backup, activity.base_backups);
         let snapshot = store.as_ref().map(Store::snapshot);
         status.tables = snapshot.iter().flat_map(|it| it.tables_not_streaming().unwrap_or_default()).cloned().collect();
+        status.tables.refused_columns =
+            snapshot.iter().flat_map(|it| it.refused_columns().unwrap_or_default()).cloned().collect();
         status.collations = snapshot.map(|it| self.collation_problems.as_of(&it)).unwrap_or_default();
         status.kept_copies = self.kept_copies.list().iter().map(|dir| dir.display().to_string()).collect();
         status.totals.refills = activity.refills;

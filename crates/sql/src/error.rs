@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use freshet_types::{SqlError, SqlState};
+use freshet_types::{Column, SqlError, SqlResult, SqlState};
 
 pub fn syntax_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::SYNTAX_ERROR, message)
@@ -23,4 +23,12 @@ pub fn too_many_rows() -> SqlError {
 pub fn expression_too_deep(depth_max: usize) -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "expression is nested too deeply")
         .with_hint(format!("Keep it within {depth_max} levels."))
+}
+
+/// Leaves a query of a refused column to the query engine, which refuses it only if it is really read.
+pub fn check_replicated(column: &Column) -> SqlResult<()> {
+    match column.unreadable_type {
+        None => Ok(()),
+        Some(_) => Err(SqlError::unsupported(format_args!("reading the column {}", column.name))),
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use freshet_types::{Fault, Table, TableId, TableState, Xid};
+use freshet_types::{Fault, RefusedColumn, Table, TableId, TableState, Xid};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
@@ -14,6 +14,7 @@ pub struct Definitions {
     pub copies: OnceLock<Vec<(TableId, Xid)>>,
     /// By name.
     pub not_streaming: OnceLock<Vec<(String, TableState)>>,
+    pub refused_columns: OnceLock<Vec<RefusedColumn>>,
 }
 
 impl Definitions {

@@ -37,9 +37,18 @@ pub struct Attribute {
     /// within its type. Each is a name, and the transaction that last wrote the row. For `money` there is its locale.
     #[serde(default)]
     pub type_parts: Arc<[(String, SourceXid)]>,
+    /// The type within its own that cannot be read from the physical WAL, if rows come from there.
+    /// Replicas then hold none of its values, and refuse the queries that read it.
+    #[serde(default)]
+    pub unreadable_type: Option<String>,
 }
 
 impl Attribute {
+    /// Whether its values are left out of the rows that replicas get.
+    pub fn is_left_out(&self) -> bool {
+        self.is_excluded || self.unreadable_type.is_some()
+    }
+
     /// The column's type on a replica.
     pub fn ty(&self) -> Type {
         column_type(self.type_oid, self.type_modifier, &self.types)

@@ -217,6 +217,7 @@ impl Replicated {
             gap: column.number - std::mem::replace(&mut previous, column.number) - 1,
             is_generated: column.is_generated,
             computed: sql.clone(),
+            unreadable_type: column.unreadable_type.clone(),
             declared: super::types::declared(column.type_oid, &column.types),
             ..Column::new(&column.name, column.ty())
         });

@@ -10,6 +10,7 @@
 //!
 //! Nothing is written to the output unless all of it can be. Every error is about this one table.
 
+use freshet_pgwal::print::Printer;
 use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
@@ -30,6 +31,8 @@ pub struct Codec {
     columns: Vec<SentColumn>,
     /// Indexes into `columns`. Empty if the table has no key.
     key: Vec<usize>,
+    /// For stored rows, one for each column. Only a column of an opaque type needs it.
+    printers: Vec<Option<Printer>>,
 }
 
 /// Reused from row to row.
@@ -56,7 +59,12 @@ impl Scratch {
 
 impl Codec {
     pub fn new(layout: &Layout) -> Codec {
-        Codec { columns: layout.columns.clone(), key: layout.key.clone() }
+        Codec::with_printers(layout, Vec::new())
+    }
+
+    /// For rows as the source stores them. `printers` has an entry for each of the layout's columns.
+    pub fn with_printers(layout: &Layout, printers: Vec<Option<Printer>>) -> Codec {
+        Codec { columns: layout.columns.clone(), key: layout.key.clone(), printers }
     }
 
     pub fn copied(&self, table: TableId, row: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
@@ -140,7 +148,7 @@ impl Codec {
         self.check_width(values)?;
         row.clear();
         let (mut place, mut unchanged, mut significant_bytes) = (0, Vec::new(), 0);
-        for (column, &datum) in self.columns.iter().zip(values) {
+        for (index, (column, &datum)) in self.columns.iter().zip(values).enumerate() {
             (place + 1..column.number).for_each(|_| Field::Null.encode(row));
             place = column.number;
             let datum = if column.is_excluded { Datum::Null } else { datum };
@@ -155,7 +163,7 @@ impl Codec {
                     uses.extend(type_use(column, None));
                 }
                 Datum::Text(_) | Datum::Stored(_) => {
-                    let value = parse(column, datum)?;
+                    let value = self.parse(index, datum)?;
                     Field::from(&value).encode(row);
                     uses.extend(type_use(column, Some(&value)));
                 }
@@ -179,11 +187,25 @@ impl Codec {
         key.clear();
         for &index in &self.key {
             let column = &self.columns[index];
-            let value = parse(column, values[index])?;
+            let value = self.parse(index, values[index])?;
             key::encode(&value, column.ty, key);
             uses.extend(type_use(column, Some(&value)));
         }
         check_size("key", key, KEY_BYTES_MAX)
+    }
+
+    /// The value of the column at `index`. An error leaves the value out, since it is shown where rows are not.
+    fn parse(&self, index: usize, datum: Datum) -> Result<Value> {
+        let column = &self.columns[index];
+        let value = match datum {
+            Datum::Text(text) => parse_printed(utf8(column, text)?, column.ty).ok(),
+            Datum::Stored(bytes) => match self.printers.get(index) {
+                Some(Some(printer)) => printer.print(bytes).map(Value::Text).ok(),
+                _ => freshet_pgwal::value::read(bytes, column.ty).ok(),
+            },
+            Datum::Null | Datum::Unchanged => return Err(unfit("a row came without its key".into())),
+        };
+        value.ok_or_else(|| unfit(format!("its column {} has a value that a replica cannot hold", column.name)))
     }
 
     fn check_width(&self, values: &Row) -> Result<()> {
@@ -206,16 +228,6 @@ fn unfit(reason: String) -> Interruption {
 
 fn utf8<'a>(column: &SentColumn, text: &'a [u8]) -> Result<&'a str> {
     str::from_utf8(text).map_err(|_| unfit(format!("its column {} has a byte that is no character", column.name)))
-}
-
-/// The reason leaves the value out, since it is shown where rows are not.
-fn parse(column: &SentColumn, datum: Datum) -> Result<Value> {
-    let value = match datum {
-        Datum::Text(text) => parse_printed(utf8(column, text)?, column.ty).ok(),
-        Datum::Stored(bytes) => freshet_pgwal::value::read(bytes, column.ty).ok(),
-        Datum::Null | Datum::Unchanged => return Err(unfit("a row came without its key".into())),
-    };
-    value.ok_or_else(|| unfit(format!("its column {} has a value that a replica cannot hold", column.name)))
 }
 
 fn check_size(what: &str, bytes: &[u8], limit: usize) -> Result<()> {

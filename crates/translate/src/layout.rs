@@ -51,7 +51,7 @@ impl Layout {
             name: it.name.clone(),
             number: it.number,
             ty: it.ty(),
-            is_excluded: it.is_excluded,
+            is_excluded: it.is_left_out(),
             has_own_type: it.type_oid >= FIRST_OWN_OID,
         };
         Layout::keyed(schema, schema.columns.iter().map(sent).collect()).expect("a table's key is among its columns")

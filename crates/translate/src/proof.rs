@@ -64,6 +64,8 @@ fn column_doubt(before: &TableSchema, after: &TableSchema, column: &Attribute) -
         Some("may have been rewritten")
     } else if old.is_excluded != column.is_excluded {
         Some(if column.is_excluded { "is now excluded" } else { "is no longer excluded" })
+    } else if old.is_left_out() != column.is_left_out() {
+        Some(if column.is_left_out() { "can no longer be read from the WAL" } else { "can now be read" })
     } else if is_rewritten && old.may_toast_missing {
         // An update would leave it "as before", and our rows from before the column do not have it.
         Some("has a default that may now be TOASTed")

@@ -6,7 +6,7 @@
 
 pub use super::attribute::{Attribute, ColumnNumber};
 pub use super::columns::Columns;
-use super::types::{SourceType, enum_of, loses_modifier};
+use super::types::{SourceType, enum_of, forms, loses_modifier};
 use freshet_pgwal::tuple::Shape;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::{TableName, Type};
@@ -161,6 +161,32 @@ impl TableSchema {
                 reason: format!("the name or label {} has a byte that is no character", name.replace(is_mark, "?")),
                 remedy: "rename that".into(),
             });
+        }
+    }
+
+    /// For a table whose rows come from the physical WAL. Marks each column whose type only the source
+    /// can print. Rows cannot be told apart without their key, so such a column there sets the table aside.
+    pub fn refuse_unreadable_columns(&mut self) {
+        let is_unreadable = |column: &Attribute| !column.is_excluded && forms(&column.types).is_err();
+        if !self.columns.iter().any(is_unreadable) {
+            return;
+        }
+        self.columns.edit(|columns| {
+            for column in columns.iter_mut().filter(|column| is_unreadable(column)) {
+                column.unreadable_type = forms(&column.types).err().map(str::to_owned);
+                (column.missing, column.may_toast_missing) = (None, false);
+            }
+        });
+        let in_key = self.key.iter().filter_map(|&number| self.column(number)).find_map(|column| {
+            Some(format!(
+                "its key has the column {}, and --read wal cannot decode the type {}",
+                column.name,
+                column.unreadable_type.as_ref()?
+            ))
+        });
+        if let Some(reason) = in_key.filter(|_| self.storage.is_some()) {
+            let remedy = "start the decoder with --read pgoutput, or give the table another replica identity".into();
+            self.obstacle.get_or_insert(Obstacle { reason, remedy });
         }
     }
 

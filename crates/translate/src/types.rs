@@ -3,8 +3,10 @@
 //! It has the source's type if Freshet knows what that means, and a domain has its base type. Any other is
 //! [opaque](Type::Opaque). No type stands in for another, since it would compare differently.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use freshet_pgwal::print::{Currency, Form, Part};
 use freshet_types::{Declared, EnumType, Interned, OpaqueType, Times, Type, TypeName};
 use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
 use freshet_value::typing::{array_type, element_type};
@@ -14,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::pgoutput::Oid;
 
 /// `regclass` and its kin, and `aclitem`. They print names that can change with no write to their table.
-pub const NAMING_OBJECTS: [Oid; 12] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191];
+pub const NAMING_OBJECTS: [Oid; 13] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191, 6490];
 
 /// A row of `pg_type` for a type that is not built into Freshet. `types.sql` fills these in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +30,31 @@ pub struct SourceType {
     labels: Vec<(Oid, String)>,
     first_labels: Vec<Oid>,
     has_own_cast: bool,
+    /// Only if its values are read from the physical WAL, and it is neither a domain nor an enum.
+    #[serde(default)]
+    storage: Option<TypeStorage>,
     #[serde(skip)]
     as_enum: InternedOnce,
+}
+
+/// What the catalog says of how a type's values are stored and printed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum TypeStorage {
+    Array {
+        element: Part,
+        delimiter: u8,
+    },
+    Range(Part),
+    Multirange(Part),
+    /// Every field that it has ever had.
+    Composite(Vec<Part>),
+    /// One amount and its negative, as the source prints them.
+    Money(String, String),
+    /// The C symbol of a base type's output function. Without an extension, that is PostgreSQL's own.
+    Output {
+        extension: Option<String>,
+        symbol: String,
+    },
 }
 
 /// Interning reads every label. What is kept here follows from the other fields, so it makes no two types differ.
@@ -45,14 +70,37 @@ impl PartialEq for InternedOnce {
 impl Eq for InternedOnce {}
 
 impl SourceType {
-    /// Its own, its schema's and its labels.
+    /// Its own, its schema's, its labels and its currency's.
     pub(super) fn names(&self) -> impl Iterator<Item = &String> {
-        [&self.name.schema, &self.name.name].into_iter().chain(self.labels.iter().map(|(_, label)| label))
+        let amount = if let Some(TypeStorage::Money(_, negative)) = &self.storage { Some(negative) } else { None };
+        [&self.name.schema, &self.name.name].into_iter().chain(self.labels.iter().map(|(_, label)| label)).chain(amount)
     }
 
     /// Labels that are known to be as `CREATE TYPE` wrote them.
     pub(super) fn first_labels(&self) -> &[Oid] {
         &self.first_labels
+    }
+
+    /// How its stored values are printed, if that is known.
+    fn form(&self) -> Option<Form> {
+        match (self.kind, &self.inner[..], &self.storage) {
+            (Kind::Domain, &[base], _) => Some(Form::Domain(base)),
+            (Kind::Enum, ..) => Some(Form::Known(self.enum_type())),
+            _ if let Some(form) = Form::built_in(self.name.oid) => Some(form),
+            (.., storage) => match storage.as_ref()? {
+                &TypeStorage::Array { element, delimiter } => Some(Form::Array { element, delimiter }),
+                &TypeStorage::Range(bound) => Some(Form::Range(bound)),
+                &TypeStorage::Multirange(bound) => Some(Form::Multirange(bound)),
+                TypeStorage::Composite(fields) => Some(Form::Composite(fields.clone())),
+                TypeStorage::Money(positive, negative) => Currency::learn(positive, negative).map(Form::Money),
+                TypeStorage::Output { extension, symbol } => Form::of_output(extension.as_deref(), symbol),
+            },
+        }
+    }
+
+    fn enum_type(&self) -> Type {
+        let intern = || Interned::new(EnumType { name: self.name.clone(), labels: self.labels[..].into() });
+        Type::Enum(*self.as_enum.0.get_or_init(intern))
     }
 }
 
@@ -77,13 +125,16 @@ pub fn column_type(oid: Oid, modifier: i32, within: &[SourceType]) -> Type {
     match (it.kind, &it.inner[..]) {
         (Kind::Domain, &[base]) => column_type(base, it.modifier, within),
         (Kind::Array, &[element]) if let Ok(array) = array_type(column_type(element, -1, within)) => array,
-        (Kind::Enum, _) => {
-            let intern = || Interned::new(EnumType { name: it.name.clone(), labels: it.labels[..].into() });
-            Type::Enum(*it.as_enum.0.get_or_init(intern))
-        }
+        (Kind::Enum, _) => it.enum_type(),
         (Kind::Citext, _) => Type::Citext(Interned::new(it.name.clone())),
         _ => Type::Opaque(Interned::new(opaque(it, within))),
     }
+}
+
+/// How the stored values of each of these types are printed, or else the name of one that the
+/// physical WAL cannot be read for.
+pub fn forms(within: &[SourceType]) -> Result<BTreeMap<Oid, Form>, &str> {
+    within.iter().map(|it| Ok((it.name.oid, it.form().ok_or(&*it.name.spelled)?))).collect()
 }
 
 pub fn declared(oid: Oid, within: &[SourceType]) -> Declared {

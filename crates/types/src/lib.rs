@@ -56,6 +56,6 @@ pub use schema::{Column, Table, ViewQuery};
 pub use source_position::{CommitRecord, Restart, SourcePosition};
 pub use sql_error::{SqlError, SqlResult, SqlState};
 pub use sql_type::{Declared, EnumType, OidKind, OpaqueType, Times, Type, TypeName};
-pub use table_state::TableState;
+pub use table_state::{RefusedColumn, TableState};
 pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;

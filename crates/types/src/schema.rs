@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::row::Field;
 use crate::wire::Cursor;
-use crate::{Declared, Format, Malformed, TableId, TableName, TableState, Type, Value, key};
+use crate::{Declared, Format, Malformed, RefusedColumn, TableId, TableName, TableState, Type, Value, key};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
@@ -24,6 +24,9 @@ pub struct Column {
     /// The [name](crate::settings::CollationDefinition::name) of its collation, unless that is the database's.
     pub collation: Option<String>,
     pub declared: Declared,
+    /// The type within its own that the decoder cannot read. Its stored value then means nothing.
+    #[serde(default)]
+    pub unreadable_type: Option<String>,
 }
 
 impl Column {
@@ -40,7 +43,14 @@ impl Column {
             computed: None,
             collation: None,
             declared: Declared::Base,
+            unreadable_type: None,
         }
+    }
+
+    /// Why no query may read this column of `table`, if none may.
+    pub fn refusal(&self, table: &str) -> Option<RefusedColumn> {
+        let unreadable_type = self.unreadable_type.clone()?;
+        Some(RefusedColumn { table: table.to_owned(), column: self.name.clone(), unreadable_type })
     }
 
     /// The length of `missing`, if that is a string.
@@ -124,6 +134,11 @@ impl Table {
             *number += 1 + column.gap as i16;
             Some(*number)
         })
+    }
+
+    /// The columns that no query may read, because replicas do not have their values.
+    pub fn refused_columns(&self) -> impl Iterator<Item = RefusedColumn> {
+        self.columns.iter().filter_map(|column| column.refusal(&self.name))
     }
 
     pub fn has_computed_columns(&self) -> bool {

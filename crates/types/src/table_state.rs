@@ -2,6 +2,8 @@
 //! table's trouble leaves the others fresh. The state is part of the table's catalog row, and so it changes
 //! in commit order.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{SqlError, SqlResult, SqlState};
@@ -17,6 +19,37 @@ pub enum TableState {
     Copying { reason: String },
     /// It cannot be followed until a person has applied the remedy. Then it returns by itself.
     SetAside { reason: String, remedy: String },
+}
+
+/// A column whose values replicas do not have, although they have the rest of its table.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RefusedColumn {
+    pub table: String,
+    pub column: String,
+    /// The column's type, or one within it, that cannot be read from the physical WAL.
+    pub unreadable_type: String,
+}
+
+impl RefusedColumn {
+    /// What a person can do to have it replicated.
+    pub const REMEDY: &str = "start the decoder with --read pgoutput";
+}
+
+impl fmt::Display for RefusedColumn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RefusedColumn { table, column, unreadable_type } = self;
+        write!(
+            f,
+            "column {column} of {table} is not replicated, because --read wal cannot decode the type {unreadable_type}"
+        )
+    }
+}
+
+impl From<RefusedColumn> for SqlError {
+    fn from(refused: RefusedColumn) -> SqlError {
+        let hint = format!("Name the other columns, in place of * or the whole row, or {}.", RefusedColumn::REMEDY);
+        SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, refused.to_string()).with_hint(hint)
+    }
 }
 
 impl TableState {

@@ -116,6 +116,7 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
         computed: None,
         collation: None,
         declared: Default::default(),
+        unreadable_type: None,
     };
     let columns = vec![column("id", Value::Null), column("added", Value::Int(7))];
     let table = Table {

@@ -106,6 +106,7 @@ fn sample_table() -> Table {
         computed: None,
         collation: None,
         declared: Default::default(),
+        unreadable_type: None,
     };
     let columns = [Type::Int8, Type::Numeric(Some((9, 2))), Type::Varchar(Some(5))].map(column).to_vec();
     Table {

@@ -1,14 +1,19 @@
 //! A PostgreSQL source's physical WAL. The input is read as it is, as one stored value of each type, and as the insides
 //! of records, which are given their headers here. Those are translated, and the frame that results must be well formed.
 
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use freshet_pgwal::pages::{PAGE_BYTES, Pages};
+use freshet_pgwal::print::{Currency, Form, Part, Printer};
 use freshet_pgwal::tuple::Shape;
 use freshet_pgwal::{Version, toast, value};
 use freshet_translate::schema::{Attribute, Storage, TableSchema};
 use freshet_translate::{
     Catalog, Moment, Replicated, Rows, Sequencer, SourceSnapshot, Translator, WalFormat, WalLane, WalReader,
 };
+use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::wire::{Cursor, put_counted};
 use freshet_types::{Lsn, SourcePosition, TableId, Type, crc32c};
 use freshet_value::format::types;
@@ -70,8 +75,45 @@ fn samples() -> Vec<Vec<u8>> {
     ];
     let mut counted = Vec::new();
     records.iter().for_each(|record| put_counted(&mut counted, record));
-    vec![page_of(Cursor(&counted)), counted, numeric.into(), jsonb, array, compressed]
+    let stored = OPAQUE_SAMPLES.lines().map(|line| {
+        let hex = line.split(' ').next_back().expect("a line ends with its bytes");
+        (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
+    });
+    [page_of(Cursor(&counted)), counted, numeric.into(), jsonb, array, compressed].into_iter().chain(stored).collect()
 }
+
+/// Values as PostgreSQL has stored them: on each line a type, and the bytes in hex.
+const OPAQUE_SAMPLES: &str = include_str!("pgwal-values.txt");
+
+/// One for each opaque base type, and for containers. The composite type holds itself, as none can in PostgreSQL.
+static PRINTERS: LazyLock<Vec<Printer>> = LazyLock::new(|| {
+    const COMPOSITE: u32 = 20_000;
+    let part = |type_oid, bytes, alignment| Part { type_oid, shape: Shape { bytes, alignment }, has_missing: false };
+    let (itself, numeric) = (part(COMPOSITE, -1, 8), part(1700, -1, 4));
+    let containers = [
+        Form::Composite(vec![part(23, 4, 4), part(0, 8, 8), part(1009, -1, 4), itself, part(COMPOSITE + 1, -1, 8)]),
+        Form::Array { element: itself, delimiter: b',' },
+        Form::Range(numeric),
+        Form::Range(part(1184, 8, 8)),
+        Form::Multirange(numeric),
+        Form::Domain(COMPOSITE + 5),
+        Form::Money(Currency::learn("123.456.789,00 €", "-123.456.789,00 €").unwrap()),
+    ];
+    let outputs = [
+        ("cube", "cube_out"),
+        ("hstore", "hstore_out"),
+        ("ltree", "ltree_out"),
+        ("postgis", "LWGEOM_out"),
+        ("vector", "vector_out"),
+        ("vector", "halfvec_out"),
+        ("vector", "sparsevec_out"),
+    ];
+    let of_extensions = outputs.map(|(extension, symbol)| Form::of_output(Some(extension), symbol).unwrap());
+    let known = types().flat_map(|ty| [ty, Type::array_of(ty)]).map(Form::Known);
+    let own = (COMPOSITE..).zip(containers.into_iter().chain(of_extensions).chain(known));
+    let forms: BTreeMap<_, _> = (0..COMPOSITE).filter_map(|oid| Some((oid, Form::built_in(oid)?))).chain(own).collect();
+    forms.keys().map(|&oid| Printer::new(version(), oid, forms.clone())).collect()
+});
 
 /// One page, with as many of the records as it holds.
 fn page_of(mut records: Cursor) -> Vec<u8> {
@@ -91,6 +133,9 @@ fn page_of(mut records: Cursor) -> Vec<u8> {
 fn read(input: &[u8]) {
     for ty in types().flat_map(|ty| [ty, Type::array_of(ty)]) {
         let _ = value::read(input, ty);
+    }
+    for printer in PRINTERS.iter() {
+        assert!(printer.print(input).map_or(0, |text| text.len()) <= ROW_BYTES_MAX);
     }
     let _ = toast::decompress(input);
     translate(input);

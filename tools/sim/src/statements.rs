@@ -103,6 +103,7 @@ impl Session {
                     computed: None,
                     collation: None,
                     declared: Default::default(),
+                    unreadable_type: None,
                 };
                 table.columns.push(column);
                 self.define(name, Some(table)).await

@@ -7,7 +7,7 @@ use freshet_monitor::overview::Observation;
 use freshet_net::peer::{Broken, Message, Request};
 use freshet_net::status::{Duty, Role};
 use freshet_postgres::{FrontEnd, Source};
-use freshet_types::TableState;
+use freshet_types::{RefusedColumn, TableState};
 
 use super::status::Nodes;
 use crate::credentials::{self, CredentialArgs};
@@ -122,6 +122,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                     problems.join("\n  - ")
                 );
             }
+            let refused = freshet_postgres::refused_columns(&source).await?;
+            if !refused.is_empty() {
+                println!("Columns that a query could not read, unless you {}:", RefusedColumn::REMEDY);
+                refused.iter().for_each(|column| println!("  {column}"));
+            }
             let opaque = freshet_postgres::opaque_columns(&source).await?;
             if !opaque.is_empty() {
                 println!("Opaque columns, which a query can only select, test for NULL and cast to text:");
@@ -159,10 +164,14 @@ async fn front_end_advice(source: &Source, tables_ready: usize) -> String {
     if source.front_end == FrontEnd::Wal {
         return "It would read the physical WAL, as --read says.".into();
     }
-    let other = match freshet_postgres::check(&Source { front_end: FrontEnd::Wal, ..source.clone() }).await {
+    let wal = Source { front_end: FrontEnd::Wal, ..source.clone() };
+    let other = match freshet_postgres::check(&wal).await {
         Err(problems) => format!("would not do: {}", problems.to_string().lines().next().unwrap_or_default()),
         Ok(tables) if tables.iter().filter(|(_, obstacle)| obstacle.is_none()).count() < tables_ready => {
             "would set more tables aside; check with it to see which".into()
+        }
+        Ok(_) if freshet_postgres::refused_columns(&wal).await.is_ok_and(|columns| !columns.is_empty()) => {
+            "would refuse some columns; check with it to see which".into()
         }
         Ok(_) => "is faster, and should do if the server allows physical replication".into(),
     };

@@ -158,7 +158,15 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
         }
     }
     let replicas = replicas.into_iter().map(|it| it.report).collect();
-    Ok(Report { commit: at.to_string(), tables, skipped, replicas, is_behind_postgres: reads_postgres(source) })
+    let refused_columns = primary.tables.iter().flat_map(Table::refused_columns).collect();
+    Ok(Report {
+        commit: at.to_string(),
+        tables,
+        skipped,
+        refused_columns,
+        replicas,
+        is_behind_postgres: reads_postgres(source),
+    })
 }
 
 fn reads_postgres(node: &Observation) -> bool {

@@ -6,7 +6,7 @@ use std::fmt::{self, Display};
 use freshet_monitor::text::table;
 use freshet_net::peer::Border;
 use freshet_sql::quote::{quote_name, quote_table, quote_value};
-use freshet_types::Table;
+use freshet_types::{RefusedColumn, Table};
 use serde::Serialize;
 
 use super::{CheckedNode, Span};
@@ -17,6 +17,8 @@ pub struct Report {
     /// As the primary has them.
     pub tables: Vec<TableReport>,
     pub skipped: Vec<SkippedTable>,
+    /// Replicas do not claim to have these, so their tables are compared without them.
+    pub refused_columns: Vec<RefusedColumn>,
     pub replicas: Vec<ReplicaReport>,
     #[serde(skip)]
     pub is_behind_postgres: bool,
@@ -130,6 +132,7 @@ impl Display for Report {
             let because = reason.as_ref().map(|reason| format!(", because {reason}")).unwrap_or_default();
             writeln!(f, "{name} was skipped: {state}{because}")?;
         }
+        self.refused_columns.iter().try_for_each(|column| writeln!(f, "{column}, so it was not compared"))?;
         let extent = if self.skipped.is_empty() { "" } else { " in the other tables" };
         // A replica that is emptied copies its neighbour, which has what the decoder sent.
         let remedy = match self.is_behind_postgres {

@@ -49,6 +49,9 @@ impl Overview {
                 write!(f, "\n{table}")?;
             }
         }
+        for column in statuses().flat_map(|(_, tables)| &tables.refused_columns).collect::<BTreeSet<_>>() {
+            write!(f, "\n{column}; to have it, {}", freshet_types::RefusedColumn::REMEDY)?;
+        }
         match statuses().find(|(_, tables)| tables.unlisted() > 0) {
             Some((node, tables)) => write!(f, "\nand {} more: see http://{}/health", tables.unlisted(), node.http),
             None => Ok(()),

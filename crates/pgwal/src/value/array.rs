@@ -13,32 +13,49 @@ const MISSHAPEN: Malformed = Malformed("a stored array does not fit its dimensio
 /// Offsets count from the start of a header of this size, even if the array was stored with a shorter one.
 const HEADER_BYTES: usize = 4;
 
+/// A stored array whose header has been read.
+pub(crate) struct Elements<'a> {
+    /// None if it is empty.
+    pub dimensions: Vec<Dimension>,
+    pub values: Values<'a>,
+}
+
+impl<'a> Elements<'a> {
+    pub fn of(bytes: &'a [u8]) -> Result<Elements<'a>, Malformed> {
+        let mut fields = Fields(bytes);
+        let (rank, offset_past_bitmap, _element_oid) = (fields.u32()? as usize, fields.u32()? as usize, fields.u32()?);
+        if rank > DIMENSIONS_MAX {
+            return Err(MISSHAPEN);
+        }
+        let (mut lengths, mut lowers) = (Fields(fields.take(4 * rank)?), Fields(fields.take(4 * rank)?));
+        let dimensions =
+            (0..rank).map(|_| Ok(Dimension { length: lengths.u32()? as i32, lower: lowers.u32()? as i32 }));
+        let mut dimensions = dimensions.collect::<Result<Vec<_>, Malformed>>()?;
+        let product = |count: usize, it: &Dimension| count.checked_mul(it.length.try_into().ok()?);
+        let count = dimensions.iter().try_fold(usize::from(rank > 0), product);
+        let count = count.filter(|&count| count <= ROW_BYTES_MAX).ok_or(MISSHAPEN)?;
+        if count == 0 {
+            dimensions.clear();
+        }
+        let values = match offset_past_bitmap.checked_sub(HEADER_BYTES) {
+            None => Values::new(count, &[], fields.0),
+            Some(start) => Values::new(count, fields.take(count.div_ceil(8))?, Fields(bytes).skip(start)?.0),
+        };
+        Ok(Elements { dimensions, values })
+    }
+}
+
 pub(super) fn read(
     bytes: &[u8],
     element: Type,
     read_element: impl Fn(&[u8]) -> Result<Value, Malformed>,
 ) -> Result<Value, Malformed> {
-    let mut fields = Fields(bytes);
-    let (rank, offset_past_bitmap, _element_oid) = (fields.u32()? as usize, fields.u32()? as usize, fields.u32()?);
-    let (mut lengths, mut lowers) = (Fields(fields.take(4 * rank)?), Fields(fields.take(4 * rank)?));
-    let dimensions = (0..rank).map(|_| Ok(Dimension { length: lengths.u32()? as i32, lower: lowers.u32()? as i32 }));
-    let mut dimensions = dimensions.collect::<Result<Vec<_>, Malformed>>()?;
-    let product = |count: usize, it: &Dimension| count.checked_mul(it.length.try_into().ok()?);
-    let count = dimensions.iter().try_fold(usize::from(rank > 0), product);
-    let count = count.filter(|&count| count <= ROW_BYTES_MAX && rank <= DIMENSIONS_MAX).ok_or(MISSHAPEN)?;
-    if count == 0 {
-        dimensions.clear();
-    }
-
-    let mut values = match offset_past_bitmap.checked_sub(HEADER_BYTES) {
-        None => Values::new(count, &[], fields.0),
-        Some(start) => Values::new(count, fields.take(count.div_ceil(8))?, Fields(bytes).skip(start)?.0),
-    };
+    let Elements { dimensions, mut values } = Elements::of(bytes)?;
     let Ok(Value::Bytes(mut ours)) = (Array { dimensions, elements: Vec::new() }).to_value() else {
         return Err(MISSHAPEN);
     };
     let shape = shape_of(element);
-    for _ in 0..count {
+    for _ in 0..values.count {
         match values.next(shape)? {
             None => Field::Null.encode(&mut ours),
             Some(Stored::Plain(bytes)) if ours.len() <= ROW_BYTES_MAX => {
@@ -50,8 +67,8 @@ pub(super) fn read(
     Ok(Value::Bytes(ours))
 }
 
-/// Elements of a fixed size need no padding, since each size is a multiple of its alignment.
-fn shape_of(element: Type) -> Shape {
+/// The shape of an element of a type that replicas know. Elements of a fixed size need no padding, since each size is a multiple of its alignment.
+pub(crate) fn shape_of(element: Type) -> Shape {
     let bytes = type_size(element);
     Shape { bytes, alignment: if bytes < 0 { 4 } else { 1 } }
 }

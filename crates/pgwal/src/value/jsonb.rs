@@ -20,6 +20,20 @@ pub(super) fn read(bytes: &[u8], read_numeric: ReadNumeric) -> Result<Value, Mal
     Ok(Reader { read_numeric, digits: 0 }.container(bytes, 0)?.to_value())
 }
 
+/// Writes a JSON string, as PostgreSQL's `escape_json` does.
+pub(crate) fn write_string(text: &[u8], out: &mut Vec<u8>) {
+    out.push(b'"');
+    for &byte in text {
+        match byte {
+            b'"' | b'\\' => out.extend([b'\\', byte]),
+            8 | 9 | 10 | 12 | 13 => out.extend([b'\\', b"btn fr"[usize::from(byte - 8)]]),
+            ..b' ' => out.extend(format!("\\u{byte:04x}").bytes()),
+            _ => out.push(byte),
+        }
+    }
+    out.push(b'"');
+}
+
 struct Reader {
     read_numeric: ReadNumeric,
     /// Of long numbers so far. A few stored bytes can make many.

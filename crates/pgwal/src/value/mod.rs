@@ -3,9 +3,8 @@
 //! Invariant: the result is the very value that parsing PostgreSQL's text for it gives. A table with no key finds its
 //! rows by their bytes, and some of those rows came as text, in a copy.
 
-mod array;
-mod jsonb;
-mod opaque;
+pub(crate) mod array;
+pub(crate) mod jsonb;
 
 use freshet_types::{Interval, Malformed, Type, Value};
 use freshet_value::format::parse_binary;
@@ -15,10 +14,6 @@ use crate::fields::Fields;
 
 const UNREADABLE: Malformed = Malformed("a stored value is not of its type");
 
-pub fn is_readable(ty: Type) -> bool {
-    if let Type::Opaque(it) = ty { opaque::printer(it.name.oid).is_some() } else { true }
-}
-
 /// Whether the stored bytes are the value's text, in the database's encoding.
 #[inline]
 pub fn is_plain_text(ty: Type) -> bool {
@@ -26,6 +21,7 @@ pub fn is_plain_text(ty: Type) -> bool {
 }
 
 /// `bytes` have no header, and are not compressed. An enum's label is not looked up.
+/// An opaque type needs a [`Printer`](crate::print::Printer) instead.
 #[inline]
 pub fn read(bytes: &[u8], ty: Type) -> Result<Value, Malformed> {
     // PostgreSQL prints every NaN alike.
@@ -56,7 +52,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Value, Malformed> {
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Citext(_) => Value::Text(text(bytes)?),
         Type::Jsonb => jsonb::read(bytes, numeric)?,
         Type::Array(element) => array::read(bytes, *element, |bytes| read(bytes, *element))?,
-        Type::Opaque(it) => Value::Text(opaque::printer(it.name.oid).and_then(|print| print(bytes)).ok_or(UNREADABLE)?),
+        Type::Opaque(_) => return Err(UNREADABLE),
     })
 }
 

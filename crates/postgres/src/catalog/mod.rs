@@ -16,12 +16,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_pgwal::value::is_readable;
 use freshet_translate::pgoutput::{Oid, SourceXid};
-use freshet_translate::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
+use freshet_translate::schema::{MISSING_BYTES_MAX, TableSchema};
 use freshet_translate::{NAMING_OBJECTS, SourceType};
 use freshet_types::TableName;
-use freshet_value::format::{array_oid, type_name, type_oid, types};
+use freshet_value::format::{array_oid, type_oid, types};
 use kept_off::{Precedent, column_rows};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use serde::Deserialize;
@@ -106,6 +105,7 @@ pub(crate) async fn schemas_since(
     };
     let euc = sql.euc_characters().await?;
     let (listed_schemas, sendable) = (listed_schemas(sql).await?, sql.sendable_pattern().await?);
+    let type_storage = without_comments(if source.reads_wal() { include_str!("type-storage.sql") } else { "NULL" });
     let query = |is_in_part: &str| {
         without_comments(include_str!("schemas.sql"))
             .replace("$IS_IN_PART", is_in_part)
@@ -117,6 +117,7 @@ pub(crate) async fn schemas_since(
             .replace("$TYPES", &without_comments(include_str!("types.sql")))
             .replace("$KEPT_OFF", &without_comments(include_str!("kept-off.sql")))
             .replace("$IS_PRECEDENT_COMPLETE", &precedent.is_complete.to_string())
+            .replace("$TYPE_STORAGE", &type_storage)
             .replace("$SHARED_ROWS", &without_comments(include_str!("shared-rows.sql")))
             .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
             .replace("$MISSING_BYTES_MAX", &MISSING_BYTES_MAX.to_string())
@@ -171,8 +172,8 @@ pub(crate) async fn schemas_since(
         if may_have_marks {
             schema.set_aside_if_misnamed();
         }
-        if schema.storage.is_some() && schema.obstacle.is_none() {
-            schema.obstacle = unreadable_column(schema);
+        if source.reads_wal() {
+            schema.refuse_unreadable_columns();
         }
         schema.set_aside_if_too_large();
         schema.columns.put_away();
@@ -193,19 +194,6 @@ fn is_in_part_after(last: Oid) -> String {
     )
 }
 
-/// Only the source can print a value of some types.
-fn unreadable_column(schema: &TableSchema) -> Option<Obstacle> {
-    let column = schema.columns.iter().find(|column| !column.is_excluded && !is_readable(column.ty()))?;
-    Some(Obstacle {
-        reason: format!(
-            "its column {} is of type {}, which --read wal cannot decode",
-            column.name,
-            type_name(column.ty())
-        ),
-        remedy: "start the decoder with --read pgoutput, or name the column in --exclude-columns".into(),
-    })
-}
-
 #[derive(Default, PartialEq, Deserialize)]
 pub(crate) struct Fingerprint {
     /// Changes whenever [`schemas`] may have another answer.
@@ -220,6 +208,7 @@ pub(crate) async fn prepare_fingerprint(sql: &mut Connection, tables: impl Itera
     let row_types = without_comments(include_str!("row-types.sql"))
         .replace("$TYPES", &without_comments(include_str!("types.sql")))
         .replace("$BUILT_IN", "'{}'")
+        .replace("$TYPE_STORAGE", "NULL")
         .replace("$TABLES", &tables);
     let row_types: Vec<Oid> = sql.ask(&row_types).await?;
     let prepare = without_comments(include_str!("fingerprint.sql"))

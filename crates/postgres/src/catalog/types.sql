@@ -40,7 +40,8 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         'has_own_cast', part = 'xml'::regtype OR part NOT IN ('name'::regtype, '"char"'::regtype) AND EXISTS (
             SELECT FROM pg_cast WHERE castsource = part AND castmethod = 'f'
                 AND casttarget IN ('text'::regtype, 'varchar'::regtype, 'bpchar'::regtype)
-        )
+        ),
+        'storage', ($TYPE_STORAGE)
     ) ORDER BY part) AS within
     FROM type_within JOIN pg_type ON pg_type.oid = part JOIN pg_namespace ON pg_namespace.oid = typnamespace
     GROUP BY type
@@ -51,6 +52,9 @@ inner_type (outer_type, inner_type) AS NOT MATERIALIZED (
         UNION ALL
         SELECT concat('field ', attrelid, ' ', attnum, ' of ', count(*) OVER ()), xmin
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+        UNION ALL
+        -- The first field that is added must take a part away, as any later one does by changing the count.
+        SELECT concat('no field ', typrelid), '0' FROM pg_class WHERE pg_class.oid = typrelid AND relnatts = 0
         UNION ALL
         SELECT 'money in ' || current_setting('lc_monetary'), '0' WHERE part = 'money'::regtype
     ) AS parts (name, written_by) GROUP BY type

@@ -130,7 +130,11 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn read(&mut self, Piece { target, pages }: &Piece) -> Result<Result<(), Failure>> {
-        let columns = target.schema.columns.iter().map(|column| format!(", {}", escape_identifier(&column.name)));
+        // A value that replicas will not hold is not asked for, since it may be too long for a row.
+        let columns = target.schema.columns.iter().map(|column| match column.unreadable_type {
+            None => format!(", {}", escape_identifier(&column.name)),
+            Some(_) => ", NULL".into(),
+        });
         let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
         let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
         let printing = guard::usual_printing(&target.schema, self.transcoder.is_some());
@@ -408,6 +412,7 @@ fn has_columns(description: &[u8], schema: &TableSchema) -> Result<bool, Malform
         }
         numbers.push(u16::from_be_bytes(number));
     }
-    let wanted = schema.columns.iter().map(|column| column.number).chain(generated::numbers(schema));
+    let sent = schema.columns.iter().map(|column| if column.unreadable_type.is_none() { column.number } else { 0 });
+    let wanted = sent.chain(generated::numbers(schema));
     Ok(numbers.into_iter().skip(1).eq(wanted))
 }

@@ -99,7 +99,7 @@ impl Node {
 /// The source prints a value by its type as that is now, whatever the snapshot.
 async fn check_types(source: &Source, then: &TableSchema) -> Result<()> {
     let may_change =
-        |it: &&Attribute| !it.is_excluded && matches!(it.ty(), Type::Opaque(_)) && !it.type_parts.is_empty();
+        |it: &&Attribute| !it.is_left_out() && matches!(it.ty(), Type::Opaque(_)) && !it.type_parts.is_empty();
     let columns: Vec<_> = then.columns.iter().filter(may_change).collect();
     if columns.is_empty() {
         return Ok(());

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use freshet_translate::Catalog;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
-use freshet_types::{TableName, Type};
+use freshet_types::{RefusedColumn, TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
@@ -50,8 +50,19 @@ pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
 pub async fn opaque_columns(source: &Source) -> Result<Vec<String>> {
     let tables = catalog::schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
     let columns = tables.iter().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
-    let opaque = columns.filter(|(_, column)| matches!(column.ty(), Type::Opaque(_)));
+    let opaque = columns.filter(|(_, it)| matches!(it.ty(), Type::Opaque(_)) && it.unreadable_type.is_none());
     Ok(opaque.map(|(table, column)| format!("{}.{} ({})", table.name(), column.name, type_name(column.ty()))).collect())
+}
+
+/// The columns that replicas would refuse, because the physical WAL cannot be read for their types.
+pub async fn refused_columns(source: &Source) -> Result<Vec<RefusedColumn>> {
+    let tables = catalog::schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
+    let columns = tables.iter().flat_map(|table| table.columns.iter().map(move |column| (table, column)));
+    let refused = columns.filter_map(|(table, column)| {
+        let unreadable_type = column.unreadable_type.clone()?;
+        Some(RefusedColumn { table: table.name(), column: column.name.clone(), unreadable_type })
+    });
+    Ok(refused.collect())
 }
 
 /// The roles that could have code run with the user's rights as a table is copied, each with what it owns.

@@ -100,6 +100,9 @@ impl StoredTable {
     /// A generated column is read from a scan only if the binder could not compute it.
     fn check_stored(&self, index: usize) -> SqlResult<()> {
         let (table, column) = (&self.table.name, &self.table.columns[index]);
+        if let Some(refused) = column.refusal(table) {
+            return Err(refused.into());
+        }
         let Some(sql) = &column.computed else { return Ok(()) };
         Err(SqlError::unsupported(format_args!("computing the generated column {} of {table}", column.name))
             .with_detail(format!("The source does not send it, and its expression is {sql}."))

@@ -96,6 +96,7 @@ impl Fixture {
             computed: None,
             collation: None,
             declared: Default::default(),
+            unreadable_type: None,
         };
         let table = Table {
             id: TableId(self.store.applied().0),

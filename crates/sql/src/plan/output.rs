@@ -5,7 +5,7 @@ use sqlparser::ast::{SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditi
 
 use super::execution::Execution;
 use super::rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, fields};
-use crate::error::syntax_error;
+use crate::error::{check_replicated, syntax_error};
 use crate::memory::footprint;
 use crate::namespace::Reference;
 use crate::scalar::{Binder, Expr, Scope, Typed, alias_name, output_name};
@@ -31,7 +31,7 @@ pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Ve
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias_name(alias)?),
             SelectItem::Wildcard(options) if plain(options) => {
                 let relation = binder.relations.first();
-                bound.extend(all(&relation.ok_or_else(|| syntax_error("SELECT * needs a table"))?.columns));
+                bound.extend(all(&relation.ok_or_else(|| syntax_error("SELECT * needs a table"))?.columns)?);
                 continue;
             }
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
@@ -39,7 +39,7 @@ pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Ve
             {
                 let wanted = Reference::of(name)?;
                 let relation = binder.relations.first().filter(|relation| relation.is_named(&wanted));
-                bound.extend(all(&relation.ok_or_else(|| wanted.not_in_from())?.columns));
+                bound.extend(all(&relation.ok_or_else(|| wanted.not_in_from())?.columns)?);
                 continue;
             }
             other => return Err(SqlError::unsupported(other)),
@@ -49,12 +49,13 @@ pub fn bind_items(items: &[SelectItem], binder: &mut Binder<'_>) -> SqlResult<Ve
     Ok(bound)
 }
 
-fn all(columns: &[Column]) -> impl Iterator<Item = Item> {
+fn all(columns: &[Column]) -> SqlResult<impl Iterator<Item = Item>> {
+    columns.iter().try_for_each(check_replicated)?;
     let item = |(index, column): (usize, &Column)| Item {
         name: column.name.clone(),
         value: Typed::new(Expr::Column(index), column.ty),
     };
-    columns.iter().enumerate().map(item)
+    Ok(columns.iter().enumerate().map(item))
 }
 
 pub fn settle(items: Vec<Item>, binder: &mut Binder<'_>) -> SqlResult<(Vec<Expr>, Vec<OutputColumn>)> {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
-use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, TableState, WideRows, Xid, copy};
+use freshet_types::{
+    Fault, KeyRange, Lsn, Op, RefusedColumn, SqlResult, Table, TableId, TableState, WideRows, Xid, copy,
+};
 
 use self::columns::SnapshotColumns;
 use self::scan::RowScan;
@@ -86,6 +88,16 @@ impl Snapshot {
         let mut tables = self.tables()?.into_iter().map(with_state).collect::<SqlResult<Vec<_>>>()?;
         tables.retain(|(_, state)| *state != TableState::Streaming);
         Ok(known.get_or_init(|| tables))
+    }
+
+    /// The columns that no query may read. The catalog is read only once between one change of it and the next.
+    pub fn refused_columns(&self) -> SqlResult<&[RefusedColumn]> {
+        let known = &self.pin.definitions.refused_columns;
+        if let Some(columns) = known.get() {
+            return Ok(columns);
+        }
+        let columns = self.tables()?.iter().flat_map(|table| table.refused_columns()).collect();
+        Ok(known.get_or_init(|| columns))
     }
 
     /// Says that a large scan has had to take this many of the table's rows one by one, and not from segments.

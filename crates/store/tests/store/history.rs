@@ -41,6 +41,7 @@ pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
         computed: None,
         collation: None,
         declared: Default::default(),
+        unreadable_type: None,
     };
     let row = id.map(|id| {
         Table {

@@ -85,13 +85,13 @@ impl Cursor {
     /// `from` is where a record starts or ends. It takes no commit until it is told where to.
     pub fn new(format: WalFormat, from: Lsn, scope: Scope) -> Cursor {
         let (pages, database) = (Pages::new(format.version, format.segment_bytes, from), format.database);
-        let (open, readers, awaited, committing, listed) = Default::default();
+        let (open, awaited, committing, listed) = Default::default();
         Cursor {
             open,
             pages,
             database,
             scope,
-            readers,
+            readers: RowReaders::new(format.version),
             commits_from: Lsn::MAX,
             awaited,
             copied_at: None,

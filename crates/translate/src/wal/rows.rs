@@ -1,11 +1,12 @@
 //! From rows as the source stores them to the [`Codec`], by the schemas that the tables have at this place in the stream.
 
+use freshet_pgwal::print::Printer;
 use freshet_pgwal::record::File;
-use freshet_pgwal::toast;
 use freshet_pgwal::tuple::{Shape, Stored, Tuple};
 use freshet_pgwal::value::is_plain_text;
+use freshet_pgwal::{Version, toast};
 use freshet_types::change::ROW_BYTES_MAX;
-use freshet_types::{Malformed, TableId};
+use freshet_types::{Malformed, TableId, Type};
 use rustc_hash::FxHashMap;
 
 use super::buffer::{Buffered, Kind};
@@ -13,12 +14,13 @@ use super::chunks::Chunks;
 use super::open::Open;
 use crate::pgoutput::{Datum, Oid, Row};
 use crate::relation::COLUMN_BYTES;
-use crate::schema::{MISSING_BYTES_MAX, TableSchema};
+use crate::schema::{Attribute, MISSING_BYTES_MAX, TableSchema};
+use crate::types::forms;
 use crate::{Codec, Layout, Scratch, Sequencer, Translator};
 use crate::{Interruption, Result};
 
-#[derive(Default)]
 pub(super) struct RowReaders {
+    version: Version,
     /// Of the catalog that the rest was made from.
     catalog_version: Option<u64>,
     /// By tablespace and number. A table's reader is made for its first row.
@@ -40,7 +42,8 @@ struct RowReader {
 enum Treatment {
     /// Dropped, or virtual.
     Skipped,
-    Excluded,
+    /// Excluded, or of a type that cannot be read.
+    LeftOut,
     Text,
     Stored,
 }
@@ -49,6 +52,10 @@ enum Treatment {
 type Expanded = Vec<(usize, Treatment, Vec<u8>)>;
 
 impl RowReaders {
+    pub fn new(version: Version) -> RowReaders {
+        RowReaders { version, catalog_version: None, files: FxHashMap::default(), columns: 0 }
+    }
+
     fn refresh(&mut self, log: &Sequencer) {
         if self.catalog_version.replace(log.catalog_version()) != Some(log.catalog_version()) {
             let schemas = log.catalog().tables.values().map(|table| &table.schema);
@@ -82,7 +89,7 @@ impl RowReaders {
                     }
                     let reader = reader.get_or_insert_with(|| {
                         self.columns += usize::from(schema.columns_numbered);
-                        RowReader::new(schema)
+                        RowReader::new(schema, self.version)
                     });
                     reader.encode(&change, chunks, id, scratch, out)
                 })?;
@@ -112,10 +119,14 @@ impl RowReaders {
 }
 
 impl RowReader {
-    fn new(schema: &TableSchema) -> RowReader {
+    fn new(schema: &TableSchema, version: Version) -> RowReader {
+        let printer = |column: &Attribute| match column.ty() {
+            Type::Opaque(_) => Some(Printer::new(version, column.type_oid, forms(&column.types).ok()?)),
+            _ => None,
+        };
         let treatment = |number| match schema.column(number) {
             None => Treatment::Skipped,
-            Some(column) if column.is_excluded => Treatment::Excluded,
+            Some(column) if column.is_left_out() => Treatment::LeftOut,
             Some(column) if is_plain_text(column.ty()) => Treatment::Text,
             Some(_) => Treatment::Stored,
         };
@@ -124,7 +135,7 @@ impl RowReader {
             columns: shapes.copied().zip((1..).map(treatment)).collect(),
             missing: schema.columns.iter().map(|it| it.missing.clone().filter(|_| !it.is_excluded)).collect(),
             has_key: !schema.key.is_empty(),
-            codec: Codec::new(&Layout::of(schema)),
+            codec: Codec::with_printers(&Layout::of(schema), schema.columns.iter().map(printer).collect()),
         }
     }
 
@@ -181,7 +192,7 @@ impl RowReader {
         for &(shape, treatment) in columns {
             let bytes = match (values.next(shape)?, treatment) {
                 (_, Treatment::Skipped) => continue,
-                (None, _) | (_, Treatment::Excluded) => {
+                (None, _) | (_, Treatment::LeftOut) => {
                     row.push(Datum::Null);
                     continue;
                 }

@@ -15,6 +15,9 @@ use super::{Ports, connect, output_of, sql, wait_for};
 /// Where `scripts/install-dependencies` puts a recent server, for what the system's is too old for.
 const RECENT: &str = "/opt/freshet-test-postgres/bin";
 
+/// Where it puts a server with the extensions that the system has no package for.
+const WITH_EXTENSIONS: &str = "/opt/freshet-test-extensions/bin";
+
 const SETTINGS: [&str; 7] = [
     "listen_addresses=127.0.0.1",
     "unix_socket_directories=",
@@ -53,6 +56,22 @@ impl Postgres {
         let found = [programs(), RECENT.into()].into_iter().find(|place| major_version(place) >= Some(version));
         let missing = || panic!("this test needs PostgreSQL {version}: run scripts/install-dependencies test");
         Postgres::start_from(found.unwrap_or_else(missing), settings).await
+    }
+
+    /// The first server that has this extension: the usual one, or else one that a package has installed.
+    pub async fn start_with_extension(extension: &str, settings: &[&str]) -> Postgres {
+        let packaged =
+            fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten().map(|it| it.path().join("bin"));
+        for programs in [programs()].into_iter().chain(packaged).chain([WITH_EXTENSIONS.into()]) {
+            if major_version(&programs).is_some() {
+                let postgres = Postgres::start_from(programs, settings).await;
+                let query = format!("SELECT name FROM pg_available_extensions WHERE name = '{extension}'");
+                if !sql(&postgres.connect().await, &query).await.is_empty() {
+                    return postgres;
+                }
+            }
+        }
+        panic!("this test needs the extension {extension}: run scripts/install-dependencies test");
     }
 
     async fn start_from(programs: PathBuf, settings: &[&str]) -> Postgres {

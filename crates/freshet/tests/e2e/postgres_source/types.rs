@@ -180,3 +180,12 @@ async fn a_generated_column_is_never_shown_with_more_digits_than_its_type_keeps(
         Err(error) => assert_eq!(error.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED)),
     }
 }
+
+#[tokio::test]
+async fn a_composite_type_that_had_no_fields_shows_its_first_ones() {
+    let trio = Trio::start("CREATE TYPE nothing AS (); CREATE TABLE things (id int PRIMARY KEY, none nothing)").await;
+    trio.run("INSERT INTO things VALUES (1, '()')").await;
+    trio.assert_same("things").await;
+    trio.run("ALTER TYPE nothing ADD ATTRIBUTE a int, ADD ATTRIBUTE b int").await;
+    trio.assert_returns("things").await;
+}

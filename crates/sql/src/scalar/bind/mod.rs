@@ -37,7 +37,7 @@ pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
 
 use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_current_schema};
-use crate::error::{ambiguous_column, expression_too_deep, no_parameter};
+use crate::error::{ambiguous_column, check_replicated, expression_too_deep, no_parameter};
 use crate::namespace::{Reference, SearchPath};
 use crate::syntax::as_collate;
 
@@ -311,6 +311,7 @@ impl<'a> Binder<'a> {
             |name: String| SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {name} does not exist"));
         match (found, qualifier) {
             (Some((index, column)), _) => {
+                check_replicated(column)?;
                 self.operand_collations = Derivation::of_column(column);
                 Ok(Typed { declared: column.declared, ..Typed::new(Expr::Column(index), column.ty) })
             }

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod going_on;
+mod opaque;
 mod records;
 mod setup;
 mod transactions;

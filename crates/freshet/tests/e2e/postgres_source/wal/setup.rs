@@ -5,9 +5,10 @@ use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_
 
 #[tokio::test]
 async fn a_type_or_a_server_that_cannot_be_read_is_named_and_pgoutput_takes_over() {
-    let mut trio = Trio::reading_wal(&format!("{ORDERS} CREATE TABLE places (id int PRIMARY KEY, at point)")).await;
-    trio.run("INSERT INTO places VALUES (1, '(1,2)'); INSERT INTO orders VALUES (1)").await;
-    assert_mentions(&trio.wait_until_set_aside("places").await, &["at is of type point", "--read pgoutput"]);
+    let places = "CREATE EXTENSION seg; CREATE TABLE places (id int, at seg, PRIMARY KEY (id, at))";
+    let mut trio = Trio::reading_wal(&format!("{ORDERS} {places}")).await;
+    trio.run("INSERT INTO places VALUES (1, '1 .. 2'); INSERT INTO orders VALUES (1)").await;
+    assert_mentions(&trio.wait_until_set_aside("places").await, &["the column at", "the type seg", "--read pgoutput"]);
     trio.assert_streamed("orders").await;
 
     trio.run("CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0").await;
@@ -16,7 +17,7 @@ async fn a_type_or_a_server_that_cannot_be_read_is_named_and_pgoutput_takes_over
         command.args(["source", "check", "--running", "--read", "wal", "--source", &url]);
         command
     };
-    assert_mentions(&output_of(&mut check("postgres")), &["places, because its column at"]);
+    assert_mentions(&output_of(&mut check("postgres")), &["places, because its key has the column at"]);
     assert_mentions(&error_of(&mut check("latin")), &["LATIN1", "--read pgoutput"]);
 
     let by_default = output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]));
