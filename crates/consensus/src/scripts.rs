@@ -157,10 +157,10 @@ impl Node {
             return if self.incarnation.is_some() { self.obstacle.clone() } else { "down".into() };
         };
         let word = |entry: &Entry| match &entry.frame.records().unwrap()[0].record {
-            Record::Commit { changes } if entry.index > machine.committed().index => {
+            Record::Commit { changes, .. } if entry.index > machine.committed().index => {
                 Some(format!(" ({})", String::from_utf8_lossy(changes)))
             }
-            Record::Commit { changes } => Some(format!(" {}", String::from_utf8_lossy(changes))),
+            Record::Commit { changes, .. } => Some(format!(" {}", String::from_utf8_lossy(changes))),
             _ => None,
         };
         let words: String = self.files.iter().flat_map(|files| &files.entries).filter_map(word).collect();
@@ -347,7 +347,7 @@ impl goldenscript::Runner for World {
                 }
             }
             Command::Write(name, word) => {
-                if !self.propose(name, &Record::Commit { changes: word.clone().into() }) {
+                if !self.propose(name, &Record::Commit { changes: word.clone().into(), source: None }) {
                     output = format!("{name} takes no writes\n");
                 }
             }

@@ -104,7 +104,7 @@ impl Sorter {
                 }
                 let is_new = located.start >= received;
                 match located.record {
-                    Record::StreamCommit { xid, last } => {
+                    Record::StreamCommit { xid, last, .. } => {
                         // Even for a commit that we hold: damage may have cost its spool the tail.
                         if let Some(tail) = self.buffer.take(xid) {
                             self.sealers.seal(tail).await?;

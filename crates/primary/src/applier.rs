@@ -56,7 +56,7 @@ pub fn apply_large(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes
     let mut commits = Vec::new();
     for located in records {
         match located.record {
-            Record::Commit { ref changes } => commits.push((located.start, changes.clone())),
+            Record::Commit { ref changes, .. } => commits.push((located.start, changes.clone())),
             Record::Begin => store.begin(Xid(located.start))?,
             Record::Cut { xid, from, checksum } => {
                 store.cut(xid, from..located.start)?;

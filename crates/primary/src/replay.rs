@@ -139,11 +139,11 @@ impl Replay {
                 self.staging.push_back(Staging { start, xid, progress, outcome });
             }
             &Record::Cut { xid, checksum, .. } => drop(self.open.insert(xid, Progress { through, checksum })),
-            &Record::StreamCommit { xid, last } if self.open.remove(&xid) != Some(last) => {
+            &Record::StreamCommit { xid, last, .. } if self.open.remove(&xid) != Some(last) => {
                 return Err(Fault::Inconsistent(format!("the WAL and the store disagree on transaction {xid}")));
             }
             Record::StreamAbort { xid } => drop(self.open.remove(xid)),
-            &Record::Term { id } => {
+            &Record::Term { id, .. } => {
                 while self.finish_oldest_run().await? {}
                 self.store.begin_term(Term { start, id })?;
                 let mut ended = self.open.extract_if(.., |&xid, _| located.rules_out(xid));

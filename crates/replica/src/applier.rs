@@ -71,7 +71,7 @@ pub(crate) async fn apply(
 /// once it has disowned the replicas' rows. Returns where the first such batch begins.
 fn start_of_disowning(records: &[Located]) -> Option<Lsn> {
     let position = |located: &Located| match &located.record {
-        Record::Commit { changes } => SourcePosition::from_changes(changes),
+        Record::Commit { changes, .. } => SourcePosition::from_changes(changes),
         _ => None,
     };
     let mut batches = records.split_inclusive(|located| position(located).is_some());
@@ -112,11 +112,11 @@ impl Applier {
             }
             match located.record {
                 Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
-                Record::Term { id } => {
+                Record::Term { id, .. } => {
                     self.store.begin_term(Term { start, id })?;
                     self.abort_ruled_out(&located).await?;
                 }
-                Record::Commit { changes } => {
+                Record::Commit { changes, .. } => {
                     assert!(self.batch.last().is_none_or(|(last, _)| *last < start), "commits come in log order");
                     let mark = Showing::of(&changes);
                     self.bytes += changes.len();
@@ -126,7 +126,7 @@ impl Applier {
                     }
                 }
                 Record::Begin => self.store.begin(Xid(start))?,
-                Record::StreamCommit { xid, last } => self.commit(DeferredCommit { xid, at: end, last }).await?,
+                Record::StreamCommit { xid, last, .. } => self.commit(DeferredCommit { xid, at: end, last }).await?,
                 Record::StreamAbort { xid } => self.store.abort(xid, end)?,
                 Record::Heartbeat { time } => self.heartbeat = Some(time),
                 Record::Changes { .. } | Record::Cut { .. } => {}

@@ -257,7 +257,7 @@ mod tests {
                 let mut log = FrameBuilder::new(stream.received());
                 for _ in 0..commits {
                     let xid = Xid(log.append(&Record::Begin));
-                    log.append(&Record::StreamCommit { xid, last: Progress::none(xid) });
+                    log.append(&Record::StreamCommit { xid, last: Progress::none(xid), source: None });
                 }
                 stream.append_commits(&[log.finish()]).unwrap();
                 node.activity.lock().base_backup =
@@ -279,7 +279,7 @@ mod tests {
             let mut log = FrameBuilder::new(stream.received());
             for _ in 1..500 {
                 let xid = Xid(log.append(&Record::Begin));
-                log.append(&Record::StreamCommit { xid, last: Progress::none(xid) });
+                log.append(&Record::StreamCommit { xid, last: Progress::none(xid), source: None });
             }
             let xid = Xid(log.append(&Record::Begin));
             let (row, mut changes) =
@@ -291,7 +291,7 @@ mod tests {
                 .append_records(&spool, &[Located { start: log.end(), record: Record::Changes { xid, run } }])
                 .unwrap();
             let last = spool.progress();
-            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last } });
+            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last, source: None } });
             stream.append_commits(&[log.finish()]).unwrap();
             written.push((xid, last));
         }

@@ -37,6 +37,7 @@ impl VersionWriter<'_> {
         if change.table == SYSTEM {
             return Err(Malformed("a change names a reserved table").into());
         }
+        let change = &Change { row: if change.op == Op::Decrement { &[] } else { change.row }, ..*change };
         note_if_wide(self.shared, change)?;
         if self.batch.bytes() >= BATCH_BYTES {
             replace(self, VersionWriter::new(self.shared, BATCH_BYTES)).finish()?;

@@ -125,6 +125,7 @@ impl Stream {
 mod tests {
     use freshet_env::sim::World;
     use freshet_log::LogOptions;
+    use freshet_types::{Change, Epoch, FrameBuilder, Located, Op, Record, Run, TableId};
 
     use super::*;
 
@@ -153,6 +154,39 @@ mod tests {
             stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();
             let (stream, _) = Stream::open(&env, dir, options).unwrap().unwrap();
             assert!(stream.holdings().held.is_empty());
+        });
+    }
+
+    #[test]
+    fn a_transaction_that_an_epoch_keeps_outlasts_a_restart_and_commits_whole() {
+        World::run(1, async |world| {
+            let (env, dir) = (world.machine("replica").env(), Path::new("/stream"));
+            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let stream = Stream::create(&env, dir, options, DatabaseId(1), &RecoveryPoint::at(Lsn::FIRST)).unwrap();
+            let write_row = |stream: &Stream, xid, start| {
+                let (mut changes, spool) = (Vec::new(), stream.spool(xid).unwrap());
+                Change { op: Op::Insert, table: TableId(9), key: b"key", row: b"row" }.encode(&mut changes);
+                let record = Record::Changes { xid, run: Run::pack(&changes).unwrap() };
+                stream.append_records(&spool, &[Located { start, record }]).unwrap();
+                spool.progress()
+            };
+            let mut log = FrameBuilder::new(Lsn::FIRST);
+            let [xid, _aborted] = [(); 2].map(|()| Xid(log.append(&Record::Begin)));
+            let before = write_row(&stream, xid, log.end());
+            let (after, start) = (before.through, Epoch(1).first());
+            log.place(&Located { start, record: Record::Epoch { after, kept: vec![xid] } });
+            log.append(&Record::Term { id: 7, kept: vec![xid] });
+            stream.append_commits(&[log.finish()]).unwrap();
+            stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();
+
+            let (stream, _) = Stream::open(&env, dir, options).unwrap().unwrap();
+            assert_eq!(Vec::from_iter(stream.spool_table().open.keys().copied()), [xid]);
+            let last = write_row(&stream, xid, stream.received());
+            assert_eq!(last.checksum, before.checksum + before.checksum);
+            let mut log = FrameBuilder::new(stream.received());
+            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last, source: None } });
+            stream.append_commits(&[log.finish()]).unwrap();
+            assert_eq!(stream.holdings().whole, stream.received());
         });
     }
 }

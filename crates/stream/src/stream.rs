@@ -134,9 +134,9 @@ impl Stream {
         let mut table = self.spool_table();
         for located in records {
             match located.record {
-                Record::Commit { ref changes } => commits += u64::from(!is_bookkeeping(changes)),
+                Record::Commit { ref changes, .. } => commits += u64::from(!is_bookkeeping(changes)),
                 Record::Begin => drop(self.spool_in(&mut table, Xid(located.start))),
-                Record::StreamCommit { xid, last } if table.commit(xid, located.end(), last) => large_commits += 1,
+                Record::StreamCommit { xid, last, .. } if table.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => table.abort(xid),
                 Record::Heartbeat { time } => {
                     *self.0.heartbeat.lock() = Some(time);
@@ -147,7 +147,7 @@ impl Stream {
                     table.note_running(located.start, open);
                 }
                 Record::Epoch { .. } => table.abort_ruled_out(located),
-                Record::Term { id } => {
+                Record::Term { id, .. } => {
                     table.abort_ruled_out(located);
                     self.0.history.lock().history.push(Term { start: located.start, id });
                 }

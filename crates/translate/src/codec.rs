@@ -6,12 +6,14 @@
 //! | an insert | `Insert` | `Increment` |
 //! | a delete | `Delete` | `Decrement` |
 //! | an update | `Update`, or `Partial` if it lacks a TOASTed value | `Decrement`, `Increment` |
-//! | an update of the key | `Insert`, or `Moved` if it lacks one; then `Delete` | |
+//! | an update of the key | `Insert`, or `Moved` if it lacks one; then `Delete`, which names the new key | |
+//!
+//! A `Decrement` carries the old row, since a digest would not tell a subscriber which row to delete.
 //!
 //! Nothing is written to the output unless all of it can be. Every error is about this one table.
 
 use freshet_pgwal::print::Printer;
-use freshet_types::change::{KEY_BYTES_MAX, ROW_BYTES_MAX};
+use freshet_types::change::{KEY_BYTES_MAX, OLD_ROW_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
 use freshet_types::{Change, Op, TableId, Type, Value, key};
@@ -40,6 +42,8 @@ pub struct Codec {
 pub struct Scratch {
     key: Vec<u8>,
     old_key: Vec<u8>,
+    /// Empty if the table has a key, or the row is too wide.
+    old_row: Vec<u8>,
     row: Vec<u8>,
     partial_row: Vec<u8>,
     /// Those of the rows since it was last emptied.
@@ -49,7 +53,7 @@ pub struct Scratch {
 impl Scratch {
     /// Gives back what a wide row has made it take.
     pub fn trim(&mut self) {
-        for bytes in [&mut self.key, &mut self.old_key, &mut self.row, &mut self.partial_row] {
+        for bytes in [&mut self.key, &mut self.old_key, &mut self.old_row, &mut self.row, &mut self.partial_row] {
             if bytes.capacity() > SCRATCH_BYTES_KEPT {
                 *bytes = Vec::new();
             }
@@ -88,7 +92,7 @@ impl Codec {
     pub fn delete(&self, table: TableId, old: &Row, scratch: &mut Scratch, out: &mut Vec<u8>) -> Result<()> {
         self.encode_old_key(old, scratch)?;
         let op = if self.key.is_empty() { Op::Decrement } else { Op::Delete };
-        Change { op, table, key: &scratch.old_key, row: &[] }.encode(out);
+        Change { op, table, key: &scratch.old_key, row: &scratch.old_row }.encode(out);
         Ok(())
     }
 
@@ -106,13 +110,13 @@ impl Codec {
             }
         }
         old.iter().try_for_each(|old| self.encode_old_key(old, scratch))?;
-        let Scratch { key, old_key, row, partial_row, uses } = scratch;
+        let Scratch { key, old_key, old_row, row, partial_row, uses } = scratch;
         let unchanged = self.encode(&new, key, row, uses)?;
         if self.key.is_empty() {
             if old.is_none() {
                 return Err(unfit("an update came without the row that it replaces".into()));
             }
-            Change { op: Op::Decrement, table, key: old_key, row: &[] }.encode(out);
+            Change { op: Op::Decrement, table, key: old_key, row: old_row }.encode(out);
             Change { op: Op::Increment, table, key, row }.encode(out);
             return Ok(());
         }
@@ -125,16 +129,20 @@ impl Codec {
             Change { op, table, key, row: partial_row }.encode(out);
         }
         // After the new row, which takes its unchanged values from what lies beneath its own position.
-        old_key.inspect(|key| Change { op: Op::Delete, table, key, row: &[] }.encode(out));
+        old_key.inspect(|old_key| Change { op: Op::Delete, table, key: old_key, row: key }.encode(out));
         Ok(())
     }
 
-    fn encode_old_key(&self, old: &Row, Scratch { old_key, row, uses, .. }: &mut Scratch) -> Result<()> {
-        if self.key.is_empty() {
-            self.encode(old, old_key, row, uses).map(drop)
-        } else {
-            self.encode_key(old, old_key, uses)
+    fn encode_old_key(&self, old: &Row, Scratch { old_key, old_row, row, uses, .. }: &mut Scratch) -> Result<()> {
+        old_row.clear();
+        if !self.key.is_empty() {
+            return self.encode_key(old, old_key, uses);
         }
+        self.encode(old, old_key, row, uses)?;
+        if row.len() <= OLD_ROW_BYTES_MAX {
+            old_row.extend_from_slice(row);
+        }
+        Ok(())
     }
 
     /// Returns the places of the columns that are as before.

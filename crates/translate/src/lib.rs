@@ -513,7 +513,7 @@ impl Translator {
                 self.log.catalog().choices.reads_wal || had_held || transaction.bears_on_replicas(&self.log);
             self.log.note_commit(xid, record, is_repeatable);
         }
-        transaction.commit(&mut self.log, &mut self.races);
+        transaction.commit(Some(record.of_transaction(xid)), &mut self.log, &mut self.races);
         self.log.pass(record.end);
         match self.races.end(xid) {
             true => Err(Interruption::Reconnect("a COPY must be sent again, after a delete that overtook it".into())),

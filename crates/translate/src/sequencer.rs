@@ -17,8 +17,8 @@ use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::showing::Showing;
 use freshet_types::{
-    Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run, SourcePosition, Table,
-    TableId, Timestamp, Xid,
+    Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run, SourceCommit,
+    SourcePosition, Table, TableId, Timestamp, Xid,
 };
 
 use super::catalog::{Catalog, Replicated};
@@ -101,13 +101,13 @@ impl Sequencer {
             has_told_oids: false,
             committed,
         };
-        sequencer.append(Record::Epoch { after });
+        sequencer.append(Record::Epoch { after, kept: Vec::new() });
         sequencer
     }
 
     /// A source that has been restored has the same positions given out again. This tells the two histories apart.
     pub fn begin_term(&mut self, id: u64) {
-        self.append(Record::Term { id });
+        self.append(Record::Term { id, kept: Vec::new() });
     }
 
     pub fn began_after(&self) -> Lsn {
@@ -302,8 +302,14 @@ impl Sequencer {
         TableId(self.next.0)
     }
 
+    /// Appends a small commit of the decoder's own.
     pub fn commit_small(&mut self, changes: Vec<u8>) -> Lsn {
-        self.append(Record::Commit { changes: changes.into() })
+        self.commit_small_as(changes, None)
+    }
+
+    /// Appends a small commit, which may stand for one of the source's.
+    pub fn commit_small_as(&mut self, changes: Vec<u8>, source: Option<SourceCommit>) -> Lsn {
+        self.append(Record::Commit { changes: changes.into(), source })
     }
 
     /// As a large transaction, since they are too much for a small one. Does nothing if replicas have them already.
@@ -358,9 +364,15 @@ impl Sequencer {
         self.open.insert(xid, Progress { through: self.next, checksum });
     }
 
+    /// Commits a large transaction of the decoder's own.
     pub fn commit(&mut self, xid: Xid) {
+        self.commit_as(xid, None);
+    }
+
+    /// Commits a large transaction, which may stand for one of the source's.
+    pub fn commit_as(&mut self, xid: Xid, source: Option<SourceCommit>) {
         let last = self.open.remove(&xid).expect("only an open transaction commits");
-        self.append(Record::StreamCommit { xid, last });
+        self.append(Record::StreamCommit { xid, last, source });
     }
 
     pub fn abort(&mut self, xid: Xid) {

@@ -109,11 +109,13 @@ impl Story {
                     staged.get_mut(&xid).unwrap().split_off(&from);
                     assert_eq!(sum(&staged[&xid]), Ok(checksum));
                 }
-                Record::StreamCommit { xid, last } => {
+                Record::StreamCommit { xid, last, .. } => {
                     assert_eq!(sum(&staged[&xid]), Ok(last.checksum));
                     shown.extend(staged[&xid].values().flatten());
                 }
-                Record::Commit { changes } if SourcePosition::from_changes(&changes).is_none() => shown.extend(changes),
+                Record::Commit { changes, .. } if SourcePosition::from_changes(&changes).is_none() => {
+                    shown.extend(changes)
+                }
                 _ => {}
             }
         }

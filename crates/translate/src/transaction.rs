@@ -19,7 +19,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use freshet_types::{Checksum, Lsn, TableId, Xid};
+use freshet_types::{Checksum, Lsn, SourceCommit, TableId, Xid};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::overtaking::Races;
@@ -171,7 +171,7 @@ impl Transaction {
             }
             if are_wanted(log, self, oid, id) {
                 has_committed |= rows.has_changes(log);
-                rows.commit(log, races);
+                rows.commit(None, log, races);
             } else {
                 self.events.retain(|(_, event)| !matches!(event, TableEvent::Used(it) if it.oid == oid));
                 rows.abort(log);
@@ -354,7 +354,8 @@ impl Transaction {
             || self.xid.is_some_and(|xid| log.has_changes(xid))
     }
 
-    pub fn commit(mut self, log: &mut Sequencer, races: &mut Races) {
+    /// `source` is `None` for rows that were held back, which commit just before their transaction.
+    pub fn commit(mut self, source: Option<SourceCommit>, log: &mut Sequencer, races: &mut Races) {
         if self.pending.len() > SMALL_BYTES_MAX {
             self.place(log, races);
         }
@@ -363,12 +364,12 @@ impl Transaction {
                 if !self.pending.is_empty() {
                     self.place(log, races);
                 }
-                log.commit(xid);
+                log.commit_as(xid, source);
             }
             None if self.pending.is_empty() => {}
             None => {
                 races.note_deletes(self.id, &self.pending);
-                log.commit_small(self.pending);
+                log.commit_small_as(self.pending, source);
             }
         }
     }

@@ -13,6 +13,8 @@ use crate::{Lsn, Malformed, TableId};
 
 pub const ROW_BYTES_MAX: usize = 16 << 20;
 pub const KEY_BYTES_MAX: usize = 8 << 10;
+/// The widest row that an [`Op::Decrement`] carries. An update's old and new rows must fit in one run.
+pub const OLD_ROW_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -34,6 +36,9 @@ pub enum Op {
     /// One more row like this, in a table that has no key. What stands for the key is a digest of the row.
     Increment = 8,
     /// One fewer. Equal rows share no lock, so increments and decrements come in any order, and are summed.
+    ///
+    /// In a stream it has the row too, if that is within [`OLD_ROW_BYTES_MAX`] and format 7 did not log it. A store
+    /// keeps only the digest.
     Decrement = 9,
     /// A count and a row: the sum of the increments and decrements up to here. Only a store's vacuum writes it.
     Total = 10,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Cursor, put_varint};
-use crate::{Located, Lsn, Malformed, Record, Run};
+use crate::{Located, Lsn, Malformed, Record, Run, SourceCommit};
 
 /// The most that a frame's payload may hold, compressed or not.
 pub const FRAME_BYTES_MAX: usize = 32 << 20;
@@ -29,9 +29,10 @@ impl Frame {
     pub fn records(&self) -> Result<Vec<Located>, Malformed> {
         let body = self.body()?;
         let (mut cursor, mut at, mut records) = (Cursor(&body), self.start.0, Vec::new());
+        let mut previous = SourceCommit::default();
         while !cursor.is_empty() {
             let start = at.saturating_add(cursor.varint()?);
-            let record = Record::decode(&mut cursor, &body)?;
+            let record = Record::decode(&mut cursor, &body, &mut previous)?;
             let end = start.checked_add(record.span()).filter(|&end| end <= self.end.0);
             at = end.ok_or(Malformed("a record lies outside its frame"))?;
             records.push(Located { start: Lsn(start), record });
@@ -84,11 +85,13 @@ pub struct FrameBuilder {
     start: Lsn,
     end: Lsn,
     payload: Vec<u8>,
+    /// The last one in the frame, against which the next is encoded.
+    previous: SourceCommit,
 }
 
 impl FrameBuilder {
     pub fn new(start: Lsn) -> FrameBuilder {
-        FrameBuilder { start, end: start, payload: vec![PLAIN] }
+        FrameBuilder { start, end: start, payload: vec![PLAIN], previous: SourceCommit::default() }
     }
 
     /// Gives the record the next free position, and returns its start.
@@ -106,7 +109,7 @@ impl FrameBuilder {
     fn put(&mut self, start: Lsn, record: &Record) {
         assert!(start >= self.end, "records are framed in log order");
         put_varint(&mut self.payload, start - self.end);
-        record.encode(&mut self.payload);
+        record.encode(&mut self.payload, &mut self.previous);
         self.end = start + record.span();
     }
 

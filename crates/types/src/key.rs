@@ -2,10 +2,13 @@
 //! column. [`Type::key_is_exact`] and [`Type::key_is_ordered`] say for which types they compare as the values do.
 //! A key of any other type only tells rows apart.
 //!
-//! Keys are never decoded: the row holds the key's columns too.
+//! A row holds its key's columns too, so only a delete's key needs to be [decoded](decode).
 
 use crate::row::Field;
-use crate::{Numeric, Type};
+use crate::wire::Cursor;
+use crate::{Interval, Malformed, Numeric, Type, Value};
+
+const BAD_KEY: Malformed = Malformed("a key does not decode");
 
 /// Appends one column of a key. The value must not be NULL.
 #[inline]
@@ -34,6 +37,35 @@ pub fn encode<'a>(value: impl Into<Field<'a>>, ty: Type, out: &mut Vec<u8>) {
         Field::Uuid(uuid) => out.extend(uuid),
         Field::Interval(interval) => out.extend((interval.span() ^ i128::MIN).to_be_bytes()),
     }
+}
+
+/// Reads one column of a key. The value *equals* the one that was encoded, and so finds the same row, but it may print
+/// otherwise: `1.50` comes back as `1.5`, `-0` as `0`, `24 hours` as `1 day`, and a `char` without its padding.
+pub fn decode(key: &mut Cursor, ty: Type) -> Result<Value, Malformed> {
+    let signed = |key: &mut Cursor| key.array().map(|bytes| (u64::from_be_bytes(bytes) ^ 1 << 63) as i64);
+    Ok(match ty {
+        Type::Bool => Value::Bool(key.byte()? != 0),
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Time | Type::Enum(_) | Type::Oid(_) => Value::Int(signed(key)?),
+        Type::Timestamp | Type::TimestampTz => Value::Timestamp(signed(key)?),
+        Type::Date => Value::Date(signed(key)?.try_into().map_err(|_| BAD_KEY)?),
+        Type::Float4 | Type::Float8 => {
+            let bits = u64::from_be_bytes(key.array()?);
+            Value::Float(f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits }))
+        }
+        Type::Numeric(_) => decode_numeric(key)?,
+        Type::Text
+        | Type::Varchar(_)
+        | Type::Char(_)
+        | Type::Json
+        | Type::Jsonb
+        | Type::Citext(_)
+        | Type::Opaque(_) => Value::Text(String::from_utf8(decode_terminated(key)?).map_err(|_| BAD_KEY)?),
+        Type::Bytea | Type::Inet | Type::Cidr | Type::Array(_) => Value::Bytes(decode_terminated(key)?),
+        Type::Uuid => Value::Uuid(key.array()?),
+        Type::Interval => {
+            Value::Interval(Interval::from_span(i128::from_be_bytes(key.array()?) ^ i128::MIN).ok_or(BAD_KEY)?)
+        }
+    })
 }
 
 // A numeric begins with four bytes: one of these, or its sign and the place of its first digit.
@@ -84,6 +116,56 @@ fn decimal_words(is_negative: bool, exponent: i32, words: &[u64], out: &mut Vec<
     out.extend((POSITIVE.wrapping_add_signed(exponent) ^ inverted as u32).to_be_bytes());
     for (index, word) in words.iter().enumerate() {
         out.extend(((word << 1 | u64::from(index + 1 < words.len())) ^ inverted).to_be_bytes());
+    }
+}
+
+fn decode_numeric(key: &mut Cursor) -> Result<Value, Malformed> {
+    /// PostgreSQL allows so many digits before the point, and fewer after it.
+    const EXPONENT_MAX: u32 = 131_072;
+    let head = match u32::from_be_bytes(key.array()?) {
+        NEG_INFINITY => return Ok(Value::Numeric(Numeric::NEG_INFINITY)),
+        ZERO => return Ok(Value::Numeric(Numeric { digits: 0, scale: 0 })),
+        INFINITY => return Ok(Value::Numeric(Numeric::INFINITY)),
+        NAN => return Ok(Value::Numeric(Numeric::NAN)),
+        head => head,
+    };
+    let (sign, inverted) = if head < ZERO { ("-", u64::MAX) } else { ("", 0) };
+    let exponent = (head ^ inverted as u32).wrapping_sub(POSITIVE) as i32;
+    if exponent.unsigned_abs() > EXPONENT_MAX {
+        return Err(BAD_KEY);
+    }
+    let (mut words, mut has_more) = (String::new(), true);
+    while has_more {
+        let word = u64::from_be_bytes(key.array()?) ^ inverted;
+        words += &format!("{:01$}", word >> 1, WORD_DIGITS as usize);
+        has_more = word & 1 == 1;
+    }
+
+    // The number is 0.significant times ten to the exponent.
+    let (significant, whole_digits) = (words.trim_end_matches('0'), exponent.max(0) as usize);
+    let digits = "0".repeat(-exponent.min(0) as usize)
+        + significant
+        + &"0".repeat(whole_digits.saturating_sub(significant.len()));
+    let (whole, fraction) = digits.split_at(whole_digits);
+    if digits.len() <= Numeric::PRECISION_MAX.into() {
+        let digits = format!("{sign}{digits}").parse().map_err(|_| BAD_KEY)?;
+        return Ok(Value::Numeric(Numeric { digits, scale: fraction.len() as u8 }));
+    }
+    let (whole, point) = (if whole.is_empty() { "0" } else { whole }, if fraction.is_empty() { "" } else { "." });
+    Ok(Value::BigNumeric(format!("{sign}{whole}{point}{fraction}")))
+}
+
+fn decode_terminated(key: &mut Cursor) -> Result<Vec<u8>, Malformed> {
+    let mut bytes = Vec::new();
+    loop {
+        match key.byte()? {
+            0 => match key.byte()? {
+                1 => return Ok(bytes),
+                0xff => bytes.push(0),
+                _ => return Err(BAD_KEY),
+            },
+            byte => bytes.push(byte),
+        }
     }
 }
 

@@ -139,6 +139,9 @@ impl std::ops::Add<std::time::Duration> for Timestamp {
 }
 
 impl Timestamp {
+    /// The start of 2000, from which PostgreSQL counts.
+    pub const POSTGRES_EPOCH: Timestamp = Timestamp(946_684_800_000_000);
+
     pub fn seconds_since(self, earlier: Timestamp) -> f64 {
         self.0.saturating_sub(earlier.0) as f64 / 1e6
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::run::RUN_BYTES_MAX;
-use crate::wire::{Cursor, put_counted, put_varint};
+use crate::wire::{Cursor, put_counted, put_signed, put_varint};
 use crate::{Checksum, Fault, History, Lsn, Malformed, Run, Timestamp, Xid};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,7 @@ pub enum Record {
     /// A small transaction, whole. Its commit LSN is the record's end.
     Commit {
         changes: Bytes,
+        source: Option<SourceCommit>,
     },
     /// A transaction has grown large. Its id is the record's start.
     Begin,
@@ -39,6 +40,7 @@ pub enum Record {
     StreamCommit {
         xid: Xid,
         last: Progress,
+        source: Option<SourceCommit>,
     },
     StreamAbort {
         xid: Xid,
@@ -51,15 +53,54 @@ pub enum Record {
     Running {
         open: Vec<(Xid, Progress)>,
     },
-    /// Behind PostgreSQL, the first record of a session with the source. It aborts every open transaction. The log
-    /// before it ended at `after`: a node that holds anything between there and here holds what never happened.
+    /// Behind PostgreSQL, the first record of a session with the source. It aborts every open transaction but those
+    /// that are `kept`. The log before it ended at `after`: a node that holds anything between there and here holds
+    /// what never happened.
     Epoch {
         after: Lsn,
+        kept: Vec<Xid>,
     },
-    /// A leader's first record. It aborts every open transaction. See [`History`] for the id.
+    /// A leader's first record, and the second of an epoch. It aborts every open transaction but those that are `kept`.
+    /// See [`History`] for the id.
     Term {
         id: u64,
+        kept: Vec<Xid>,
     },
+}
+
+/// Which of a PostgreSQL source's commits a commit of ours stands for.
+///
+/// Copies and the decoder's own bookkeeping have none. Nor have the commits of the built-in primary,
+/// or those that format 7 logged. It takes up no positions, and no transaction's checksum covers it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SourceCommit {
+    /// The source's id of the top-level transaction.
+    pub xid: u32,
+    /// By the source's clock. Through pgoutput, a commit that has a replication origin has the origin's time.
+    pub time: Timestamp,
+    /// The end of the commit record in the source's WAL.
+    pub end: Lsn,
+}
+
+impl SourceCommit {
+    /// Writes the differences from `previous`, the frame's last, and takes its place. Neighbours are
+    /// close in all three fields, so this takes about 5 bytes rather than 20.
+    fn encode(self, out: &mut Vec<u8>, previous: &mut SourceCommit) {
+        put_signed(out, (self.xid.wrapping_sub(previous.xid) as i32).into());
+        put_signed(out, self.time.0.wrapping_sub(previous.time.0) as i64);
+        put_signed(out, self.end.0.wrapping_sub(previous.end.0) as i64);
+        *previous = self;
+    }
+
+    #[inline]
+    fn decode(cursor: &mut Cursor, previous: &mut SourceCommit) -> Result<SourceCommit, Malformed> {
+        *previous = SourceCommit {
+            xid: previous.xid.wrapping_add(cursor.signed()? as u32),
+            time: Timestamp(previous.time.0.wrapping_add_signed(cursor.signed()?)),
+            end: Lsn(previous.end.0.wrapping_add_signed(cursor.signed()?)),
+        };
+        Ok(*previous)
+    }
 }
 
 /// How much of a large transaction some place holds.
@@ -117,20 +158,23 @@ impl Located {
         xid.0 < self.start
             && match &self.record {
                 Record::Running { open } => open.iter().all(|&(listed, _)| listed != xid),
-                record => matches!(record, Record::Epoch { .. } | Record::Term { .. }),
+                Record::Epoch { kept, .. } | Record::Term { kept, .. } => !kept.contains(&xid),
+                _ => false,
             }
     }
 
     /// Fails if the record begins an epoch that does without some of what is held, through `held`.
     pub fn check_follows(&self, held: Lsn) -> Result<(), Fault> {
         match self.record {
-            Record::Epoch { after } if after < held && held <= self.start => Err(Fault::Diverged(format!(
+            Record::Epoch { after, .. } if after < held && held <= self.start => Err(Fault::Diverged(format!(
                 "this node holds the log through {held}, but the primary has gone on from {after}"
             ))),
             _ => Ok(()),
         }
     }
 }
+
+const UNKNOWN: Malformed = Malformed("unknown kind of record");
 
 mod tag {
     pub const COMMIT: u8 = 1;
@@ -143,13 +187,15 @@ mod tag {
     pub const RUNNING: u8 = 8;
     pub const EPOCH: u8 = 9;
     pub const TERM: u8 = 10;
+    /// Added to a tag if the record's optional last field follows: its `source`, or what is `kept`.
+    pub const EXTENDED: u8 = 0x80;
 }
 
 impl Record {
     /// How many LSNs the record occupies; never zero.
     pub fn span(&self) -> u64 {
         match self {
-            Record::Commit { changes } => changes.len() as u64 + 1,
+            Record::Commit { changes, .. } => changes.len() as u64 + 1,
             Record::Changes { run, .. } => run.length.into(),
             _ => 1,
         }
@@ -163,9 +209,26 @@ impl Record {
         }
     }
 
-    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+    /// `previous` is the last source commit of the frame so far.
+    pub(crate) fn encode(&self, out: &mut Vec<u8>, previous: &mut SourceCommit) {
+        let tag_at = out.len();
+        self.encode_required(out);
         match self {
-            Record::Commit { changes } => {
+            Record::Commit { source: Some(source), .. } | Record::StreamCommit { source: Some(source), .. } => {
+                source.encode(out, previous);
+            }
+            Record::Epoch { kept, .. } | Record::Term { kept, .. } if !kept.is_empty() => {
+                put_varint(out, kept.len() as u64);
+                kept.iter().for_each(|xid| put_varint(out, xid.0.0));
+            }
+            _ => return,
+        }
+        out[tag_at] |= tag::EXTENDED;
+    }
+
+    fn encode_required(&self, out: &mut Vec<u8>) {
+        match self {
+            Record::Commit { changes, .. } => {
                 out.push(tag::COMMIT);
                 put_counted(out, changes);
             }
@@ -181,7 +244,7 @@ impl Record {
                 out.push(tag::CUT);
                 put_progress(out, *xid, Progress { through: *from, checksum: *checksum });
             }
-            Record::StreamCommit { xid, last } => {
+            Record::StreamCommit { xid, last, .. } => {
                 out.push(tag::STREAM_COMMIT);
                 put_progress(out, *xid, *last);
             }
@@ -198,11 +261,11 @@ impl Record {
                 put_varint(out, open.len() as u64);
                 open.iter().for_each(|&(xid, progress)| put_progress(out, xid, progress));
             }
-            Record::Epoch { after } => {
+            Record::Epoch { after, .. } => {
                 out.push(tag::EPOCH);
                 put_varint(out, after.0);
             }
-            Record::Term { id } => {
+            Record::Term { id, .. } => {
                 out.push(tag::TERM);
                 out.extend(id.to_le_bytes());
             }
@@ -210,9 +273,28 @@ impl Record {
     }
 
     /// `cursor` must lie within `backing`, which the record then shares.
-    pub(crate) fn decode(cursor: &mut Cursor, backing: &Bytes) -> Result<Record, Malformed> {
-        Ok(match cursor.byte()? {
-            tag::COMMIT => Record::Commit { changes: backing.slice_ref(cursor.counted()?) },
+    #[inline]
+    pub(crate) fn decode(
+        cursor: &mut Cursor,
+        backing: &Bytes,
+        previous: &mut SourceCommit,
+    ) -> Result<Record, Malformed> {
+        let tag = cursor.byte()?;
+        let is_extended = tag & tag::EXTENDED != 0;
+        let mut source = |cursor: &mut Cursor| is_extended.then(|| SourceCommit::decode(cursor, previous)).transpose();
+        let kept = |cursor: &mut Cursor| {
+            let count = if is_extended { cursor.varint()? } else { 0 };
+            (0..count).map(|_| Ok(Xid(Lsn(cursor.varint()?)))).collect::<Result<_, Malformed>>()
+        };
+        Ok(match tag & !tag::EXTENDED {
+            tag::COMMIT => Record::Commit { changes: backing.slice_ref(cursor.counted()?), source: source(cursor)? },
+            tag::STREAM_COMMIT => {
+                let (xid, last) = progress(cursor)?;
+                Record::StreamCommit { xid, last, source: source(cursor)? }
+            }
+            tag::EPOCH => Record::Epoch { after: Lsn(cursor.varint()?), kept: kept(cursor)? },
+            tag::TERM => Record::Term { id: u64::from_le_bytes(cursor.array()?), kept: kept(cursor)? },
+            _ if is_extended => return Err(UNKNOWN),
             tag::BEGIN => Record::Begin,
             tag::CHANGES => {
                 let (xid, length) = (Xid(Lsn(cursor.varint()?)), cursor.varint()?);
@@ -226,15 +308,12 @@ impl Record {
             tag::CUT => {
                 progress(cursor).map(|(xid, to)| Record::Cut { xid, from: to.through, checksum: to.checksum })?
             }
-            tag::STREAM_COMMIT => progress(cursor).map(|(xid, last)| Record::StreamCommit { xid, last })?,
             tag::STREAM_ABORT => Record::StreamAbort { xid: Xid(Lsn(cursor.varint()?)) },
             tag::HEARTBEAT => Record::Heartbeat { time: Timestamp(cursor.varint()?) },
             tag::RUNNING => {
                 Record::Running { open: (0..cursor.varint()?).map(|_| progress(cursor)).collect::<Result<_, _>>()? }
             }
-            tag::EPOCH => Record::Epoch { after: Lsn(cursor.varint()?) },
-            tag::TERM => Record::Term { id: u64::from_le_bytes(cursor.array()?) },
-            _ => return Err(Malformed("unknown kind of record")),
+            _ => return Err(UNKNOWN),
         })
     }
 }

@@ -165,6 +165,12 @@ impl Table {
         self.columns.iter().map(|column| column.read(&mut row)?.to_value()).collect()
     }
 
+    /// The values of a primary key's columns, as [`key::decode`] gives them.
+    pub fn decode_key(&self, bytes: &[u8]) -> Result<Vec<Value>, Malformed> {
+        let mut key = Cursor(bytes);
+        self.primary_key.iter().map(|&index| key::decode(&mut key, self.columns[index].ty)).collect()
+    }
+
     /// The primary key of a row of this table, which must have one.
     pub fn key_of(&self, values: &[Value]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(8 * self.primary_key.len());

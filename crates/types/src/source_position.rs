@@ -3,7 +3,7 @@
 
 use crate::database::View;
 use crate::wire::Cursor;
-use crate::{Change, Fault, Lsn, Op, SqlResult, TableId};
+use crate::{Change, Fault, Lsn, Op, SourceCommit, SqlResult, TableId, Timestamp};
 
 /// In its row, before the note.
 const FIELDS: usize = 8;
@@ -52,6 +52,12 @@ impl CommitRecord {
             true => CommitRecord { start, end, time, sent_at, may_have_origin },
             false => CommitRecord { start, end, time: CommitRecord::NO_TIME, sent_at, may_have_origin: true },
         }
+    }
+
+    /// What the stream says of this commit. One that has no time gets PostgreSQL's zero, as pgoutput gives it.
+    pub fn of_transaction(self, xid: u32) -> SourceCommit {
+        let since_2000 = if self.has_time() { self.time } else { 0 };
+        SourceCommit { xid, time: Timestamp(Timestamp::POSTGRES_EPOCH.0.saturating_add(since_2000)), end: self.end }
     }
 
     pub fn has_time(self) -> bool {

@@ -87,6 +87,17 @@ impl Interval {
         (i128::from(self.months) * 30 + i128::from(self.days)) * 86_400_000_000 + i128::from(self.micros)
     }
 
+    /// The interval of this [span](Interval::span) that has the most months, and then the most days.
+    pub fn from_span(mut span: i128) -> Option<Interval> {
+        const DAY_MICROS: i128 = 86_400_000_000;
+        let [months, days] = [30 * DAY_MICROS, DAY_MICROS].map(|unit| {
+            let count = (span / unit).clamp(i32::MIN.into(), i32::MAX.into());
+            span -= count * unit;
+            count as i32
+        });
+        Some(Interval { months, days, micros: span.try_into().ok()? })
+    }
+
     /// PostgreSQL's binary form.
     pub fn to_bytes(self) -> [u8; 16] {
         let [months, days] = [self.months, self.days].map(|part| u128::from(part as u32));

@@ -2,7 +2,8 @@
 
 use freshet_types::change::positioned;
 use freshet_types::{
-    Change, Checksum, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Run, TableId, Timestamp, Xid,
+    Change, Checksum, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Run, SourceCommit, TableId, Timestamp,
+    Xid,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -25,16 +26,22 @@ fn records() -> impl Strategy<Value = Record> {
             (Xid(Lsn(xid)), Progress { through: Lsn(through), checksum: Checksum(sum) })
         })
     };
+    let source = || {
+        let commit = |(xid, time, end)| SourceCommit { xid, time: Timestamp(time), end: Lsn(end) };
+        prop::option::of(any::<(u32, u64, u64)>().prop_map(commit))
+    };
+    let kept = || vec(progress().prop_map(|(xid, _)| xid), 0..3);
     prop_oneof![
-        changes().prop_map(|changes| Record::Commit { changes: changes.concat().into() }),
+        (changes(), source()).prop_map(|(changes, source)| Record::Commit { changes: changes.concat().into(), source }),
         Just(Record::Begin),
         (progress(), changes())
             .prop_map(|((xid, _), changes)| Record::Changes { xid, run: Run::pack(&changes.concat()).unwrap() }),
         progress().prop_map(|(xid, to)| Record::Cut { xid, from: to.through, checksum: to.checksum }),
-        progress().prop_map(|(xid, last)| Record::StreamCommit { xid, last }),
+        (progress(), source()).prop_map(|((xid, last), source)| Record::StreamCommit { xid, last, source }),
         progress().prop_map(|(xid, _)| Record::StreamAbort { xid }),
         any::<u64>().prop_map(|micros| Record::Heartbeat { time: Timestamp(micros) }),
-        progress().prop_map(|(xid, _)| Record::Epoch { after: xid.0 }),
+        (progress(), kept()).prop_map(|((xid, _), kept)| Record::Epoch { after: xid.0, kept }),
+        (any::<u64>(), kept()).prop_map(|(id, kept)| Record::Term { id, kept }),
         vec(progress(), 0..3).prop_map(|open| Record::Running { open }),
     ]
 }
@@ -59,7 +66,7 @@ fn frames() -> impl Strategy<Value = (Frame, Vec<Located>)> {
 fn decode_everything(frame: Frame) {
     for located in frame.records().unwrap_or_default() {
         match located.record {
-            Record::Commit { changes } => positioned(located.start, &changes).for_each(drop),
+            Record::Commit { changes, .. } => positioned(located.start, &changes).for_each(drop),
             Record::Changes { run, .. } => drop(run.unpack()),
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use freshet_types::wire::{Cursor, put_signed, put_varint};
-use freshet_types::{Column, KeyRange, Lsn, Numeric, Table, TableId, Type, Value, key, row};
+use freshet_types::{Column, Interval, KeyRange, Lsn, Numeric, Table, TableId, Type, Value, key, row};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -75,6 +75,20 @@ proptest! {
     }
 
     #[test]
+    fn a_key_decodes_to_equal_values(columns in vec(two_values(), 1..4)) {
+        let (mut bytes, mut again) = (Vec::new(), Vec::new());
+        columns.iter().for_each(|(ty, value, _)| key::encode(value, *ty, &mut bytes));
+        let mut cursor = Cursor(&bytes);
+        for (ty, value, _) in &columns {
+            let decoded = key::decode(&mut cursor, *ty).unwrap();
+            prop_assert_eq!(std::mem::discriminant(&decoded), std::mem::discriminant(value));
+            key::encode(&decoded, *ty, &mut again);
+        }
+        prop_assert!(cursor.is_empty());
+        prop_assert_eq!(again, bytes);
+    }
+
+    #[test]
     fn a_prefix_range_holds_exactly_the_keys_with_that_prefix(prefix in awkward_bytes(), key in awkward_bytes()) {
         prop_assert_eq!(KeyRange::with_prefix(prefix.clone()).contains(&key), key.starts_with(&prefix));
     }
@@ -98,8 +112,39 @@ proptest! {
     }
 
     #[test]
-    fn arbitrary_bytes_never_panic(bytes in vec(prop_oneof![0..12u8, any::<u8>()], 0..40), text: String) {
+    fn arbitrary_bytes_never_panic(bytes in vec(prop_oneof![0..12u8, any::<u8>()], 0..40), text: String, ty in types()) {
+        let _ = (key::decode(&mut Cursor(&bytes), ty), key::decode(&mut Cursor(&bytes), Type::Interval));
         let _ = (row::decode(&bytes), Table::from_catalog_row(&bytes), text.parse::<Lsn>());
+    }
+}
+
+#[test]
+fn a_key_gives_back_the_shortest_of_equal_numerics_and_intervals() {
+    let number = |digits, scale| Value::Numeric(Numeric { digits, scale });
+    let big = |text: String| Value::BigNumeric(text);
+    let interval = |months, days, micros| Value::Interval(Interval { months, days, micros });
+    let (zeros, hour) = ("0".repeat(60), 3_600_000_000);
+    let changed = [
+        (number(150, 2), number(15, 1)),
+        (number(0, 9), number(0, 0)),
+        (big(format!("-1.5{zeros}")), number(-15, 1)),
+        (interval(0, 31, -23 * hour), interval(1, 0, hour)),
+    ];
+    let kept = [
+        number(-1200, 0),
+        number(7, 38),
+        Value::Numeric(Numeric::NAN),
+        Value::Numeric(Numeric::NEG_INFINITY),
+        big(format!("-1{zeros}")),
+        big(format!("0.{zeros}1")),
+        big(format!("1{zeros}.{zeros}1")),
+        Value::Interval(Interval::INFINITY),
+        Value::Interval(Interval::NEG_INFINITY),
+    ];
+    for (value, expected) in changed.into_iter().chain(kept.map(|value| (value.clone(), value))) {
+        let ty = if matches!(value, Value::Interval(_)) { Type::Interval } else { Type::Numeric(None) };
+        let table = Table { columns: vec![Column::new("id", ty)], primary_key: vec![0], ..Table::new(TableId(9), "t") };
+        assert_eq!(table.decode_key(&table.key_of(&[value])), Ok(vec![expected]));
     }
 }
 

@@ -51,7 +51,7 @@ fn open_frame(mut input: Cursor) -> Result<(), Malformed> {
 
 fn open_record(located: &Located) -> Result<(), Malformed> {
     let changes = match &located.record {
-        Record::Commit { changes } => changes.to_vec(),
+        Record::Commit { changes, .. } => changes.to_vec(),
         Record::Changes { run, .. } => run.unpack()?,
         _ => return Ok(()),
     };
@@ -140,14 +140,14 @@ pub fn story() -> (Vec<Frame>, Vec<Frame>) {
     };
     log(Record::Begin);
     log(Record::Changes { xid: XID, run: run.clone() });
-    let other = Xid(log(Record::Commit { changes: one.repeat(3).into() }));
+    let other = Xid(log(Record::Commit { changes: one.repeat(3).into(), source: None }));
     log(Record::Begin);
     let savepoint = log(Record::Heartbeat { time: Timestamp(5) }) + one.len() as u64;
     log(Record::Changes { xid: XID, run });
     let checksum = sum + sum + sum;
     let last = Progress { through: log(Record::Cut { xid: XID, from: savepoint, checksum }), checksum };
     log(Record::Running { open: vec![(XID, last), (other, Progress::none(other))] });
-    log(Record::StreamCommit { xid: XID, last });
+    log(Record::StreamCommit { xid: XID, last, source: None });
     log(Record::StreamAbort { xid: other });
     (commits, chunks)
 }

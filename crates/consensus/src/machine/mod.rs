@@ -463,7 +463,7 @@ impl Machine {
         let Some(first) = raft.r.raft_log.unstable.entries.last_mut().filter(|it| it.data.is_empty()) else { return };
         let id = freshet_types::Term::id_from(self.settings.random.next_u64(), self.settings.is_restoring);
         let mut frame = FrameBuilder::new(start);
-        frame.append(&Record::Term { id });
+        frame.append(&Record::Term { id, kept: Vec::new() });
         let header = Header { index: first.index, term: first.term, committed, term_id: Some(id), members: None };
         first.data = Entry::encode(&header, &frame.finish());
         let sent = raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());

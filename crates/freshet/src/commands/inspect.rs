@@ -14,7 +14,7 @@ use freshet_types::mirror::Mirror;
 use freshet_types::partial::PartialRow;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
-    Change, Fault, Frame, Located, Lsn, Op, Record, SourcePosition, Table, TableId, Value, change, row,
+    Change, Fault, Frame, Located, Lsn, Op, Record, SourceCommit, SourcePosition, Table, TableId, Value, change, row,
 };
 
 /// Of one text, key or byte string.
@@ -122,7 +122,7 @@ impl<W: Write> Printer<W> {
         let start = located.start;
         writeln!(self.out, "    {start}  {}", describe_record(located))?;
         match &located.record {
-            Record::Commit { changes } if self.rows => self.changes(start, changes),
+            Record::Commit { changes, .. } if self.rows => self.changes(start, changes),
             Record::Changes { run, .. } if self.rows => self.changes(start, &run.unpack()?),
             _ => Ok(()),
         }
@@ -139,25 +139,37 @@ impl<W: Write> Printer<W> {
 
 fn describe_record(located: &Located) -> String {
     match &located.record {
-        Record::Commit { changes } => format!("Commit, {} of changes", size(changes.len() as u64)),
+        Record::Commit { changes, source } => {
+            format!("Commit, {} of changes{}", size(changes.len() as u64), describe_source(source))
+        }
         Record::Begin => format!("Begin {}", freshet_types::Xid(located.start)),
         Record::Changes { xid, run } => {
             format!("Changes of {xid}, {} packed into {}", size(run.length.into()), size(run.packed.len() as u64))
         }
         Record::Cut { xid, from, .. } => format!("Cut of {xid}, back to {from}"),
-        Record::StreamCommit { xid, last } => {
-            format!("StreamCommit of {xid}, through {}, checksum {:016x}", last.through, last.checksum.0)
+        Record::StreamCommit { xid, last, source } => {
+            let source = describe_source(source);
+            format!("StreamCommit of {xid}, through {}, checksum {:016x}{source}", last.through, last.checksum.0)
         }
         Record::StreamAbort { xid } => format!("StreamAbort of {xid}"),
         Record::Heartbeat { time } => format!("Heartbeat at {}", timestamp(time.0 as i64)),
-        Record::Term { id } => format!("Term {id:016x}"),
-        Record::Epoch { after } => format!("Epoch, going on from {after}"),
+        Record::Term { id, kept } => format!("Term {id:016x}{}", describe_kept(kept)),
+        Record::Epoch { after, kept } => format!("Epoch, going on from {after}{}", describe_kept(kept)),
         Record::Running { open } => {
             let open: Vec<_> =
                 open.iter().map(|(xid, progress)| format!("{xid} through {}", progress.through)).collect();
             format!("Running [{}]", open.join(", "))
         }
     }
+}
+
+fn describe_source(source: &Option<SourceCommit>) -> String {
+    let Some(SourceCommit { xid, time, end }) = source else { return String::new() };
+    format!(", the source's transaction {xid} at {}, ending at {end} in its WAL", timestamp(time.0 as i64))
+}
+
+fn describe_kept(kept: &[freshet_types::Xid]) -> String {
+    kept.iter().map(|xid| format!(", keeps {xid}")).collect()
 }
 
 /// A log may not hold the definitions of the tables in it, so a row is shown as its bare values.
@@ -195,6 +207,10 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
         }
         Op::Delete if !row.is_empty() => {
             format!("Delete in table {}: key {}, moved to {}", table.0, hex(key), hex(row))
+        }
+        Op::Decrement if !row.is_empty() => {
+            let values: Vec<_> = row::decode(row)?.iter().map(describe_value).collect();
+            format!("Decrement in table {}: ({})", table.0, values.join(", "))
         }
         Op::Delete | Op::Lock | Op::Decrement | Op::Total => format!("{op:?} in table {}: key {}", table.0, hex(key)),
     })

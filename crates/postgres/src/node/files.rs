@@ -159,7 +159,7 @@ fn write_catalog(shell: &Shell, (from, catalog): &CatalogVersion) -> Result<(), 
 
 pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {
     let source_position = match frame.records()?.pop().map(|located| located.record) {
-        Some(Record::Commit { changes }) => SourcePosition::from_changes(&changes),
+        Some(Record::Commit { changes, .. }) => SourcePosition::from_changes(&changes),
         _ => None,
     };
     source_position.ok_or_else(|| Fault::Inconsistent("the commit log does not end with a source position".into()))

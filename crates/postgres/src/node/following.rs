@@ -129,8 +129,8 @@ impl Contents {
                 }
                 previous_end = located.end();
                 match &located.record {
-                    Record::StreamCommit { xid, last } => commits.push((*xid, last.through)),
-                    Record::Commit { changes } if located.end() > catalog.0 => {
+                    Record::StreamCommit { xid, last, .. } => commits.push((*xid, last.through)),
+                    Record::Commit { changes, .. } if located.end() > catalog.0 => {
                         if let Some(patch) = SourcePosition::note_in(changes).filter(|patch| !patch.is_empty()) {
                             let (_, before) = catalogs.last().unwrap_or(catalog);
                             catalogs.push((located.end(), Arc::new(catalog_patch::patched(before, patch)?)));

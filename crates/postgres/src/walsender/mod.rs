@@ -125,10 +125,9 @@ pub(crate) async fn run(
 
 /// It asks for a keepalive in return, which says how far the sender has read when it has nothing to send.
 async fn report(connection: &mut Connection, confirmed: Lsn, now: Timestamp) -> Result<()> {
-    const MICROS_TO_2000: u64 = 946_684_800_000_000;
     let status = |flushed: Lsn, wants_reply: bool| {
         let mut status = vec![b'r'];
-        [confirmed.0, flushed.0, confirmed.0, now.0.saturating_sub(MICROS_TO_2000)]
+        [confirmed.0, flushed.0, confirmed.0, now.0.saturating_sub(Timestamp::POSTGRES_EPOCH.0)]
             .into_iter()
             .for_each(|field| status.put_u64(field));
         status.push(wants_reply.into());

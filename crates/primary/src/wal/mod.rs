@@ -72,7 +72,7 @@ impl Wal {
     /// Returns the record's place, whose end is the commit LSN.
     pub fn commit_small(&self, changes: Bytes, tables: &[TableId]) -> Result<Range<Lsn>, Fault> {
         let mut head = self.head.lock();
-        let place = self.append_commit(&mut head, Record::Commit { changes })?;
+        let place = self.append_commit(&mut head, Record::Commit { changes, source: None })?;
         head.last_commits.note_small(tables, place.end);
         Ok(place)
     }
@@ -121,7 +121,7 @@ impl Wal {
         let mut head = self.head.lock();
         let last = head.running.remove(&xid).expect("only an open transaction commits");
         assert_eq!(last.checksum, checksum, "the log holds exactly the changes that survive");
-        let at = self.append_commit(&mut head, Record::StreamCommit { xid, last })?.end;
+        let at = self.append_commit(&mut head, Record::StreamCommit { xid, last, source: None })?.end;
         head.last_commits.note_large(at);
         if removes {
             head.last_large_removal = at;

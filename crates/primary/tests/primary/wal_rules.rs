@@ -32,7 +32,7 @@ pub fn check(records: &[Located]) -> usize {
     for located in records {
         assert_eq!(std::mem::replace(&mut end, located.end()), located.start, "the WAL has no gaps");
         match &located.record {
-            Record::Commit { changes } => {
+            Record::Commit { changes, .. } => {
                 assert!(!changes.is_empty());
                 assert!(positioned(located.start, changes).all(|change| change.unwrap().1.op != Op::Lock));
             }
@@ -53,7 +53,9 @@ pub fn check(records: &[Located]) -> usize {
                 told.through = end;
                 assert_eq!(told.progress().checksum, *checksum);
             }
-            Record::StreamCommit { xid, last } => assert_eq!(open.remove(xid).map(|told| told.progress()), Some(*last)),
+            Record::StreamCommit { xid, last, .. } => {
+                assert_eq!(open.remove(xid).map(|told| told.progress()), Some(*last))
+            }
             Record::StreamAbort { xid } => assert!(open.remove(xid).is_some()),
             Record::Running { open: listed } => {
                 assert_eq!(*listed, Vec::from_iter(open.iter().map(|(&xid, told)| (xid, told.progress()))));

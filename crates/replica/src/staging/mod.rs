@@ -233,7 +233,7 @@ mod tests {
             }
 
             let last = spool.progress();
-            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last } });
+            log.place(&Located { start: last.through, record: Record::StreamCommit { xid, last, source: None } });
             let at = log.end();
             stream.append_commits(&[log.finish()]).unwrap();
             store.announce(at).and_then(|()| store.commit(xid, at)).and_then(|()| store.publish(at, at)).unwrap();

@@ -115,7 +115,7 @@ impl Follower {
         // Another lane has been here first, and its upstream may be on another history.
         for frame in frames.iter().take_while(|frame| frame.start < received) {
             for located in frame.records().map_err(Fault::from)? {
-                if let (Record::Term { id }, true) = (located.record, located.start < received) {
+                if let (Record::Term { id, .. }, true) = (located.record, located.start < received) {
                     held.term = Some(Term { start: located.start, id });
                 }
             }

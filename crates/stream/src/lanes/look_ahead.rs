@@ -137,7 +137,7 @@ mod tests {
         let [committed, aborted, forgotten, running] = [1, 2, 3, 4].map(|start| Xid(Lsn(start)));
         let mut open = BTreeSet::from([committed, aborted, forgotten, running]);
         let mut read = |record| take_aborted(&mut open, &Located { start: Lsn(100), record });
-        assert_eq!(read(Record::StreamCommit { xid: committed, last: Progress::none(committed) }), []);
+        assert_eq!(read(Record::StreamCommit { xid: committed, last: Progress::none(committed), source: None }), []);
         assert_eq!(read(Record::StreamAbort { xid: aborted }), [aborted]);
         assert_eq!(read(Record::Running { open: vec![(running, Progress::none(running))] }), [forgotten]);
     }

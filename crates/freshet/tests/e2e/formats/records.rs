@@ -5,10 +5,11 @@ use std::fs;
 use std::mem::discriminant;
 
 use freshet_types::{
-    Change, Checksum, Frame, FrameBuilder, Lsn, Malformed, Op, Progress, Record, Run, TableId, Timestamp, WIRE_VERSION,
-    Xid,
+    Change, Checksum, Frame, FrameBuilder, Lsn, Malformed, Op, Progress, Record, Run, SourceCommit, Table, TableId,
+    Timestamp, WIRE_VERSION, Xid,
 };
 
+use super::messages::bytes_of;
 use super::{RELEASED, is_recording, samples};
 
 const FILE: &str = "records.frame";
@@ -21,17 +22,22 @@ fn records() -> Vec<Record> {
     let mut changes = Vec::new();
     OPS.into_iter().for_each(|op| Change { op, table: TableId(5), key: b"key", row: &[7; 50] }.encode(&mut changes));
     let (xid, last) = (Xid(Lsn(900)), Progress { through: Lsn(950), checksum: Checksum(12345) });
+    let source = |xid, at| Some(SourceCommit { xid, time: Timestamp(1_000_000 + at), end: Lsn(at) });
     vec![
-        Record::Commit { changes: changes.clone().into() },
+        Record::Commit { changes: changes.clone().into(), source: None },
         Record::Begin,
         Record::Changes { xid, run: Run::pack(&changes).unwrap() },
         Record::Cut { xid, from: Lsn(920), checksum: Checksum(678) },
-        Record::StreamCommit { xid, last },
+        Record::StreamCommit { xid, last, source: None },
         Record::StreamAbort { xid },
         Record::Heartbeat { time: Timestamp(1_000_000) },
         Record::Running { open: vec![(xid, last)] },
-        Record::Epoch { after: Lsn(990) },
-        Record::Term { id: 77 },
+        Record::Epoch { after: Lsn(990), kept: Vec::new() },
+        Record::Term { id: 77, kept: Vec::new() },
+        Record::Commit { changes: changes.into(), source: source(800, 5_000) },
+        Record::StreamCommit { xid, last, source: source(799, 5_040) },
+        Record::Epoch { after: Lsn(990), kept: vec![xid] },
+        Record::Term { id: 77, kept: vec![xid] },
     ]
 }
 
@@ -66,8 +72,24 @@ fn every_record_reads_as_it_did() {
 
 #[test]
 fn every_kind_of_record_and_of_change_has_a_sample() {
+    // The highest bit only says that an optional field follows.
     let is_a_kind = |&tag: &u8| decode(vec![0, 0, tag]) != decode(vec![0, 0, 0]);
     let sampled: HashSet<_> = records().iter().map(discriminant).collect();
-    assert_eq!(sampled.len(), (0..=u8::MAX).filter(is_a_kind).count(), "add the new record at the end of `records`");
+    assert_eq!(sampled.len(), (0..0x80).filter(is_a_kind).count(), "add the new record at the end of `records`");
     assert_eq!((0..=u8::MAX).filter_map(|tag| Op::try_from(tag).ok()).collect::<Vec<_>>(), OPS);
+}
+
+/// `tables.txt` has a line of JSON, and then the catalog rows of those tables, with every type and kind of value.
+#[test]
+fn every_catalog_row_reads_as_it_did() {
+    for &version in RELEASED {
+        let text = fs::read_to_string(samples("disk", version).join("tables.txt")).unwrap();
+        let (json, rows) = text.split_once('\n').unwrap();
+        let read = rows.lines().map(|hex| Table::from_catalog_row(&bytes_of(hex)).unwrap());
+        let tables: Vec<Table> = serde_json::from_str(json).unwrap();
+        assert_eq!(Vec::from_iter(read), tables, "in version {version}");
+        for table in tables {
+            assert_eq!(Table::from_catalog_row(&table.to_catalog_row()), Ok(table));
+        }
+    }
 }
