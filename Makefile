@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build dist test deny simulate faults differential upheaval front-ends fuzz demo
+.PHONY: build dist test deny simulate faults differential upheaval front-ends upgrade fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -66,6 +66,21 @@ QUERY_SEEDS ?= $(SEED)..$(shell expr $(SEED) + 25)
 differential: build
 	@scripts/install-dependencies test
 	QUERY_SEEDS=$(QUERY_SEEDS) cargo test $(CARGO_FLAGS) --test e2e differential::random -- --nocapture
+
+## Kills nodes of the last release with jobs open, and upgrades them. It first builds that release from git, which
+## takes as long as any first build, unless you have its binary: make upgrade OLD_FRESHET=/usr/bin/freshet
+LAST_RELEASE := 1c593c10
+upgrade: build $(or $(OLD_FRESHET),target/releases/$(LAST_RELEASE)/freshet)
+	@scripts/install-dependencies test
+	OLD_FRESHET=$(abspath $(lastword $^)) cargo test $(CARGO_FLAGS) --test e2e formats::upgrade
+
+target/releases/%/freshet:
+	mkdir -p $(@D)/source
+	git archive --output $(@D)/source.tar $*
+	tar --extract --file $(@D)/source.tar --directory $(@D)/source
+	cd $(@D)/source && cargo build $(CARGO_FLAGS) --target-dir target
+	mv $(@D)/source/target/release/freshet $@
+	rm -r $(@D)/source $(@D)/source.tar
 
 ## Every parser of bytes under libFuzzer: make fuzz FUZZ_SECONDS=60 TARGETS="frame sql"
 FUZZ_SECONDS ?= 600

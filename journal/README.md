@@ -55,6 +55,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [10](10-torn-tails.md) Telling a torn tail from damage
 - [11](11-segments.md) Growing, zero-filled or recycled segments
 - [82](82-format-versions.md) Format versions, and samples that hold them
+- [240](240-values-that-can-grow.md) Stored values that can grow, and reading format 7
+- [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
 
 ## The store
 
@@ -204,6 +206,7 @@ The protocol that Raft replaced, whose code is gone:
 
 ## Operation
 
+- [242](242-the-order-of-an-upgrade.md) The order of an upgrade
 - [29](29-finding-a-nodes-process.md) Finding a node's process
 - [45](45-naming-the-cause.md) Naming the cause of lag
 - [188](188-where-a-slow-commit-spent-its-time.md) Where a slow commit spent its time

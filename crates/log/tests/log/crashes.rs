@@ -4,7 +4,7 @@ use std::path::Path;
 
 use freshet_env::sim::{Machine, World};
 use freshet_log::{Log, control};
-use freshet_types::{Fault, Frame, Lsn};
+use freshet_types::{DISK_VERSION, Fault, Frame, Lsn, crc32c};
 
 use crate::{OPTIONS, dir, frame, log_of, lsn, read_all};
 
@@ -190,6 +190,33 @@ fn a_control_file_holds_the_old_value_or_the_new() {
             assert!(found == Some(value(failed)) || found == failed.checked_sub(1).map(value));
         });
     }
+}
+
+#[test]
+fn a_power_cut_may_interrupt_the_upgrade_of_a_control_file_anywhere() {
+    let (path, mut old) = (Path::new("making"), b"FRESHCTL\x07\x00\x2a".to_vec());
+    old.extend(crc32c(&[&old]).to_le_bytes());
+    let mut interrupted = 0;
+    for seed in 0..200 {
+        World::run(seed, async |world| {
+            let machine = world.machine("a");
+            let file = machine.env().disk.create(path).unwrap();
+            file.write_at(0, &old).and_then(|()| file.sync()).unwrap();
+            machine.env().disk.sync_dir(freshet_env::directory_of(path)).unwrap();
+            machine.power_cut_after(1 + seed % 10);
+            interrupted += u32::from(control::raise_version(&machine.env(), path).is_err());
+            machine.power_cut();
+            machine.restart();
+            assert_eq!(control::read(&machine.env(), path).unwrap(), Some(42_u64));
+
+            control::raise_version(&machine.env(), path).unwrap();
+            let mut version = [0; 2];
+            machine.env().disk.open(path).unwrap().read_at(8, &mut version).unwrap();
+            assert_eq!(u16::from_le_bytes(version), DISK_VERSION);
+            assert_eq!(control::read(&machine.env(), path).unwrap(), Some(42_u64));
+        });
+    }
+    assert!((1..200).contains(&interrupted), "the cuts must fall both within it and after it");
 }
 
 #[test]

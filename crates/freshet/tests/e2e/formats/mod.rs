@@ -1,10 +1,13 @@
 //! What earlier builds wrote, this one must read. The samples are in `tests/samples`, in a directory for each
 //! version. `RECORD=1` writes the present versions' anew; CONTRIBUTING.md says when that is right.
 
+mod behind_postgres;
+mod commits;
 mod directories;
 mod messages;
 mod recording;
 mod records;
+mod upgrade;
 
 use std::path::PathBuf;
 

@@ -210,6 +210,11 @@ impl Postgres {
         std::os::unix::fs::chown(&path, Some(owner.uid()), Some(owner.gid())).unwrap();
     }
 
+    /// All that the server has logged since its last start.
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.directory.path().join("stderr")).unwrap()
+    }
+
     pub async fn connect(&self) -> Client {
         connect(&self.url()).await.unwrap()
     }
