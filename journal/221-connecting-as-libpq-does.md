@@ -47,6 +47,9 @@ Setting the pinned values after the login, and reading them back, seemed enough 
 then right, and copied rows still wrong. A copy's query put its settings back with `set_config(name, NULL)`, which means "as at
 the login": the source's defaults again. It now names the values.
 
+Reading `PGOPTIONS` had a side effect: a `search_path` in the decoder's shell became every replica's default. The login that reads
+the source's defaults now leaves those settings out of `options`.
+
 A pooler in transaction mode that happens to give the same idle session twice passes the reading back. Nothing that the client
 sees tells it from one in session mode.
 

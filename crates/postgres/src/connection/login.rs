@@ -66,7 +66,9 @@ pub(crate) fn pinned(name: &str) -> &'static str {
 /// so their `reset_val` is the source's. Those that replicas follow keep that value, but for the search path.
 pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
     let is_pinned = |name: &str| !kept.contains(&name);
+    let options = without_settings(server.options(), kept);
     let startup = SETTINGS.into_iter().filter(|(name, _)| is_pinned(name)).chain([("replication", replication)]);
+    let startup = startup.chain((!server.options().is_empty()).then_some(("options", options.as_str())));
     let session = server.log_in(&startup.collect::<Vec<_>>()).await.map_err(|failure| match failure {
         LoginError::Refused(fields) => Refusal::from_fields(&fields).into(),
         LoginError::Setup(advice) => Interruption::Setup(advice),
@@ -84,6 +86,28 @@ pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) ->
     connection.execute(&format!("BEGIN; {sets}COMMIT; {PREFERENCES}; {currency}")).await?;
     read_back(&mut connection, &pinned).await?;
     Ok(connection)
+}
+
+/// `options` without the switches that set one of `names`. They are the decoder's own, perhaps from a
+/// shell's `PGOPTIONS`, and must not pass for the source's defaults. The rest may route the connection.
+fn without_settings(options: &str, names: &[&str]) -> String {
+    // As in the server's `pg_split_opts`, a backslash takes the next character into the word.
+    let mut is_escaped = false;
+    let ends_word = |character: char| {
+        let ends = !is_escaped && character.is_ascii_whitespace();
+        is_escaped = !is_escaped && character == '\\';
+        ends
+    };
+    let (mut words, mut left) = (options.split(ends_word).filter(|word| !word.is_empty()), Vec::new());
+    while let Some(word) = words.next() {
+        let argument = if word == "-c" { words.next() } else { None };
+        let assignment = argument.or(word.strip_prefix("--")).or(word.strip_prefix("-c"));
+        let name = assignment.and_then(|it| it.split_once('=')).map(|(name, _)| name.replace('-', "_"));
+        if !name.is_some_and(|name| names.iter().any(|it| it.eq_ignore_ascii_case(&name))) {
+            left.extend([word].into_iter().chain(argument));
+        }
+    }
+    left.join(" ")
 }
 
 /// Fails unless a later message finds the `pinned` settings as they were set. It will not if a pooler
@@ -105,4 +129,15 @@ async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)]) -> Resu
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_named_settings_leave_the_options() {
+        let options = r"endpoint=a -c search_path=a,\ b  -ctimezone=UTC -c work_mem=1\ MB --search-path=c\\ -cjit=off";
+        assert_eq!(without_settings(options, &["search_path", "TimeZone"]), r"endpoint=a -c work_mem=1\ MB -cjit=off");
+    }
 }

@@ -4,10 +4,12 @@
 mod pooler;
 mod site;
 
+use freshet_net::status::Role;
 use site::Outcome::{OnlyPsql, Reaches, Refused};
 use site::{Site, new_key};
 
-use crate::harness::{sql, wait_for};
+use super::{ORDERS, source_with};
+use crate::harness::{Node, sql, wait_for};
 
 const ENCRYPTED: site::Outcome = Reaches("tls freshet TLSv1.3");
 const BARE: site::Outcome = Reaches("bare freshet plain");
@@ -216,4 +218,15 @@ async fn a_new_password_in_the_file_needs_no_restart() {
     sql(&source, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'by_scram'").await;
     let new_sender = format!("SELECT FROM pg_stat_replication WHERE backend_start > '{changed}'");
     wait_for("a new login", async || sql(&source, &new_sender).await.pop()).await;
+}
+
+#[tokio::test]
+async fn the_decoders_options_do_not_become_the_replicas_defaults() {
+    let postgres = source_with(ORDERS).await;
+    let mut decoder = Node::new(Role::Decoder, &["--source", &postgres.url()]);
+    decoder.variables.push(("PGOPTIONS", "-c search_path=app -c timezone=Asia/Tokyo".into()));
+    decoder.restart().await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let query = "SELECT current_setting('search_path'), current_setting('TimeZone'), count(*) FROM orders";
+    assert_eq!(sql(&replica.connect().await, query).await, sql(&postgres.connect().await, query).await);
 }

@@ -10,7 +10,8 @@ const SCHEMA: &str = r"
     CREATE TABLE t (id int PRIMARY KEY, x float8, day date, span interval, bytes bytea);
     INSERT INTO t VALUES (1, 0.1::float8 + 0.2, '2020-02-03', '-1 day -2 hours', '\x00ff');
     ALTER DATABASE postgres SET extra_float_digits = 0; ALTER DATABASE postgres SET DateStyle = 'SQL, DMY';
-    ALTER DATABASE postgres SET IntervalStyle = sql_standard; ALTER DATABASE postgres SET bytea_output = escape";
+    ALTER DATABASE postgres SET IntervalStyle = sql_standard; ALTER DATABASE postgres SET bytea_output = escape;
+    ALTER DATABASE postgres SET quote_all_identifiers = on";
 
 /// Returns the address of a pooler that passes on only the user, the database and `replication`. If
 /// it `forgets`, each query ends by resetting every setting.
