@@ -15,6 +15,7 @@ A row type also stands for the tables beneath it, and a composite type for the t
 
 A table that is only left out of `--tables` does not make its row type private. That was the first plan. But following `history` alone, with a
 column of the row type of `users`, is [supported and tested](bug-row-type-of-unfollowed-table.md), and whoever names `history` has chosen it.
+One that is left out of `--publication` does, since a table can join that through its schema, unnamed.
 
 `pgoutput` streams an open job's rows before the catalog shows its new column, or the domain that it has just made. So while any protection is in
 force, a value of a user's type that the table is not known to have is dropped. If the type turns out harmless, the commit's proof fails and the
@@ -36,3 +37,5 @@ A lifted namesake becomes an old one, so `--lift` is needed once. A lifted row t
 got its row security later.
 
 **Not covered.** A trigger that writes `to_jsonb(NEW)`, or a copy under another column's name, cannot be seen in the catalog.
+If one job adds a private row type as a field to a composite type that a followed column already has, and fills it, those values reach the spools
+of decoder and replicas. The commit sets the table aside, so no query shows them.

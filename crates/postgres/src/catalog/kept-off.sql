@@ -52,6 +52,9 @@ named_column (oid, name, is_anywhere) AS (
     SELECT type, min(format('%s, which %s', kin.oid::regclass, why))
     FROM row_within JOIN kin USING (relid) JOIN (
         SELECT oid, 'is excluded' FROM excluded
+        -- A table can join a publication with nobody naming it, which is not so for --tables.
+        UNION ALL SELECT oid, 'is not in the publication' FROM candidate
+            WHERE $IS_GIVEN AND relkind <> 'p' AND oid NOT IN (TABLE chosen)
         UNION ALL SELECT withheld_oid, 'has an excluded column' FROM withheld
         UNION ALL SELECT oid, 'has row security' FROM candidate
             WHERE (relrowsecurity OR oid IN (SELECT oid FROM guards)) AND NOT $ALLOWS_ROW_SECURITY

@@ -7,7 +7,8 @@
 //! - A *namesake*, which has the name of another table's excluded column, is excluded if it is
 //!   newer than that flag. An older one stays on the replicas, with its table's later partitions.
 //! - A column is excluded if its type has within it the row type of a table that is excluded, has
-//!   row security or has an excluded column. Its table is set aside until the flag names it too.
+//!   row security, has an excluded column or is not in the given publication. Its table is set aside
+//!   until the flag names it too.
 //!
 //! `--lift exclude-columns=TABLE.COLUMN` overrides all three. The rules are in `kept-off.sql`.
 
@@ -51,7 +52,8 @@ pub(super) fn column_rows(columns: &[ColumnName]) -> String {
 /// Whether any row type of the source may hold what is kept off.
 pub(super) async fn may_have_private_rows(sql: &mut Connection, source: &Source) -> Result<bool> {
     let has_row_security = "SELECT to_json(EXISTS (SELECT FROM pg_class WHERE relrowsecurity))";
-    Ok(!source.excluded.is_empty()
+    Ok(source.is_given_publication()
+        || !source.excluded.is_empty()
         || !source.excluded_columns.is_empty()
         || !source.ignores_row_security && sql.ask(has_row_security).await?)
 }

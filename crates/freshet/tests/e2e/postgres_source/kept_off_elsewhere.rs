@@ -1,8 +1,8 @@
 //! What is kept off the replicas stays off when the source copies it into another table.
 
-use super::Trio;
 use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::protections::assert_has_no_secret;
+use super::{Trio, reads_wal};
 use crate::harness::{assert_mentions, sql, wait_for};
 
 const USERS: &str = "
@@ -81,6 +81,19 @@ async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
     sql(&job, "COMMIT").await;
     assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
     assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn so_is_one_that_holds_rows_of_a_table_which_the_publication_leaves_out() {
+    let log = "CREATE TABLE log (id int PRIMARY KEY, was users); INSERT INTO log SELECT id, users FROM users";
+    let schema = format!("{USERS} {log}; CREATE PUBLICATION reports FOR TABLE log");
+    let trio = Trio::start_with(&schema, &["--publication=reports"]).await;
+    assert_mentions(&trio.wait_until_set_aside("log").await, &["public.users, which is not in the publication"]);
+    assert_has_no_secret(&trio.decoder);
+    trio.run("ALTER PUBLICATION reports ADD TABLE users").await;
+    if !reads_wal() {
+        trio.assert_returns("log").await;
+    }
 }
 
 /// These are the tables that pg_repack makes.
