@@ -4,7 +4,7 @@
 //!
 //! Invariant: we never make a publication under a name that somebody else has dropped, and never drop or add to one that
 //! they have made again. Nor do we take a name that a dump of another database may hold. So each has the slot's name with a random
-//! ending. An earlier version's has none, and is kept for as long as it lasts.
+//! ending.
 
 use freshet_translate::pgoutput::Oid;
 use postgres_protocol::escape::escape_literal;
@@ -24,8 +24,7 @@ fn new_name_in_sql(source: &Source) -> String {
 
 /// SQL for whether a row of `pg_publication` has one of this slot's names.
 pub(crate) fn is_of_slot_in_sql(source: &Source) -> String {
-    let (slot, prefix) = (escape_literal(&source.slot), escape_literal(&prefix(source)));
-    format!("(pubname = {slot} OR starts_with(pubname, {prefix}))")
+    format!("starts_with(pubname, {})", escape_literal(&prefix(source)))
 }
 
 /// SQL for the name of the one that the stream was read through, or else of the one that is to replace it. NULL if none
@@ -39,11 +38,9 @@ pub(crate) fn name_in_sql(source: &Source, known: Oid, is_ours: &str) -> String 
             escape_literal(&source.slot)
         ),
         _ => format!(
-            "(SELECT CASE WHEN {is_ours} THEN pubname::text WHEN NOT {} THEN NULL WHEN pubname IS NULL OR pubname <> {}
-                          THEN {} END
+            "(SELECT CASE WHEN {is_ours} THEN pubname::text WHEN {} IS NOT false THEN {} END
               FROM (SELECT) AS one LEFT JOIN pg_publication ON pg_publication.oid = {known})",
             is_of_slot_in_sql(source),
-            escape_literal(&source.slot),
             new_name_in_sql(source)
         ),
     }
@@ -59,9 +56,14 @@ pub(crate) async fn recall(sql: &mut Connection, source: &Source, known: Oid, is
     Ok(())
 }
 
+/// A name that no publication has had.
+pub(crate) async fn new_name(sql: &mut Connection, source: &Source) -> Result<String> {
+    sql.ask(&format!("SELECT to_json({})", new_name_in_sql(source))).await
+}
+
 /// For one that is about to be made, unless [`recall`] has found its name.
 pub(crate) async fn choose(sql: &mut Connection, source: &Source) -> Result<()> {
-    let name: String = sql.ask(&format!("SELECT to_json({})", new_name_in_sql(source))).await?;
+    let name = new_name(sql, source).await?;
     source.seen.publication.lock().get_or_insert(name);
     Ok(())
 }
