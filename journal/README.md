@@ -194,6 +194,7 @@ The protocol that Raft replaced, whose code is gone:
 - [202](202-reading-a-job-again.md) After a restart, a job is read again beside new commits
 - [203](203-judging-the-wal.md) Judging the second front end
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
+- [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again
 
 ## Security
 

@@ -354,6 +354,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table is copied for ever if a function in its index needs the search path](bug-indexs-function-without-a-path-is-copied-for-ever.md)
 - Fixed: [A decoder that had lost its disk could stop a replica for good, after its partner had gone on](bug-stale-doubt-stops-a-replica-for-good.md)
 - Fixed: [From 18, a `NOT NULL` that was `NOT VALID` made an index the key, and set its table aside](bug-unvalidated-not-null-sets-a-table-aside.md)
+- Fixed: [A side connection that dropped ended the stream, and a proxy's timeout restarted the first copy for ever](bug-idle-connection-ends-the-stream.md)
+- Fixed: [From 18, `idle_replication_slot_timeout` invalidated the slot during the first copy, for ever](bug-idle-slot-timeout-restarts-the-first-copy.md)
+- Fixed: [A table could not be published for as long as autovacuum worked on it](bug-autovacuum-keeps-a-table-unpublished.md)
+- Fixed: [`source check` passed a user who could not call the functions that the decoder needs](bug-check-passes-without-logical-messages.md)
+- Fixed: [`source check` passed a pooler that takes a replication connection for an ordinary one](bug-check-passes-a-pooler-without-replication.md)
 
 ## Memory and delay
 

@@ -46,7 +46,7 @@ pub use freshet_translate::{Interruption, Result};
 use freshet_types::TableName;
 pub use node::start_decoder;
 pub use preflight::failover::failover_risks;
-pub use preflight::{check, may_fail_migrations, opaque_columns, refused_columns, roles_to_trust};
+pub use preflight::{check, may_fail_migrations, opaque_columns, refused_columns, roles_to_trust, wal_advice};
 pub use slot::claim::check_is_free;
 pub use slot::remove;
 

@@ -414,10 +414,10 @@ impl Tables {
     }
 
     /// Says why the table waits, unless it has been published since.
-    pub fn set_aside_unpublished(&mut self, log: &mut Sequencer, oid: Oid, obstacle: Obstacle) {
-        let is_news = |table: &Replicated| !matches!(&table.rows, Rows::Unfit(known) if *known == obstacle);
-        if log.catalog().tables.get(&oid).is_some_and(|table| table.schema.memberships.is_empty() && is_news(table)) {
-            self.set_aside(log, oid, obstacle);
+    pub fn note_unpublished(&mut self, log: &mut Sequencer, oid: Oid, rows: Rows) {
+        if log.catalog().tables.get(&oid).is_some_and(|it| it.schema.memberships.is_empty() && it.rows != rows) {
+            self.give_up_rows(log, oid, rows);
+            log.commit_catalog();
         }
     }
 

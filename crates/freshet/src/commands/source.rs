@@ -115,6 +115,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                      or use --read wal, which needs no publication."
                 );
             }
+            let advice = freshet_postgres::wal_advice(&source).await?;
+            if !advice.is_empty() {
+                println!("Consider these settings, which take effect at a reload:\n  - {}", advice.join("\n  - "));
+            }
             let problems = freshet_postgres::locale_problems(&source).await?;
             if !problems.is_empty() {
                 println!(

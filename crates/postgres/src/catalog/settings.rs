@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use super::role_names::RoleNames;
 use super::{collations, currency, zones};
 use crate::connection::Connection;
+use crate::connection::reopening::Reopener;
 use crate::{Interruption, Result, Source, catalog};
 
 const PAUSE: Duration = Duration::from_secs(1);
@@ -109,8 +110,16 @@ impl SettingsWatch {
         changes: mpsc::Sender<DatabaseSettings>,
     ) -> Result<Infallible> {
         let mut sql = Connection::for_sql(&source.server).await?;
+        let mut reopener = Reopener::new(&source.server);
         loop {
-            let changed = self.look(&mut sql, source).await?;
+            let changed = match self.look(&mut sql, source).await {
+                Ok(changed) => changed,
+                Err(why) => {
+                    sql.reopen(&mut reopener, why).await?;
+                    continue;
+                }
+            };
+            reopener.note_progress();
             if matches!(self.settings.defaults.get(currency::SETTING), Some(Some(default)) if default != currency) {
                 return Err(Interruption::Reconnect("its lc_monetary has changed".into()));
             }

@@ -2,8 +2,10 @@
 //! second kind, and the first needs no more than this: simple queries, whose rows are read as they come.
 
 pub(crate) mod hosts;
+mod keepalive;
 pub(crate) mod login;
 pub(crate) mod names;
+pub(crate) mod reopening;
 pub(crate) mod wal;
 
 use std::fmt::Display;
@@ -16,8 +18,10 @@ use freshet_translate::pgoutput::{self, Datum, data_row};
 use freshet_types::Malformed;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::settings::DatabaseSettings;
+use keepalive::KeptAlive;
 use names::Encoding;
 use postgres_protocol::message::frontend;
+use reopening::Reopener;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -44,7 +48,7 @@ pub(crate) const SAVEPOINT: &str = "SAVEPOINT unlocked";
 pub(crate) const HANG_UP_IF_UNREAD: &str = "SET LOCAL tcp_user_timeout = '1s'";
 
 pub(crate) struct Connection {
-    socket: Box<dyn Socket>,
+    socket: KeptAlive,
     /// Whether the server is local, and how far its certificate was checked. `None` if there was no login.
     pub link: Option<Link>,
     input: BytesMut,
@@ -55,6 +59,10 @@ pub(crate) struct Connection {
     encoding: Option<Encoding>,
     /// Each message ends by rolling back to [`SAVEPOINT`], which frees its locks and keeps the snapshot.
     pub frees_locks: bool,
+    /// When the server was last ready for a query.
+    is_in_transaction: bool,
+    /// If its queries are [repeated](Connection::repeat_if_lost).
+    reopener: Option<Box<Reopener>>,
 }
 
 impl Connection {
@@ -98,13 +106,15 @@ impl Connection {
 
     pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {
         Connection {
-            socket,
+            socket: KeptAlive::new(socket),
             link: None,
             input: BytesMut::new(),
             unwanted_bytes: 0,
             transcoder: None,
             encoding: None,
             frees_locks: false,
+            is_in_transaction: false,
+            reopener: None,
         }
     }
 
@@ -132,22 +142,32 @@ impl Connection {
 
     /// The one value that the query returns, which is JSON.
     pub async fn ask<T: DeserializeOwned>(&mut self, query: &str) -> Result<T> {
-        let row = in_time(self.execute(query)).await?;
+        let row = loop {
+            let outcome = in_time(self.last_row(query)).await;
+            if let Some(row) = self.settle(outcome).await? {
+                break row;
+            }
+        };
         from_json(row.first().filter(|json| !json.is_empty()).map_or("null", String::as_str))
     }
 
     /// The same for several queries in one message. `T` is a tuple.
     pub async fn ask_each<T: DeserializeOwned>(&mut self, queries: &str) -> Result<T> {
-        let mut values = Vec::new();
-        in_time(async {
-            self.send_query(queries).await?;
-            while let Some(row) = self.next_row().await? {
-                values.extend(data_row(&row)?.into_iter().map(text));
+        loop {
+            let outcome = in_time(self.all_values(queries)).await;
+            if let Some(values) = self.settle(outcome).await? {
+                return from_json(&format!("[{}]", values.join(",")));
             }
-            Ok(())
-        })
-        .await?;
-        from_json(&format!("[{}]", values.join(",")))
+        }
+    }
+
+    async fn all_values(&mut self, queries: &str) -> Result<Vec<String>> {
+        let mut values = Vec::new();
+        self.send_query(queries).await?;
+        while let Some(row) = self.next_row().await? {
+            values.extend(data_row(&row)?.into_iter().map(text));
+        }
+        Ok(values)
     }
 
     /// For an answer of any size. Each row is one value of JSON, and it is each that must come in time.
@@ -231,6 +251,15 @@ impl Connection {
 
     /// Returns the last row, if there is one. NULL is an empty string.
     pub async fn execute(&mut self, statements: &str) -> Result<Vec<String>> {
+        loop {
+            let outcome = self.last_row(statements).await;
+            if let Some(row) = self.settle(outcome).await? {
+                return Ok(row);
+            }
+        }
+    }
+
+    async fn last_row(&mut self, statements: &str) -> Result<Vec<String>> {
         let mut last = Bytes::from_static(&[0, 0]);
         self.send_query(statements).await?;
         while let Some(row) = self.next_row().await? {
@@ -277,8 +306,9 @@ impl Connection {
     pub(crate) async fn send(&mut self, write: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> Result<()> {
         let mut out = BytesMut::new();
         write(&mut out)?;
-        self.socket.write_all(&out).await?;
-        Ok(self.socket.flush().await?)
+        let socket = self.socket.take().await?;
+        socket.write_all(&out).await?;
+        Ok(socket.flush().await?)
     }
 
     /// A message's tag and body. After an error from the server, the connection is of no more use.
@@ -315,7 +345,7 @@ impl Connection {
         if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
             self.input.reserve(READ_BYTES);
         }
-        match self.socket.read_buf(&mut self.input).await? {
+        match self.socket.take().await?.read_buf(&mut self.input).await? {
             0 => Err(Interruption::Reconnect("it has closed the connection".into())),
             _ => Ok(()),
         }
@@ -359,6 +389,12 @@ impl Connection {
         if bytes > 4 * READ_BYTES {
             // Or the connection would keep the room that this message took.
             self.input = BytesMut::from(&self.input[..]);
+        }
+        if tag == b'Z' {
+            self.is_in_transaction = body[..] != *b"I";
+            if self.input.is_empty() {
+                self.socket.rest();
+            }
         }
         match &mut self.transcoder {
             Some(transcoder) if tag == b'd' => Ok(Some((tag, transcoder.convert(body)?))),

@@ -92,7 +92,14 @@ pub(crate) struct Identity {
 }
 
 pub(crate) async fn identify(replication: &mut Connection) -> Result<Identity> {
-    let row = replication.execute("IDENTIFY_SYSTEM").await?;
+    let row = replication.execute("IDENTIFY_SYSTEM").await.map_err(|why| match why {
+        // Only an ordinary connection takes the command for bad SQL.
+        Interruption::Setup(message) => Interruption::Setup(format!(
+            "it takes a replication connection for an ordinary one, as some poolers do ({message}): \
+             give --source the server's own address"
+        )),
+        other => other,
+    })?;
     let identity = || {
         let [system, timeline, _, database] = row.try_into().ok()?;
         Some(Identity { system: system.parse().ok()?, timeline: timeline.parse().ok()?, database })

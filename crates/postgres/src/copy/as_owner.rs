@@ -57,6 +57,15 @@ pub(crate) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oi
 impl Owner {
     /// Makes the procedure, outside a transaction. Returns `false` if a privilege or an event trigger stands in the way.
     pub async fn lend_rights(&self, sql: &mut Connection) -> Result<bool> {
+        self.make_procedure(sql, "").await
+    }
+
+    /// Whether [`Owner::lend_rights`] would succeed. It leaves nothing behind.
+    pub async fn would_lend_rights(&self, sql: &mut Connection) -> Result<bool> {
+        self.make_procedure(sql, "ROLLBACK").await
+    }
+
+    async fn make_procedure(&self, sql: &mut Connection, after: &str) -> Result<bool> {
         let (Owner(_, name), procedure) = (self, self.procedure());
         let ddl = format!(
             "CREATE PROCEDURE {procedure}(pg_catalog.text) SECURITY DEFINER LANGUAGE plpgsql AS {};
@@ -65,7 +74,7 @@ impl Owner {
             sql.ask_names::<String>(CALLERS).await?
         );
         let (spelling, before) = (sql.spelling().await?, "SET LOCAL check_function_bodies = off");
-        let refusal = event_triggers::attempt(sql, before, &spelling.statements(&ddl), "").await?;
+        let refusal = event_triggers::attempt(sql, before, &spelling.statements(&ddl), after).await?;
         match refusal.map(|refusal| spelling.refusal(&ddl, refusal)) {
             None => Ok(true),
             Some(refusal) if refusal.is_in_function || refusal.code == NOT_ALLOWED => {

@@ -3,6 +3,7 @@
 
 use freshet_types::Lsn;
 
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
 use crate::{Result, Source};
 
@@ -21,6 +22,7 @@ impl TimelineWatch {
             Some(_) => None,
             None => Connection::for_replication(&source.server).await.ok(),
         };
+        let replication = replication.map(|it| it.repeat_if_lost(Reopener::for_replication(&source.server)));
         Ok(TimelineWatch { replication, timeline, through: Lsn::ZERO })
     }
 

@@ -1,8 +1,11 @@
 //! Finds everything that must change on the source before it can be followed, and says how. It changes nothing
-//! itself. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
+//! itself: the DDL that it tries is rolled back. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
 
 pub(crate) mod failover;
+mod privileges;
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Catalog;
@@ -13,7 +16,7 @@ use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
 use crate::catalog::kept_off::Precedent;
-use crate::connection::{Connection, array, wal};
+use crate::connection::{Connection, array, in_time, wal};
 use crate::copy::as_owner;
 use crate::copy::planned_code::PlannedCode;
 use crate::publication::{self, publication_names};
@@ -26,24 +29,57 @@ const CONNECTIONS_ADVISED: u32 = 18;
 
 /// Each chosen table, with what would have it set aside. Or an error that lists all that should change.
 pub async fn check(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
+    try_everything(source).await.map_err(|why| privileges::with_remedy(why, source.server.user()))
+}
+
+async fn try_everything(source: &Source) -> Result<Vec<(String, Option<Obstacle>)>> {
     let mut sql = Connection::for_sql(&source.server).await?;
-    let mut problems = server_problems(&mut sql, source).await?;
-    problems.extend(connection_problems(&mut sql, source).await?);
-    let tables = catalog::schemas_over_any_link(&mut sql, source).await?;
-    problems.extend(publication_problems(&mut sql, source).await?);
-    problems.extend(misspellings(source, &tables));
-    let mut planned = PlannedCode::find(&mut sql).await?.obstacles;
-    let owners = as_owner::owners(&mut sql, planned.keys().copied()).await?;
-    planned.retain(|table, _| !owners.contains_key(table));
-    let tables = Vec::from_iter(tables.into_iter().map(|it| (it.name(), it.obstacle.or(planned.remove(&it.oid)))));
+    let mut problems = privileges::lacking(&mut sql, source).await?;
+    let tables = match find_problems(&mut sql, source, &mut problems).await {
+        // The other questions need some of those privileges too.
+        Err(Interruption::Setup(_)) if !problems.is_empty() => Vec::new(),
+        tables => tables?,
+    };
     if !problems.is_empty() {
         for (name, Obstacle { reason, remedy }) in tables.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))) {
             problems.push(format!("table {name} would be set aside, because {reason}: {remedy}"));
         }
     }
     verdict(problems)?;
-    Connection::for_replication(&source.server).await?;
+    in_time(wal::identify(&mut Connection::for_replication(&source.server).await?)).await?;
+    in_time(publication::rehearse(&mut sql, source)).await?;
     Ok(tables)
+}
+
+/// Adds to `problems`, and returns each chosen table with what would have it set aside.
+async fn find_problems(
+    sql: &mut Connection,
+    source: &Source,
+    problems: &mut Vec<String>,
+) -> Result<Vec<(String, Option<Obstacle>)>> {
+    problems.extend(server_problems(sql, source).await?);
+    problems.extend(connection_problems(sql, source).await?);
+    let tables = catalog::schemas_over_any_link(sql, source).await?;
+    problems.extend(publication_problems(sql, source).await?);
+    problems.extend(misspellings(source, &tables));
+    let mut planned = PlannedCode::find(sql).await?.obstacles;
+    let exposed = tables.iter().map(|table| table.oid).filter(|oid| planned.contains_key(oid));
+    let mut lenders = BTreeMap::new();
+    for (table, owner) in as_owner::owners(sql, exposed).await? {
+        let lends_rights = match lenders.entry(owner.0) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => *new.insert(in_time(owner.would_lend_rights(sql)).await?),
+        };
+        if lends_rights {
+            planned.remove(&table);
+        }
+    }
+    Ok(tables.into_iter().map(|it| (it.name(), it.obstacle.or(planned.remove(&it.oid)))).collect())
+}
+
+/// The source's settings for keeping WAL that are worth a change, each with the statement for it.
+pub async fn wal_advice(source: &Source) -> Result<Vec<String>> {
+    Connection::for_sql(&source.server).await?.ask(include_str!("wal-advice.sql")).await
 }
 
 /// The columns whose values replicas would hold only as text, each with its type.

@@ -6,28 +6,33 @@
 //! for the partitions to come, and those are then published from their first row.
 //!
 //! Invariant: we hold a lock on one table at a time, and wait for it only briefly. So we are never part of a
-//! deadlock, and nobody queues behind us for long.
+//! deadlock, and nobody queues behind us for long. The one longer wait is [for autovacuum](lock_holders).
 //!
 //! Invariant: we alter or drop only a publication that has [our comment](COMMENT). Its name proves nothing, and nor does its
 //! oid, since we may have been given it before. Any that a restore has [brought back](publication_names) is kept empty.
 
 pub(crate) mod event_triggers;
+mod lock_holders;
 pub(crate) mod publication_names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use freshet_translate::Rows;
 use freshet_translate::choices::Choices;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
+use lock_holders::{Evictions, Holder};
 use parking_lot::Mutex;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 use tracing::{debug, warn};
 
 use crate::catalog::sql_name;
 use crate::connection::names::Spelling;
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, Refusal};
 use crate::{Interruption, Result, Source};
 
@@ -43,6 +48,8 @@ const BRIEFLY: &str = "SET LOCAL lock_timeout = '20ms'; SET LOCAL synchronous_co
 /// Between two tries at a table that somebody has locked. It doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// Most locks go sooner, and so we do not ask who holds them.
+const LOCK_NOTABLE: Duration = Duration::from_millis(300);
 /// The SQLSTATEs of a lock that was not had in time.
 const LOCKED: [&str; 2] = ["55P03", "57014"];
 /// Those of a table that has just gone, or has just lost its replica identity.
@@ -237,6 +244,23 @@ pub(crate) async fn oid(sql: &mut Connection, source: &Source) -> Result<Oid> {
     Ok(oid.unwrap_or(0))
 }
 
+/// Fails if an event trigger would refuse to let us make a publication and alter it. All that it tries is rolled back.
+pub(crate) async fn rehearse(sql: &mut Connection, source: &Source) -> Result<()> {
+    if !source.owns_publication() || !ours(sql, source).await?.is_empty() {
+        return Ok(());
+    }
+    let name = escape_identifier(&publication_names::new_name(sql, source).await?);
+    let ddl = format!(
+        "CREATE PUBLICATION {name}; COMMENT ON PUBLICATION {name} IS {};
+         ALTER PUBLICATION {name} SET (publish_via_partition_root = false)",
+        escape_literal(COMMENT)
+    );
+    event_triggers::attempt(sql, BRIEFLY, &ddl, "ROLLBACK")
+        .await?
+        .filter(|refusal| !is_passing(refusal))
+        .map_or(Ok(()), |refusal| Err(interruption(refusal)))
+}
+
 /// Any table that is locked just now is left for [`maintain`] to add.
 pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTreeMap<Oid, TableSchema>) -> Result<()> {
     if source.owns_publication() {
@@ -259,34 +283,100 @@ pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTree
 }
 
 /// Publishes each table that can be followed, and withdraws each that no longer can. `unpublished` is told of those that the
-/// source refuses.
+/// source refuses, or that stay locked.
 pub(crate) async fn maintain(
     source: &Source,
     mut tables: watch::Receiver<BTreeMap<Oid, TableSchema>>,
-    unpublished: &Mutex<BTreeMap<Oid, Obstacle>>,
+    unpublished: &Mutex<BTreeMap<Oid, Rows>>,
 ) -> Result<Infallible> {
     if !source.owns_publication() {
         return std::future::pending().await;
     }
-    let (mut sql, mut pause, name) = (Connection::for_sql(&source.server).await?, PAUSE_MIN, source.publication());
+    let (sql, evictions) = (Connection::for_sql(&source.server).await?, Evictions::default());
+    let mut upkeep = Upkeep { source, sql, unpublished, evictions, locked_since: BTreeMap::new() };
+    let (mut reopener, mut pause) = (Reopener::new(&source.server), PAUSE_MIN);
     loop {
         tables.mark_unchanged();
-        let (listed, spelling) = (listed(&mut sql, &is_ours_in_sql(source)).await?, sql.spelling().await?);
-        let (alterations, mut is_done) = (alterations(&name, &listed, &tables.borrow(), spelling), true);
-        for alteration in alterations {
-            let refusal = alter(&mut sql, &alteration).await?;
-            is_done &= refusal.is_none();
-            let lasting = refusal.filter(|refusal| refusal.is_in_function && !is_passing(refusal));
-            unpublished.lock().extend(lasting.map(|refusal| (alteration.table, obstacle(&refusal))));
-        }
-        if !is_done && !is_marked(&mut sql, &name).await? {
-            return Err(Interruption::Reconnect("its publication is no longer Freshet's".into()));
-        }
+        // A round begins by asking what is listed, so it does not matter how far a lost one got.
+        let is_done = match upkeep.round(&tables).await {
+            Ok(Round::Done) => true,
+            Ok(Round::Unfinished) => false,
+            Ok(Round::Disowned) => {
+                return Err(Interruption::Reconnect("its publication is no longer Freshet's".into()));
+            }
+            Err(why) => {
+                upkeep.sql.reopen(&mut reopener, why).await?;
+                continue;
+            }
+        };
+        reopener.note_progress();
         tokio::select! {
             Ok(()) = tables.changed() => pause = PAUSE_MIN,
+            Some(()) = upkeep.evictions.ended() => pause = PAUSE_MIN,
             () = tokio::time::sleep(pause), if !is_done => pause = (pause * 3 / 2).min(PAUSE_MAX),
             else => std::future::pending().await,
         }
+    }
+}
+
+/// What [`maintain`] keeps from one round to the next.
+struct Upkeep<'a> {
+    source: &'a Source,
+    sql: Connection,
+    unpublished: &'a Mutex<BTreeMap<Oid, Rows>>,
+    evictions: Evictions,
+    /// The tables that every round since then has found locked.
+    locked_since: BTreeMap<Oid, Instant>,
+}
+
+/// How one try at all the alterations has ended.
+enum Round {
+    Done,
+    Unfinished,
+    /// The publication has lost our comment.
+    Disowned,
+}
+
+impl Upkeep<'_> {
+    async fn round(&mut self, tables: &watch::Receiver<BTreeMap<Oid, TableSchema>>) -> Result<Round> {
+        let (name, sql) = (self.source.publication(), &mut self.sql);
+        let (listed, spelling) = (listed(sql, &is_ours_in_sql(self.source)).await?, sql.spelling().await?);
+        let alterations = alterations(&name, &listed, &tables.borrow(), spelling);
+        let (mut is_done, mut locked) = (true, Vec::new());
+        for alteration in alterations {
+            let Some(refusal) = alter(sql, &alteration).await? else { continue };
+            is_done = false;
+            if LOCKED.contains(&&*refusal.code) {
+                locked.push(alteration);
+            } else if refusal.is_in_function {
+                self.unpublished.lock().insert(alteration.table, Rows::Unfit(obstacle(&refusal)));
+            }
+        }
+        self.meet_lock_holders(locked).await?;
+        Ok(match is_done {
+            true => Round::Done,
+            false if is_marked(&mut self.sql, &name).await? => Round::Unfinished,
+            false => Round::Disowned,
+        })
+    }
+
+    /// Has autovacuum give way, and says of a table that stays locked who holds it.
+    async fn meet_lock_holders(&mut self, mut locked: Vec<Alteration>) -> Result<()> {
+        let since = |table| self.locked_since.get(&table).copied().unwrap_or_else(Instant::now);
+        self.locked_since = locked.iter().map(|it| (it.table, since(it.table))).collect();
+        locked.retain(|it| self.locked_since[&it.table].elapsed() >= LOCK_NOTABLE);
+        if locked.is_empty() {
+            return Ok(());
+        }
+        let holders = Holder::of(&mut self.sql, locked.iter().map(|it| it.table)).await?;
+        for Alteration { table, name, .. } in locked {
+            let Some(holder) = holders.get(&table) else { continue };
+            if holder.is_autovacuum {
+                self.evictions.start(self.source, table, &name);
+            }
+            self.unpublished.lock().insert(table, Rows::Stale(holder.reason()));
+        }
+        Ok(())
     }
 }
 
@@ -304,6 +394,8 @@ async fn listed(sql: &mut Connection, which: &str) -> Result<Vec<Listing>> {
 
 struct Alteration {
     table: Oid,
+    /// The table's, as SQL spells it.
+    name: String,
     is_withdrawal: bool,
     ddl: String,
     /// Once both are locked, this undoes the change if the table is not what it was when it was read, or the publication
@@ -320,6 +412,7 @@ fn alterations(
 ) -> Vec<Alteration> {
     let alteration = |publication: &str, verb: &str, table: Oid, name: &str, condition: &str| Alteration {
         table,
+        name: name.into(),
         is_withdrawal: verb == "DROP",
         ddl: format!("ALTER PUBLICATION {} {verb} TABLE ONLY {name}", escape_identifier(publication)),
         guard: format!(
@@ -345,7 +438,7 @@ fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
 }
 
 async fn alter(sql: &mut Connection, alteration: &Alteration) -> Result<Option<Refusal>> {
-    let Alteration { table, is_withdrawal, ddl, guard } = alteration;
+    let Alteration { table, is_withdrawal, ddl, guard, .. } = alteration;
     let spelling = sql.spelling().await?;
     let refusal = match is_withdrawal {
         true => event_triggers::insist(sql, BRIEFLY, &spelling.statements(ddl), guard, *table).await?,

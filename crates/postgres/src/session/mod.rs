@@ -45,6 +45,7 @@ use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
 use crate::catalog::poller::{CatalogPoller, Mailbox};
 use crate::catalog::role_names::RoleNames;
 use crate::catalog::settings::SettingsWatch;
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
 use crate::history::{self, Verdict, last_commit};
 use crate::slot::former_databases::FormerDatabases;
@@ -319,6 +320,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
 
     let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
+    let sql = sql.repeat_if_lost(Reopener::new(&source.server));
     let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries, &status.budget));
     let following = async {
         let confirmed = match loss {

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
 
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, wal};
 use crate::walsender::long_defaults;
 use crate::{Interruption, Result, Source};
@@ -67,7 +68,7 @@ impl SenderFailures {
         if streams && !self.has_retried.load(Relaxed) {
             return std::future::pending().await;
         }
-        let mut sql = Connection::for_sql(&source.server).await?;
+        let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
         let next: u64 = sql.ask(NEXT_XID).await?;
         while sql.ask::<u64>("SELECT pg_snapshot_xmin(pg_current_snapshot())").await? < next {
             sleep(POLL).await;

@@ -97,8 +97,8 @@ impl Streaming<'_> {
             for oid in std::mem::take(&mut *session.status.recopies.lock()) {
                 translator.tables.recopy(&mut translator.log, oid, "the operator has asked for it".into());
             }
-            for (oid, obstacle) in std::mem::take(&mut *mailbox.unpublished.lock()) {
-                translator.tables.set_aside_unpublished(&mut translator.log, oid, obstacle);
+            for (oid, rows) in std::mem::take(&mut *mailbox.unpublished.lock()) {
+                translator.tables.note_unpublished(&mut translator.log, oid, rows);
             }
             copies.tend(translator, &mut outlet.sql).await?;
             while let Some(probe) = awaited.take_if(|probe| translator.is_current_with(probe.lsn, &probe.snapshot)) {

@@ -16,6 +16,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time};
 use crate::{Interruption, Result, Source};
 
@@ -97,14 +98,13 @@ async fn note_first_copy(sql: &mut Connection, source: &Source) -> Result<()> {
 
 /// From now on, what this connection does shows that the decoder lives whose claim the process `holder` has.
 pub(crate) async fn stand_for(sql: &mut Connection, source: &Source, holder: u32) -> Result<()> {
-    let lock = format!("SELECT to_json(pg_try_advisory_lock_shared({}, {holder}))", slots_half(source));
-    sql.ask::<bool>(&lock).await.map(drop)
+    in_time(sql.set_up(&format!("SELECT pg_try_advisory_lock_shared({}, {holder})", slots_half(source)))).await
 }
 
 /// For the time before the prober does that. With no connection to spare, the claim lasts as long as its own.
 pub(crate) async fn show_life(source: &Source, holder: u32) {
     let _: Result<Infallible> = async {
-        let mut sql = Connection::for_sql(&source.server).await?;
+        let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
         stand_for(&mut sql, source, holder).await?;
         loop {
             sleep(LOOK_PAUSE).await;

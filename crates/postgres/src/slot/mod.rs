@@ -263,6 +263,22 @@ impl SlotSnapshot {
     }
 }
 
+/// Uses a slot that nobody reads, as during a copy, before `idle_replication_slot_timeout` of PostgreSQL 18 would have it
+/// invalidated. `holder` is the process that has our claim, without which the slot may be a successor's.
+pub(crate) async fn keep_in_use(sql: &mut Connection, source: &Source, holder: u32) -> Result<()> {
+    // Moving it to where it is changes nothing. That counts as a use even if the statement times out.
+    let advance = format!(
+        "SET LOCAL statement_timeout = '500ms';
+         SELECT pg_replication_slot_advance(slot_name, {CONFIRMED}) FROM pg_replication_slots
+         WHERE slot_name = {} AND NOT active AND invalidation_reason IS NULL
+             AND inactive_since < now() - nullif(current_setting('idle_replication_slot_timeout'), '0')::interval / 3
+             AND EXISTS (SELECT FROM pg_stat_get_activity({holder}))",
+        name_in_sql(source, source.front_end)
+    );
+    let outcome = in_time(sql.attempt(&advance, |_, _| Ok(()))).await;
+    sql.settle(outcome).await.map(drop)
+}
+
 /// Which database a replication connection is to, and on which timeline.
 pub(crate) async fn identify(connection: &mut Connection, source: &Source) -> Result<(DatabaseId, u32)> {
     let wal::Identity { system, timeline, database: name } = wal::identify(connection).await?;

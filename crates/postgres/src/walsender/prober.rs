@@ -19,6 +19,7 @@ use tracing::warn;
 
 use super::sender_room::SenderRoom;
 use crate::catalog::SNAPSHOT;
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, wal};
 use crate::slot::{self, SILENCE_BEFORE_TAKEOVER, claim, wal_limit};
 use crate::{Interruption, Result, Source};
@@ -79,11 +80,13 @@ pub(crate) async fn run(
     holder: Option<u32>,
     signs_of_life: Option<Task>,
 ) -> Result<Infallible> {
-    let mut sql = Connection::for_sql(&source.server).await?;
+    let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
     if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
         claim::stand_for(&mut sql, source, holder).await?;
     }
     let segment_bytes = wal::segment_bytes(&mut sql).await?;
+    let has_idle_timeout = "SELECT to_json(current_setting('idle_replication_slot_timeout', true) IS NOT NULL)";
+    let may_lose_idle_slot: bool = sql.ask(has_idle_timeout).await?;
     let query = format!(
         "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
                                  CASE WHEN active_pid = {holder} THEN true
@@ -127,6 +130,9 @@ pub(crate) async fn run(
             slot.is_held_back
                 .store(sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM {waiting}))")).await?, Relaxed);
             slot.sender_room.check(&mut sql, source, holder.unwrap_or(0)).await?;
+            if let Some(holder) = holder.filter(|_| may_lose_idle_slot) {
+                slot::keep_in_use(&mut sql, source, holder).await?;
+            }
             sender_seen_at = instant;
         }
         slot.retained_bytes.store(retained, Relaxed);

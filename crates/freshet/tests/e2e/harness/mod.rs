@@ -13,6 +13,7 @@ mod open_bugs;
 mod pair;
 mod ports;
 mod postgres;
+pub mod proxy;
 mod relay;
 mod tap;
 

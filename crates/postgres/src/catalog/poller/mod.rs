@@ -10,6 +10,9 @@
 //!
 //! The physical WAL says which commits have changed a catalog. The others need only a *glance*, which tells that they
 //! show on the source, and costs the same however large the catalog is.
+//!
+//! The signs of what came and went are counted in the poller's own session on the source. So on a new connection it
+//! assumes the worst of all the time since its last delivered reading, as it does at its start.
 
 pub(crate) mod parents;
 pub(crate) mod stirrings;
@@ -21,9 +24,9 @@ use std::time::Duration;
 
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::KeptOff;
-use freshet_translate::schema::{Obstacle, TableSchema};
+use freshet_translate::schema::TableSchema;
 use freshet_translate::{
-    Catalog, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
+    Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
 };
 use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
@@ -34,6 +37,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::kept_off::{self, Precedent};
 use super::large_objects::LargeObjects;
 use super::{Digests, Fingerprint, currency, overrides};
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
 use crate::history::landmark;
 use crate::history::timeline::TimelineWatch;
@@ -67,8 +71,8 @@ pub(crate) struct Mailbox {
     pub has_catalog_changed: AtomicBool,
     /// A reading has differed from the one before it.
     pub changed: Notify,
-    /// The tables that the source has refused to publish.
-    pub unpublished: Mutex<BTreeMap<Oid, Obstacle>>,
+    /// The tables that could not be published, each with the state that says why.
+    pub unpublished: Mutex<BTreeMap<Oid, Rows>>,
     /// A restored publication lists a table, and the decoder has none of its own.
     has_strays: Notify,
 }
@@ -83,12 +87,18 @@ impl Mailbox {
 pub(crate) struct CatalogPoller<'a> {
     source: &'a Source,
     sql: Connection,
+    reopener: Reopener,
+    /// The `lc_monetary` that the sender has been given, and that any new connection must have too.
+    currency: Option<String>,
     mailbox: &'a Mailbox,
     publication: Oid,
     /// Whether `schemas` began as the tables of a stream, so that any other is new.
     has_stream: bool,
     /// As of the last reading.
     schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
+    /// The changes in `schemas` that the mailbox has yet to get. They outlast a reading that is cut short.
+    undelivered: BTreeMap<Oid, Option<TableSchema>>,
+    /// As of the last reading that was delivered.
     overrides: Overrides,
     digests: Digests,
     fingerprint: Fingerprint,
@@ -108,17 +118,15 @@ impl<'a> CatalogPoller<'a> {
         let schemas = watch::Sender::new(kept.map(|(&oid, table)| (oid, table.schema.clone())).collect());
         let (mut sql, (digests, fingerprint, moment)) =
             (Connection::for_sql(&source.server).await?, Default::default());
-        sql.execute("PREPARE fingerprint AS SELECT").await?;
         publication::recall(&mut sql, source, known.publication).await?;
         crate::connection::in_time(publication::renew_comment(&mut sql, source)).await?;
-        let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
-        sql.execute(&format!("PREPARE wal_after AS SELECT {after}")).await?;
-        let parents = ParentWatch::start(&mut sql).await?;
-        let stirrings = Stirrings::start(&mut sql).await?;
         let timeline = TimelineWatch::start(&mut sql, source).await?;
         let mut poller = CatalogPoller {
             source,
             sql,
+            reopener: Reopener::new(&source.server),
+            currency: None,
+            undelivered: BTreeMap::new(),
             mailbox,
             publication: known.publication,
             has_stream: known.is_whole,
@@ -126,20 +134,36 @@ impl<'a> CatalogPoller<'a> {
             overrides: known.overrides.clone(),
             digests,
             fingerprint,
-            parents,
-            stirrings,
+            parents: ParentWatch::default(),
+            stirrings: Stirrings::default(),
             large_objects: LargeObjects::default(),
             timeline,
             moment,
             due_at: None,
         };
-        poller.read_schemas(Some(Sign::Clear)).await?;
+        poller.read_first().await?;
         Ok(poller)
+    }
+
+    /// Prepares a new connection, and takes a reading that trusts nothing which the last one had watched.
+    async fn read_first(&mut self) -> Result<()> {
+        let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
+        let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
+        let prepare = format!(
+            "PREPARE fingerprint AS SELECT; PREPARE wal_after AS SELECT {after}; PREPARE glance AS SELECT {glance}; {}",
+            self.currency.as_deref().map(currency::hold).unwrap_or_default()
+        );
+        in_time(self.sql.execute(&prepare)).await?;
+        self.parents = ParentWatch::start(&mut self.sql).await?;
+        self.stirrings = Stirrings::start(&mut self.sql).await?;
+        self.due_at = None;
+        self.read_schemas(Some(Sign::Clear)).await
     }
 
     /// Has the sender print money as our schemas say that it does, and returns that locale.
     pub async fn share_currency(&mut self, sender: &mut Connection) -> Result<String> {
         let locale: String = self.sql.ask(&format!("SELECT to_json(current_setting('{}'))", currency::SETTING)).await?;
+        self.currency = Some(locale.clone());
         in_time(sender.execute(&currency::hold(&locale))).await.map(|_| locale)
     }
 
@@ -148,14 +172,24 @@ impl<'a> CatalogPoller<'a> {
         tokio::select! {
             ended = publication::maintain(self.source, self.schemas.subscribe(), &self.mailbox.unpublished) => ended,
             never = publication::empty_strays(self.source, &self.mailbox.has_strays) => match never {},
-            ended = self.poll() => ended,
+            ended = self.keep_polling() => ended,
         }
     }
 
-    async fn poll(mut self) -> Result<Infallible> {
+    async fn keep_polling(mut self) -> Result<Infallible> {
+        let Err(mut why) = self.poll().await;
+        loop {
+            self.sql.reopen(&mut self.reopener, why).await?;
+            Err(why) = match self.read_first().await {
+                Ok(()) => self.poll().await,
+                Err(why) => Err(why),
+            };
+        }
+    }
+
+    async fn poll(&mut self) -> Result<Infallible> {
+        self.reopener.note_progress();
         let closing = format!("EXECUTE fingerprint; COMMIT; {}; {}", parents::PROBE, stirrings::SEARCH);
-        let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
-        self.sql.execute(&format!("PREPARE glance AS SELECT {glance}")).await?;
         let mut read_at = Instant::now();
         self.due_at = Some(read_at);
         loop {
@@ -181,7 +215,7 @@ impl<'a> CatalogPoller<'a> {
                 }
                 if fingerprint == self.fingerprint && self.has_told_of_large_objects() {
                     let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
-                    self.deliver(taken, BTreeMap::new(), None, Some(probed)).await?;
+                    self.deliver(taken, None, Some(probed)).await?;
                 } else {
                     self.read_schemas(sign).await?;
                 }
@@ -252,40 +286,42 @@ impl<'a> CatalogPoller<'a> {
             // A restore may have added tables to an earlier publication.
             self.schemas.send_modify(|_| ());
         }
+        self.undelivered.extend(changed);
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
         let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
         let found = Some(if is_redefined { Sign::Clear } else { Sign::Faint });
         let sign = sign.max(counted).max(self.stirrings.note_search(searches)).max(found);
         let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
-        self.deliver(taken, changed, overrides, None).await
+        self.deliver(taken, overrides, None).await
     }
 
     /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
     async fn deliver(
         &mut self,
         Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), sign }: Taken,
-        mut changed: BTreeMap<Oid, Option<TableSchema>>,
         overrides: Option<Overrides>,
         probed: Option<ParsedAt>,
     ) -> Result<()> {
         let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
-        let landmark = match !changed.is_empty() || overrides.as_ref().is_some_and(is_new) {
+        let landmark = match !self.undelivered.is_empty() || overrides.as_ref().is_some_and(is_new) {
             true => Some(landmark::leave(&mut self.sql).await?),
             false => None,
         };
         for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
-            changed.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
-        }
-        let mut change = None;
-        let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
-        if !changed.is_empty() || overrides.is_some() || has_been_away {
-            overrides.iter().for_each(|read| self.overrides.clone_from(read));
-            let overrides = overrides.map(OverridesChange::to);
-            let until = wal::inserted(&mut self.sql).await?;
-            wal::push(&mut self.sql, 0).await?;
-            change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas: changed, overrides });
+            self.undelivered.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
         }
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
+        let timeline = self.timeline.through(flushed).await?;
+        let mut change = None;
+        let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
+        if !self.undelivered.is_empty() || overrides.is_some() || has_been_away {
+            let until = wal::inserted(&mut self.sql).await?;
+            wal::push(&mut self.sql, 0).await?;
+            // Nothing fails from here on, so the change is delivered.
+            overrides.iter().for_each(|read| self.overrides.clone_from(read));
+            let (schemas, overrides) = (std::mem::take(&mut self.undelivered), overrides.map(OverridesChange::to));
+            change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas, overrides });
+        }
         let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
         let stretch = Stretch {
             sign: sign.unwrap_or(Sign::Faint),
@@ -297,7 +333,6 @@ impl<'a> CatalogPoller<'a> {
             },
         };
         let moment = Moment { number: self.moment.number + 1, flushed, snapshot };
-        let timeline = self.timeline.through(flushed).await?;
         let mut readings = self.mailbox.readings.lock();
         readings.timeline = timeline;
         if sign.is_some() {
