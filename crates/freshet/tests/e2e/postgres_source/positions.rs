@@ -2,15 +2,24 @@
 
 use tokio_postgres::error::SqlState;
 
-use super::lost_in_restores::LOST;
+use super::lost_in_restores::{LOST, follow_a_standby, keep_writing};
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio};
 use crate::harness::{Node, sql};
 
 /// The next record's place is then past a page's header, where the WAL of an idle source never ends.
+/// On a primary the decoder writes a record to move it on, but on a standby it cannot.
 #[tokio::test]
 async fn a_wait_for_the_insert_position_ends_though_the_last_record_fills_its_page() {
-    let trio = Trio::start(ORDERS).await;
+    wait_at_the_ends_of_pages(&Trio::start(ORDERS).await).await;
+
+    let (trio, _standby) = follow_a_standby(false).await;
+    let source = trio.postgres.connect().await;
+    tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&source) => {} }
+    wait_at_the_ends_of_pages(&trio).await;
+}
+
+async fn wait_at_the_ends_of_pages(trio: &Trio) {
     let (writer, reader) = (trio.postgres.connect().await, trio.catch_up(&trio.replica).await);
     let fill_the_page = "DO $$BEGIN WHILE (pg_current_wal_insert_lsn() - '0/0') % 8192 <> 24 LOOP
         PERFORM pg_logical_emit_message(false, 'test', repeat(' ', (random() * 40)::int)); END LOOP; END$$";
