@@ -17,6 +17,7 @@ kept if the upstream's [vouch](236-a-bound-on-silence.md) covers the store.
 **A wrong guess:** that the copy could be made when the withdrawal is heard. A replica that lags has yet to apply the very commits
 that were lost, and a withdrawal can be lifted again by a later proof. So the applier makes it just before the disowning records.
 
-**Bounds.** Three copies, since a restart that leaves no proof makes one too, and should not push out the one that matters.
-They go when the logs would begin to shrink. So another program that fills the disk costs them, which is the price of never being
-the reason for a full one. There is no limit on their age: an alert asks a person to decide.
+**Bounds.** The first design kept three. But a restart that leaves no proof makes a copy too, so three routine ones would have pushed
+out a real loss with room to spare. Now room decides, and 64 only bounds the list. Copies go when the logs would begin to shrink.
+The first design also removed them all where that could not help: a fresh copy is only links to the live store's files. So their own
+bytes are counted first. There is no limit on their age: an alert asks a person to decide.

@@ -37,7 +37,7 @@ pub fn serve(listener: TcpListener, monitor: Arc<Monitor>) -> io::Result<()> {
 async fn health(State(monitor): State<Arc<Monitor>>, uri: Uri) -> impl IntoResponse {
     let lag_max = match lag_bound(&uri) {
         Ok(lag_max) => lag_max,
-        Err(why) => return (StatusCode::BAD_REQUEST, format!("max_lag is no time, such as 5s or 500ms: {why}\n")),
+        Err(why) => return (StatusCode::BAD_REQUEST, format!("{why}; give a bound such as max_lag=5s\n")),
     };
     let status = monitor.status();
     let failure = match status.ready {
@@ -52,9 +52,16 @@ async fn health(State(monitor): State<Arc<Monitor>>, uri: Uri) -> impl IntoRespo
     (StatusCode::OK, format!("ready\n{tables}{columns}"))
 }
 
-fn lag_bound(uri: &Uri) -> Result<Option<Duration>, humantime::DurationError> {
-    let value = uri.query().unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("max_lag="));
-    value.map(humantime::parse_duration).transpose()
+/// A misspelt bound is refused, or the check would pass however far behind the node is. Other parameters
+/// are ignored, since some load balancers add their own.
+fn lag_bound(uri: &Uri) -> Result<Option<Duration>, String> {
+    let mut pairs = uri.query().unwrap_or_default().split('&');
+    let Some(pair) = pairs.find(|pair| pair.split('=').next().is_some_and(|name| name.to_lowercase().contains("lag")))
+    else {
+        return Ok(None);
+    };
+    let value = pair.strip_prefix("max_lag=").ok_or("the parameter is not known")?;
+    humantime::parse_duration(value).map(Some).map_err(|why| why.to_string())
 }
 
 /// In plain words, how the node fails a bound on its lag, if it does.

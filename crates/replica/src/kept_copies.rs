@@ -7,10 +7,11 @@
 //!
 //! A copy is made of hard links, so it takes room only as the replica moves on from those files.
 //!
-//! Invariant: there are at most [`COPIES_MAX`], and none is the reason for a full disk. The oldest go
-//! once less than twice the reserve is free, or when a base backup needs their room. Failing to keep
-//! one never stops the replica.
+//! Invariant: no copy is the reason for a full disk. The oldest go once less than twice the reserve is
+//! free, or when a base backup needs their room, but only if that helps. Otherwise there may be up to
+//! [`COPIES_MAX`]. Failing to keep one never stops the replica.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -30,9 +31,10 @@ use crate::directory::{COPY, CurrentStore, STORES};
 const KEPT: &str = "kept";
 /// An empty file in a kept copy. It is written last, so a directory without it is not whole.
 const MARK: &str = "kept-copy";
-const COPIES_MAX: usize = 3;
+/// A restart of the source that merely lacks proof makes a copy too, and must not push out a real loss.
+const COPIES_MAX: usize = 64;
 /// Between two looks at the disk's room, and at what a person has removed, while there is a copy.
-const LOOK_PERIOD: Duration = Duration::from_millis(250);
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct KeptCopies {
     env: Env,
@@ -86,14 +88,34 @@ impl KeptCopies {
         }
     }
 
-    /// Removes the oldest copies until `bytes` more fit on the disk, or none is left.
+    /// Removes the oldest copies until `bytes` more fit beside the reserve, unless they never would.
     pub fn make_room(&self, bytes: u64) {
         let _changing = self.changing.lock();
         for dir in self.list() {
-            if self.env.room.check_fits(bytes).is_err() {
-                self.remove(&dir, "the disk is short of room");
+            let Ok(space) = self.env.disk.space(&self.data) else { return };
+            let lacking_bytes = self.env.room.reserve_bytes().saturating_add(bytes).saturating_sub(space.free_bytes);
+            if lacking_bytes == 0 || lacking_bytes > self.own_bytes() {
+                return;
+            }
+            self.remove(&dir, "the disk is short of room");
+        }
+    }
+
+    /// What removing all copies would free. Files of one name and size are taken for links to one file.
+    fn own_bytes(&self) -> u64 {
+        let in_copies: BTreeSet<_> = self.list().iter().flat_map(|dir| self.store_files(dir)).collect();
+        in_copies.difference(&self.store_files(&self.data)).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The name and size of each file of the stores in a data directory.
+    fn store_files(&self, data: &Path) -> BTreeSet<(String, u64)> {
+        let (disk, stores, mut files) = (&self.env.disk, data.join(STORES), BTreeSet::new());
+        for store in disk.list(&stores).unwrap_or_default().into_iter().map(|name| stores.join(name)) {
+            for name in disk.list(&store).unwrap_or_default() {
+                files.extend(disk.open(&store.join(&name)).and_then(|file| file.size()).map(|bytes| (name, bytes)));
             }
         }
+        files
     }
 
     /// Keeps the list true, and the copies from filling the disk.
@@ -103,8 +125,9 @@ impl KeptCopies {
                 let _changing = self.changing.lock();
                 self.look();
             }
-            // Logs begin to give up what they retain at the same point.
+            // Logs begin to give up what they retain at the first, and a full disk takes work again at the second.
             self.make_room(self.env.room.reserve_bytes());
+            self.make_room(self.env.room.reserve_bytes() / 4);
             let _ = self.listed.subscribe().wait_for(|listed| !listed.is_empty()).await;
             sleep(LOOK_PERIOD).await;
         }

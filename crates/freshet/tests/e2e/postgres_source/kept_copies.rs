@@ -64,20 +64,30 @@ async fn so_they_can_if_the_decoder_has_lost_its_disk_too() {
 }
 
 #[tokio::test]
-async fn only_the_last_three_are_kept_and_none_on_a_disk_that_is_short() {
+async fn the_oldest_go_beyond_the_bound_or_for_room_but_not_in_vain() {
     let mut trio = Trio::start(ORDERS).await;
-    let machine = Machine::under(&mut trio.replica, &[]);
+    let machine = Machine::under(&mut trio.replica, &[(Setting::DiskBytes, 1 << 40)]);
+    trio.replica.flags.extend(["--reserve".into(), "10MB".into()]);
+    let earlier = Vec::from_iter((1..=63).map(|time| trio.replica.data.join(format!("kept/{time:010}-1"))));
+    for copy in &earlier {
+        fs::create_dir_all(copy.join("store/0")).unwrap();
+        fs::write(copy.join("kept-copy"), "").unwrap();
+    }
     trio.replica.restart().await;
-    for id in 1..=4 {
+    for id in 1..=2 {
         lose(&mut trio, &format!("INSERT INTO orders VALUES ({id}, 'lost')")).await;
     }
     let copies = kept_by(&trio.replica).await;
-    assert_eq!(copies.len(), 3);
-    assert_eq!(salvage(copies[0].clone(), "SELECT id FROM orders").await, ["2"]);
+    assert_eq!((copies.len(), &copies[0]), (64, &earlier[1]));
 
-    machine.set(Setting::NoInodes, 1);
-    trio.replica.wait_until("has made room", |status| status.kept_copies.is_empty()).await;
-    assert!(copies.iter().all(|copy| !copy.exists()));
+    fs::write(earlier[2].join("store/0/large"), vec![1; 30_000_000]).unwrap();
+    machine.set(Setting::DiskBytes, 1 << 20);
+    trio.replica.wait_until("has made what room it can", |status| status.kept_copies.len() < 63).await;
+    assert!(!earlier[2].exists());
+    machine.set(Setting::DiskBytes, 1 << 40);
+    trio.assert_returns("orders").await;
+    assert_eq!(kept_by(&trio.replica).await, copies[2..], "the others take too little to help");
+    assert_eq!(salvage(copies[62].clone(), "SELECT id FROM orders").await, ["1"]);
 }
 
 #[tokio::test]

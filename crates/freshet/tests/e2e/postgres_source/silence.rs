@@ -73,7 +73,9 @@ async fn a_decoder_without_its_source_vouches_for_nothing_until_that_is_back() {
     until_refused(&reader).await;
     assert_eq!(trio.replica.get("/health").await.unwrap().0, 200, "the node's own bound is longer");
     assert_eq!(trio.replica.get("/health?max_lag=1h").await.unwrap().0, 200);
-    assert_eq!(trio.replica.get("/health?max_lag=soon").await.unwrap().0, 400);
+    for mistake in ["max_lag=soon", "max_lag", "max-lag=2s", "maxLag=2s"] {
+        assert_eq!(trio.replica.get(&format!("/health?{mistake}")).await.unwrap().0, 400);
+    }
     wait_for("too much lag", async || (trio.replica.get("/health?max_lag=2s").await?.0 == 503).then_some(())).await;
 
     trio.postgres.restart().await;
