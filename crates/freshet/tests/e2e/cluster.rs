@@ -174,8 +174,8 @@ async fn status_and_inspect_show_an_open_transaction() {
     let decoder = Node::decoder(&primary, &["--chunk-age", "10ms"]).await;
     let replica = Node::replica(&[&decoder], &[]).await;
     let billing = primary.connect().await;
-    sql(&billing, "CREATE TABLE invoices (id bigint PRIMARY KEY, note text); INSERT INTO invoices VALUES (0, 'small')")
-        .await;
+    sql(&billing, "CREATE TABLE invoices (id bigint PRIMARY KEY, note text)").await;
+    sql(&billing, "INSERT INTO invoices VALUES (0, 'small')").await;
     sql(&billing, "BEGIN; INSERT INTO invoices SELECT g, 'streamed' FROM generate_series(1, 50000) g").await;
     let has_changes =
         |status: &freshet_net::status::NodeStatus| status.open_transactions.iter().any(|open| open.received_bytes > 0);
