@@ -59,7 +59,7 @@ async fn values_are_whole_behind_a_pooler_that_drops_every_setting() {
     trio.run("INSERT INTO t SELECT 2, 1 / 3::float8, day, span, bytes FROM t").await;
     // A replica answers only a session that has put those defaults aside.
     let query = "SET extra_float_digits = 1; SET DateStyle = ISO; SET IntervalStyle = postgres; SET bytea_output = hex;
-                 SELECT * FROM t ORDER BY id";
+                 SET quote_all_identifiers = off; SELECT * FROM t ORDER BY id";
     let replica = trio.replica.connect().await;
     let rows = wait_for("both rows", async || Some(sql(&replica, query).await).filter(|rows| rows.len() == 2)).await;
     assert_eq!(rows, trio.run(query).await);
