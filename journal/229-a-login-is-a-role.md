@@ -38,8 +38,9 @@ A login that is no role reads everything, as it did in 0.1.0. So `DROP ROLE` mus
 | A row in the stream that is never deleted | A new copy of all tables |
 | A file on the decoder | A new or emptied decoder |
 
-The last two are both used. A name is forgotten only if the decoder loses its disk and the replica is then filled from a new
-copy. A role that is made and dropped between two looks, a second apart, is never seen.
+At first only the last two were used. But a decoder that loses its disk copies all tables afresh, so that one fault defeated
+both, and a dropped role's login read every table. Now all three are used. A name is forgotten only by a replica that starts
+on an empty disk after the decoder has lost its own. A role that is made and dropped between two looks, a second apart, is never seen.
 
 ## What went wrong
 

@@ -19,3 +19,6 @@ No fresh server of those versions has a default that is refused.
 
 **Reading them.** The decoder's connections overrule the timeouts and the isolation level in their startup packets, which
 hides the source's values. The connection that reads defaults overrules them by `SET` instead, which leaves `reset_val`.
+
+**A wrong guess.** `quote_all_identifiers = on` at first refused every query, although it changes only how names are printed.
+A source that has it could no longer be read at all. Now only the mirror's printed names are refused.

@@ -6,5 +6,6 @@
 pub mod control;
 mod envelope;
 mod log;
+pub mod names;
 
 pub use log::{Log, LogHandle, LogOptions, LogReader, Next, dismiss_witness, inspect_segment};

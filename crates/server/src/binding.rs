@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use freshet_sql::namespace::DATABASE;
 use freshet_sql::rights::{BoundRole, Rights};
+use freshet_sql::scalar::truncated;
 use freshet_types::database::{Database, Isolation};
-use freshet_types::roles::{SourceRole, SourceRoles};
+use freshet_types::roles::SourceRole;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 
 use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
@@ -37,7 +38,7 @@ pub async fn await_source(
 /// Fails unless `asked` names the followed database. Another may have the same tables, with other rows.
 pub fn check_database(asked: &str, source: &SourceDefaults) -> SqlResult<()> {
     let followed = &source.identity.database;
-    if asked == followed || asked == DATABASE {
+    if truncated(asked) == followed || asked == DATABASE {
         return Ok(());
     }
     Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{asked}\" does not exist on this replica"))
@@ -49,13 +50,13 @@ pub fn check_database(asked: &str, source: &SourceDefaults) -> SqlResult<()> {
 pub async fn bind(
     name: &str,
     source: &SourceDefaults,
+    cache: &SourceDefaultsCache,
     rights: &Arc<Rights>,
     database: &dyn Database,
 ) -> SqlResult<Option<Arc<BoundRole>>> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
-    let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
     match source.role(name) {
-        None if SourceRoles::have_ever_had(name, &*view)? => Err(refused(format!("role \"{name}\" does not exist"))
+        None if cache.has_been_a_role(name) => Err(refused(format!("role \"{name}\" does not exist"))
             .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name.")),
         None => Ok(None),
         Some(SourceRole { can_login: false, .. }) => {
@@ -68,7 +69,8 @@ pub async fn bind(
                 .with_detail("User does not have CONNECT privilege."))
         }
         Some(role) => {
-            // The node keeps the grants current only while it has sessions. A statement that needs them reports a failure.
+            // The node's grants may be a moment behind. A statement that needs them reports a failure.
+            let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
             let _ = rights.catch_up(&*view, &source.identity.database);
             Ok(Some(Arc::new(BoundRole {
                 oid: role.oid,

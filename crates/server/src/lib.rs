@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_env::{Acceptor, Connection, Env, HandshakeQueue, Listener, Priority, Task};
+use freshet_log::names::KeptNames;
 use freshet_net::credentials::Logins;
 use freshet_query::Reports;
 use freshet_sql::activity::Activity;
@@ -65,6 +66,8 @@ pub struct SqlOptions {
     pub query_threads: usize,
     /// Where analytical queries and sessions put what does not fit in memory.
     pub spill_dir: PathBuf,
+    /// Where a replica of PostgreSQL keeps the names of the source's roles, past and present.
+    pub roles_file: PathBuf,
     pub cluster: Cluster,
     pub limits: Limits,
     /// Without them there is no TLS, and anyone may log in and write.
@@ -85,7 +88,7 @@ pub fn serve(
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
-    let SqlOptions { cluster, limits, logins, spill_dir, .. } = options;
+    let SqlOptions { cluster, limits, logins, spill_dir, roles_file, .. } = options;
     let (registry, logins) = (Arc::new(Registry::new(limits.connections_max)), logins.map(Arc::new));
     let server = Server {
         env: env_of_sessions,
@@ -96,7 +99,7 @@ pub fn serve(
         reports,
         helpers,
         plans,
-        source_defaults: Arc::default(),
+        source_defaults: Arc::new(SourceDefaultsCache::new(KeptNames::open(env, roles_file))),
         rights: Arc::default(),
         registry,
         limits,

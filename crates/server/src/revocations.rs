@@ -30,17 +30,21 @@ pub struct Revocations {
 impl Revocations {
     /// Runs until it is dropped.
     pub async fn run(self) -> Result<(), Fault> {
+        let mut may_have_source = true;
         loop {
             tokio::time::sleep(PAUSE).await;
             // Sessions are listed first, so that none is held against a state from before its login.
             let open = self.registry.users();
+            // Even with no session, the names of roles must be noted before a new copy replaces the store.
+            let source = if may_have_source { self.read_source().await } else { Ok(None) };
+            may_have_source = !matches!(source, Ok(None));
             if open.is_empty() {
                 continue;
             }
             // A file that is being copied into place removes nobody. Each login logs why it cannot be read.
             let users = self.logins.as_ref().and_then(|logins| logins.users().ok());
             // A node that can take no snapshot answers no query either.
-            let source = self.read_source().await.unwrap_or_default();
+            let source = source.unwrap_or_default().filter(|source| source.roles.is_some());
             for (user, session) in open {
                 let why = users.as_ref().and_then(|users| change_of_user(&user, users));
                 if let Some(why) = why.or_else(|| follow_role(&user, source.as_deref()?)) {
@@ -53,9 +57,6 @@ impl Revocations {
 
     /// Brings the grants up to date, and returns the source's roles if there is a source.
     async fn read_source(&self) -> SqlResult<Option<Arc<SourceDefaults>>> {
-        if !self.source_defaults.has_source() {
-            return Ok(None);
-        }
         let database = self.sessions.open()?;
         let Some(source) = self.source_defaults.get(&*database, Duration::ZERO).await? else { return Ok(None) };
         let known = self.rights.snapshot();
@@ -65,7 +66,7 @@ impl Revocations {
         }
         // A statement that needs the grants reports the same error.
         let _ = self.rights.catch_up(&*view, &source.identity.database);
-        Ok(Some(source).filter(|source| source.roles.is_some()))
+        Ok(Some(source))
     }
 }
 

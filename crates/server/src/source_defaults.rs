@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_log::names::KeptNames;
+use freshet_sql::scalar::truncated;
 use freshet_types::database::{Database, Isolation, View};
 use freshet_types::roles::{SourceRole, SourceRoles};
 use freshet_types::settings::{DatabaseSettings, SourceIdentity};
@@ -33,36 +35,49 @@ pub struct SourceDefaults {
     row: Vec<u8>,
 }
 
-#[derive(Default)]
-pub struct SourceDefaultsCache(Mutex<Option<(Arc<SourceDefaults>, Instant)>>);
+pub struct SourceDefaultsCache {
+    latest: Mutex<Option<(Arc<SourceDefaults>, Instant)>>,
+    /// Every name that a role of the source has had. This outlasts the store, which a new copy replaces.
+    role_names: Mutex<KeptNames>,
+}
 
 impl SourceDefaultsCache {
-    /// Whether any session has found the database to have a source.
-    pub fn has_source(&self) -> bool {
-        self.0.lock().is_some()
+    /// A cache that has read nothing yet.
+    pub fn new(role_names: KeptNames) -> SourceDefaultsCache {
+        SourceDefaultsCache { latest: Mutex::default(), role_names: Mutex::new(role_names) }
+    }
+
+    /// Whether a role of the source is known to have had the name of this login.
+    pub fn has_been_a_role(&self, login: &str) -> bool {
+        self.role_names.lock().all().contains(truncated(login))
     }
 
     /// As they were `age_max` ago, or later. `None` if the database has no source.
     pub async fn get(&self, database: &dyn Database, age_max: Duration) -> SqlResult<Option<Arc<SourceDefaults>>> {
-        let known = self.0.lock().clone();
+        let known = self.latest.lock().clone();
         if let Some((defaults, _)) = known.as_ref().filter(|(_, read_at)| read_at.elapsed() < age_max) {
             return Ok(Some(defaults.clone()));
         }
         let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
         let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::KEY)? else { return Ok(None) };
-        let mut cached = self.0.lock();
+        let mut cached = self.latest.lock();
         let defaults = match cached.take() {
             Some((defaults, _)) if defaults.row == row && defaults.overrides.are_those_of(&*view)? => defaults,
-            _ => Arc::new(SourceDefaults::read(row, &*view)?),
+            known => {
+                if known.is_none_or(|(defaults, _)| defaults.row != row) {
+                    self.role_names.lock().add(&SourceRoles::read_names(&*view)?);
+                }
+                Arc::new(SourceDefaults::read(row, &*view)?)
+            }
         };
         Ok(Some(cached.insert((defaults, Instant::now())).0.clone()))
     }
 }
 
 impl SourceDefaults {
-    /// The source's role of this name.
+    /// The source's role of this login's name, which PostgreSQL would cut to the length of a name.
     pub fn role(&self, name: &str) -> Option<&SourceRole> {
-        self.roles.as_ref()?.by_name.get(name)
+        self.roles.as_ref()?.by_name.get(truncated(name))
     }
 
     fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {

@@ -28,8 +28,8 @@ const LATER_KEYWORDS: [(u32, &str); 2] = [
 /// As a server of the session's version prints it.
 pub fn quote_name_in(name: &str, locale: &Locale) -> String {
     let mut later = LATER_KEYWORDS.iter().filter(|(since, _)| *since <= locale.conventions.major_version);
-    if later.any(|(_, words)| words.split(' ').any(|word| word == name)) {
-        format!("\"{name}\"")
+    if locale.conventions.quotes_all_names || later.any(|(_, words)| words.split(' ').any(|word| word == name)) {
+        format!("\"{}\"", name.replace('"', "\"\""))
     } else {
         quote_name(name)
     }

@@ -66,7 +66,7 @@ impl User {
 
     /// Whether they may see what the session is doing, and end it.
     pub fn may_oversee(&self, session: &Activity) -> bool {
-        self.may_write || self.name == session.user
+        self.may_write && self.role.as_ref().is_none_or(|role| role.is_superuser()) || self.name == session.user
     }
 }
 

@@ -4,14 +4,15 @@
 //!
 //! One row lists the roles that there are. Each name that a role has ever had also gets a row of its own,
 //! which is never deleted. A login whose name has such a row and is not listed has lost its role, and is
-//! refused. Without that, `DROP ROLE` would give it every table.
+//! refused. Without that, `DROP ROLE` would give it every table. Decoders and replicas each keep the names in a
+//! file too, since a new copy of all tables starts from an empty store.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
-use crate::{Format, Malformed, SqlResult, TableId};
+use crate::{Format, KeyRange, Malformed, SqlResult, TableId};
 
 /// The reserved table of the settings, which holds the roles too.
 pub(crate) const SETTINGS_TABLE: TableId = TableId(3);
@@ -45,9 +46,15 @@ impl SourceRoles {
         Ok(view.get(SETTINGS_TABLE, LIST_KEY)?.map(decode).transpose()?)
     }
 
-    /// Whether any role has had this name, since the source was first followed.
-    pub fn have_ever_had(name: &str, view: &dyn View) -> SqlResult<bool> {
-        Ok(view.get(SETTINGS_TABLE, &name_key(name))?.is_some())
+    /// Every name that a role has had, as far as this store knows.
+    pub fn read_names(view: &dyn View) -> SqlResult<Vec<String>> {
+        let (mut scan, mut names) =
+            (view.scan(SETTINGS_TABLE, &KeyRange::with_prefix(NAME_PREFIX.into()))?, Vec::new());
+        while let Some((key, _)) = scan.next()? {
+            let name = key.strip_prefix(NAME_PREFIX).and_then(|rest| rest.strip_suffix(&[0]));
+            names.extend(name.map(|name| String::from_utf8_lossy(name).into_owned()));
+        }
+        Ok(names)
     }
 }
 

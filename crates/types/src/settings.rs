@@ -99,7 +99,7 @@ impl DatabaseSettings {
             "IntervalStyle" => "postgres",
             "array_nulls" | "standard_conforming_strings" => "on",
             "timezone_abbreviations" => "Default",
-            "transform_null_equals" | "quote_all_identifiers" => "off",
+            "transform_null_equals" => "off",
             "default_transaction_isolation" if value.eq_ignore_ascii_case("serializable") => "repeatable read",
             _ => value,
         };

@@ -57,6 +57,7 @@ impl Server {
             query_memory_bytes: 64 << 20,
             query_threads: 1,
             spill_dir,
+            roles_file: "/roles".into(),
             cluster: Arc::new(Vec::new),
             limits,
             logins: None,

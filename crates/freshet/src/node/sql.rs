@@ -30,6 +30,7 @@ impl SqlPort {
             query_memory_bytes: query_memory.as_u64(),
             query_threads: std::thread::available_parallelism().map_or(1, usize::from),
             spill_dir: args.data.join("spill"),
+            roles_file: args.data.join("roles"),
             cluster: node.monitor.for_sql(),
             limits: limits.limits(),
             logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,

@@ -4,8 +4,9 @@
 -- version adds is carried unless it has its built-in value, and replicas refuse what they do not know. A name with a dot is
 -- an application's or an extension's, and is carried if a database or a role sets it, for current_setting.
 --
--- Our own user or URL may overrule a default, which is then hidden (NULL) unless it is set for the whole database.
--- $FOLLOWED are as this session started with them. $RESET have been SET since, so pg_settings no longer has their origin.
+-- Our own user may overrule a default, which is then hidden (NULL) unless it is set for the whole database.
+-- $FOLLOWED are as this session started with them, but for search_path. That and $RESET have been SET since, so
+-- pg_settings no longer has their origin.
 WITH assigned AS (
     SELECT setrole AS role, setdatabase AS database, split_part(assignment, '=', 1) AS name,
         substr(assignment, strpos(assignment, '=') + 1) AS value
@@ -23,18 +24,14 @@ WITH assigned AS (
     WHERE name NOT IN (TABLE harmless) ORDER BY role, lower(name), database DESC
 ), overruled AS (
     SELECT name FROM pg_settings
-    WHERE CASE WHEN name = ANY ($RESET)
-        THEN strpos(lower(translate($OPTIONS, '-', '_')), name || '=') > 0
-            OR name IN (SELECT name FROM assigned WHERE role = (SELECT oid FROM pg_roles WHERE rolname = session_user))
+    WHERE CASE WHEN name = ANY ($RESET) OR name = 'search_path'
+        THEN name IN (SELECT name FROM assigned WHERE role = (SELECT oid FROM pg_roles WHERE rolname = session_user))
         ELSE source IN ('user', 'database user', 'client', 'session')
     END
 ), defaults AS (
     SELECT name, CASE
         WHEN name NOT IN (TABLE overruled) THEN reset_val
-        ELSE coalesce(
-            (SELECT value FROM chosen WHERE role = 0 AND chosen.name = pg_settings.name),
-            CASE WHEN name = 'search_path' THEN reset_val END
-        )
+        ELSE (SELECT value FROM chosen WHERE role = 0 AND chosen.name = pg_settings.name)
     END AS value
     FROM pg_settings
     WHERE name = ANY ($FOLLOWED || $RESET)

@@ -8,7 +8,6 @@ pub(crate) mod large_objects;
 pub(crate) mod mirror;
 pub(crate) mod overrides;
 pub(crate) mod poller;
-pub(crate) mod role_names;
 pub(crate) mod settings;
 pub(crate) mod zones;
 

@@ -7,14 +7,13 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use freshet_log::names::KeptNames;
 use freshet_types::roles::SourceRoles;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::{Collations, Encoding};
-use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use tokio::sync::mpsc;
 
-use super::role_names::RoleNames;
 use super::{collations, currency, zones};
 use crate::connection::Connection;
 use crate::connection::reopening::Reopener;
@@ -60,12 +59,13 @@ struct Defaults {
 pub(crate) struct SettingsWatch {
     fingerprints: [String; 3],
     settings: DatabaseSettings,
-    role_names: RoleNames,
+    /// Every name that a role has had, for replicas that start from a later copy of all tables.
+    role_names: KeptNames,
 }
 
 impl SettingsWatch {
     /// A watch that has seen nothing yet.
-    pub fn new(role_names: RoleNames) -> SettingsWatch {
+    pub fn new(role_names: KeptNames) -> SettingsWatch {
         SettingsWatch { fingerprints: Default::default(), settings: DatabaseSettings::default(), role_names }
     }
 
@@ -76,7 +76,7 @@ impl SettingsWatch {
             return Ok(None);
         }
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
-        let Defaults { defaults, roles } = read_defaults(&mut own, source).await?;
+        let Defaults { defaults, roles } = read_defaults(&mut own).await?;
         let collations = async {
             match fingerprints[1] == self.fingerprints[1] {
                 true => Ok(known.collations.clone()),
@@ -93,10 +93,11 @@ impl SettingsWatch {
         let (collations, zones) = tokio::try_join!(collations, zones)?;
         let identity = sql.ask(IDENTITY).await?;
         let settings = DatabaseSettings { defaults, zones, collations, identity, roles, new_role_names: Vec::new() };
-        let is_new = settings != self.settings;
+        let (is_new, is_first) = (settings != self.settings, self.settings.roles.by_name.is_empty());
         (self.fingerprints, self.settings) = (fingerprints, settings);
         Ok(is_new.then(|| {
-            let new_role_names = self.role_names.add(self.settings.roles.by_name.keys());
+            let added = self.role_names.add(self.settings.roles.by_name.keys());
+            let new_role_names = if is_first { self.role_names.all().iter().cloned().collect() } else { added };
             DatabaseSettings { new_role_names, ..self.settings.clone() }
         }))
     }
@@ -143,7 +144,7 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
         }
     }
     let mut sql = Connection::with_defaults(&source.server).await?;
-    let Defaults { defaults, roles } = read_defaults(&mut sql, source).await?;
+    let Defaults { defaults, roles } = read_defaults(&mut sql).await?;
     let collations = Collations::of_source(&collations::read(&mut sql, &source.collation_stand_ins).await?);
     let described = |(name, columns): (&str, Vec<String>)| {
         let problem = collations.find(name)?.problem()?;
@@ -157,12 +158,11 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
 }
 
 /// `sql` must have [the source's own defaults](Connection::with_defaults).
-async fn read_defaults(sql: &mut Connection, source: &Source) -> Result<Defaults> {
+async fn read_defaults(sql: &mut Connection) -> Result<Defaults> {
     let array = |names: &[&str]| format!("'{{{}}}'::text[]", names.join(","));
     let query = include_str!("defaults.sql")
         .replace("$FOLLOWED", &array(&[&DatabaseSettings::FOLLOWED[..], &[Encoding::SETTING]].concat()))
         .replace("$RESET", &array(&DatabaseSettings::SESSION_DEFAULTS))
-        .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()))
-        .replace("$OPTIONS", &escape_literal(source.server.options()));
+        .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()));
     sql.ask_names(&query).await
 }

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_env::{Env, Priority};
+use freshet_log::names::KeptNames;
 use freshet_net::status::CopyProgress;
 use freshet_translate::lineage::Loss;
 use freshet_translate::pgoutput::Oid;
@@ -43,7 +44,6 @@ use tracing::warn;
 
 use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
 use crate::catalog::poller::{CatalogPoller, Mailbox};
-use crate::catalog::role_names::RoleNames;
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
@@ -93,7 +93,7 @@ pub(crate) struct SessionStatus {
     pub proved_term: Mutex<Option<u64>>,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
-    /// Where the [`RoleNames`] are kept.
+    /// Where the names of the source's roles, past and present, are kept.
     roles_file: std::path::PathBuf,
     sender_failures: SenderFailures,
     judge: passing::Judge,
@@ -374,7 +374,7 @@ impl Session {
         probed: mpsc::Receiver<Probe>,
         confirmed: Option<Lsn>,
     ) -> Result<Infallible> {
-        let mut settings = SettingsWatch::new(RoleNames::kept_at(&self.env, self.status.roles_file.clone()));
+        let mut settings = SettingsWatch::new(KeptNames::open(&self.env, self.status.roles_file.clone()));
         let confirmed = match confirmed {
             Some(confirmed) => confirmed,
             None => copying::copy(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,

@@ -75,6 +75,13 @@ impl Catalog {
         if let Some(entries) = self.indexes.lock().get(&index) {
             return Ok(entries.clone());
         }
+        // The source printed its answers with only the quotes that are needed.
+        let has_no_names =
+            index.table.starts_with("_pg_") || ["acldefault", "pg_encoding_to_char"].contains(&index.table);
+        if context.locale.conventions.quotes_all_names && index.schema == ANSWERS && !has_no_names {
+            return Err(SqlError::unsupported(format_args!("{} under quote_all_identifiers", index.table))
+                .with_hint("Run SET quote_all_identifiers = off."));
+        }
         let (name, mut entries) = (TableName::new(index.schema, index.table), Entries::default());
         let table = match self.mirror(context)? {
             Some(mirror) => SystemRelation::mirrored(&name, mirror),

@@ -52,6 +52,8 @@ pub struct Conventions {
     /// That of `lc_monetary`, if it is known.
     pub currency: Option<&'static str>,
     pub encoding: Encoding,
+    /// `quote_all_identifiers`.
+    pub quotes_all_names: bool,
 }
 
 impl Locale {

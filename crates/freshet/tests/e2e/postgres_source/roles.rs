@@ -243,4 +243,22 @@ async fn a_login_is_refused_once_its_role_has_gone_even_by_a_replica_of_a_later_
         let refusal = log_in(&trio.replica.sql_address, user, "postgres").await.unwrap_err();
         assert_mentions(&refusal, &["28000", "does not exist"]);
     }
+
+    trio.decoder.wipe();
+    trio.run("INSERT INTO t VALUES (1)").await;
+    trio.decoder.restart().await;
+    trio.assert_same("t").await;
+    trio.replica.restart().await;
+    assert_mentions(&log_in(&trio.replica.sql_address, "ann", "postgres").await.unwrap_err(), &["28000"]);
+}
+
+#[tokio::test]
+async fn a_name_that_postgresql_cuts_to_a_roles_is_that_role_and_oversees_no_other() {
+    let role = "l".repeat(63);
+    let trio = Trio::start(&format!("CREATE ROLE {role} LOGIN; CREATE TABLE t (id int PRIMARY KEY)")).await;
+    let (bound, other) = (trio.replica_as(&format!("{role}x")).await, trio.replica.connect().await);
+    assert_mentions(&answer(&bound, "TABLE t").await.unwrap_err(), &["42501"]);
+    let pid = sql(&other, "SELECT pg_backend_pid()").await.remove(0);
+    let seen = format!("SELECT query FROM pg_stat_activity WHERE pid = {pid}");
+    assert_eq!(sql(&bound, &seen).await, ["<insufficient privilege>"]);
 }

@@ -58,7 +58,6 @@ async fn a_default_that_is_not_followed_refuses_queries_until_the_session_sets_a
     let query = "SELECT count(*) FROM orders";
     for (name, value, mended) in [
         ("default_transaction_isolation", "serializable", "repeatable read"),
-        ("quote_all_identifiers", "on", "off"),
         ("gin_fuzzy_search_limit", "10", "0"),
         ("DateStyle", "German", "ISO"),
     ] {
@@ -98,4 +97,26 @@ async fn a_roles_timeouts_end_its_statements_and_its_sessions() {
     let (idle, brief) = (session("idle").await, session("brief").await);
     sql(&brief, "BEGIN").await;
     wait_for("the sessions to end", async || (idle.is_closed() && brief.is_closed()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn the_search_path_of_the_decoders_user_is_not_taken_for_the_databases() {
+    let trio = Trio::start(&format!("{ORDERS} ALTER ROLE freshet SET search_path = app, public")).await;
+    let count = async || {
+        let client = log_in(&trio.replica.sql_address, "ann", "postgres").await.unwrap();
+        answer(&client, "SELECT count(*) FROM orders").await
+    };
+    assert_mentions(&count().await.unwrap_err(), &["search_path", "ALTER DATABASE"]);
+    trio.run("ALTER DATABASE postgres SET search_path = public").await;
+    wait_for("an answer", async || count().await.ok()).await;
+}
+
+#[tokio::test]
+async fn quote_all_identifiers_refuses_only_what_the_source_printed_without_it() {
+    let trio = Trio::start(&format!("{ORDERS} ALTER DATABASE postgres SET quote_all_identifiers = on")).await;
+    let sessions = trio.sessions_of("freshet").await;
+    sessions.assert_same("SELECT quote_ident('plain'), format('%I', 'a\"b'), count(*) FROM orders").await;
+    for query in ["SELECT 'orders'::regclass", "SELECT pg_get_indexdef('orders_pkey'::regclass)"] {
+        assert_mentions(&answer(&sessions.replica, query).await.unwrap_err(), &["0A000", "quote_all_identifiers"]);
+    }
 }

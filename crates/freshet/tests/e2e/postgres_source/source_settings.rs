@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::promises::{PGOUTPUT, follow};
+use super::promises::{PGOUTPUT, follow, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Postgres, freshet, output_of, sql, wait_for};
 
@@ -23,8 +23,7 @@ async fn a_generated_column_is_copied_from_a_source_that_quotes_all_identifiers(
     let table = "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED)";
     sql(&postgres.connect().await, &format!("{table}; INSERT INTO t VALUES (1)")).await;
     let trio = follow(postgres, &PGOUTPUT).await;
-    let query = "SET quote_all_identifiers = off; SELECT twice FROM t";
-    assert_eq!(sql(&trio.replica.connect().await, query).await, ["2"]);
+    wait_for_answer(&trio.replica, "SELECT twice FROM t", "2").await;
 }
 
 #[tokio::test]

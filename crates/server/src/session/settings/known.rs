@@ -99,7 +99,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("max_source_silence", "0", ANY_DURATION),
     setting("max_staleness", "0", ANY_DURATION),
     setting("plan_cache_mode", "auto", TUNING),
-    setting("quote_all_identifiers", "off", OFF),
+    setting("quote_all_identifiers", "off", ANY_SWITCH),
     setting("random_page_cost", "4", TUNING),
     setting("row_security", "on", ANY_SWITCH),
     setting("search_path", "public", Checked(|value| search_path(value, "").map(|_| value.to_owned()))),

@@ -101,6 +101,7 @@ pub fn conventions<'a>(setting: impl Fn(&str) -> &'a str, encoding: Encoding) ->
     let language = |name| setting(name).split('.').next().unwrap_or_default();
     Conventions {
         encoding,
+        quotes_all_names: setting("quote_all_identifiers") == "on",
         major_version: setting("server_version_num").parse().map_or(0, |number: u32| number / 10_000),
         is_day_first: [("MDY", false), ("DMY", true)]
             .into_iter()
