@@ -15,6 +15,11 @@ pub(super) async fn lacking(sql: &mut Connection, source: &Source) -> Result<Vec
 pub(super) fn with_remedy(why: Interruption, user: &str) -> Interruption {
     let Interruption::Setup(message) = why else { return why };
     let privilege = match message.strip_prefix("permission denied for ").and_then(|it| it.split_once(' ')) {
+        // A name alone will not do for a function that is overloaded.
+        Some(("function", name @ "current_setting")) => {
+            format!("EXECUTE ON FUNCTION {name}(text), {name}(text, boolean)")
+        }
+        Some(("function", name)) if name.starts_with("has_") => format!("EXECUTE ON FUNCTION {name}(oid, text)"),
         Some(("function", name)) => format!("EXECUTE ON FUNCTION pg_catalog.{name}"),
         Some(("table" | "view", name)) if name.starts_with("pg_") => format!("SELECT ON pg_catalog.{name}"),
         _ => return Interruption::Setup(message),

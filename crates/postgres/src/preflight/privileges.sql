@@ -1,5 +1,5 @@
--- Each function and catalog that a decoder needs, and that an administrator has closed to this user. The mirror's
--- are not among them, since replicas only refuse what that cannot read. A function is named by the start of its signature.
+-- Each function and catalog that a decoder needs, and that an administrator has closed to this user. Of the mirror's,
+-- only those count without which it has no views. A function is named by the start of its signature.
 WITH called (signature) AS (
     SELECT unnest(ARRAY[
         'pg_advisory_unlock_all(', 'pg_advisory_unlock_shared(integer', 'pg_backend_pid(', 'pg_blocking_pids(',
@@ -7,7 +7,7 @@ WITH called (signature) AS (
         'pg_conf_load_time(', 'pg_control_checkpoint(', 'pg_control_recovery(', 'pg_control_system(',
         'pg_current_snapshot(', 'pg_current_wal_flush_lsn(', 'pg_current_wal_insert_lsn(', 'pg_current_wal_lsn(',
         'pg_current_xact_id(', 'pg_database_collation_actual_version(', 'pg_describe_object(', 'pg_drop_replication_slot(',
-        'pg_encoding_max_length(', 'pg_export_snapshot(', 'pg_filenode_relation(', 'pg_get_expr(pg_node_tree,oid)',
+        'pg_encoding_max_length(', 'pg_export_snapshot(', 'pg_filenode_relation(', 'pg_get_expr(',
         'pg_get_replication_slots(', 'pg_has_role(', 'pg_identify_object_as_address(', 'pg_is_in_recovery(',
         'pg_is_other_temp_schema(', 'pg_last_wal_receive_lsn(', 'pg_last_wal_replay_lsn(', 'pg_lock_status(',
         'pg_logical_emit_message(boolean,text,text', 'pg_postmaster_start_time(', 'pg_relation_filenode(',
@@ -15,6 +15,10 @@ WITH called (signature) AS (
         'pg_snapshot_xmin(', 'pg_stat_get_activity(', 'pg_stat_get_wal_senders(', 'pg_stat_get_xact_numscans(',
         'pg_stat_get_xact_tuples_returned(', 'pg_timezone_names(', 'pg_try_advisory_lock(bigint',
         'pg_try_advisory_lock_shared(integer', 'pg_walfile_name(', 'pg_xact_status(',
+        'pg_column_is_updatable(', 'pg_get_constraintdef(', 'pg_get_indexdef(', 'pg_get_partition_constraintdef(',
+        'pg_get_partkeydef(', 'pg_get_ruledef(', 'pg_get_triggerdef(', 'pg_get_viewdef(', 'pg_partition_ancestors(',
+        'pg_relation_is_updatable(', 'pg_get_statisticsobjdef(', 'pg_get_statisticsobjdef_columns(',
+        'has_any_column_privilege(', 'has_column_privilege(',
         'has_database_privilege(', 'has_schema_privilege(', 'has_table_privilege(', 'current_setting(', 'set_config('
     ] || CASE WHEN $READS_WAL THEN ARRAY['pg_copy_physical_replication_slot(', 'pg_create_physical_replication_slot(']
               ELSE ARRAY['pg_stat_get_replication_slot('] END)
@@ -25,6 +29,7 @@ WITH called (signature) AS (
         'pg_extension', 'pg_index', 'pg_inherits', 'pg_language', 'pg_locks', 'pg_namespace', 'pg_operator', 'pg_proc', 'pg_publication',
         'pg_publication_namespace', 'pg_publication_rel', 'pg_range', 'pg_replication_origin', 'pg_replication_slots',
         'pg_rewrite', 'pg_roles', 'pg_settings', 'pg_stat_activity', 'pg_stat_replication', 'pg_statistic_ext',
+        'pg_partitioned_table', 'pg_policy', 'pg_trigger', 'pg_ts_config',
         'pg_timezone_names', 'pg_type', CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END
     ])
 )

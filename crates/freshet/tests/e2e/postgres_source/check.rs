@@ -5,7 +5,7 @@ use std::process::Command;
 use super::promises::{PGOUTPUT, WAL};
 use super::{ORDERS, Trio, decoder_as, source_with};
 use crate::harness::proxy::{Habit, Proxy};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 fn check(user: &str, address: &str, flags: &[&str]) -> Command {
     let mut command = freshet();
@@ -19,14 +19,15 @@ async fn the_grants_that_the_check_prints_are_all_that_a_decoder_needs() {
     let close_all = "DO $$ DECLARE object text; BEGIN
         FOR object IN
             SELECT 'FUNCTION ' || oid::regprocedure FROM pg_proc
-            WHERE starts_with(proname, 'pg_') AND prokind = 'f'
+            WHERE proname ~ '^(pg_|has_|current_setting$)' AND prokind = 'f'
                 AND NOT EXISTS (SELECT FROM pg_operator WHERE oprcode = pg_proc.oid)
             UNION ALL SELECT 'TABLE ' || relname FROM pg_class WHERE relnamespace = 11 AND relkind IN ('r', 'v')
         LOOP EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', object); END LOOP;
     END $$";
     let schema = format!(
         "CREATE ROLE app LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO app; GRANT CREATE ON SCHEMA public TO app;
-         SET ROLE app; {ORDERS} INSERT INTO orders VALUES (1); RESET ROLE; {close_all}"
+         SET ROLE app; {ORDERS} INSERT INTO orders VALUES (1); CREATE VIEW ids AS SELECT id FROM orders;
+         RESET ROLE; {close_all}"
     );
     for read in [PGOUTPUT, WAL] {
         let postgres = source_with(&schema).await;
@@ -54,6 +55,8 @@ async fn the_grants_that_the_check_prints_are_all_that_a_decoder_needs() {
         let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
         trio.run("SET ROLE app; CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)").await;
         trio.assert_returns("later").await;
+        let replica = trio.replica.connect().await;
+        wait_for("the view", async || replica.simple_query("TABLE ids").await.ok()).await;
         trio.reconnect().await;
         trio.assert_returns("orders").await;
     }
