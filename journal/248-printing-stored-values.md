@@ -13,7 +13,7 @@ The physical WAL has only the stored bytes, and the reader knew six small types.
 | Ask the source for each such row | No code for any type | It would give the row as it is now, not as it was written, and load the source |
 | Have a private server print the bytes, through an output function declared with a `bytea` argument | Tried earlier: right for 500,000 values of five types, in 0.2 s | The decoder would need a server of the same version, with the same extensions, locales and catalog. Bad bytes crash it |
 | Store the bytes, and print on the replica | No printing on the decoder's thread | A copy gives text, and a table with no key finds rows by their bytes, so both ways must agree |
-| **Print them ourselves** | No new process, and bad bytes are errors | About 1,300 lines, and each difference between versions is ours to find |
+| **Print them ourselves** | No new process, and bad bytes are errors | About 1,400 lines, and each difference between versions is ours to find |
 
 Only the last was built.
 
@@ -55,6 +55,6 @@ the queries that name the column go there. A copy asks for NULL in its place, si
 
 ## The check
 
-`wal/opaque.rs` makes random values of 69 types, each alone, in a domain, in arrays of several dimensions and bounds, in an array of
+`wal/opaque.rs` makes random values of 74 types, each alone, in a domain, in arrays of several dimensions and bounds, in an array of
 a domain over an array, and in composite values with a dropped field and arrays of those. With 300 rows of each, 14 to 19 all agreed, and no table
 was copied. PostGIS and pgvector were tried on 18 only. One guess was wrong: a `tsquery` is never stored out of line, so it cannot be deeper than a page holds.

@@ -103,6 +103,8 @@ static PRINTERS: LazyLock<Vec<Printer>> = LazyLock::new(|| {
         ("cube", "cube_out"),
         ("hstore", "hstore_out"),
         ("ltree", "ltree_out"),
+        ("ltree", "lquery_out"),
+        ("ltree", "ltxtq_out"),
         ("postgis", "LWGEOM_out"),
         ("vector", "vector_out"),
         ("vector", "halfvec_out"),

@@ -4,7 +4,7 @@
 //! it belongs to and the C symbol of its output function, both of which only a superuser can choose.
 
 use super::text::{MISSHAPEN, Print, Printed, Text};
-use super::{built_in, postgis};
+use super::{built_in, ltree, postgis};
 use crate::fields::Fields;
 
 pub(super) fn by_output(extension: Option<&str>, symbol: &str) -> Option<Print> {
@@ -13,7 +13,9 @@ pub(super) fn by_output(extension: Option<&str>, symbol: &str) -> Option<Print> 
         (None, "textout") => built_in::plain,
         (Some("cube"), "cube_out") => cube,
         (Some("hstore"), "hstore_out") => hstore,
-        (Some("ltree"), "ltree_out") => ltree,
+        (Some("ltree"), "ltree_out") => ltree::path,
+        (Some("ltree"), "lquery_out") => ltree::pattern,
+        (Some("ltree"), "ltxtq_out") => ltree::query,
         (Some("postgis"), "LWGEOM_out" | "geography_out") => postgis::print,
         (Some("vector"), "vector_out") => |bytes, out| dense_vector(bytes, 4, out),
         (Some("vector"), "halfvec_out") => |bytes, out| dense_vector(bytes, 2, out),
@@ -65,19 +67,6 @@ fn hstore(bytes: &[u8], out: &mut Text) -> Printed {
             _ => out.put("NULL")?,
         }
         start = end;
-    }
-    Ok(())
-}
-
-/// A count, and then each label behind its length, padded to eight bytes.
-fn ltree(bytes: &[u8], out: &mut Text) -> Printed {
-    let mut fields = Fields(bytes);
-    let (count, mut padding) = (fields.u16()?, 2);
-    for index in 0..count.into() {
-        let length = usize::from(fields.skip(padding)?.u16()?);
-        out.separate(index, ".")?;
-        out.put(fields.take(length)?)?;
-        padding = (2 + length).next_multiple_of(8) - (2 + length);
     }
     Ok(())
 }

@@ -19,6 +19,7 @@ mod built_in;
 mod extensions;
 mod geometry;
 mod jsonpath;
+mod ltree;
 mod money;
 mod postgis;
 mod text;

@@ -118,9 +118,15 @@ const KNOWN: [Generator; 17] = [
     ("cidr", "one_of('10.0.0.0/8', '::/0', '1.2.3.4')"),
 ];
 
-const CONTRIBUTED: [Generator; 4] = [
+const CONTRIBUTED: [Generator; 6] = [
     ("hstore", "some_of($e$in_quotes(word()) || '=>' || one_of('NULL', in_quotes(word()))$e$, ',', 0, 5)"),
     ("ltree", "some_of($e$repeat('a', 1 + below(17)::int)$e$, '.', 0, 5)"),
+    (
+        "lquery",
+        "some_of($e$one_of('*', one_of('', '!') || some_of('label()', '|', 1, 3))
+                    || one_of('', '', '{2}', '{,}', '{1,}', '{,3}', '{1,3}')$e$, '.', 1, 4)",
+    ),
+    ("ltxtquery", "any_label_query(4)"),
     ("citext", "word()"),
     ("cube", "one_of('()', any_point(), '(1,2),(1,2)', any_point() || ',' || any_point())"),
 ];

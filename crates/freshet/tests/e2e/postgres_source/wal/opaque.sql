@@ -38,6 +38,13 @@ CREATE FUNCTION any_query(depth int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN R
     ELSE format('(%s %s %s)', any_query(depth - 1), one_of('&', '|', '<->', '<0>', '<12>'), any_query(depth - 1))
 END; END $$;
 
+CREATE FUNCTION label() RETURNS text RETURN repeat('a', 1 + below(17)::int) || one_of('', '', '*', '@', '%*@');
+CREATE FUNCTION any_label_query(depth int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN CASE
+    WHEN depth = 0 OR below(5) = 0 THEN label()
+    WHEN below(4) = 0 THEN '!' || any_label_query(depth - 1)
+    ELSE format('( %s %s %s )', any_label_query(depth - 1), one_of('&', '|'), any_label_query(depth - 1))
+END; END $$;
+
 CREATE FUNCTION any_json(depth int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN CASE
     WHEN depth = 0 OR below(4) = 0 THEN one_of('null', 'true', 'false', any_number()::text, to_json(word())::text)
     WHEN below(2) = 0 THEN '[' || some_of(format('any_json(%s)', depth - 1), ',', 0, 3) || ']'
