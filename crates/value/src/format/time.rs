@@ -143,7 +143,8 @@ impl<'a> Scanner<'a> {
 
     fn zone(&mut self, session: &TimeZone) -> Result<Option<Zone>, Flaw> {
         let name = self.0.split_ascii_whitespace().next().unwrap_or_default();
-        if name.split_once('+').is_some_and(|(word, _)| is_keyword(word)) {
+        // Every time that a source prints ends in `+00`, with no word to look up.
+        if name.split_once('+').is_some_and(|(word, _)| !word.is_empty() && is_keyword(word)) {
             return Err(Flaw::Syntax);
         }
         if name.starts_with(|first: char| first.is_ascii_alphabetic()) && !matches!(name, "ad" | "bc") {
