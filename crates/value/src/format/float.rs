@@ -34,9 +34,18 @@ pub fn write(value: f64, ty: Type, out: &mut Vec<u8>) {
         _ if value.is_nan() => out.extend(b"NaN"),
         f64::INFINITY => out.extend(b"Infinity"),
         f64::NEG_INFINITY => out.extend(b"-Infinity"),
+        _ if ty == Type::Float4 && (1e-4..1e6).contains(&value.abs()) => write_plain(value as f32, out),
+        _ if ty != Type::Float4 && (1e-4..1e15).contains(&value.abs()) => write_plain(value, out),
         _ if ty == Type::Float4 => write_finite(value as f32, REAL, out),
         _ => write_finite(value, DOUBLE, out),
     }
+}
+
+/// Writes a number that needs no exponent. PostgreSQL uses Ryu too, and departs from it only for larger numbers.
+fn write_plain(value: impl ryu::Float, out: &mut Vec<u8>) {
+    let mut buffer = ryu::Buffer::new();
+    let text = buffer.format_finite(value);
+    out.extend_from_slice(text.strip_suffix(".0").unwrap_or(text).as_bytes());
 }
 
 fn write_finite<F: Display + LowerExp + FromStr + PartialEq>(value: F, shape: Shape, out: &mut Vec<u8>) {
