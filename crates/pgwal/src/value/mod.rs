@@ -5,10 +5,11 @@
 
 pub(crate) mod array;
 pub(crate) mod jsonb;
+mod numeric;
 
 use freshet_types::{Interval, Malformed, Type, Value};
 use freshet_value::format::parse_binary;
-use smallvec::SmallVec;
+use numeric::StoredNumeric;
 
 use crate::fields::Fields;
 
@@ -48,9 +49,9 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Value, Malformed> {
             let (&[family, bits], address) = bytes.split_first_chunk().ok_or(UNREADABLE)?;
             as_sent(&[&[family, bits, 0, address.len() as u8], address].concat())?
         }
-        Type::Numeric(_) => numeric(bytes)?,
+        Type::Numeric(_) => StoredNumeric::of(bytes)?.to_value()?,
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Citext(_) => Value::Text(text(bytes)?),
-        Type::Jsonb => jsonb::read(bytes, numeric)?,
+        Type::Jsonb => jsonb::read(bytes)?,
         Type::Array(element) => array::read(bytes, *element, |bytes| read(bytes, *element))?,
         Type::Opaque(_) => return Err(UNREADABLE),
     })
@@ -62,21 +63,4 @@ fn exactly<const BYTES: usize>(bytes: &[u8]) -> Result<[u8; BYTES], Malformed> {
 
 fn text(bytes: &[u8]) -> Result<String, Malformed> {
     str::from_utf8(bytes).map(str::to_owned).map_err(|_| UNREADABLE)
-}
-
-/// Groups of four digits, as on the wire, behind a header of one word or two.
-fn numeric(bytes: &[u8]) -> Result<Value, Malformed> {
-    const NEGATIVE: u16 = 0x4000;
-    let mut fields = Fields(bytes);
-    let header = fields.u16()?;
-    let (sign, scale, weight) = match header >> 14 {
-        0b11 => (header & 0xf000, 0, 0),
-        0b10 => (header << 1 & NEGATIVE, header >> 7 & 0x3f, ((header << 9) as i16 >> 9) as u16),
-        _ => (header & NEGATIVE, header & 0x3fff, fields.u16()?),
-    };
-    let groups = fields.0.as_chunks().0.iter().copied().map(u16::from_le_bytes);
-    let count = u16::try_from(groups.len()).map_err(|_| UNREADABLE)?;
-    let sent: SmallVec<[[u8; 2]; 16]> =
-        [count, weight, sign, scale].into_iter().chain(groups).map(u16::to_be_bytes).collect();
-    parse_binary(sent.as_flattened(), Type::Numeric(None)).map_err(|_| UNREADABLE)
 }

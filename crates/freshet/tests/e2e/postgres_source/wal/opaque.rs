@@ -65,7 +65,10 @@ const TREES: [Generator; 4] = [
         "jsonpath",
         "one_of('', 'strict ') || CASE below(2) WHEN 0 THEN path_value(3, '$') ELSE path_condition(2, '$') END",
     ),
-    ("jsonb", "any_json(3)"),
+    (
+        "jsonb",
+        "one_of(any_json(3), any_json(3), format('[%s, -1e300, 1e-300, 0.000]', to_json(some_of('word() || repeat(''long'', below(9)::int)', '', 1, 3))))",
+    ),
 ];
 
 const RANGES: [Generator; 14] = [
@@ -215,7 +218,8 @@ async fn long_deep_and_compressed_values_need_no_copy() {
         "CREATE TABLE notes (id int PRIMARY KEY, body text, words tsvector);
          CREATE TYPE nothing AS ();
          CREATE TYPE spans AS (span interval, none nothing);
-         CREATE TABLE things (id int PRIMARY KEY, note notes, many notes[], query tsquery, path jsonpath, spans spans[]);
+         CREATE TABLE things (id int PRIMARY KEY, note notes, many notes[], query tsquery, path jsonpath, spans spans[],
+                              document jsonb);
          CREATE TABLE by_range (during numrange, bits varbit, n int, PRIMARY KEY (during, bits))",
     )
     .await;
@@ -230,6 +234,7 @@ async fn long_deep_and_compressed_values_need_no_copy() {
         "INSERT INTO things (id, spans) VALUES (4, ARRAY[(CASE left(current_setting('server_version_num'), 2)
              WHEN '14' THEN '1 day' ELSE '178956970 years 7 mons 2147483647 days 2562047788:00:54.775807' END::interval,
              '()')::spans])",
+        "INSERT INTO things (id, document) VALUES (5, (repeat('[{\"a\":', 500) || '1' || repeat('}]', 500))::jsonb)",
         "UPDATE things SET id = id + 10",
         "INSERT INTO by_range VALUES ('[1.0,2)', B'1', 1), ('empty', B'', 2), ('(,3]', B'01', 3)",
         "UPDATE by_range SET during = '[1.00,2)' WHERE n = 1; DELETE FROM by_range WHERE n = 2",
