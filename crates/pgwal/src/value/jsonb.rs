@@ -55,11 +55,11 @@ pub(super) fn read(bytes: &[u8]) -> Result<Value, Malformed> {
             out.extend_from_slice(b", ");
         }
         if !container.keys.entries.is_empty() {
-            write_string(container.keys.next(container.data)?.1, &mut out);
+            write_within(bytes, container.keys.next(container.data)?.1, &mut out);
             out.extend_from_slice(b": ");
         }
         match container.values.next(container.data)? {
-            (STRING, text) => write_string(text, &mut out),
+            (STRING, text) => write_within(bytes, text, &mut out),
             (NUMERIC, bytes) => match Stored::read(&mut Fields(bytes))? {
                 Stored::Plain(bytes) => StoredNumeric::of(bytes)?.write(&mut out)?,
                 _ => return Err(MISSHAPEN),
@@ -140,6 +140,25 @@ pub(crate) fn write_string(text: &[u8], out: &mut Vec<u8>) {
         out.extend_from_slice(text)
     }
     out.push(b'"');
+}
+
+/// Writes a string that is a part of `whole`. Most are short, and a window of a fixed size is checked
+/// and copied in a few instructions, although it reaches past the string's end.
+#[inline(always)]
+fn write_within(whole: &[u8], text: &[u8], out: &mut Vec<u8>) {
+    let start = text.as_ptr().addr() - whole.as_ptr().addr();
+    if let Some(window) = whole[start..].first_chunk::<16>().filter(|_| text.len() <= 16) {
+        let is_special = |(place, &byte): (u8, &u8)| is_escaped(byte) & (place < text.len() as u8);
+        if !(0..16).zip(window).fold(false, |found, byte| found | is_special(byte)) {
+            let end = out.len() + 1 + text.len();
+            let mut quoted = [b'"'; 18];
+            quoted[1..17].copy_from_slice(window);
+            out.extend_from_slice(&quoted);
+            out[end] = b'"';
+            return out.truncate(end + 1);
+        }
+    }
+    write_string(text, out);
 }
 
 #[inline(always)]
