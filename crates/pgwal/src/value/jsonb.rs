@@ -55,11 +55,11 @@ pub(super) fn read(bytes: &[u8]) -> Result<Value, Malformed> {
             out.extend_from_slice(b", ");
         }
         if !container.keys.entries.is_empty() {
-            write_within(bytes, container.keys.next(container.data)?.1, &mut out);
+            write_string(container.keys.next(container.data)?.1, &mut out);
             out.extend_from_slice(b": ");
         }
         match container.values.next(container.data)? {
-            (STRING, text) => write_within(bytes, text, &mut out),
+            (STRING, text) => write_string(text, &mut out),
             (NUMERIC, bytes) => match Stored::read(&mut Fields(bytes))? {
                 Stored::Plain(bytes) => StoredNumeric::of(bytes)?.write(&mut out)?,
                 _ => return Err(MISSHAPEN),
@@ -133,6 +133,18 @@ fn end_of(entry: u32, start: usize) -> usize {
 /// Writes a JSON string, as PostgreSQL's `escape_json` does. It stops early once `out` is too long for a row.
 #[inline(always)]
 pub(crate) fn write_string(text: &[u8], out: &mut Vec<u8>) {
+    // Most strings are short. Two words of four bytes, which may overlap, check and copy one with no call.
+    if let (4..=8, Some(&first), Some(&last)) = (text.len(), text.first_chunk::<4>(), text.last_chunk::<4>())
+        && escapes_in((u64::from(u32::from_le_bytes(first)) | u64::from(u32::from_le_bytes(last)) << 32).to_le_bytes())
+            == 0
+    {
+        let start = out.len();
+        out.extend_from_slice(&[b'"'; 10]);
+        let room = &mut out[start + 1..][..text.len()];
+        room[..4].copy_from_slice(&first);
+        room[text.len() - 4..].copy_from_slice(&last);
+        return out.truncate(start + text.len() + 2);
+    }
     out.push(b'"');
     if has_escapes(text) {
         write_escaped(text, out)
@@ -142,38 +154,27 @@ pub(crate) fn write_string(text: &[u8], out: &mut Vec<u8>) {
     out.push(b'"');
 }
 
-/// Writes a string that is a part of `whole`. Most are short, and a window of a fixed size is checked
-/// and copied in a few instructions, although it reaches past the string's end.
-#[inline(always)]
-fn write_within(whole: &[u8], text: &[u8], out: &mut Vec<u8>) {
-    let start = text.as_ptr().addr() - whole.as_ptr().addr();
-    if let Some(window) = whole[start..].first_chunk::<16>().filter(|_| text.len() <= 16) {
-        let is_special = |(place, &byte): (u8, &u8)| is_escaped(byte) & (place < text.len() as u8);
-        if !(0..16).zip(window).fold(false, |found, byte| found | is_special(byte)) {
-            let end = out.len() + 1 + text.len();
-            let mut quoted = [b'"'; 18];
-            quoted[1..17].copy_from_slice(window);
-            out.extend_from_slice(&quoted);
-            out[end] = b'"';
-            return out.truncate(end + 1);
-        }
-    }
-    write_string(text, out);
-}
-
 #[inline(always)]
 fn is_escaped(byte: u8) -> bool {
     (byte < b' ') | (byte == b'"') | (byte == b'\\')
 }
 
-/// Looks at 16 bytes at a time, which the compiler does with one vector. The last window overlaps the one before.
+/// Looks at eight bytes at a time. The last word overlaps the one before.
 #[inline(always)]
 fn has_escapes(text: &[u8]) -> bool {
-    let in_window = |window: &[u8; 16]| window.iter().fold(false, |found, &byte| found | is_escaped(byte));
-    match text.last_chunk() {
-        Some(last) => text.as_chunks().0.iter().any(in_window) || in_window(last),
-        None => text.iter().copied().any(is_escaped),
+    if let Some(&last) = text.last_chunk() {
+        text.as_chunks().0.iter().fold(escapes_in(last), |found, &word| found | escapes_in(word)) != 0
+    } else {
+        text.iter().copied().any(is_escaped)
     }
+}
+
+/// Zero unless one of these bytes is escaped. A subtraction sets the top bit of an ASCII byte that is too small.
+#[inline(always)]
+fn escapes_in(bytes: [u8; 8]) -> u64 {
+    let (word, each) = (u64::from_le_bytes(bytes), |byte: u8| u64::from_le_bytes([byte; 8]));
+    let equal_to = |byte| (word ^ each(byte)).wrapping_sub(each(1));
+    (word.wrapping_sub(each(b' ')) | equal_to(b'"') | equal_to(b'\\')) & !word & each(0x80)
 }
 
 fn write_escaped(mut text: &[u8], out: &mut Vec<u8>) {
