@@ -133,18 +133,6 @@ fn end_of(entry: u32, start: usize) -> usize {
 /// Writes a JSON string, as PostgreSQL's `escape_json` does. It stops early once `out` is too long for a row.
 #[inline(always)]
 pub(crate) fn write_string(text: &[u8], out: &mut Vec<u8>) {
-    // Most strings are short. Two words of four bytes, which may overlap, check and copy one with no call.
-    if let (4..=8, Some(&first), Some(&last)) = (text.len(), text.first_chunk::<4>(), text.last_chunk::<4>())
-        && escapes_in((u64::from(u32::from_le_bytes(first)) | u64::from(u32::from_le_bytes(last)) << 32).to_le_bytes())
-            == 0
-    {
-        let start = out.len();
-        out.extend_from_slice(&[b'"'; 10]);
-        let room = &mut out[start + 1..][..text.len()];
-        room[..4].copy_from_slice(&first);
-        room[text.len() - 4..].copy_from_slice(&last);
-        return out.truncate(start + text.len() + 2);
-    }
     out.push(b'"');
     if has_escapes(text) {
         write_escaped(text, out)
@@ -159,22 +147,14 @@ fn is_escaped(byte: u8) -> bool {
     (byte < b' ') | (byte == b'"') | (byte == b'\\')
 }
 
-/// Looks at eight bytes at a time. The last word overlaps the one before.
+/// Looks at 16 bytes at a time, which the compiler does with one vector. The last window overlaps the one before.
 #[inline(always)]
 fn has_escapes(text: &[u8]) -> bool {
-    if let Some(&last) = text.last_chunk() {
-        text.as_chunks().0.iter().fold(escapes_in(last), |found, &word| found | escapes_in(word)) != 0
-    } else {
-        text.iter().copied().any(is_escaped)
+    let in_window = |window: &[u8; 16]| window.iter().fold(false, |found, &byte| found | is_escaped(byte));
+    match text.last_chunk() {
+        Some(last) => text.as_chunks().0.iter().any(in_window) || in_window(last),
+        None => text.iter().copied().any(is_escaped),
     }
-}
-
-/// Zero unless one of these bytes is escaped. A subtraction sets the top bit of an ASCII byte that is too small.
-#[inline(always)]
-fn escapes_in(bytes: [u8; 8]) -> u64 {
-    let (word, each) = (u64::from_le_bytes(bytes), |byte: u8| u64::from_le_bytes([byte; 8]));
-    let equal_to = |byte| (word ^ each(byte)).wrapping_sub(each(1));
-    (word.wrapping_sub(each(b' ')) | equal_to(b'"') | equal_to(b'\\')) & !word & each(0x80)
 }
 
 fn write_escaped(mut text: &[u8], out: &mut Vec<u8>) {
