@@ -260,3 +260,4 @@ The protocol that Raft replaced, whose code is gone:
 - [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [248](248-printing-stored-values.md) Printing stored values of every type
+- [249](249-jsonb-timestamps-and-floats.md) Three slow conversions: `jsonb`, timestamps and floats
