@@ -113,7 +113,7 @@ impl Store {
             memtable_bytes: usage.memtable_bytes,
             throttled: self.0.admission.available_permits() == 0,
             transactions: visibility.transactions.load().entries.len() as u64,
-            segments: engine.manifest.set().all().count() as u64,
+            segments: engine.manifest.set().totals().pieces,
             segment_disk_bytes: engine.manifest.disk_and_memory_bytes().0,
             sealed_segments: engine.sealed.load(Ordering::Relaxed),
             folds: engine.folds.load(Ordering::Relaxed),

@@ -48,7 +48,7 @@ impl Shared {
         let statuses = StatusLookup::new(self.visibility.transactions.load());
         let (cursor, in_segments) = if self.engine.manifest.may_have_segments {
             let (cursor, set) = self.engine.capture(Access::RecentRow);
-            (cursor, set.highest_position(table))
+            (cursor, set.of(table).totals().highest_position)
         } else {
             (self.engine.rows.cursor(Access::RecentRow), Lsn::ZERO)
         };

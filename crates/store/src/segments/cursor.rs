@@ -7,13 +7,15 @@ use freshet_types::{Change, Fault, KeyRange, Lsn, TableId};
 
 use super::manifest::Manifest;
 use super::merge::Merge;
-use super::set::{Piece, SegmentSet};
+use super::piece::Piece;
+use super::set::SegmentSet;
 use crate::damage::Damage;
 use crate::engine::{Access, Cursor, Entry};
 use crate::layout::{self, POSITION_BYTES, Stored, TABLE_BYTES};
 use crate::transactions::TransactionTable;
 
 /// A snapshot, and a transaction table that is no older.
+#[derive(Clone)]
 pub struct Shown(pub Lsn, pub Arc<TransactionTable>);
 
 pub struct MergedCursor {
@@ -72,9 +74,10 @@ impl MergedCursor {
         }
     }
 
-    fn pieces(&self, is_wanted: impl Fn(&Piece) -> bool) -> Vec<Arc<Piece>> {
-        let may_show = |piece: &Piece| self.shown.as_ref().is_none_or(|Shown(lsn, all)| piece.may_show(all, *lsn));
-        self.set.of(self.table).iter().filter(|piece| is_wanted(piece) && may_show(piece)).cloned().collect()
+    /// A test that fails the pieces in which the cursor's snapshot sees nothing.
+    fn may_show(&self) -> impl Fn(&Piece) -> bool + use<> {
+        let shown = self.shown.clone();
+        move |piece| shown.as_ref().is_none_or(|Shown(lsn, all)| piece.may_show(all, *lsn))
     }
 
     /// Whether the target is further on in the row that the merge is at. The segments then have only steps to take.
@@ -90,13 +93,14 @@ impl MergedCursor {
             match self.end.as_deref() {
                 None => {
                     let key = layout::prefix_of(within);
-                    self.merge.seek(self.pieces(|piece| piece.contains(key)), key)?;
+                    let (holding, may_show) = (self.set.of(self.table).holding(key), self.may_show());
+                    self.merge.seek(holding.into_iter().filter(move |piece| may_show(piece)), key)?;
                     self.last = Limit::Row(key.to_vec());
                 }
                 Some(end) => {
                     let end = layout::end_within(self.table, end);
                     let range = KeyRange { start: self.row_around(within)?, end };
-                    self.merge.seek(self.pieces(|piece| piece.overlaps(&range)), &range.start)?;
+                    self.merge.seek(self.set.of(self.table).forward(&range, self.may_show()), &range.start)?;
                     self.last = Limit::Before(range.end);
                 }
             }
@@ -111,10 +115,10 @@ impl MergedCursor {
 
     /// A target may be any bytes. If they begin with the key of a row that a segment has, that key; and else those bytes.
     fn row_around(&self, within: &[u8]) -> Result<Vec<u8>, Fault> {
-        let near = |piece: &Piece| {
-            piece.from[..] < *within && (piece.last_key() >= within || within.starts_with(piece.last_key()))
-        };
-        for piece in self.pieces(near) {
+        // No key begins with another, so none lies between `within` and a key that it begins with.
+        let near = self.set.of(self.table).reaching(within, |last| last >= within || within.starts_with(last));
+        let may_show = self.may_show();
+        for piece in near.iter().filter(|piece| piece.from[..] < *within && may_show(piece)) {
             let mut cursor = piece.segment.cursor();
             cursor.seek_before(Some(within))?;
             if let Some(head) = cursor.head().filter(|head| within.starts_with(head.key)) {
@@ -128,9 +132,9 @@ impl MergedCursor {
         let end = self.end.as_deref().expect("a row's cursor does not go backwards");
         let table = layout::table_of(end).unwrap_or(layout::SYSTEM);
         self.table = if end.len() == TABLE_BYTES { TableId(table.0.saturating_sub(1)) } else { table };
-        let range = KeyRange { start: Vec::new(), end: layout::end_within(self.table, end) };
+        let end = layout::end_within(self.table, end);
         (self.is_backward, self.last) = (true, Limit::Before(None));
-        self.merge.seek_before(self.pieces(|piece| piece.overlaps(&range)), range.end.as_deref())?;
+        self.merge.seek_before(self.set.of(self.table).backward(end.as_deref(), self.may_show()), end.as_deref())?;
         self.read_key();
         Ok(())
     }

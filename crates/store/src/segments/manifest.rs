@@ -14,7 +14,8 @@ use freshet_types::{Fault, TableId};
 use parking_lot::{Mutex, RwLock};
 
 use super::allowance::Allowance;
-use super::set::{Piece, Run, SegmentSet};
+use super::piece::{Piece, Run};
+use super::set::SegmentSet;
 use crate::damage::Damage;
 use crate::engine::{Access, Batch, Cursor, Engine};
 use crate::latest::Latest;
@@ -82,15 +83,13 @@ impl Manifest {
             return Err(Fault::DamagedStore(format!("{}, which is missing", dir.join(name).display())));
         }
 
-        let (cache, mut tables) = (Cache::new(memory_bytes / CACHE_SHARE), BTreeMap::<_, Vec<_>>::new());
+        let (cache, mut set) = (Cache::new(memory_bytes / CACHE_SHARE), SegmentSet::default());
         let next_number = names.last_key_value().map_or(0, |(number, _)| number + 1);
         for (number, SegmentName { table, run, from, is_final, summary }) in names {
             let segment = Arc::new(Segment::new(env, dir.join(file_name(number)), summary, &cache));
-            let piece = Piece { number, table, run: Run(run), segment, from, is_final };
-            tables.entry(table).or_default().push(Arc::new(piece));
+            set.insert(Arc::new(Piece { number, table, run: Run(run), segment, from, is_final }));
         }
-        let (mut set, latest) = (SegmentSet::default(), Latest::default());
-        tables.into_iter().for_each(|(table, pieces)| set.replace(table, pieces));
+        let latest = Latest::default();
         let may_have_segments = segment_bytes > 0 || !set.is_empty();
         latest.store(Arc::new(set));
         Ok(Manifest {
@@ -143,16 +142,9 @@ impl Manifest {
         }
         let mut obsolete = self.unnamed.lock();
         rows.write(batch)?;
-        let (mut set, mut pieces) = (SegmentSet::clone(&self.set()), Vec::new());
-        for piece in set.of(table) {
-            if unnamed.contains(&piece.number) {
-                obsolete.push(piece.segment.clone());
-            } else if named.iter().all(|new| new.number != piece.number) {
-                pieces.push(piece.clone());
-            }
-        }
-        pieces.extend(named.into_iter().map(Arc::new));
-        set.replace(table, pieces);
+        let mut set = SegmentSet::clone(&self.set());
+        obsolete.extend(unnamed.into_iter().filter_map(|number| set.remove(number)).map(|piece| piece.segment.clone()));
+        named.into_iter().for_each(|piece| set.insert(Arc::new(piece)));
         self.set.store(Arc::new(set));
         Ok(())
     }
@@ -196,7 +188,6 @@ impl Manifest {
         if !self.may_have_segments {
             return (0, 0);
         }
-        let named: u64 = self.set().all().map(|piece| piece.summary().file_bytes).sum();
-        (named + self.unnamed_bytes(), self.cache.bytes_used())
+        (self.set().totals().file_bytes + self.unnamed_bytes(), self.cache.bytes_used())
     }
 }

@@ -5,14 +5,15 @@
 //! excerpts, which share a fixed amount of memory.
 
 use std::cmp::{Ordering, Reverse};
-use std::mem::take;
+use std::iter::{empty, from_fn};
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use freshet_segments::{Cursor, Excerpt, Head};
 use freshet_types::{Fault, Lsn};
 
 use super::allowance::{Allowance, Grant, UNCHARGED_SEGMENTS};
-use super::set::Piece;
+use super::piece::Piece;
 
 /// For all of a merge's excerpts, and for one.
 const EXCERPTS_BYTES_MAX: usize = 2 << 20;
@@ -22,8 +23,10 @@ pub struct Merge {
     allowance: Allowance,
     /// Each uncharged cursor has a clone.
     uncharged: Arc<()>,
-    /// The next to be opened is last.
-    closed: Vec<Arc<Piece>>,
+    /// The next piece to be opened.
+    next: Option<Arc<Piece>>,
+    /// The pieces after that one. They are looked up only as the merge comes to them.
+    later: Box<dyn Iterator<Item = Arc<Piece>> + Send>,
     /// The one that is at the present version is last, and the next before it.
     #[allow(clippy::vec_box, reason = "they change places at most steps")]
     open: Vec<Box<Open>>,
@@ -78,22 +81,25 @@ pub fn rank<'a>(head: &Head<'a>) -> (&'a [u8], Reverse<Lsn>) {
 
 impl Merge {
     pub fn new(allowance: Allowance) -> Merge {
-        Merge { allowance, uncharged: Arc::default(), closed: Vec::new(), open: Vec::new(), is_backward: false }
+        let (uncharged, later) = (Arc::default(), Box::new(empty()));
+        Merge { allowance, uncharged, next: None, later, open: Vec::new(), is_backward: false }
     }
 
-    /// Starts at the first version whose key is `key` or later.
-    pub fn seek(&mut self, mut pieces: Vec<Arc<Piece>>, key: &[u8]) -> Result<(), Fault> {
-        pieces.retain(|piece| piece.last_key() >= key);
-        pieces.sort_by(|a, b| a.first_rank().cmp(&b.first_rank()));
-        let (mut before, depth) = (take(&mut self.open), pieces.partition_point(|piece| &piece.from[..] < key));
-        (self.closed, self.is_backward) = (Vec::new(), false);
-        for piece in pieces {
+    /// Starts at the first version whose key is `key` or later. `pieces` come in the order of their
+    /// first ranks, and none ends before `key`.
+    pub fn seek(&mut self, pieces: impl Iterator<Item = Arc<Piece>> + Send + 'static, key: &[u8]) -> Result<(), Fault> {
+        let mut pieces = pieces.peekable();
+        let holding = Vec::from_iter(from_fn(|| pieces.next_if(|piece| &piece.from[..] <= key)));
+        let (mut before, depth) = (take(&mut self.open), holding.partition_point(|piece| &piece.from[..] < key));
+        let mut closed = Vec::new();
+        (self.next, self.is_backward) = (None, false);
+        for piece in holding {
             // A cursor that was open already may have the right pages at hand.
             let mut open = match before.iter().position(|open| open.piece.number == piece.number) {
                 Some(index) => before.swap_remove(index),
                 None if &piece.from[..] < key => self.open(piece, depth)?,
                 None => {
-                    self.closed.push(piece);
+                    closed.push(piece);
                     continue;
                 }
             };
@@ -101,22 +107,31 @@ impl Merge {
             self.insert(open);
         }
         drop(before);
-        self.closed.reverse();
-        self.open_due()
+        self.go_on_with(closed.into_iter().chain(pieces))
     }
 
-    /// Goes backwards from the last version whose key is before `end`.
-    pub fn seek_before(&mut self, pieces: Vec<Arc<Piece>>, end: Option<&[u8]>) -> Result<(), Fault> {
-        let is_before_end = |piece: &Arc<Piece>| end.is_none_or(|end| piece.last_key() < end);
-        let (closed, across): (Vec<_>, Vec<_>) = pieces.into_iter().partition(is_before_end);
-        (self.closed, self.open, self.is_backward) = (closed, Vec::new(), true);
+    /// Goes backwards from the last version whose key is before `end`. `pieces` come with the highest
+    /// last rank first, and all begin before `end`.
+    pub fn seek_before(
+        &mut self,
+        pieces: impl Iterator<Item = Arc<Piece>> + Send + 'static,
+        end: Option<&[u8]>,
+    ) -> Result<(), Fault> {
+        let mut pieces = pieces.peekable();
+        let across = Vec::from_iter(from_fn(|| pieces.next_if(|piece| end.is_some_and(|end| piece.last_key() >= end))));
+        (self.next, self.open, self.is_backward) = (None, Vec::new(), true);
         let depth = across.len();
         for piece in across {
             let mut open = self.open(piece, depth)?;
             open.seek_before(end)?;
             self.insert(open);
         }
-        self.closed.sort_by(|a, b| a.last_rank().cmp(&b.last_rank()));
+        self.go_on_with(pieces)
+    }
+
+    fn go_on_with(&mut self, mut closed: impl Iterator<Item = Arc<Piece>> + Send + 'static) -> Result<(), Fault> {
+        self.next = closed.next();
+        self.later = Box::new(closed);
         self.open_due()
     }
 
@@ -191,7 +206,7 @@ impl Merge {
     /// Opens each piece that may hold the present version, or one that comes before it.
     #[inline]
     fn open_due(&mut self) -> Result<(), Fault> {
-        while let Some(next) = self.closed.last() {
+        while let Some(next) = &self.next {
             let reaches = |head: Head| match self.is_backward {
                 true => next.last_rank() >= rank(&head),
                 false => next.first_rank() <= rank(&head),
@@ -199,7 +214,7 @@ impl Merge {
             if !self.head().is_none_or(reaches) {
                 break;
             }
-            let piece = self.closed.pop().expect("there is a next piece");
+            let piece = replace(&mut self.next, self.later.next()).expect("there is a next piece");
             let mut open = self.open(piece, self.open.len())?;
             if self.is_backward { open.seek_before(None) } else { open.seek(&[]) }?;
             self.insert(open);

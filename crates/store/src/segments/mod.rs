@@ -23,7 +23,9 @@ mod allowance;
 mod cursor;
 mod manifest;
 mod merge;
+mod piece;
 mod set;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -40,7 +42,9 @@ use self::cursor::MergedCursor;
 pub use self::cursor::Shown;
 pub use self::manifest::{Edit, Manifest, reserved_bytes};
 pub use self::merge::{Merge, rank};
-pub use self::set::{Piece, Run, SegmentSet};
+pub use self::piece::{Piece, Run};
+pub use self::set::SegmentSet;
+pub use self::tree::PieceTree;
 use crate::engine::{Access, Batch, Cursor, Engine, Usage};
 use crate::layout::{self, FIRST_TABLE, Span};
 
@@ -138,7 +142,7 @@ impl Engine for Layers {
     /// Of segments, it counts those of the table in which the span starts.
     fn span_bytes(&self, span: &Span) -> u64 {
         let in_segments =
-            layout::range_of(span).map_or(0, |(table, range)| self.manifest.set().bytes_in(table, &range));
+            layout::range_of(span).map_or(0, |(table, range)| self.manifest.set().of(table).bytes_in(&range));
         self.rows.span_bytes(span) + in_segments
     }
 

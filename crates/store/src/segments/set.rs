@@ -1,139 +1,65 @@
-//! Which segments a store has. A [`SegmentSet`] is an immutable value, replaced at each change, so readers hold no lock.
+//! Which segments a store has. A [`SegmentSet`] is an immutable value, replaced at each change, so
+//! readers hold no lock. Its versions share all that a change leaves alone, so a change costs the
+//! logarithm of the number of segments and tables.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshet_segments::{Segment, Summary};
-use freshet_types::{KeyRange, Lsn, TableId};
+use freshet_types::TableId;
+use imbl::OrdMap;
 
-use crate::transactions::{TransactionStatus, TransactionTable};
-
-/// What a version takes beyond its key and row.
-const VERSION_BYTES: u64 = 24;
-
-/// Segments that one sealing or one merge wrote, and which therefore do not overlap, though neighbours may share a
-/// row that has many versions. It is the first one's number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Run(pub u64);
-
-/// A segment, or what is left of one that is being folded from its first key on.
-#[derive(Clone)]
-pub struct Piece {
-    pub number: u64,
-    pub table: TableId,
-    pub run: Run,
-    pub segment: Arc<Segment>,
-    /// Versions with lower keys no longer count.
-    pub from: Vec<u8>,
-    /// Folding it by itself would drop nothing: it was folded when no reader could tell its versions' commits apart, or it
-    /// is plain, and its transaction has committed and cut none of it.
-    pub is_final: bool,
-}
-
-impl Piece {
-    pub fn summary(&self) -> &Summary {
-        self.segment.summary()
-    }
-
-    pub fn last_key(&self) -> &[u8] {
-        self.summary().last_key()
-    }
-
-    /// None of its versions comes before this, in the engine's order.
-    #[inline]
-    pub fn first_rank(&self) -> (&[u8], Reverse<Lsn>) {
-        (&self.from, Reverse(*self.summary().positions.end()))
-    }
-
-    /// Nor after this. So pieces that hold one row each overlap only if their positions do.
-    #[inline]
-    pub fn last_rank(&self) -> (&[u8], Reverse<Lsn>) {
-        (self.last_key(), Reverse(*self.summary().positions.start()))
-    }
-
-    pub fn contains(&self, key: &[u8]) -> bool {
-        (&self.from[..]..=self.last_key()).contains(&key)
-    }
-
-    pub fn overlaps(&self, range: &KeyRange) -> bool {
-        self.last_key() >= &range.start[..] && range.end.as_ref().is_none_or(|end| self.from < *end)
-    }
-
-    /// As the whole segment would weigh in memory.
-    pub fn bytes(&self) -> u64 {
-        self.summary().row_bytes + self.summary().versions * VERSION_BYTES
-    }
-
-    /// Judged by the few keys that the summary has.
-    pub fn bytes_in(&self, range: &KeyRange) -> u64 {
-        let keys = &self.summary().keys;
-        let below = |border: &Vec<u8>| keys.partition_point(|key| key < border);
-        let (start, end) = (below(&range.start).max(below(&self.from)), range.end.as_ref().map_or(keys.len(), below));
-        self.bytes() * end.saturating_sub(start) as u64 / keys.len() as u64
-    }
-
-    /// A commit at which all of its versions show, unless they are cut. `None` while their transaction has not committed.
-    pub fn committed_by(&self, transactions: &TransactionTable) -> Option<Lsn> {
-        let Some(xid) = self.summary().staged_by else { return Some(self.summary().committed_by) };
-        match transactions.get(xid).map(|transaction| transaction.status) {
-            Some(TransactionStatus::Committed(at)) => Some(at),
-            Some(TransactionStatus::Open | TransactionStatus::Aborted(_)) => None,
-            None => transactions.retired_commit(xid),
-        }
-    }
-
-    /// False only if a snapshot at `lsn` sees none of its versions.
-    pub fn may_show(&self, transactions: &TransactionTable, lsn: Lsn) -> bool {
-        self.summary().staged_by.is_none() || self.committed_by(transactions).is_some_and(|at| at <= lsn)
-    }
-}
+use super::piece::Piece;
+use super::tree::{PieceTree, Totals};
 
 #[derive(Clone, Default)]
-pub struct SegmentSet(BTreeMap<TableId, Arc<TablePieces>>);
-
-struct TablePieces {
-    /// In the order of their first keys.
-    pieces: Vec<Arc<Piece>>,
-    highest_position: Lsn,
+pub struct SegmentSet {
+    /// No tree is empty.
+    tables: OrdMap<TableId, PieceTree>,
+    by_number: OrdMap<u64, Arc<Piece>>,
+    /// The tree of every other table.
+    empty: PieceTree,
 }
 
 impl SegmentSet {
+    /// Whether no table has a segment.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.tables.is_empty()
     }
 
+    /// The tables that have segments.
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
-        self.0.keys().copied()
+        self.tables.keys().copied()
     }
 
-    /// In the order of their first keys.
-    pub fn of(&self, table: TableId) -> &[Arc<Piece>] {
-        self.0.get(&table).map_or(&[], |it| &it.pieces)
+    /// One table's pieces.
+    pub fn of(&self, table: TableId) -> &PieceTree {
+        self.tables.get(&table).unwrap_or(&self.empty)
     }
 
+    /// Every table's pieces, in the order of their numbers.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Piece>> {
-        self.0.values().flat_map(|it| &it.pieces)
+        self.by_number.values()
     }
 
-    pub fn overlapping(&self, table: TableId, range: &KeyRange) -> impl Iterator<Item = &Arc<Piece>> {
-        self.of(table).iter().filter(move |piece| piece.overlaps(range))
+    /// The sums over every table's pieces.
+    pub fn totals(&self) -> Totals {
+        self.tables.values().map(PieceTree::totals).fold(Totals::default(), Totals::plus)
     }
 
-    pub fn bytes_in(&self, table: TableId, range: &KeyRange) -> u64 {
-        self.overlapping(table, range).map(|piece| piece.bytes_in(range)).sum()
+    /// Adds the piece, in the place of any that has its number.
+    pub fn insert(&mut self, piece: Arc<Piece>) {
+        self.remove(piece.number);
+        self.by_number.insert(piece.number, piece.clone());
+        self.tables.entry(piece.table).or_default().insert(piece);
     }
 
-    /// No version in the table's segments has a later one.
-    pub fn highest_position(&self, table: TableId) -> Lsn {
-        self.0.get(&table).map_or(Lsn::ZERO, |it| it.highest_position)
-    }
-
-    pub fn replace(&mut self, table: TableId, mut pieces: Vec<Arc<Piece>>) {
-        pieces.sort_by(|a, b| a.from.cmp(&b.from));
-        match pieces.iter().map(|piece| *piece.summary().positions.end()).max() {
-            Some(highest_position) => self.0.insert(table, Arc::new(TablePieces { pieces, highest_position })),
-            None => self.0.remove(&table),
-        };
+    /// Takes out the piece with this number, if there is one.
+    pub fn remove(&mut self, number: u64) -> Option<Arc<Piece>> {
+        let piece = self.by_number.remove(&number)?;
+        let tree = self.tables.get_mut(&piece.table).expect("each piece is in its table's tree");
+        tree.remove(&piece);
+        if tree.is_empty() {
+            self.tables.remove(&piece.table);
+        }
+        Some(piece)
     }
 }

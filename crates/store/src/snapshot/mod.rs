@@ -283,10 +283,8 @@ impl View for Snapshot {
     }
 
     fn estimate_row_bytes(&self, table: TableId) -> Option<f64> {
-        let set = self.shared.engine.manifest.set();
-        let bytes: u64 = set.of(table).iter().map(|piece| piece.bytes()).sum();
-        let versions: u64 = set.of(table).iter().map(|piece| piece.summary().versions).sum();
-        (bytes > 0 && versions > 0).then(|| bytes as f64 / versions as f64)
+        let totals = self.shared.engine.manifest.set().of(table).totals();
+        (totals.bytes > 0 && totals.versions > 0).then(|| totals.bytes as f64 / totals.versions as f64)
     }
 
     fn wide_rows(&self) -> Option<Arc<WideRows>> {

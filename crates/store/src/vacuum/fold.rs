@@ -27,7 +27,7 @@ use crate::engine::{Access, Batch};
 use crate::garbage::{Collector, Disposition, VersionsSeen};
 use crate::layout::{self, Origin, Stored};
 use crate::readers::Bounds;
-use crate::segments::{Allowance, Edit, Manifest, Merge, Piece, Run, fits_in_segment, rank};
+use crate::segments::{Allowance, Edit, Manifest, Merge, Piece, PieceTree, Run, fits_in_segment, rank};
 use crate::shared::Shared;
 use crate::transactions::{StatusLookup, VersionStatus};
 
@@ -48,10 +48,10 @@ pub fn cursors_bytes_max(manifest: &Manifest) -> usize {
 
 pub struct Rewrite {
     pub table: TableId,
-    /// What is left of them, in the order of their first keys. All lie within `rest`.
-    pub inputs: Vec<Arc<Piece>>,
-    /// For a trim: all of one transaction's pieces.
-    pub above: Vec<Arc<Piece>>,
+    /// What is left of the inputs, all of which lie within `rest`, and of the pieces of `above`.
+    pub pieces: PieceTree,
+    /// For a trim: the transaction whose pieces are read, and stay as they are.
+    pub above: Option<Xid>,
     pub rest: KeyRange,
     /// If so, the inputs are all the pieces in the range that have committed by the horizon.
     pub is_fold: bool,
@@ -108,8 +108,7 @@ impl Rewrite {
         let collector = Collector::new(statuses(), bounds.clone(), moves_filled, VersionsSeen::All);
         let mut reading = Reading {
             statuses: statuses(),
-            collector: (self.is_fold || !self.above.is_empty()).then_some(collector),
-            above: self.above.first().and_then(|piece| piece.summary().staged_by),
+            collector: (self.is_fold || self.above.is_some()).then_some(collector),
             horizon: bounds.horizon,
             oldest,
             output: Output::default(),
@@ -135,18 +134,22 @@ impl Rewrite {
 
     /// Takes the keys before `next` off the inputs and off the rest. With no `next`, nothing is left.
     fn cut_inputs(&mut self, next: Option<Vec<u8>>, edit: &mut Edit) {
-        self.inputs.retain_mut(|piece| match &next {
-            Some(next) if piece.from >= *next => true,
-            Some(next) if piece.last_key() >= &next[..] => {
-                Arc::make_mut(piece).from.clone_from(next);
-                edit.named.push(Piece::clone(piece));
-                true
+        for piece in self.pieces.overlapping(&KeyRange { start: Vec::new(), end: next.clone() }) {
+            let is_input = self.above.is_none() || piece.summary().staged_by != self.above;
+            match next.as_ref().filter(|next| piece.last_key() >= &next[..]) {
+                Some(next) if is_input => {
+                    let rest = Piece { from: next.clone(), ..Piece::clone(&piece) };
+                    self.pieces.remove(&piece);
+                    self.pieces.insert(Arc::new(rest.clone()));
+                    edit.named.push(rest);
+                }
+                Some(_) => {}
+                None => {
+                    self.pieces.remove(&piece);
+                    edit.unnamed.extend(is_input.then_some(piece.number));
+                }
             }
-            _ => {
-                edit.unnamed.push(piece.number);
-                false
-            }
-        });
+        }
         self.rest = match next {
             Some(start) => KeyRange { start, end: self.rest.end.take() },
             None => KeyRange { start: Vec::new(), end: Some(Vec::new()) },
@@ -158,8 +161,6 @@ impl Rewrite {
 struct Reading {
     statuses: StatusLookup,
     collector: Option<Collector>,
-    /// The transaction whose versions stay where they are.
-    above: Option<Xid>,
     horizon: Lsn,
     /// No reader of this table is before this commit.
     oldest: Lsn,
@@ -178,7 +179,7 @@ impl Reading {
         let mut engine = rewrite.is_fold.then(|| shared.engine.rows.cursor(Access::Bulk(&span.end)));
         engine.iter_mut().for_each(|cursor| cursor.seek(&span.start));
         let mut merge = Merge::new(Allowance::new(cursors_bytes_max(&shared.engine.manifest) as u64));
-        merge.seek([&rewrite.inputs[..], &rewrite.above].concat(), &rewrite.rest.start)?;
+        merge.seek(rewrite.pieces.overlapping(&rewrite.rest), &rewrite.rest.start)?;
         let mut passed = 0;
         loop {
             let entry = engine.as_ref().map(|cursor| cursor.entry()).transpose()?.flatten();
@@ -273,7 +274,7 @@ impl Reading {
             None if status == VersionStatus::Void => Disposition::Void,
             None => Disposition::Keep,
         };
-        if self.above.is_some_and(|xid| origin == Origin::Staged(xid)) {
+        if rewrite.above.is_some_and(|xid| origin == Origin::Staged(xid)) {
             return Ok(());
         }
         let commit = match status {

@@ -172,7 +172,7 @@ fn delete_garbage(
 ) -> Result<(), Fault> {
     let mut collector = shared.visibility.collector(VersionsSeen::All);
     let (mut cursor, segments) = shared.engine.capture(Access::Bulk(&rest.end));
-    let (mut pieces, mut reach) = (segments.of(table).iter().peekable(), None);
+    let pieces = segments.of(table);
     cursor.seek(&rest.start);
     rest.start.clone_from(&rest.end);
     let (mut versions, mut markers, mut row) = (Batch::default(), Batch::default(), Row::default());
@@ -189,11 +189,8 @@ fn delete_garbage(
             row.needs_vacuum = false;
         }
         row.needs_vacuum |= matches!(version.op, Op::Delete | Op::Total) || matches!(version.origin, Origin::Staged(_));
-        while let Some(piece) = pieces.next_if(|piece| &piece.from[..] <= version.key()) {
-            reach = reach.max(Some(piece.last_key()));
-        }
         let disposition = match collector.disposition(&version) {
-            Disposition::SpentMarker if reach >= Some(version.key()) => Disposition::Marker(Lsn::ZERO),
+            Disposition::SpentMarker if pieces.covers(version.key()) => Disposition::Marker(Lsn::ZERO),
             disposition => disposition,
         };
         match disposition {

@@ -8,7 +8,8 @@
 //! would write, so the earlier ones are only trimmed to the few rows that it has left. Scans must then merge the two,
 //! so they may pay for a fold in the same way.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use freshet_types::{KeyRange, Lsn, key};
@@ -135,16 +136,16 @@ fn total_bytes(pieces: &[Arc<Piece>]) -> u64 {
     pieces.iter().map(|piece| piece.bytes()).sum()
 }
 
-/// The `others` that lie beneath a job's `own` pieces, if it is better to trim those than to fold them all.
-/// `engine_bytes` are in the job's range, and a trim leaves them.
+/// Of the `others` in a job's range, those that lie beneath its `own` pieces, if it is better to trim
+/// those than to fold them all. `engine_bytes` are in the job's range, and a trim leaves them.
 pub fn pieces_to_trim(
     own: &[Arc<Piece>],
-    others: &[Arc<Piece>],
+    others: impl Iterator<Item = Arc<Piece>>,
     estimate: &GarbageEstimate,
     engine_bytes: u64,
     segment_bytes: u64,
 ) -> Option<Vec<Arc<Piece>>> {
-    let (bytes, range) = (total_bytes(own), estimate.range());
+    let bytes = total_bytes(own);
     let unfit: u64 = own.iter().filter(|piece| !piece.summary().is_plain).map(|piece| piece.bytes()).sum();
     let is_large = bytes >= TRIMMING_SEGMENTS_MIN * segment_bytes;
     let is_tidy = (unfit + overlap_bytes(own) + engine_bytes) * EFFORT_MAX <= bytes;
@@ -152,8 +153,7 @@ pub fn pieces_to_trim(
         return None;
     }
     let last = own.iter().map(|piece| *piece.summary().positions.end()).max()?;
-    let is_beneath = |piece: &&Arc<Piece>| piece.overlaps(&range) && *piece.summary().positions.start() < last;
-    let beneath = Vec::from_iter(others.iter().filter(is_beneath).cloned());
+    let beneath = Vec::from_iter(others.filter(|piece| *piece.summary().positions.start() < last));
     let versions = |pieces: &[Arc<Piece>]| pieces.iter().map(|piece| piece.summary().versions).sum::<u64>();
     (!beneath.is_empty() && 100 * versions(own) >= REPLACED_PERCENT_MIN * versions(&beneath)).then_some(beneath)
 }
@@ -171,34 +171,86 @@ pub fn pieces_to_join(mut pieces: Vec<Arc<Piece>>, segment_bytes: u64) -> Option
     (pieces.len() >= 2 * SMALL_IN_A_ROW).then_some(pieces)
 }
 
-/// If more than `depth_max` runs overlap somewhere, the pieces of the smallest of them, of at most `runs_max` runs.
-/// The largest run is never among them. All are in the order of their first keys.
-pub fn pieces_to_merge(pieces: &[Arc<Piece>], depth_max: usize, runs_max: usize) -> Option<Vec<Arc<Piece>>> {
-    let (mut deepest, mut holding) = (Vec::new(), Vec::<&Piece>::new());
-    let mut in_order = Vec::from_iter(pieces);
-    in_order.sort_by(|a, b| a.first_rank().cmp(&b.first_rank()));
-    for piece in in_order {
-        holding.retain(|earlier| earlier.last_rank() >= piece.first_rank());
-        // A run counts once, by its piece that reaches furthest.
-        match holding.iter_mut().find(|earlier| earlier.run == piece.run) {
-            Some(earlier) if earlier.last_rank() < piece.last_rank() => *earlier = piece,
-            Some(_) => {}
-            None => holding.push(piece),
+/// Plans merges for wherever more than `depth_max` runs overlap. Each merge takes the pieces of the
+/// smallest runs there, of at most `runs_max` runs and never of the largest. No two share a run.
+/// `pieces` are in the order of their first ranks.
+pub fn merges(pieces: &[Arc<Piece>], depth_max: usize, runs_max: usize) -> Vec<Vec<Arc<Piece>>> {
+    let peaks = peaks(pieces, depth_max);
+    if peaks.is_empty() {
+        return Vec::new();
+    }
+    let (bytes, mut merge_of_run, mut merges) = (run_bytes(pieces), BTreeMap::new(), Vec::new());
+    sweep(pieces, |index, runs| {
+        if !peaks.contains(&index) {
+            return;
         }
-        if holding.len() > deepest.len().max(depth_max) {
-            deepest = holding.iter().map(|piece| piece.run).collect();
+        let mut runs = Vec::from_iter(runs.keys().copied().filter(|run| !merge_of_run.contains_key(run)));
+        runs.sort_by_key(|run| bytes[run]);
+        let mut depth = runs.len();
+        runs.pop();
+        for candidates in runs.chunks(runs_max) {
+            let count = count_of_like_size(candidates.iter().map(|run| bytes[run]));
+            if depth <= depth_max || count < 2 {
+                break;
+            }
+            merge_of_run.extend(candidates[..count].iter().map(|&run| (run, merges.len())));
+            merges.push(Vec::new());
+            depth -= count - 1;
+            if count < runs_max {
+                break;
+            }
+        }
+    });
+    for piece in pieces {
+        if let Some(&merge) = merge_of_run.get(&piece.run) {
+            merges[merge].push(piece.clone());
         }
     }
-    let bytes = run_bytes(pieces);
-    deepest.sort_by_key(|run| bytes[run]);
-    deepest.pop()?;
-    // A run that outweighs all the smaller ones is left for later, or it would be rewritten again and again.
+    merges
+}
+
+/// How many of these ascending sizes to merge. A run that outweighs all the smaller ones is left
+/// for later, or it would be rewritten again and again.
+fn count_of_like_size(sizes: impl Iterator<Item = u64>) -> usize {
     let mut smaller = 0;
-    let is_small = |(index, run): &(usize, Run)| {
-        let outweighs = *index >= 2 && bytes[run] > smaller;
-        smaller += bytes[run];
+    let is_small = |&(index, bytes): &(usize, u64)| {
+        let outweighs = index >= 2 && bytes > smaller;
+        smaller += bytes;
         !outweighs
     };
-    let runs = Vec::from_iter(deepest.into_iter().enumerate().take_while(is_small).take(runs_max).map(|(_, run)| run));
-    Some(pieces.iter().filter(|piece| runs.contains(&piece.run)).cloned().collect())
+    sizes.enumerate().take_while(is_small).count()
+}
+
+/// For each range of keys in which more than `depth_max` runs overlap, the index of the piece at
+/// whose start most do.
+fn peaks(pieces: &[Arc<Piece>], depth_max: usize) -> BTreeSet<usize> {
+    let (mut peaks, mut peak, mut peak_depth) = (BTreeSet::new(), None, depth_max);
+    sweep(pieces, |index, runs| {
+        if runs.len() > peak_depth {
+            (peak, peak_depth) = (Some(index), runs.len());
+        } else if runs.len() <= depth_max {
+            peaks.extend(peak.take());
+            peak_depth = depth_max;
+        }
+    });
+    peaks.extend(peak);
+    peaks
+}
+
+/// Calls `visit` with each piece's index, and with how many pieces of each run lie over its start.
+fn sweep(pieces: &[Arc<Piece>], mut visit: impl FnMut(usize, &BTreeMap<Run, usize>)) {
+    let (mut ends, mut runs) = (BinaryHeap::new(), BTreeMap::new());
+    for (index, piece) in pieces.iter().enumerate() {
+        while let Some(&Reverse((end, run))) = ends.peek()
+            && end < piece.first_rank()
+        {
+            ends.pop();
+            if let Some(count @ 2..) = runs.remove(&run) {
+                runs.insert(run, count - 1);
+            }
+        }
+        ends.push(Reverse((piece.last_rank(), piece.run)));
+        *runs.entry(piece.run).or_insert(0) += 1;
+        visit(index, &runs);
+    }
 }

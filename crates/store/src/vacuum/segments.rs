@@ -4,6 +4,7 @@
 //! transaction's segments are merged among themselves, which bounds how many a reader must look into.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -53,10 +54,10 @@ pub async fn tend(
 
 /// Fewer of a table's segments are merged at a time if their cursors are heavy, as those of hundreds of columns are.
 fn depth_for(Shared { engine, .. }: &Shared, table: TableId, depth_max: usize) -> usize {
-    let set = engine.manifest.set();
-    let overlapping = plan::pieces_to_merge(set.of(table), DEPTH_MIN, depth_max).unwrap_or_default();
+    let pieces = Vec::from_iter(engine.manifest.set().of(table).iter());
+    let merges = plan::merges(&pieces, DEPTH_MIN, depth_max);
     // Whoever merges a segment that cannot be read will report that.
-    let cursor_bytes = overlapping.first().and_then(|piece| piece.segment.cursor_bytes().ok());
+    let cursor_bytes = merges.iter().flatten().next().and_then(|piece| piece.segment.cursor_bytes().ok());
     cursor_bytes.map_or(depth_max, |bytes| (cursors_bytes_max(&engine.manifest) / bytes).clamp(DEPTH_MIN, depth_max))
 }
 
@@ -82,49 +83,48 @@ impl Tending<'_> {
         let may_fold = !is_being_copied && self.trim().await?;
         let ranges = if may_fold { self.access.with(|shared| self.ranges_to_fold(shared))? } else { Vec::new() };
         for rest in ranges.iter().cloned() {
-            let inputs = self.group(None)?.into_iter().filter(|piece| piece.overlaps(&rest)).collect();
+            let inputs = self.committed_in(&rest)?;
             self.rewrite(Rewrite { rest, is_fold: true, ..self.merging(None, inputs) }).await?;
         }
         // What was too little to be worth a fold must still not pile up, nor keep its transaction from being retired.
         self.merge_to_depth(None, (self.depth_max / 4).max(2)).await?;
-        for xid in self.access.with(|shared| Ok(shared.metadata_writer().settled_with_cuts(self.bounds)))? {
-            self.finalize(xid).await?;
-        }
+        let with_cuts = self.access.with(|shared| Ok(shared.metadata_writer().settled_with_cuts(self.bounds)))?;
+        self.finalize(&with_cuts).await?;
         Ok(!ranges.is_empty())
     }
 
     /// Returns false if a trim must wait for an old reader. A fold would then rewrite everything, and drop nothing.
     async fn trim(&self) -> Result<bool, Fault> {
         let writers = self.access.with(|shared| Ok(shared.metadata_writer().writers_of(self.table, self.bounds)))?;
-        let (mut pieces, mut is_waiting) = (self.group(None)?, false);
+        let (mut staged, mut is_waiting) = (self.staged_and_committed()?, false);
         for (xid, estimate, is_settled) in writers {
-            let is_own = |piece: &Arc<Piece>| piece.summary().staged_by == Some(xid);
-            if !pieces.iter().any(|piece| is_own(piece) && !piece.is_final) {
-                continue;
-            }
-            let (above, others): (Vec<_>, Vec<_>) = pieces.iter().cloned().partition(is_own);
-            let beneath = self.access.with(|Shared { engine, .. }| {
-                let in_engine = engine.rows.span_bytes(&layout::span(self.table, &estimate.range()));
-                Ok(plan::pieces_to_trim(&above, &others, &estimate, in_engine, engine.manifest.segment_bytes))
+            let Some(own) = staged.remove(&xid).filter(|own| own.iter().any(|piece| !piece.is_final)) else { continue };
+            let beneath = self.access.with(|shared| {
+                let Layers { rows, manifest, .. } = &shared.engine;
+                let in_engine = rows.span_bytes(&layout::span(self.table, &estimate.range()));
+                let others = self.committed(shared, &estimate.range()).filter(|it| it.summary().staged_by != Some(xid));
+                Ok(plan::pieces_to_trim(&own, others, &estimate, in_engine, manifest.segment_bytes))
             })?;
             is_waiting |= beneath.is_some() && !is_settled;
-            if let Some(inputs) = beneath.filter(|_| is_settled) {
+            if let Some(mut pieces) = beneath.filter(|_| is_settled) {
                 // A file is removed only once nobody holds its piece.
-                drop((others, pieces));
-                self.rewrite(Rewrite { above, ..self.merging(None, inputs) }).await?;
-                self.finalize(xid).await?;
-                pieces = self.group(None)?;
+                drop(staged);
+                pieces.extend(own);
+                self.rewrite(Rewrite { above: Some(xid), ..self.merging(None, pieces) }).await?;
+                self.finalize(&[xid]).await?;
+                staged = self.staged_and_committed()?;
             }
         }
         Ok(!is_waiting)
     }
 
-    /// Makes a settled transaction's pieces final, and rewrites only those that need it.
-    async fn finalize(&self, xid: Xid) -> Result<(), Fault> {
-        for piece in self.group(None)? {
-            if piece.summary().staged_by != Some(xid) || piece.is_final {
-                continue;
-            }
+    /// Makes settled transactions' pieces final, and rewrites only those that need it.
+    async fn finalize(&self, transactions: &[Xid]) -> Result<(), Fault> {
+        if transactions.is_empty() {
+            return Ok(());
+        }
+        for piece in self.group(None)?.into_iter().filter(|piece| !piece.is_final) {
+            let Some(xid) = piece.summary().staged_by.filter(|xid| transactions.contains(xid)) else { continue };
             let is_final = step(self.access, |shared| {
                 let Layers { rows, manifest, .. } = &shared.engine;
                 if !piece.summary().is_plain || manifest.damage.note(holds_cut_version(shared, xid, &piece))? {
@@ -147,15 +147,38 @@ impl Tending<'_> {
     fn groups_in(&self, shared: &Shared) -> Groups {
         let (set, mut groups) = (shared.engine.manifest.set(), Groups::new());
         let transactions = shared.visibility.transactions.load();
-        for piece in set.of(self.table) {
+        for piece in set.of(self.table).iter() {
             let is_committed = piece.committed_by(&transactions).is_some_and(|at| at <= self.bounds.horizon);
-            groups.entry(piece.summary().staged_by.filter(|_| !is_committed)).or_default().push(piece.clone());
+            groups.entry(piece.summary().staged_by.filter(|_| !is_committed)).or_default().push(piece);
         }
         groups
     }
 
     fn group(&self, group: Option<Xid>) -> Result<Vec<Arc<Piece>>, Fault> {
         Ok(self.groups()?.remove(&group).unwrap_or_default())
+    }
+
+    /// The pieces that overlap `range` and have committed by the horizon. They are looked up lazily.
+    fn committed(&self, shared: &Shared, range: &KeyRange) -> impl Iterator<Item = Arc<Piece>> + use<> {
+        let (set, horizon) = (shared.engine.manifest.set(), self.bounds.horizon);
+        let transactions = shared.visibility.transactions.load();
+        set.of(self.table)
+            .forward(range, move |piece| piece.committed_by(&transactions).is_some_and(|at| at <= horizon))
+    }
+
+    fn committed_in(&self, range: &KeyRange) -> Result<Vec<Arc<Piece>>, Fault> {
+        self.access.with(|shared| Ok(self.committed(shared, range).collect()))
+    }
+
+    /// The pieces that have committed by the horizon and still name their transactions, by those.
+    fn staged_and_committed(&self) -> Result<BTreeMap<Xid, Vec<Arc<Piece>>>, Fault> {
+        let mut staged = BTreeMap::<_, Vec<_>>::new();
+        for piece in self.committed_in(&KeyRange::default())? {
+            if let Some(xid) = piece.summary().staged_by {
+                staged.entry(xid).or_default().push(piece);
+            }
+        }
+        Ok(staged)
     }
 
     fn drop_aborted(&self, shared: &Shared) -> Result<(), Fault> {
@@ -173,7 +196,7 @@ impl Tending<'_> {
         let has_paid =
             |table: &TableId, rows: &mut u64| *table == self.table && *rows * BYTES_FOR_A_ROW_SCANNED >= cost;
         let is_scanned = layers.rows_scanned.lock().extract_if(.., has_paid).count() > 0;
-        let pieces = self.groups_in(shared).remove(&None).unwrap_or_default();
+        let pieces = Vec::from_iter(self.committed(shared, &KeyRange::default()));
         let writers =
             pieces.iter().filter(|piece| !piece.is_final).filter_map(|piece| piece.summary().staged_by).collect();
         let replaced = shared.metadata_writer().replaced_in(self.table, &writers, self.bounds);
@@ -192,9 +215,19 @@ impl Tending<'_> {
 
     /// Segments that are sealed meanwhile wait for the next vacuum, so a fast job does not keep this from ending.
     async fn merge_to_depth(&self, group: Option<Xid>, depth_max: usize) -> Result<(), Fault> {
-        for _ in 0..self.group(group)?.len() / depth_max {
-            let Some(inputs) = plan::pieces_to_merge(&self.group(group)?, depth_max, self.depth_max) else { break };
-            self.rewrite(self.merging(group, inputs)).await?;
+        let mut pieces = self.group(group)?;
+        let mut merges_left = pieces.len() / depth_max;
+        while merges_left > 0 {
+            let mut merges = plan::merges(&take(&mut pieces), depth_max, self.depth_max);
+            merges.truncate(merges_left);
+            if merges.is_empty() {
+                break;
+            }
+            merges_left -= merges.len();
+            for inputs in merges {
+                self.rewrite(self.merging(group, inputs)).await?;
+            }
+            pieces = self.group(group)?;
         }
         Ok(())
     }
@@ -208,11 +241,24 @@ impl Tending<'_> {
 
     fn merging(&self, group: Option<Xid>, inputs: Vec<Arc<Piece>>) -> Rewrite {
         let (table, rest, is_committed) = (self.table, KeyRange::default(), group.is_none());
-        Rewrite { table, inputs, above: Vec::new(), rest, is_fold: false, is_committed, run: None }
+        Rewrite {
+            table,
+            pieces: inputs.into_iter().collect(),
+            above: None,
+            rest,
+            is_fold: false,
+            is_committed,
+            run: None,
+        }
     }
 
     async fn rewrite(&self, mut rewrite: Rewrite) -> Result<(), Fault> {
-        tracing::debug!(table = self.table.0, inputs = rewrite.inputs.len(), rewrite.is_fold, "rewriting segments");
+        tracing::debug!(
+            table = self.table.0,
+            inputs = rewrite.pieces.totals().pieces,
+            rewrite.is_fold,
+            "rewriting segments"
+        );
         let (mut uncompacted, mut tombstones) = (rewrite.rest.clone(), 0);
         while !rewrite.rest.is_empty() {
             step(self.access, |shared| {
@@ -231,7 +277,7 @@ impl Tending<'_> {
             })
             .await?;
         }
-        let drops_garbage = rewrite.is_fold || !rewrite.above.is_empty();
+        let drops_garbage = rewrite.is_fold || rewrite.above.is_some();
         self.access.with(|shared| Ok(_ = shared.engine.folds.fetch_add(drops_garbage.into(), Ordering::Relaxed)))
     }
 }

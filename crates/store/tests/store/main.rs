@@ -8,5 +8,6 @@ mod races;
 mod reading;
 mod recovery;
 mod rig;
+mod scale;
 mod segments;
 mod zones;

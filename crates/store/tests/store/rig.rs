@@ -71,10 +71,15 @@ impl Rig {
         }
     }
 
-    /// The same, with stores that have only this much memory.
-    pub fn cramped(&self, memory_bytes: u64) -> Rig {
+    /// The same, with stores that have this much memory.
+    pub fn with_memory(&self, memory_bytes: u64) -> Rig {
         let options = StoreOptions { memory_bytes, ..self.options };
-        Rig { machine: self.machine.clone(), root: self.root.clone(), options, is_cramped: true }
+        Rig { machine: self.machine.clone(), root: self.root.clone(), options, is_cramped: self.is_cramped }
+    }
+
+    /// The same, with stores that have only this much memory, and retire transactions early.
+    pub fn cramped(&self, memory_bytes: u64) -> Rig {
+        Rig { is_cramped: true, ..self.with_memory(memory_bytes) }
     }
 
     fn limited(&self, store: Store) -> Store {

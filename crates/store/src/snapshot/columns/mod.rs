@@ -107,7 +107,7 @@ impl SnapshotColumns {
         let (cursor, set) = snapshot.shared.engine.capture(Access::Until(&layout::span(table, &self.rest).end));
         let mut stretch = self.rest.clone();
         let mut pieces = Vec::new();
-        for piece in set.overlapping(table, &self.rest).filter(|it| it.may_show(&transactions, snapshot.pin.lsn)) {
+        for piece in set.of(table).forward(&self.rest, |it| it.may_show(&transactions, snapshot.pin.lsn)) {
             if piece.from > stretch.start {
                 stretch.end = Some(piece.from.clone());
                 break;
@@ -217,16 +217,17 @@ impl ColumnScan for SnapshotColumns {
 pub fn ranges(snapshot: &Snapshot, table: TableId, range: &KeyRange, parts: usize) -> Vec<KeyRange> {
     let (engine, set) = (&snapshot.shared.engine, snapshot.shared.engine.manifest.set());
     let transactions = snapshot.shared.visibility.transactions.load();
-    let shown = || set.of(table).iter().filter(|piece| piece.may_show(&transactions, snapshot.pin.lsn));
-    if snapshot.own.is_some() || shown().next().is_none() {
+    let shown = |range| set.of(table).forward(range, |piece| piece.may_show(&transactions, snapshot.pin.lsn));
+    let whole = KeyRange::default();
+    if snapshot.own.is_some() || shown(&whole).next().is_none() {
         return Vec::new();
     } else if parts < 2 || range.is_empty() {
         return vec![range.clone()];
-    } else if engine.rows.span_bytes(&layout::span(table, range)) > set.bytes_in(table, range) / 4 {
+    } else if engine.rows.span_bytes(&layout::span(table, range)) > set.of(table).bytes_in(range) / 4 {
         return split::ranges(engine, table, range, parts);
     }
-    let mut weighed = Vec::new();
-    for piece in shown() {
+    let (pieces, mut weighed) = (Vec::from_iter(shown(range)), Vec::new());
+    for piece in &pieces {
         let (keys, versions) = (&piece.summary().keys, piece.summary().versions);
         let within = keys[1..].iter().filter(|&key| *key > range.start && *key >= piece.from && range.contains(key));
         weighed.extend(within.map(|key| (key, versions / (keys.len() as u64 - 1))));
