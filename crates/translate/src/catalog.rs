@@ -4,12 +4,14 @@
 //! Invariant: the replicas' catalog is [`Catalog::definitions`]. Nothing else writes it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_types::mirror::PageId;
 use freshet_types::overrides::Overrides;
 use freshet_types::{Column, Lsn, Table, TableId, TableState, Value};
 use serde::{Deserialize, Serialize};
 
+use super::access_paths::AccessPaths;
 use super::choices::Choices;
 use super::lineage::Lineage;
 use super::pgoutput::Oid;
@@ -64,6 +66,8 @@ pub struct Replicated {
     pub written_parts: WrittenParts,
     pub rows: Rows,
     pub transition: Option<Transition>,
+    #[serde(default)]
+    pub access_paths: Arc<AccessPaths>,
 }
 
 /// What the replicas hold of a table.
@@ -158,8 +162,9 @@ impl Catalog {
 
     pub fn definition(&self, table: &Replicated) -> Table {
         let children = table.schema.children.iter().filter_map(|(oid, _)| self.tables.get(oid));
+        let partitioning = table.access_paths.partitioning(children.clone().map(|child| child.schema.oid));
         let children = children.map(|child| child.held_name().unwrap_or_else(|| child.schema.name())).collect();
-        Table { children, ..table.table() }
+        Table { children, partitioning, indexes: table.access_paths.indexes.clone(), ..table.table() }
     }
 }
 
@@ -175,6 +180,7 @@ impl Replicated {
             written_parts: WrittenParts::default(),
             rows,
             transition: None,
+            access_paths: Arc::default(),
         }
     }
 
@@ -199,7 +205,7 @@ impl Replicated {
         }
     }
 
-    /// As replicas have it, but for its children.
+    /// As replicas have it, but for its children and its access paths.
     pub fn table(&self) -> Table {
         let (schema, mut previous) = (&self.schema.clone(), 0);
         let computed = schema.computed.iter().map(|(column, sql)| {

@@ -5,6 +5,7 @@
 //! Nothing commits here until the source has settled what the stream leaves in doubt: that none of the
 //! transaction's surviving savepoints was rolled back, and what had become of the [tables](Tables) by then.
 
+pub mod access_paths;
 mod attribute;
 mod budget;
 mod catalog;

@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use freshet_types::Lsn;
 use freshet_types::overrides::Overrides;
 use serde::Deserialize;
 
+use super::access_paths::AccessPaths;
 use super::lineage::Landmark;
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::TableSchema;
@@ -98,6 +100,9 @@ pub struct SchemaChange {
     /// `None` for a table that has been dropped, or is no longer chosen.
     pub schemas: BTreeMap<Oid, Option<TableSchema>>,
     pub overrides: Option<OverridesChange>,
+    pub access_paths: BTreeMap<Oid, Arc<AccessPaths>>,
+    /// Nothing but `access_paths` has changed, so no query need wait.
+    pub is_of_paths_alone: bool,
 }
 
 /// A part of the source's WAL, between two readings, in which the catalog may have been unlike either.
@@ -177,6 +182,8 @@ impl Readings {
                 last.until = change.until;
                 last.landmark = change.landmark.or(last.landmark.take());
                 last.schemas.extend(change.schemas);
+                last.access_paths.extend(change.access_paths);
+                last.is_of_paths_alone &= change.is_of_paths_alone;
                 if let Some(mut later) = change.overrides {
                     last.overrides.take().into_iter().for_each(|earlier| later.seen.extend(earlier.seen));
                     last.overrides = Some(later);

@@ -122,9 +122,8 @@ impl TableSchema {
         self.computable().filter(|(column, _)| column.default_oid.is_some())
     }
 
-    /// Its definition must fit in one row, and has an enum's labels once for each column. If it would not, the table
-    /// keeps only what is small.
-    pub fn set_aside_if_too_large(&mut self) {
+    /// A bound on what its columns take in its definition, which has an enum's labels once for each column.
+    pub fn definition_bytes(&self) -> usize {
         /// Generous bounds on what goes with the texts that are counted: names, numbers and lengths.
         const COLUMN_BYTES: usize = 512;
         const LABEL_BYTES: usize = 6;
@@ -135,8 +134,12 @@ impl TableSchema {
         };
         let all = self.columns.iter().chain(self.computed.iter().map(|(column, _)| column));
         let expressions = self.computed.iter().flat_map(|(_, sql)| sql).map(String::len);
-        let bytes: usize = all.filter(|column| !column.is_excluded).map(column_bytes).chain(expressions).sum();
-        if bytes <= ROW_BYTES_MAX {
+        all.filter(|column| !column.is_excluded).map(column_bytes).chain(expressions).sum()
+    }
+
+    /// Its definition must fit in one row. If it would not, the table keeps only what is small.
+    pub fn set_aside_if_too_large(&mut self) {
+        if self.definition_bytes() <= ROW_BYTES_MAX {
             return;
         }
         self.computed.iter_mut().for_each(|(_, sql)| *sql = None);

@@ -18,7 +18,8 @@
 //! at once, and later writers [hold](Transaction::hold) their rows for it until they commit. So only the writers of that moment
 //! are waited for. Held rows commit apart from the rest of their transaction, so a copy does not end while there are any.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
@@ -27,6 +28,7 @@ use freshet_value::format::parse_printed;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{info, warn};
 
+use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::pgoutput::Oid;
 use super::proof;
@@ -54,6 +56,8 @@ pub struct Tables {
     next_end: Lsn,
     /// From this place in the source's WAL on, replicas need no overrides but these.
     coming_overrides: Option<(Lsn, Overrides)>,
+    /// From each of these places in the source's WAL on, a table has these access paths.
+    coming_paths: BTreeMap<Oid, (Lsn, Arc<AccessPaths>)>,
     /// For each change that no mirror shows yet: the number of the last reading without it, and where it was marked.
     unmirrored: Vec<(u64, Lsn)>,
     has_news: bool,
@@ -77,6 +81,7 @@ impl Default for Tables {
             published_from_birth,
             next_end: Lsn::ZERO,
             coming_overrides: None,
+            coming_paths: BTreeMap::new(),
             unmirrored: Vec::new(),
             has_news: true,
         }
@@ -95,6 +100,7 @@ impl Tables {
         }
         if lsn >= self.next_end {
             self.end_transitions(log, lsn);
+            self.complete_paths(log, lsn);
         }
         log.commit_catalog();
     }
@@ -109,8 +115,13 @@ impl Tables {
     }
 
     fn begin_change(&mut self, log: &mut Sequencer) {
-        let SchemaChange { since, until, landmark, schemas, overrides } =
+        let SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone } =
             self.readings.changes.pop_front().expect("one is queued");
+        self.next_end = self.next_end.min(until);
+        self.narrow_paths(log, access_paths, until);
+        if is_of_paths_alone {
+            return;
+        }
         landmark.into_iter().for_each(|landmark| log.expect_landmark(landmark));
         let mark = log.mark_change();
         match &mut self.unmirrored.get_mut(UNMIRRORED_MAX - 1) {
@@ -124,7 +135,6 @@ impl Tables {
         log.overrides_mut().extend(seen);
         log.overrides_mut().may_lack_tables = true;
         self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..last }));
-        self.next_end = self.next_end.min(until);
         let known = &log.catalog().tables;
         for parent in schemas.values().flatten().filter(|schema| schema.file.is_none()) {
             if known.get(&parent.oid).is_some_and(|known| known.schema.stays_published_until(parent)) {
@@ -148,6 +158,23 @@ impl Tables {
             }
             log.put_away_columns();
         }
+    }
+
+    /// Leaves each table the access paths that hold throughout a change. It gets the rest at `until`.
+    fn narrow_paths(&mut self, log: &mut Sequencer, later: BTreeMap<Oid, Arc<AccessPaths>>, until: Lsn) {
+        for (oid, later) in later {
+            if let Some(table) = log.catalog().tables.get(&oid) {
+                set_paths(log, oid, Arc::new(table.access_paths.shared_with(&later)));
+            }
+            self.coming_paths.insert(oid, (until, later));
+        }
+    }
+
+    fn complete_paths(&mut self, log: &mut Sequencer, lsn: Lsn) {
+        for (oid, (_, paths)) in self.coming_paths.extract_if(.., |_, (until, _)| *until <= lsn) {
+            set_paths(log, oid, paths);
+        }
+        self.next_end = self.coming_paths.values().map(|&(until, _)| until).fold(self.next_end, Lsn::min);
     }
 
     fn begin_transition(&mut self, log: &mut Sequencer, oid: Oid, schema: Option<TableSchema>, until: Lsn) {
@@ -425,6 +452,12 @@ impl Tables {
     pub fn recopy(&mut self, log: &mut Sequencer, oid: Oid, reason: String) {
         self.unwritten.remove(&oid);
         self.give_up_rows(log, oid, Rows::Stale(reason));
+    }
+}
+
+fn set_paths(log: &mut Sequencer, oid: Oid, paths: Arc<AccessPaths>) {
+    if log.catalog().tables.get(&oid).is_some_and(|table| table.access_paths != paths) {
+        table_mut(log, oid).access_paths = paths;
     }
 }
 

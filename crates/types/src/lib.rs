@@ -4,6 +4,7 @@
 //! on the wire alike. They may gain new tags, but old bytes must keep their meaning. All else that is
 //! stored has a [`Format`].
 
+pub mod access_paths;
 pub mod cell;
 pub mod change;
 pub mod columnar;

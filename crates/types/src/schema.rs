@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::access_paths::{Partitioning, SourceIndex};
 use crate::row::Field;
 use crate::wire::Cursor;
 use crate::{Declared, Format, Malformed, RefusedColumn, TableId, TableName, TableState, Type, Value, key};
@@ -86,6 +87,12 @@ pub struct Table {
     pub state: TableState,
     /// If it is a view of our own primary's, and so has no rows.
     pub view: Option<ViewQuery>,
+    /// Those of a PostgreSQL source's indexes that the decoder is certain of, by their oids.
+    #[serde(default)]
+    pub indexes: Vec<SourceIndex>,
+    /// How its rows are divided among its children, if it is partitioned and that is known.
+    #[serde(default)]
+    pub partitioning: Option<Partitioning>,
 }
 
 /// What a view stands for.
@@ -108,8 +115,8 @@ pub struct ViewQuery {
 impl Table {
     /// With no columns yet.
     pub fn new(id: TableId, name: impl Into<String>) -> Table {
-        let (columns, primary_key, children, state, view) = Default::default();
-        Table { id, name: name.into(), columns, primary_key, children, state, view }
+        let (columns, primary_key, children, state, view, indexes, partitioning) = Default::default();
+        Table { id, name: name.into(), columns, primary_key, children, state, view, indexes, partitioning }
     }
 
     /// The key of the named table's row in [`TableId::CATALOG`].

@@ -170,6 +170,8 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
         columns,
         primary_key: vec![0],
         children: Vec::new(),
+        indexes: Vec::new(),
+        partitioning: None,
         view: None,
         state: Default::default(),
     };

@@ -115,6 +115,8 @@ fn sample_table() -> Table {
         columns,
         primary_key: vec![0],
         children: Vec::new(),
+        indexes: Vec::new(),
+        partitioning: None,
         view: None,
         state: Default::default(),
     }

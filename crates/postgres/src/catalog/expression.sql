@@ -1,25 +1,12 @@
 -- A part of schemas.sql: the expression of the generated column in `pg_attribute`, or NULL if it cannot be had.
 --
--- Given the table, pg_get_expr would lock it, and so make every commit wait for a migration. It needs only names for
--- the columns, so it is given the widest of the system's views instead, and those names are then exchanged. That leaves
--- no way to name `tableoid`, whose number is negative.
---
 -- A copy runs it on the source with our user's rights. So it is not given if it would run code that a user has written:
 -- a function, or the check of a domain other than the column's own, whose cast is left out of the text. The text is parsed
 -- again, which runs the checks within a constant, and may choose a cast that the stored tree does not have.
 --
 -- Nor is it given if what the source has stored depends on the settings of whoever wrote the row. That includes the zones
 -- that replicas know by an abbreviation to which another of PostgreSQL's `timezone_abbreviations` gives another meaning.
-SELECT string_agg(coalesce(quote_ident(meant.attname), token[1]), '' ORDER BY place)
-FROM pg_attrdef JOIN pg_class AS stand_in ON stand_in.oid = to_regclass('information_schema.routines')
-CROSS JOIN regexp_matches(
-    CASE WHEN stand_in.relnatts >= ALL (SELECT (regexp_matches(adbin::text, ':varattno (\d+)', 'g'))[1]::int)
-        AND adbin::text !~ ':varattno -'
-    THEN pg_get_expr(adbin, stand_in.oid) END,
-    $$'[^']*'|"[^"]*"|\w+|.$$, 'g'
-) WITH ORDINALITY AS tokens (token, place)
-LEFT JOIN pg_attribute AS used ON used.attrelid = stand_in.oid AND used.attname = token[1]
-LEFT JOIN pg_attribute AS meant ON meant.attrelid = adrelid AND meant.attnum = used.attnum
+SELECT printed FROM pg_attrdef, LATERAL ($PRINTED) AS _ (printed)
 WHERE adrelid = pg_attribute.attrelid AND adnum = pg_attribute.attnum
     AND regexp_replace(adbin::text, '^\{COERCETODOMAIN (.*) :coercionformat 2 :location \S+\}$', '\1') !~ 'COERCETODOMAIN'
     AND NOT (pg_attribute.attgenerated = 's' AND ($DEPENDS_ON_WRITER))
@@ -41,6 +28,4 @@ WHERE adrelid = pg_attribute.attrelid AND adnum = pg_attribute.attnum
             WHERE type IN (castsource, casttarget) AND lanname NOT IN ('c', 'internal')
         ))
     )
-HAVING NOT bool_or(
-    token[1] ~* $$^'(CST|EST|SAST)'$$ AND pg_attribute.attgenerated = 's' AND adbin::text ~ ':funcid (1159|1284|2069) '
-)
+    AND NOT (printed ~* $$'(CST|EST|SAST)'$$ AND pg_attribute.attgenerated = 's' AND adbin::text ~ ':funcid (1159|1284|2069) ')

@@ -8,6 +8,10 @@ WITH class AS (
 )
 SELECT json_build_array(json_build_object('all', concat(definitions, ' ', (
     SELECT concat(count(*), ' ', sum(hashint8extended(xmin::text::int8, oid::int8))) FROM class
+), ' ', (
+    -- An index becomes valid, or ceases to be, with no new row in pg_class.
+    SELECT concat(count(*), ' ', sum(hashint8extended(xmin::text::int8, indexrelid::int8))) FROM pg_index
+    WHERE NOT indisvalid AND indrelid = ANY ($TABLES::oid[])
 )), 'of_definitions', definitions), $SNAPSHOT)
 FROM (SELECT concat(count(*), ' ', sum(hashint8extended(version::text::int8, id::int8))) FROM (
     SELECT oid, xmin FROM class WHERE relkind NOT IN ('r', 'p', 'm', 'i')

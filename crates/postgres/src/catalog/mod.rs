@@ -111,6 +111,7 @@ pub(crate) async fn schemas_since(
             .replace("$AS_SENT", if euc.is_some() { conversion::AS_BYTES } else { "value" })
             .replace("$OBSTACLE", &without_comments(include_str!("obstacle.sql")))
             .replace("$EXPRESSION", &without_comments(include_str!("expression.sql")))
+            .replace("$PRINTED", &printed("adbin", "adrelid"))
             .replace("$DEPENDS_ON_WRITER", &without_comments(include_str!("writers-settings.sql")))
             .replace("$STORAGE", &without_comments(include_str!("storage.sql")))
             .replace("$TYPES", &without_comments(include_str!("types.sql")))
@@ -121,7 +122,7 @@ pub(crate) async fn schemas_since(
             .replace("$NAMING_OBJECTS", &array(NAMING_OBJECTS.iter()))
             .replace("$MISSING_BYTES_MAX", &MISSING_BYTES_MAX.to_string())
             .replace("$KNOWN", &array(known.clone()))
-            .replace("$BUILT_IN", &array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)])))
+            .replace("$BUILT_IN", &built_in_types())
             .replace("$IS_OURS", &source.owns_publication().to_string())
             .replace("$IS_GIVEN", &source.is_given_publication().to_string())
             .replace("$READS_WAL", &source.reads_wal().to_string())
@@ -180,6 +181,16 @@ pub(crate) async fn schemas_since(
     Ok((digests, schemas))
 }
 
+/// SQL for an array of the oids of the types that are built into Freshet.
+fn built_in_types() -> String {
+    array(types().flat_map(|ty| [type_oid(ty), array_oid(ty)]))
+}
+
+/// A query for the text of an expression over a table's columns, which takes no lock on the table.
+fn printed(tree: &str, relation: &str) -> String {
+    without_comments(include_str!("printed.sql")).replace("$TREE", tree).replace("$RELATION", relation)
+}
+
 /// SQL for whether a table is among the next few, whose schemas fit in the socket's buffers. Each part reads the list of all
 /// tables again, so they are used only once a whole answer has been lost.
 fn is_in_part_after(last: Oid) -> String {
@@ -197,7 +208,7 @@ fn is_in_part_after(last: Oid) -> String {
 pub(crate) struct Fingerprint {
     /// Changes whenever [`schemas`] may have another answer.
     all: String,
-    /// The same, but not when a table merely gets other files, as by `TRUNCATE`.
+    /// The same, but not when a table merely gets other files, as by `TRUNCATE`, or other indexes that are not unique.
     pub of_definitions: String,
 }
 

@@ -68,7 +68,8 @@ WITH RECURSIVE publication AS (
 ), digests AS (
     SELECT oid, has_own_types, hashtextextended(concat_ws(' ',
         candidate.xmin, attributes, ways, children, excluded_child, guard,
-        (SELECT sum(hashint8extended(xmin::text::int8, indexrelid::int8)) FROM pg_index WHERE indrelid = oid),
+        (SELECT sum(hashint8extended(xmin::text::int8, (SELECT xmin::text::int8 FROM pg_class WHERE oid = indexrelid) + indexrelid::int8))
+         FROM pg_index WHERE indrelid = oid),
         (SELECT sum(hashint8extended(version::text::int8, id::int8)) FROM ($SHARED_ROWS) AS shared (id, version))
     ), oid::int8) AS digest
     FROM chosen JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)

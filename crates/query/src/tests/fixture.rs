@@ -104,6 +104,8 @@ impl Fixture {
             columns: columns.iter().enumerate().map(column).collect(),
             primary_key: (0..key_columns).collect(),
             children: Vec::new(),
+            indexes: Vec::new(),
+            partitioning: None,
             view: None,
             state: Default::default(),
         };

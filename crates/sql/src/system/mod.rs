@@ -24,6 +24,7 @@ macro_rules! table {
     };
 }
 
+mod access_paths;
 mod answers;
 mod catalog;
 mod clauses;
@@ -96,7 +97,7 @@ pub enum ColumnType {
 
 /// Those that describe the node, and so are its own even behind PostgreSQL.
 pub(crate) fn of_node() -> impl Iterator<Item = &'static SystemTable> {
-    [cluster::TABLES, sessions::TABLES].into_iter().flatten()
+    [cluster::TABLES, sessions::TABLES, access_paths::TABLES].into_iter().flatten()
 }
 
 fn all() -> impl Iterator<Item = &'static SystemTable> {

@@ -50,6 +50,8 @@ pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
             columns: vec![column],
             primary_key: vec![],
             children: Vec::new(),
+            indexes: Vec::new(),
+            partitioning: None,
             view: None,
             state: Default::default(),
         }

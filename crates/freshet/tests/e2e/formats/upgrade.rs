@@ -55,6 +55,11 @@ const POSTGRES_QUESTIONS: [&str; 4] = [
     "SELECT timestamptz '2020-07-01 12:00+00' AT TIME ZONE 'Europe/Paris'",
     "SELECT relname, relkind FROM pg_class WHERE relname IN ('notes', 'parts') ORDER BY 1",
 ];
+/// What 0.1.0 did not tell replicas, as a question and its answer.
+const GAINED: [(&str, &str); 2] = [
+    ("SELECT index_name FROM freshet_indexes WHERE table_name = 'orders'", "orders_pkey"),
+    ("SELECT bound FROM freshet_partitions", "FOR VALUES FROM ('0') TO ('10')"),
+];
 /// What a source logs when a table's rows are read.
 const READS_OF_ROWS: [&str; 2] = ["SELECT ctid", "COPY "];
 /// What it logs when a slot or a publication is replaced.
@@ -226,6 +231,10 @@ async fn upgrade_behind_postgres(front_end: &str) {
     sql(&aborting, "ROLLBACK").await;
     sql(&client, AFTERWARDS).await;
     site.agree_with(&client, &[&QUESTIONS[..], &POSTGRES_QUESTIONS].concat()).await;
+    for (replica, (question, answer)) in site.replicas.iter().flat_map(|replica| GAINED.map(|it| (replica, it))) {
+        let client = replica.connect().await;
+        wait_for(question, async || (sql(&client, question).await == [answer]).then_some(())).await;
+    }
 
     site.assert_nothing_was_filled_again().await;
     assert_eq!(sql(&client, objects).await, objects_before);

@@ -1,5 +1,6 @@
 //! A real PostgreSQL as the source. Whatever happens, a replica's rows must be the source's.
 
+mod access_paths;
 mod answers;
 mod application;
 mod between_readings;

@@ -14,6 +14,7 @@
 //! The signs of what came and went are counted in the poller's own session on the source. So on a new connection it
 //! assumes the worst of all the time since its last delivered reading, as it does at its start.
 
+mod access_paths;
 pub(crate) mod parents;
 pub(crate) mod stirrings;
 
@@ -42,6 +43,7 @@ use crate::connection::{Connection, in_time, wal};
 use crate::history::landmark;
 use crate::history::timeline::TimelineWatch;
 use crate::{Interruption, Result, Source, catalog, publication};
+use access_paths::PathWatch;
 use parents::{ParentWatch, ParsedAt};
 use stirrings::Stirrings;
 
@@ -102,6 +104,7 @@ pub(crate) struct CatalogPoller<'a> {
     overrides: Overrides,
     digests: Digests,
     fingerprint: Fingerprint,
+    paths: PathWatch,
     parents: ParentWatch,
     stirrings: Stirrings,
     large_objects: LargeObjects,
@@ -134,6 +137,7 @@ impl<'a> CatalogPoller<'a> {
             overrides: known.overrides.clone(),
             digests,
             fingerprint,
+            paths: PathWatch::start(known),
             parents: ParentWatch::default(),
             stirrings: Stirrings::default(),
             large_objects: LargeObjects::default(),
@@ -263,6 +267,9 @@ impl<'a> CatalogPoller<'a> {
         let columns = KeptOff::among(self.schemas.borrow().values(), &source.choices());
         let precedent = Precedent { columns, is_complete: self.has_stream };
         let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &precedent).await?;
+        let changed = differences(&self.schemas.borrow(), &digests, read);
+        let is_touched = |oid: &Oid| changed.contains_key(oid) || self.digests.get(oid) != digests.get(oid);
+        let paths = access_paths::read(sql, &Vec::from_iter(digests.keys().copied().filter(is_touched))).await?;
         let may_have_private_rows = kept_off::may_have_private_rows(sql, source).await?;
         self.mailbox.readings.lock().may_have_private_rows = may_have_private_rows;
         let mut overrides = overrides::read(sql, source).await?;
@@ -274,7 +281,6 @@ impl<'a> CatalogPoller<'a> {
         let is_redefined = fingerprint.of_definitions != self.fingerprint.of_definitions;
         overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
         let overrides = Some(overrides).filter(|read| *read != self.overrides);
-        let changed = differences(&self.schemas.borrow(), &digests, read);
         (self.digests, self.fingerprint) = (digests, fingerprint);
 
         if !changed.is_empty() {
@@ -287,6 +293,7 @@ impl<'a> CatalogPoller<'a> {
             self.schemas.send_modify(|_| ());
         }
         self.undelivered.extend(changed);
+        self.paths.note(paths, &self.schemas.borrow());
         self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
         let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
         let found = Some(if is_redefined { Sign::Clear } else { Sign::Faint });
@@ -314,13 +321,15 @@ impl<'a> CatalogPoller<'a> {
         let timeline = self.timeline.through(flushed).await?;
         let mut change = None;
         let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
-        if !self.undelivered.is_empty() || overrides.is_some() || has_been_away {
+        let is_of_paths_alone = self.undelivered.is_empty() && overrides.is_none() && !has_been_away;
+        if !is_of_paths_alone || !self.paths.undelivered.is_empty() {
             let until = wal::inserted(&mut self.sql).await?;
             wal::push(&mut self.sql, 0).await?;
             // Nothing fails from here on, so the change is delivered.
             overrides.iter().for_each(|read| self.overrides.clone_from(read));
             let (schemas, overrides) = (std::mem::take(&mut self.undelivered), overrides.map(OverridesChange::to));
-            change = Some(SchemaChange { since: self.moment.clone(), until, landmark, schemas, overrides });
+            let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.paths.undelivered));
+            change = Some(SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone });
         }
         let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
         let stretch = Stretch {
