@@ -194,6 +194,7 @@ The protocol that Raft replaced, whose code is gone:
 - [201](201-a-catalog-for-the-wal.md) Files, columns and keys, with no catalog of the time
 - [202](202-reading-a-job-again.md) After a restart, a job is read again beside new commits
 - [203](203-judging-the-wal.md) Judging the second front end
+- [262](262-indexes-and-bounds.md) Replicas learn the source's indexes and partition bounds
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
 - [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again
 
