@@ -93,7 +93,7 @@ impl Columns {
                 }
                 (strings, _) => {
                     for &number in numbers {
-                        out.strings.push(reader.strings.get(file, strings, number)?);
+                        out.strings.push(reader.strings.get(file, None, strings, number)?);
                     }
                 }
             }

@@ -7,16 +7,23 @@ use std::sync::Arc;
 use freshet_types::cell::{Cell, Content, Kind, Shape};
 use freshet_types::{Fault, Lsn, Op};
 
+use crate::cache::Sharing;
 use crate::decode::{NumberReader, PlaceReader, StringReader};
 use crate::file::SegmentFile;
 use crate::segment::Segment;
 use crate::version::{Head, Origin};
+
+/// A cursor that has moved this often since it last sought a key is scanning, and keeps out of the cache.
+const SHARED_MOVES_MAX: u32 = 256;
 
 /// Stands on no version until it seeks, after it has stepped off either end, and after an error in moving.
 pub struct Cursor {
     segment: Arc<Segment>,
     file: Option<Arc<SegmentFile>>,
     current: Option<Current>,
+    /// For how many moves after each seek, and for how many more now, pages go through the cache.
+    shared_moves: u32,
+    shared_moves_left: u32,
     keys: StringReader,
     positions: NumberReader,
     commits: NumberReader,
@@ -37,11 +44,20 @@ struct Current {
 }
 
 impl Segment {
+    /// A cursor for reads by key and short ranges. The pages near each key that it seeks are shared with
+    /// other such cursors, through the cache.
+    pub fn sharing_cursor(self: &Arc<Self>) -> Cursor {
+        Cursor { shared_moves: SHARED_MOVES_MAX, ..self.cursor() }
+    }
+
+    /// A cursor for scans and folds. It reads every page from the file, and leaves none in the cache.
     pub fn cursor(self: &Arc<Self>) -> Cursor {
         Cursor {
             segment: self.clone(),
             file: None,
             current: None,
+            shared_moves: 0,
+            shared_moves_left: 0,
             keys: StringReader::default(),
             positions: NumberReader::default(),
             commits: NumberReader::default(),
@@ -63,6 +79,7 @@ impl Cursor {
 
     /// To the last version whose key is below `key`, or to the very last.
     pub fn seek_before(&mut self, key: Option<&[u8]>) -> Result<(), Fault> {
+        self.shared_moves_left = self.shared_moves;
         let count = key.map_or(Ok(self.segment.summary().versions as u32), |key| self.count_below(key))?;
         self.go_to(count.wrapping_sub(1))
     }
@@ -98,7 +115,8 @@ impl Cursor {
     #[inline]
     pub fn position_of(&mut self, number: u32) -> Result<Lsn, Fault> {
         let file = opened(&mut self.file, &self.segment)?;
-        Ok(Lsn(self.positions.get(file, &file.index.positions, number)? as u64))
+        let sharing = sharing(&self.segment, self.shared_moves_left);
+        Ok(Lsn(self.positions.get(file, sharing, &file.index.positions, number)? as u64))
     }
 
     /// Of the version that the cursor stands on.
@@ -108,22 +126,23 @@ impl Cursor {
             return Ok(&self.row);
         }
         let file = opened(&mut self.file, &self.segment)?;
+        let sharing = sharing(&self.segment, self.shared_moves_left);
         self.row_of = None;
         self.row.clear();
         self.places.resize_with(file.index.places.len(), PlaceReader::default);
         for (reader, place) in self.places.iter_mut().zip(&file.index.places) {
-            let kind = Kind(reader.kinds.get(file, &place.kinds, number)? as u16);
+            let kind = Kind(reader.kinds.get(file, sharing, &place.kinds, number)? as u16);
             let content = match kind.shape() {
                 None => break,
                 Some(Shape::Nothing) => Content::Nothing,
                 Some(Shape::Counted | Shape::Fixed(_)) => {
-                    Content::String(reader.strings.get(file, &place.strings, number)?)
+                    Content::String(reader.strings.get(file, sharing, &place.strings, number)?)
                 }
-                Some(_) => Content::Number(reader.numbers.get(file, &place.numbers, number)?),
+                Some(_) => Content::Number(reader.numbers.get(file, sharing, &place.numbers, number)?),
             };
             Cell { kind, content }.put(&mut self.row);
         }
-        self.row.extend_from_slice(self.rests.get(file, &file.index.rests, number)?);
+        self.row.extend_from_slice(self.rests.get(file, sharing, &file.index.rests, number)?);
         self.row_of = Some(number);
         Ok(&self.row)
     }
@@ -131,6 +150,7 @@ impl Cursor {
     /// How many versions have a key below `key`. It leaves the cursor on none.
     pub fn count_below(&mut self, key: &[u8]) -> Result<u32, Fault> {
         self.current = None;
+        self.shared_moves_left = self.shared_moves;
         let summary = self.segment.summary();
         if key <= summary.first_key() {
             return Ok(0);
@@ -138,8 +158,9 @@ impl Cursor {
             return Ok(summary.versions as u32);
         }
         let file = opened(&mut self.file, &self.segment)?;
+        let sharing = sharing(&self.segment, self.shared_moves_left);
         let page = file.index.first_keys.partition_point(|first| &first[..] < key).saturating_sub(1);
-        self.keys.get(file, &file.index.keys, file.index.keys.pages()[page].first_row)?;
+        self.keys.get(file, sharing, &file.index.keys, file.index.keys.pages()[page].first_row)?;
         Ok(self.keys.first_not_below(key))
     }
 
@@ -147,23 +168,33 @@ impl Cursor {
     #[inline]
     pub fn go_to(&mut self, number: u32) -> Result<(), Fault> {
         self.current = None;
+        self.shared_moves_left = self.shared_moves_left.saturating_sub(1);
         if u64::from(number) >= self.segment.summary().versions {
             return Ok(());
         }
         let file = opened(&mut self.file, &self.segment)?;
+        let sharing = sharing(&self.segment, self.shared_moves_left);
         let index = &file.index;
-        self.keys.get(file, &index.keys, number)?;
-        let position = Lsn(self.positions.get(file, &index.positions, number)? as u64);
+        self.keys.get(file, sharing, &index.keys, number)?;
+        let position = Lsn(self.positions.get(file, sharing, &index.positions, number)? as u64);
         let origin = match self.segment.summary().staged_by {
             Some(xid) => Origin::Staged(xid),
             None => {
-                Origin::Committed(Lsn(position.0.wrapping_add(self.commits.get(file, &index.commits, number)? as u64)))
+                Origin::Committed(Lsn(position
+                    .0
+                    .wrapping_add(self.commits.get(file, sharing, &index.commits, number)? as u64)))
             }
         };
-        let op = Op::try_from(self.ops.get(file, &index.ops, number)? as u8).map_err(|cause| file.damaged(cause))?;
+        let op = Op::try_from(self.ops.get(file, sharing, &index.ops, number)? as u8)
+            .map_err(|cause| file.damaged(cause))?;
         self.current = Some(Current { number, position, origin, op });
         Ok(())
     }
+}
+
+#[inline(always)]
+fn sharing(segment: &Segment, moves_left: u32) -> Option<Sharing<'_>> {
+    (moves_left > 0).then(|| Sharing { cache: &segment.cache, slot: segment.slot })
 }
 
 #[inline(always)]

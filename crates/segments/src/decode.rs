@@ -1,11 +1,16 @@
 //! Values out of pages. A reader of one column keeps the page that it last needed, decoded.
+//!
+//! A reader that is given [`Sharing`] takes its pages from the cache, and leaves there those that it had to
+//! read. Any other reader neither looks into the cache nor changes it, and reuses its own buffers.
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 
-use freshet_types::Fault;
+use freshet_types::{Fault, Malformed};
 
-use crate::deltas;
+use crate::cache::{SharedPage, Sharing, allocated};
+use crate::deltas::{self, NumberPage};
 use crate::file::{PADDING_BYTES, PageBuffer, SegmentFile};
 use crate::index::{CURSOR_AHEAD_BYTES_MAX, Codec, Numbers, Page, Strings};
 
@@ -28,12 +33,21 @@ pub struct NumberReader {
 
 impl NumberReader {
     #[inline(always)]
-    pub fn get(&mut self, file: &SegmentFile, column: &Numbers, row: u32) -> Result<i64, Fault> {
+    pub fn get(
+        &mut self,
+        file: &SegmentFile,
+        sharing: Option<Sharing>,
+        column: &Numbers,
+        row: u32,
+    ) -> Result<i64, Fault> {
         if column.pages.is_empty() {
             return Ok(column.min);
         }
         if row.wrapping_sub(self.first_row) as usize >= self.values.len() {
-            self.load(file, column, row, CURSOR_AHEAD_BYTES_MAX)?;
+            match sharing {
+                Some(sharing) => self.load_shared(file, sharing, column, row)?,
+                None => self.load(file, column, row, CURSOR_AHEAD_BYTES_MAX)?,
+            }
         }
         Ok(self.values[(row - self.first_row) as usize])
     }
@@ -77,57 +91,43 @@ impl NumberReader {
             file.damaged(cause)
         })
     }
+
+    /// Decodes only the numbers around `row`.
+    #[inline(never)]
+    fn load_shared(&mut self, file: &SegmentFile, sharing: Sharing, column: &Numbers, row: u32) -> Result<(), Fault> {
+        let number = page_of(&column.pages, row).expect("the first page starts at row 0");
+        let page = &column.pages[number];
+        let (numbers, is_reused) = match sharing.cache.page(sharing.slot, page) {
+            Some(SharedPage::Numbers(numbers)) => (numbers, true),
+            _ => {
+                let body = self.buffer.body(file, &column.pages, number, 0)?;
+                (Arc::new(NumberPage::new(body, page.rows as usize).map_err(|cause| file.damaged(cause))?), false)
+            }
+        };
+        let first =
+            numbers.decode_around((row - page.first_row) as usize, is_reused, &mut self.values).map_err(|cause| {
+                self.values.clear();
+                file.damaged(cause)
+            })?;
+        self.first_row = page.first_row + first as u32;
+        if !is_reused {
+            sharing.cache.insert_page(sharing.slot, page, SharedPage::Numbers(numbers));
+        }
+        Ok(())
+    }
 }
 
+/// A page of plain strings, decompressed.
 #[derive(Default)]
-pub struct StringReader {
-    pub codes: NumberReader,
-    buffer: PageBuffer,
-    first_row: u32,
+pub struct StringPage {
     bytes: Vec<u8>,
     spans: Vec<Range<u32>>,
 }
 
-impl StringReader {
-    #[inline(always)]
-    pub fn get<'a>(&'a mut self, file: &SegmentFile, column: &'a Strings, row: u32) -> Result<&'a [u8], Fault> {
-        match column {
-            Strings::Coded { dictionary, codes } => {
-                let string = dictionary.get(self.codes.get(file, codes, row)? as usize);
-                string.map(Vec::as_slice).ok_or_else(|| file.damaged("a code is not in its dictionary"))
-            }
-            Strings::Plain { codec, pages } => {
-                if row.wrapping_sub(self.first_row) as usize >= self.spans.len() {
-                    self.load(file, *codec, pages, row)?;
-                }
-                Ok(self.loaded(row))
-            }
-        }
-    }
-
-    /// A string of the plain page that was last read.
-    #[inline(always)]
-    pub fn loaded(&self, row: u32) -> &[u8] {
-        self.at(&self.spans[(row - self.first_row) as usize])
-    }
-
-    /// The first row of the plain page that was last read whose string is not below `bound`, or the row after the page.
-    pub fn first_not_below(&self, bound: &[u8]) -> u32 {
-        self.first_row + self.spans.partition_point(|span| self.at(span) < bound) as u32
-    }
-
-    /// How many strings of the plain page that was last read, from `row` on, are those of `other`'s from `its_row` on.
-    pub fn count_equal(&self, row: u32, other: &StringReader, its_row: u32) -> u32 {
-        // Each string is behind its length, so equal bytes are equal strings.
-        let [(spans, ours), (_, theirs)] = [(self, row), (other, its_row)].map(|(reader, row)| {
-            let spans = &reader.spans[(row - reader.first_row) as usize..];
-            (spans, &reader.bytes[spans[0].start as usize - LENGTH_BYTES..])
-        });
-        let words = ours.as_chunks::<32>().0.iter().zip(theirs.as_chunks::<32>().0);
-        let mut equal = 32 * words.take_while(|(ours, theirs)| ours == theirs).count();
-        equal += ours[equal..].iter().zip(&theirs[equal..]).take_while(|(ours, theirs)| ours == theirs).count();
-        let end = self.bytes.len() - ours.len() + equal;
-        spans.partition_point(|span| span.end as usize <= end) as u32
+impl StringPage {
+    /// The memory that the page's contents take.
+    pub fn memory_bytes(&self) -> usize {
+        allocated(self.bytes.capacity()) + allocated(self.spans.capacity() * size_of::<Range<u32>>())
     }
 
     #[inline(always)]
@@ -135,14 +135,12 @@ impl StringReader {
         &self.bytes[span.start as usize..span.end as usize]
     }
 
-    #[inline(never)]
-    fn load(&mut self, file: &SegmentFile, codec: Codec, pages: &[Page], row: u32) -> Result<(), Fault> {
+    /// Replaces the strings with those of `page`, whose compressed bytes are `body`.
+    fn decode(&mut self, codec: Codec, page: &Page, body: &[u8]) -> Result<(), Malformed> {
         thread_local!(static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default());
-        let number = page_of(pages, row).ok_or_else(|| file.damaged("a column has no pages"))?;
-        let (page, body) = (&pages[number], self.buffer.body(file, pages, number, CURSOR_AHEAD_BYTES_MAX)?);
-        let (body, bytes) = (&body[..body.len() - PADDING_BYTES], &mut self.bytes);
-        self.first_row = page.first_row;
+        let bytes = &mut self.bytes;
         self.spans.clear();
+        self.spans.reserve_exact(page.rows as usize);
         bytes.resize(page.uncompressed_bytes as usize, 0);
         bytes.shrink_to(2 * bytes.len());
         let length = match codec {
@@ -157,9 +155,104 @@ impl StringReader {
         };
         self.spans.extend((0..page.rows).map_while(span));
         if length != Some(bytes.len()) || end != bytes.len() || self.spans.len() != page.rows as usize {
-            self.spans.clear();
-            return Err(file.damaged("a page of strings is malformed"));
+            return Err(Malformed("a page of strings is malformed"));
         }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub struct StringReader {
+    pub codes: NumberReader,
+    buffer: PageBuffer,
+    /// The rows of `page`. There are none if there is no page.
+    rows: Range<u32>,
+    page: Option<Arc<StringPage>>,
+}
+
+impl StringReader {
+    #[inline(always)]
+    pub fn get<'a>(
+        &'a mut self,
+        file: &SegmentFile,
+        sharing: Option<Sharing>,
+        column: &'a Strings,
+        row: u32,
+    ) -> Result<&'a [u8], Fault> {
+        match column {
+            Strings::Coded { dictionary, codes } => {
+                let string = dictionary.get(self.codes.get(file, sharing, codes, row)? as usize);
+                string.map(Vec::as_slice).ok_or_else(|| file.damaged("a code is not in its dictionary"))
+            }
+            Strings::Plain { codec, pages } => {
+                if !self.rows.contains(&row) {
+                    self.load(file, sharing, *codec, pages, row)?;
+                }
+                Ok(self.loaded(row))
+            }
+        }
+    }
+
+    /// A string of the plain page that was last read.
+    #[inline(always)]
+    pub fn loaded(&self, row: u32) -> &[u8] {
+        let page = self.page();
+        page.at(&page.spans[(row - self.rows.start) as usize])
+    }
+
+    /// The first row of the plain page that was last read whose string is not below `bound`, or the row after the page.
+    pub fn first_not_below(&self, bound: &[u8]) -> u32 {
+        let page = self.page();
+        self.rows.start + page.spans.partition_point(|span| page.at(span) < bound) as u32
+    }
+
+    /// How many strings of the plain page that was last read, from `row` on, are those of `other`'s from `its_row` on.
+    pub fn count_equal(&self, row: u32, other: &StringReader, its_row: u32) -> u32 {
+        // Each string is behind its length, so equal bytes are equal strings.
+        let [(spans, ours), (_, theirs)] = [(self, row), (other, its_row)].map(|(reader, row)| {
+            let spans = &reader.page().spans[(row - reader.rows.start) as usize..];
+            (spans, &reader.page().bytes[spans[0].start as usize - LENGTH_BYTES..])
+        });
+        let words = ours.as_chunks::<32>().0.iter().zip(theirs.as_chunks::<32>().0);
+        let mut equal = 32 * words.take_while(|(ours, theirs)| ours == theirs).count();
+        equal += ours[equal..].iter().zip(&theirs[equal..]).take_while(|(ours, theirs)| ours == theirs).count();
+        let end = self.page().bytes.len() - ours.len() + equal;
+        spans.partition_point(|span| span.end as usize <= end) as u32
+    }
+
+    #[inline(always)]
+    fn page(&self) -> &StringPage {
+        self.page.as_deref().expect("a page has been read")
+    }
+
+    #[inline(never)]
+    fn load(
+        &mut self,
+        file: &SegmentFile,
+        sharing: Option<Sharing>,
+        codec: Codec,
+        pages: &[Page],
+        row: u32,
+    ) -> Result<(), Fault> {
+        let number = page_of(pages, row).ok_or_else(|| file.damaged("a column has no pages"))?;
+        let page = &pages[number];
+        self.rows = 0..0;
+        // A page that is to be shared gets buffers of its own size.
+        let spare = self.page.take().filter(|spare| sharing.is_none() && Arc::strong_count(spare) == 1);
+        self.page = Some(match sharing.and_then(|sharing| sharing.cache.page(sharing.slot, page)) {
+            Some(SharedPage::Strings(strings)) => strings,
+            _ => {
+                let body = self.buffer.body(file, pages, number, CURSOR_AHEAD_BYTES_MAX)?;
+                let mut strings = spare.unwrap_or_default();
+                let own = Arc::get_mut(&mut strings).expect("nobody else has this page");
+                own.decode(codec, page, &body[..body.len() - PADDING_BYTES]).map_err(|cause| file.damaged(cause))?;
+                if let Some(Sharing { cache, slot }) = sharing {
+                    cache.insert_page(slot, page, SharedPage::Strings(strings.clone()));
+                }
+                strings
+            }
+        });
+        self.rows = page.first_row..page.first_row + page.rows;
         Ok(())
     }
 }

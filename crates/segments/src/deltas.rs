@@ -3,9 +3,12 @@
 //! A scan spends most of its time here. The library's decoder is made anew for each page that is sought, which costs
 //! more than decoding one as small as ours.
 
+use std::sync::OnceLock;
+
 use freshet_types::Malformed;
 use freshet_types::wire::Cursor;
 
+use crate::cache::allocated;
 use crate::file::PADDING_BYTES;
 
 /// The format makes every miniblock a multiple of this many values.
@@ -14,30 +17,155 @@ const MALFORMED: Malformed = Malformed("a page of numbers is malformed");
 
 /// Replaces `out` with the page's `rows` numbers. `page` is followed by its padding.
 pub fn decode(page: &[u8], rows: usize, out: &mut Vec<i64>) -> Result<(), Malformed> {
-    let mut page = Cursor(page);
-    let (block, miniblocks, count, mut last) = (page.varint()?, page.varint()?, page.varint()?, page.signed()?);
-    let miniblock = block.checked_div(miniblocks).ok_or(MALFORMED)? as usize;
-    if miniblock == 0 || !miniblock.is_multiple_of(GROUP) || count != rows as u64 {
-        return Err(MALFORMED);
-    }
+    let mut walk = Walk::new(page, rows)?;
     out.resize(1 + (rows - 1).next_multiple_of(GROUP), 0);
-    out[0] = last;
-    let mut rest = &mut out[1..];
-    while !rest.is_empty() {
-        let least = page.signed()?;
-        for &bits in page.0.split_off(..miniblocks as usize).ok_or(MALFORMED)? {
-            let out = rest.split_off_mut(..miniblock.min(rest.len())).expect("no more than there is");
-            let bytes = usize::from(bits) * out.len() / 8;
-            let packed = page.0.get(..bytes + PADDING_BYTES).ok_or(MALFORMED)?;
-            match UNPACKERS.get(usize::from(bits)) {
-                Some(unpack) => last = unpack(packed, least, last, out.as_chunks_mut().0),
-                None => return Err(MALFORMED),
-            }
-            page.0 = &page.0[bytes..];
-        }
+    out[0] = walk.first;
+    let mut last = walk.first;
+    for out in out[1..].chunks_mut(walk.miniblock_rows) {
+        last = walk.next(last, out.len())?.unpack(page, out);
     }
     out.truncate(rows);
     Ok(())
+}
+
+/// A page that stays packed, in a fraction of the memory, and is decoded a miniblock at a time.
+///
+/// Each number is the sum of all the differences before it. So the first reader adds up the page as far
+/// as its row. If the page is wanted again, each miniblock's start is noted, and no reader adds up more than one.
+pub struct NumberPage {
+    /// The page's body, and its padding.
+    bytes: Box<[u8]>,
+    rows: usize,
+    miniblock_rows: usize,
+    miniblocks: OnceLock<Box<[Miniblock]>>,
+}
+
+impl NumberPage {
+    /// `page` has `rows` numbers, and is followed by its padding.
+    pub fn new(page: &[u8], rows: usize) -> Result<NumberPage, Malformed> {
+        let miniblock_rows = Walk::new(page, rows)?.miniblock_rows;
+        Ok(NumberPage { bytes: page.into(), rows, miniblock_rows, miniblocks: OnceLock::new() })
+    }
+
+    /// The memory that the page takes once its miniblocks have been noted.
+    pub fn memory_bytes(&self) -> usize {
+        allocated(self.bytes.len()) + allocated(self.rows.div_ceil(self.miniblock_rows) * size_of::<Miniblock>())
+    }
+
+    /// Replaces `out` with some consecutive numbers, among them that of `row`, and returns the first one's row.
+    pub fn decode_around(&self, row: usize, is_reused: bool, out: &mut Vec<i64>) -> Result<usize, Malformed> {
+        let wanted = row / self.miniblock_rows;
+        let miniblock = match self.miniblocks.get() {
+            Some(known) => known[wanted],
+            None if is_reused => {
+                let mut all = Vec::with_capacity(self.rows.div_ceil(self.miniblock_rows));
+                self.walk_to((self.rows - 1) / self.miniblock_rows, out, |miniblock| all.push(miniblock))?;
+                self.miniblocks.get_or_init(|| all.into())[wanted]
+            }
+            None => self.walk_to(wanted, out, drop)?,
+        };
+        let differences = self.differences_in(wanted);
+        out.resize(1 + differences.next_multiple_of(GROUP), 0);
+        out[0] = miniblock.before;
+        miniblock.unpack(&self.bytes, &mut out[1..]);
+        out.truncate(1 + differences);
+        Ok(wanted * self.miniblock_rows)
+    }
+
+    /// Shows each miniblock up to the one numbered `last`, and returns that one.
+    fn walk_to(
+        &self,
+        last: usize,
+        scratch: &mut Vec<i64>,
+        mut show: impl FnMut(Miniblock),
+    ) -> Result<Miniblock, Malformed> {
+        let mut walk = Walk::new(&self.bytes, self.rows)?;
+        let mut before = walk.first;
+        for _ in 0..last {
+            let miniblock = walk.next(before, self.miniblock_rows)?;
+            show(miniblock);
+            before = if miniblock.bits == 0 {
+                before.wrapping_add(miniblock.least.wrapping_mul(self.miniblock_rows as i64))
+            } else {
+                scratch.resize(self.miniblock_rows, 0);
+                miniblock.unpack(&self.bytes, scratch)
+            };
+        }
+        let miniblock = match self.differences_in(last) {
+            // The page ends with the number that this miniblock would start from, so it has no such miniblock.
+            0 => Miniblock { before, least: 0, offset: 0, bits: 0 },
+            differences => walk.next(before, differences.next_multiple_of(GROUP))?,
+        };
+        show(miniblock);
+        Ok(miniblock)
+    }
+
+    fn differences_in(&self, miniblock: usize) -> usize {
+        self.miniblock_rows.min(self.rows - 1 - miniblock * self.miniblock_rows)
+    }
+}
+
+/// Some differences that are packed with one width.
+#[derive(Clone, Copy)]
+struct Miniblock {
+    /// The number to which the first difference is added.
+    before: i64,
+    least: i64,
+    /// Where the differences lie in the page.
+    offset: u32,
+    bits: u8,
+}
+
+impl Miniblock {
+    /// Fills `out`, which is no longer than [`Walk::next`] was told, and returns the last number.
+    #[inline(always)]
+    fn unpack(self, page: &[u8], out: &mut [i64]) -> i64 {
+        UNPACKERS[usize::from(self.bits)](&page[self.offset as usize..], self.least, self.before, out.as_chunks_mut().0)
+    }
+}
+
+/// Finds a page's miniblocks, in order, and checks that each lies within it.
+struct Walk<'a> {
+    page_bytes: usize,
+    rest: Cursor<'a>,
+    /// The page's first number, which is in no miniblock.
+    first: i64,
+    miniblock_rows: usize,
+    miniblocks_in_block: usize,
+    /// The present block's least difference, and the widths of its miniblocks that are still to come.
+    least: i64,
+    widths: &'a [u8],
+}
+
+impl<'a> Walk<'a> {
+    #[inline(always)]
+    fn new(page: &'a [u8], rows: usize) -> Result<Walk<'a>, Malformed> {
+        let mut rest = Cursor(page);
+        let (block, miniblocks, count, first) = (rest.varint()?, rest.varint()?, rest.varint()?, rest.signed()?);
+        let miniblock_rows = block.checked_div(miniblocks).ok_or(MALFORMED)? as usize;
+        if miniblock_rows == 0 || !miniblock_rows.is_multiple_of(GROUP) || count != rows as u64 {
+            return Err(MALFORMED);
+        }
+        let miniblocks_in_block = miniblocks as usize;
+        Ok(Walk { page_bytes: page.len(), rest, first, miniblock_rows, miniblocks_in_block, least: 0, widths: &[] })
+    }
+
+    /// The next miniblock, which has room for `differences`, and follows the number `before`.
+    #[inline(always)]
+    fn next(&mut self, before: i64, differences: usize) -> Result<Miniblock, Malformed> {
+        if self.widths.is_empty() {
+            self.least = self.rest.signed()?;
+            self.widths = self.rest.0.split_off(..self.miniblocks_in_block).ok_or(MALFORMED)?;
+        }
+        let &bits = self.widths.split_off_first().ok_or(MALFORMED)?;
+        let bytes = usize::from(bits) * differences / 8;
+        if usize::from(bits) >= UNPACKERS.len() || self.rest.0.len() < bytes + PADDING_BYTES {
+            return Err(MALFORMED);
+        }
+        let offset = (self.page_bytes - self.rest.0.len()) as u32;
+        self.rest.0 = &self.rest.0[bytes..];
+        Ok(Miniblock { before, least: self.least, offset, bits })
+    }
 }
 
 type Unpacker = fn(&[u8], i64, i64, &mut [[i64; 8]]) -> i64;
@@ -46,7 +174,7 @@ macro_rules! unpackers {
     ($($bits:literal)*) => { [$(unpack::<$bits>),*] };
 }
 
-const UNPACKERS: [Unpacker; 65] = unpackers!(
+static UNPACKERS: [Unpacker; 65] = unpackers!(
     0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32
     33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58 59 60 61 62 63 64
 );

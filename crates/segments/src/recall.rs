@@ -51,7 +51,7 @@ impl Segment {
             recalled.location_bytes += found.iter().map(|(key, _)| LOCATION_BYTES + key.len()).sum::<usize>();
             recalled.locations.extend(found.into_iter().map(|(key, location)| (key.into(), location)));
             drop(recalled);
-            self.cache.insert(self.id(), file);
+            self.cache.insert_file(self.slot, file);
         }
         Ok(located)
     }
@@ -69,7 +69,7 @@ impl Segment {
         }
         recalled.merges.push((inputs, picks));
         drop(recalled);
-        self.cache.insert(self.id(), file);
+        self.cache.insert_file(self.slot, file);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use freshet_env::{Disk, Env};
 use freshet_types::Fault;
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Slot};
 use crate::descriptor::Descriptor;
 use crate::file::{PageBuffer, SegmentFile};
 use crate::version::Summary;
@@ -22,6 +22,7 @@ pub struct Segment {
     path: PathBuf,
     summary: Summary,
     pub(crate) cache: Arc<Cache>,
+    pub(crate) slot: Slot,
     kept: OnceLock<Arc<SegmentFile>>,
     cursor_bytes: OnceLock<usize>,
 }
@@ -31,7 +32,16 @@ impl Segment {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         let (kept, cursor_bytes) = Default::default();
-        Segment { id, disk: env.disk.clone(), path, summary, cache: cache.clone(), kept, cursor_bytes }
+        Segment {
+            id,
+            disk: env.disk.clone(),
+            path,
+            summary,
+            cache: cache.clone(),
+            slot: cache.new_slot(),
+            kept,
+            cursor_bytes,
+        }
     }
 
     /// Unique in the process.
@@ -81,18 +91,18 @@ impl Segment {
     }
 
     pub(crate) fn file(&self) -> Result<Arc<SegmentFile>, Fault> {
-        if let Some(file) = self.kept.get().cloned().or_else(|| self.cache.get(self.id)) {
+        if let Some(file) = self.kept.get().cloned().or_else(|| self.cache.file(self.slot)) {
             return Ok(file);
         }
         let file = Arc::new(self.open()?);
-        self.cache.insert(self.id, file.clone());
+        self.cache.insert_file(self.slot, file.clone());
         Ok(file)
     }
 }
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        self.cache.remove(self.id);
+        self.cache.remove(self.slot);
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use freshet_env::Env;
-use freshet_segments::{Cache, Head, Origin, Segment, Version, write};
+use freshet_segments::{Cache, Cursor, Head, Origin, Segment, Version, write};
 use freshet_types::{Fault, Lsn, Numeric, Op, Value, Xid, row};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -85,6 +85,15 @@ fn segment_of(path: &Path, versions: &[Owned], cache: &Arc<Cache>) -> Arc<Segmen
 
 #[test]
 fn a_cursor_finds_every_version_byte_for_byte() {
+    find_every_version(Segment::cursor);
+}
+
+#[test]
+fn a_sharing_cursor_finds_every_version_byte_for_byte() {
+    find_every_version(Segment::sharing_cursor);
+}
+
+fn find_every_version(cursor_of: fn(&Arc<Segment>) -> Cursor) {
     let dir = tempfile::tempdir().unwrap();
     for seed in 0..90 {
         let random = &mut SmallRng::seed_from_u64(seed);
@@ -92,7 +101,7 @@ fn a_cursor_finds_every_version_byte_for_byte() {
         let versions = random_versions(random, count, [0.0, 0.01, 0.5][seed as usize % 3]);
         let segment = segment_of(&dir.path().join("segment"), &versions, &Cache::new(seed % 2 * 1_000_000));
         segment.verify().unwrap();
-        let mut cursor = segment.cursor();
+        let mut cursor = cursor_of(&segment);
         for round in 0..40 {
             let key = if round < 2 { Vec::new() } else { random_bytes(random, 7) };
             let below = versions.partition_point(|version| version.key < key);
@@ -159,4 +168,140 @@ fn other_tools_read_a_segment_as_parquet() {
     let reader = SerializedFileReader::new(std::fs::File::open(&path).unwrap()).unwrap();
     let keys = reader.get_row_iter(None).unwrap().map(|row| row.unwrap().get_bytes(0).unwrap().data().to_vec());
     assert!(keys.eq(versions.into_iter().map(|version| version.key)));
+}
+
+/// `count` versions with distinct keys. Their columns have even steps, random numbers, few strings and many.
+fn numbered_versions(random: &mut SmallRng, count: u64) -> Vec<Owned> {
+    let version = |number: u64| {
+        let mut values = Vec::from_iter((0..5).map(|kind| random_value(random, kind)));
+        values.push(Value::Int(i64::MAX.wrapping_add(number as i64 * -7919)));
+        let mut bytes = Vec::new();
+        row::encode(&values, &mut bytes);
+        let (key, origin) = (number.to_be_bytes().to_vec(), Origin::Staged(Xid(Lsn(9))));
+        Owned { key, position: Lsn(10 + number), origin, op: Op::Insert, row: bytes }
+    };
+    (0..count).map(version).collect()
+}
+
+/// Reads a version by its key, through a new cursor. Any answer must be the right one.
+fn read_by_key(segment: &Arc<Segment>, expected: &Owned) -> Result<(), Fault> {
+    let mut cursor = segment.sharing_cursor();
+    cursor.seek(&expected.key)?;
+    assert_eq!(cursor.head(), Some(expected.version().head));
+    assert_eq!(cursor.row()?, expected.row);
+    Ok(())
+}
+
+/// Overwrites a file with zeros, so that only what is in the cache can still be read.
+fn wipe(path: &Path) {
+    let file = Env::system().disk.open(path).unwrap();
+    file.write_at(0, &vec![0; file.size().unwrap() as usize]).unwrap();
+}
+
+#[test]
+fn every_row_is_found_cold_and_hot_wherever_its_page_ends() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(4));
+    for count in [1, 2, 32, 33, 34, 64, 65, 66, 256, 257, 258, 1023, 1024, 1025, 1089] {
+        let versions = numbered_versions(random, count);
+        for cache_bytes in [0, 1 << 20] {
+            let segment = segment_of(&dir.path().join("segment"), &versions, &Cache::new(cache_bytes));
+            versions.iter().rev().for_each(|version| read_by_key(&segment, version).unwrap());
+        }
+    }
+}
+
+#[test]
+fn scans_leave_the_shared_pages_where_they_are() {
+    let (dir, cache, random) = (tempfile::tempdir().unwrap(), Cache::new(400_000), &mut SmallRng::seed_from_u64(5));
+    let (hot, scanned) = (numbered_versions(random, 3000), numbered_versions(random, 30_000));
+    let hot_segment = segment_of(&dir.path().join("hot"), &hot, &cache);
+    let scanned_segment = segment_of(&dir.path().join("scanned"), &scanned, &cache);
+    read_by_key(&hot_segment, &hot[1500]).unwrap();
+    wipe(hot_segment.path());
+    scanned_segment.cursor_bytes().unwrap();
+
+    let before = cache.bytes_used();
+    for (mut cursor, added_bytes_max) in [(scanned_segment.cursor(), 0), (scanned_segment.sharing_cursor(), 150_000)] {
+        cursor.seek(&[]).unwrap();
+        for version in &scanned {
+            assert_eq!(cursor.row().unwrap(), version.row);
+            cursor.step().unwrap();
+        }
+        assert!((before..=before + added_bytes_max).contains(&cache.bytes_used()));
+        read_by_key(&hot_segment, &hot[1500]).unwrap();
+    }
+    assert!(matches!(read_by_key(&hot_segment, &hot[0]), Err(Fault::DamagedStore(_))));
+    assert!(matches!(hot_segment.verify(), Err(Fault::DamagedStore(_))));
+}
+
+#[test]
+fn a_damaged_page_is_refused_every_time_and_never_shared() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, versions) = (dir.path().join("segment"), numbered_versions(&mut SmallRng::seed_from_u64(6), 12));
+    let summary = segment_of(&path, &versions, &Cache::new(0)).summary().clone();
+    let (env, cache, sound) = (Env::system(), Cache::new(1 << 20), std::fs::read(&path).unwrap());
+    let file = env.disk.open(&path).unwrap();
+    for (offset, byte) in (0..).zip(&sound) {
+        let segment = Arc::new(Segment::new(&env, path.clone(), summary.clone(), &cache));
+        let read_all = || versions.iter().try_for_each(|version| read_by_key(&segment, version));
+        file.write_at(offset, &[byte ^ 0x10]).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(read_all(), Err(Fault::DamagedStore(_))), "offset {offset}");
+        }
+        file.write_at(offset, &[*byte]).unwrap();
+        read_all().unwrap();
+    }
+}
+
+#[test]
+fn a_segment_takes_its_pages_with_it_and_another_at_its_path_has_its_own() {
+    let (dir, cache, random) = (tempfile::tempdir().unwrap(), Cache::new(1 << 20), &mut SmallRng::seed_from_u64(7));
+    for _ in 0..4 {
+        let versions = numbered_versions(random, 500);
+        let segment = segment_of(&dir.path().join("segment"), &versions, &cache);
+        versions.iter().for_each(|version| read_by_key(&segment, version).unwrap());
+        assert!(cache.bytes_used() > 20_000);
+        drop(segment);
+        assert_eq!(cache.bytes_used(), 0);
+    }
+}
+
+#[test]
+fn pages_and_indexes_keep_to_one_budget_and_are_evicted_alike_in_every_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let versions = numbered_versions(&mut SmallRng::seed_from_u64(8), 2000);
+    let (env, path) = (Env::system(), dir.path().join("segment"));
+    let summary = segment_of(&path, &versions, &Cache::new(0)).summary().clone();
+    let run = |budget: u64| {
+        let (cache, mut random) = (Cache::new(budget), SmallRng::seed_from_u64(9));
+        let new = |_| Arc::new(Segment::new(&env, path.clone(), summary.clone(), &cache));
+        let segments = Vec::from_iter((0..100).map(new));
+        let read = |_| {
+            read_by_key(&segments[random.random_range(0..100)], &versions[random.random_range(0..2000)]).unwrap();
+            assert!(cache.bytes_used() <= budget);
+            cache.bytes_used()
+        };
+        Vec::from_iter((0..2000).map(read))
+    };
+    for budget in [0, 1, 5000, 100_000, 1 << 20, 9 << 20] {
+        let used = run(budget);
+        assert!(budget < 100_000 || used[1999] > budget / 2);
+        assert!(used == run(budget), "budget {budget}");
+    }
+}
+
+#[test]
+fn threads_share_a_cache_that_is_too_small_for_them() {
+    let (dir, cache, random) = (tempfile::tempdir().unwrap(), Cache::new(300_000), &mut SmallRng::seed_from_u64(10));
+    let versions = numbered_versions(random, 6000);
+    let segment = segment_of(&dir.path().join("segment"), &versions, &cache);
+    std::thread::scope(|scope| {
+        for seed in 0..4 {
+            let (segment, versions, mut random) = (&segment, &versions, SmallRng::seed_from_u64(seed));
+            scope.spawn(move || {
+                (0..3000).for_each(|_| read_by_key(segment, &versions[random.random_range(0..6000)]).unwrap())
+            });
+        }
+    });
+    assert!(cache.bytes_used() <= 300_000);
 }

@@ -25,6 +25,8 @@ pub struct MergedCursor {
     end: Option<Vec<u8>>,
     shown: Option<Shown>,
     damage: Damage,
+    /// Whether the segments are read through the cache of pages.
+    is_sharing: bool,
     merge: Merge,
     table: TableId,
     /// Segments' keys from here on are out of bounds.
@@ -57,13 +59,17 @@ impl MergedCursor {
             Access::Until(end) | Access::Bulk(end) => Some(end.to_vec()),
             Access::Row | Access::PassingRow | Access::RecentRow => None,
         };
+        // A passing row shares too: lists of keys are read that way, and a page that is wanted only once
+        // pushes out none that is wanted often.
+        let is_sharing = !matches!(access, Access::Bulk(_));
         MergedCursor {
             rows,
             set,
             end,
             shown,
             damage: manifest.damage.clone(),
-            merge: Merge::new(manifest.pages.clone()),
+            is_sharing,
+            merge: Merge::new(manifest.pages.clone()).sharing_pages(is_sharing),
             table: layout::SYSTEM,
             last: Limit::Before(None),
             is_backward: false,
@@ -119,7 +125,7 @@ impl MergedCursor {
         let near = self.set.of(self.table).reaching(within, |last| last >= within || within.starts_with(last));
         let may_show = self.may_show();
         for piece in near.iter().filter(|piece| piece.from[..] < *within && may_show(piece)) {
-            let mut cursor = piece.segment.cursor();
+            let mut cursor = if self.is_sharing { piece.segment.sharing_cursor() } else { piece.segment.cursor() };
             cursor.seek_before(Some(within))?;
             if let Some(head) = cursor.head().filter(|head| within.starts_with(head.key)) {
                 return Ok(head.key.to_vec());

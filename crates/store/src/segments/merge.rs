@@ -31,6 +31,8 @@ pub struct Merge {
     #[allow(clippy::vec_box, reason = "they change places at most steps")]
     open: Vec<Box<Open>>,
     is_backward: bool,
+    /// Whether the cursors go through the cache of pages.
+    is_sharing: bool,
 }
 
 struct Open {
@@ -82,7 +84,12 @@ pub fn rank<'a>(head: &Head<'a>) -> (&'a [u8], Reverse<Lsn>) {
 impl Merge {
     pub fn new(allowance: Allowance) -> Merge {
         let (uncharged, later) = (Arc::default(), Box::new(empty()));
-        Merge { allowance, uncharged, next: None, later, open: Vec::new(), is_backward: false }
+        Merge { allowance, uncharged, next: None, later, open: Vec::new(), is_backward: false, is_sharing: false }
+    }
+
+    /// Has the merge share the pages near the keys that it seeks, as reads by key and short ranges should.
+    pub fn sharing_pages(self, is_sharing: bool) -> Merge {
+        Merge { is_sharing, ..self }
     }
 
     /// Starts at the first version whose key is `key` or later. `pieces` come in the order of their
@@ -166,6 +173,7 @@ impl Merge {
             false => self.allowance.take(piece.segment.cursor_bytes()?).map(|_grant| Room::Granted { _grant }),
         };
         let reader = match room {
+            Some(_room) if self.is_sharing => Reader::Cursor { cursor: piece.segment.sharing_cursor(), _room },
             Some(_room) => Reader::Cursor { cursor: piece.segment.cursor(), _room },
             None => Reader::Excerpt(piece.segment.excerpt(self.excerpt_bytes(depth))),
         };
