@@ -12,6 +12,9 @@ use freshet_types::{Fault, Lsn, Numeric, Op, Value, row};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const SEGMENT_BYTES: usize = 12 << 20;
 const SEGMENTS: usize = 8;
 /// The clock advances only at the scheduler's ticks, so each measurement runs for at least this long.
@@ -115,7 +118,7 @@ fn measure(table: &Table, trial: &Trial, random: &mut SmallRng) -> Result<(f64, 
         Ok::<_, Fault>(())
     };
     // Enough to have met nearly every page that there is room for, several times.
-    (0..(trial.cache_bytes >> 12).min(50_000)).try_for_each(|_| read())?;
+    (0..(trial.cache_bytes >> 10).min(100_000)).try_for_each(|_| read())?;
     let (began, mut reads) = (thread_time_ns(), 0);
     while thread_time_ns() - began < MEASURED_NS_MIN {
         (0..500).try_for_each(|_| read())?;

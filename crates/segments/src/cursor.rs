@@ -1,13 +1,16 @@
 //! Reads a segment version by version, in either direction.
 //!
 //! A cursor holds one decoded page of each column that it has needed. Moving it reads only the columns of the head.
+//!
+//! A sharing cursor also leaves in the cache the whole version that a seek lands on. A much wanted row then costs
+//! one look there however many columns it has, and keeps only its own bytes and its page of keys in memory.
 
 use std::sync::Arc;
 
 use freshet_types::cell::{Cell, Content, Kind, Shape};
 use freshet_types::{Fault, Lsn, Op};
 
-use crate::cache::Sharing;
+use crate::cache::{Part, PartKey, Sharing};
 use crate::decode::{NumberReader, PlaceReader, StringReader};
 use crate::file::SegmentFile;
 use crate::segment::Segment;
@@ -15,6 +18,8 @@ use crate::version::{Head, Origin};
 
 /// A cursor that has moved this often since it last sought a key is scanning, and keeps out of the cache.
 const SHARED_MOVES_MAX: u32 = 256;
+/// A longer row is most of its pages, so a second copy of it would gain nothing.
+const SHARED_ROW_BYTES_MAX: usize = 16 << 10;
 
 /// Stands on no version until it seeks, after it has stepped off either end, and after an error in moving.
 pub struct Cursor {
@@ -41,6 +46,12 @@ struct Current {
     position: Lsn,
     origin: Origin,
     op: Op,
+}
+
+/// A version, but for its key, as the cache keeps it.
+pub struct SharedVersion {
+    head: Current,
+    pub row: Box<[u8]>,
 }
 
 impl Segment {
@@ -121,7 +132,8 @@ impl Cursor {
 
     /// Of the version that the cursor stands on.
     pub fn row(&mut self) -> Result<&[u8], Fault> {
-        let number = self.current.expect("only a version has a row").number;
+        let head = self.current.expect("only a version has a row");
+        let number = head.number;
         if self.row_of == Some(number) {
             return Ok(&self.row);
         }
@@ -144,6 +156,10 @@ impl Cursor {
         }
         self.row.extend_from_slice(self.rests.get(file, sharing, &file.index.rests, number)?);
         self.row_of = Some(number);
+        if let Some(sharing) = sharing.filter(|_| self.is_where_sought() && self.row.len() <= SHARED_ROW_BYTES_MAX) {
+            let version = SharedVersion { head, row: self.row[..].into() };
+            sharing.insert(PartKey::Version { number }, Part::Version(Arc::new(version)));
+        }
         Ok(&self.row)
     }
 
@@ -169,6 +185,7 @@ impl Cursor {
     pub fn go_to(&mut self, number: u32) -> Result<(), Fault> {
         self.current = None;
         self.shared_moves_left = self.shared_moves_left.saturating_sub(1);
+        let is_sought = self.is_where_sought();
         if u64::from(number) >= self.segment.summary().versions {
             return Ok(());
         }
@@ -176,6 +193,14 @@ impl Cursor {
         let sharing = sharing(&self.segment, self.shared_moves_left);
         let index = &file.index;
         self.keys.get(file, sharing, &index.keys, number)?;
+        if let Some(sharing) = sharing.filter(|_| is_sought)
+            && let Some(Part::Version(version)) = sharing.get(PartKey::Version { number })
+        {
+            self.row.clear();
+            self.row.extend_from_slice(&version.row);
+            (self.current, self.row_of) = (Some(version.head), Some(number));
+            return Ok(());
+        }
         let position = Lsn(self.positions.get(file, sharing, &index.positions, number)? as u64);
         let origin = match self.segment.summary().staged_by {
             Some(xid) => Origin::Staged(xid),
@@ -189,6 +214,12 @@ impl Cursor {
             .map_err(|cause| file.damaged(cause))?;
         self.current = Some(Current { number, position, origin, op });
         Ok(())
+    }
+
+    /// Whether this is a sharing cursor whose last move was a seek.
+    #[inline(always)]
+    fn is_where_sought(&self) -> bool {
+        self.shared_moves_left == SHARED_MOVES_MAX - 1
     }
 }
 

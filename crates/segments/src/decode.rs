@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use freshet_types::{Fault, Malformed};
 
-use crate::cache::{SharedPage, Sharing, allocated};
+use crate::cache::{Part, PartKey, Sharing, allocated};
 use crate::deltas::{self, NumberPage};
 use crate::file::{PADDING_BYTES, PageBuffer, SegmentFile};
 use crate::index::{CURSOR_AHEAD_BYTES_MAX, Codec, Numbers, Page, Strings};
@@ -97,8 +97,8 @@ impl NumberReader {
     fn load_shared(&mut self, file: &SegmentFile, sharing: Sharing, column: &Numbers, row: u32) -> Result<(), Fault> {
         let number = page_of(&column.pages, row).expect("the first page starts at row 0");
         let page = &column.pages[number];
-        let (numbers, is_reused) = match sharing.cache.page(sharing.slot, page) {
-            Some(SharedPage::Numbers(numbers)) => (numbers, true),
+        let (numbers, is_reused) = match sharing.get(PartKey::Page { offset: page.offset }) {
+            Some(Part::Numbers(numbers)) => (numbers, true),
             _ => {
                 let body = self.buffer.body(file, &column.pages, number, 0)?;
                 (Arc::new(NumberPage::new(body, page.rows as usize).map_err(|cause| file.damaged(cause))?), false)
@@ -111,7 +111,7 @@ impl NumberReader {
             })?;
         self.first_row = page.first_row + first as u32;
         if !is_reused {
-            sharing.cache.insert_page(sharing.slot, page, SharedPage::Numbers(numbers));
+            sharing.insert(PartKey::Page { offset: page.offset }, Part::Numbers(numbers));
         }
         Ok(())
     }
@@ -239,15 +239,15 @@ impl StringReader {
         self.rows = 0..0;
         // A page that is to be shared gets buffers of its own size.
         let spare = self.page.take().filter(|spare| sharing.is_none() && Arc::strong_count(spare) == 1);
-        self.page = Some(match sharing.and_then(|sharing| sharing.cache.page(sharing.slot, page)) {
-            Some(SharedPage::Strings(strings)) => strings,
+        self.page = Some(match sharing.and_then(|sharing| sharing.get(PartKey::Page { offset: page.offset })) {
+            Some(Part::Strings(strings)) => strings,
             _ => {
                 let body = self.buffer.body(file, pages, number, CURSOR_AHEAD_BYTES_MAX)?;
                 let mut strings = spare.unwrap_or_default();
                 let own = Arc::get_mut(&mut strings).expect("nobody else has this page");
                 own.decode(codec, page, &body[..body.len() - PADDING_BYTES]).map_err(|cause| file.damaged(cause))?;
-                if let Some(Sharing { cache, slot }) = sharing {
-                    cache.insert_page(slot, page, SharedPage::Strings(strings.clone()));
+                if let Some(sharing) = sharing {
+                    sharing.insert(PartKey::Page { offset: page.offset }, Part::Strings(strings.clone()));
                 }
                 strings
             }

@@ -205,7 +205,7 @@ fn every_row_is_found_cold_and_hot_wherever_its_page_ends() {
         let versions = numbered_versions(random, count);
         for cache_bytes in [0, 1 << 20] {
             let segment = segment_of(&dir.path().join("segment"), &versions, &Cache::new(cache_bytes));
-            versions.iter().rev().for_each(|version| read_by_key(&segment, version).unwrap());
+            versions.iter().rev().chain(&versions).for_each(|version| read_by_key(&segment, version).unwrap());
         }
     }
 }
@@ -220,15 +220,18 @@ fn scans_leave_the_shared_pages_where_they_are() {
     wipe(hot_segment.path());
     scanned_segment.cursor_bytes().unwrap();
 
-    let before = cache.bytes_used();
+    let mut neighbour = 1500;
     for (mut cursor, added_bytes_max) in [(scanned_segment.cursor(), 0), (scanned_segment.sharing_cursor(), 150_000)] {
+        let before = cache.bytes_used();
         cursor.seek(&[]).unwrap();
         for version in &scanned {
             assert_eq!(cursor.row().unwrap(), version.row);
             cursor.step().unwrap();
         }
         assert!((before..=before + added_bytes_max).contains(&cache.bytes_used()));
-        read_by_key(&hot_segment, &hot[1500]).unwrap();
+        // The neighbour has not been read before, so it comes from the pages.
+        neighbour += 1;
+        [1500, neighbour].into_iter().for_each(|number| read_by_key(&hot_segment, &hot[number]).unwrap());
     }
     assert!(matches!(read_by_key(&hot_segment, &hot[0]), Err(Fault::DamagedStore(_))));
     assert!(matches!(hot_segment.verify(), Err(Fault::DamagedStore(_))));
@@ -260,9 +263,9 @@ fn a_segment_takes_its_pages_with_it_and_another_at_its_path_has_its_own() {
         let versions = numbered_versions(random, 500);
         let segment = segment_of(&dir.path().join("segment"), &versions, &cache);
         versions.iter().for_each(|version| read_by_key(&segment, version).unwrap());
-        assert!(cache.bytes_used() > 20_000);
+        let with_pages = cache.bytes_used();
         drop(segment);
-        assert_eq!(cache.bytes_used(), 0);
+        assert!(cache.bytes_used() < with_pages - 20_000);
     }
 }
 

@@ -22,7 +22,7 @@ use crate::latest::Latest;
 use crate::system::{self, Key, SegmentName};
 
 const FILE_PREFIX: &str = "segment-";
-/// Of the store's memory, this part keeps segments' indexes, and the pages that reads by key share.
+/// Of the store's memory, this part keeps segments' indexes, and the pages and rows that reads by key share.
 const CACHE_SHARE: u64 = 8;
 /// And this part the pages that readers hold where many segments overlap.
 const PAGES_SHARE: u64 = 8;
