@@ -73,6 +73,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [171](171-what-the-long-runs-found.md) What the long runs found
 - [170](170-segments-as-one-more-layer.md) Segments as one more layer of the store
 - [173](173-the-segment-format.md) Parquet as a container, with an index of our own
+- [266](266-a-cache-of-pages-and-rows.md) A cache of pages and rows, and what Parquet still costs
 - [180](180-sealing-a-job.md) When a stager seals
 - [181](181-trimming.md) Not folding what a job has just written
 - [182](182-judging-segments.md) Judging sealing and folding

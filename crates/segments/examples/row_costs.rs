@@ -1,11 +1,13 @@
 //! What one row costs to read by its key, in processor time, with the segments' files in memory.
-//! Every answer is compared with the row that was written. Linux only.
+//! Every answer is compared with the row that was written.
 //!
 //! `cargo run --release --workspace --example row_costs -- /dev/shm`
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use freshet_env::Env;
 use freshet_segments::{Cache, Cursor, Head, Origin, Segment, Summary, Version, write};
 use freshet_types::{Fault, Lsn, Numeric, Op, Value, row};
@@ -17,8 +19,7 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SEGMENT_BYTES: usize = 12 << 20;
 const SEGMENTS: usize = 8;
-/// The clock advances only at the scheduler's ticks, so each measurement runs for at least this long.
-const MEASURED_NS_MIN: u64 = 300_000_000;
+const MEASURED_TIME_MIN: Duration = Duration::from_millis(300);
 
 /// The rows of a table in key order, and the segments that hold them.
 struct Table {
@@ -95,11 +96,6 @@ fn write_table(dir: &Path, has_uuids: bool, groups: usize, random: &mut SmallRng
     Ok(Table { rows, rows_in_segment, files })
 }
 
-fn thread_time_ns() -> u64 {
-    let times = std::fs::read_to_string("/proc/thread-self/schedstat").expect("Linux");
-    times.split(' ').next().and_then(|running| running.parse().ok()).expect("a number")
-}
-
 /// Microseconds for each row once the cache has been warmed, and the bytes that the cache then holds.
 fn measure(table: &Table, trial: &Trial, random: &mut SmallRng) -> Result<(f64, u64), Fault> {
     let (env, cache, count) = (Env::system(), Cache::new(trial.cache_bytes), table.rows.len());
@@ -119,12 +115,12 @@ fn measure(table: &Table, trial: &Trial, random: &mut SmallRng) -> Result<(f64, 
     };
     // Enough to have met nearly every page that there is room for, several times.
     (0..(trial.cache_bytes >> 10).min(100_000)).try_for_each(|_| read())?;
-    let (began, mut reads) = (thread_time_ns(), 0);
-    while thread_time_ns() - began < MEASURED_NS_MIN {
+    let (began, mut reads) = (ThreadTime::now(), 0);
+    while began.elapsed() < MEASURED_TIME_MIN {
         (0..500).try_for_each(|_| read())?;
         reads += 500;
     }
-    Ok(((thread_time_ns() - began) as f64 / 1000.0 / f64::from(reads), cache.bytes_used()))
+    Ok((began.elapsed().as_secs_f64() * 1e6 / f64::from(reads), cache.bytes_used()))
 }
 
 fn main() -> Result<(), Fault> {
