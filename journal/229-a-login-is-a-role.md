@@ -39,8 +39,8 @@ A login that is no role reads everything, as it did in 0.1.0. So `DROP ROLE` mus
 | A file on the decoder | A new or emptied decoder |
 
 At first only the last two were used. But a decoder that loses its disk copies all tables afresh, so that one fault defeated
-both, and a dropped role's login read every table. Now all three are used. A name is forgotten only by a replica that starts
-on an empty disk after the decoder has lost its own. A role that is made and dropped between two looks, a second apart, is never seen.
+both, and a dropped role's login read every table. Then all three were used, which [still leaked](231-remembering-dropped-roles.md).
+A role that is made and dropped between two looks, a second apart, is never seen.
 
 ## What went wrong
 

@@ -197,6 +197,7 @@ The protocol that Raft replaced, whose code is gone:
 - [203](203-judging-the-wal.md) Judging the second front end
 - [262](262-indexes-and-bounds.md) Replicas learn the source's indexes and partition bounds
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
+- [232](232-defaults-that-the-decoders-user-hides.md) Defaults that the decoder's own user hides
 - [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again
 
 ## Security
@@ -207,6 +208,7 @@ The protocol that Raft replaced, whose code is gone:
 - [44](44-floods.md) A flood displaces only itself
 - [77](77-a-lobby.md) A lobby for those who have not logged in
 - [229](229-a-login-is-a-role.md) A login is the source's role of its name
+- [231](231-remembering-dropped-roles.md) Remembering a dropped role wherever anything survives
 
 ## Operation
 

@@ -212,6 +212,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The look at what planning would run misses casts and negators](bug-look-at-planned-code-misses-casts.md)
 - Fixed: [A standby decoder was counted among the replicas that had called](bug-standby-decoder-counts-as-a-replica.md)
 - Fixed: [What was kept off reached replicas through a row type, or a new table](bug-repack-log-shows-an-excluded-column.md)
+- Fixed: [A dropped role's login read everything after two disks were lost in turn](bug-dropped-role-reads-all-after-lost-disks.md)
+- Fixed: [A search path of the decoder's user refused every other login's queries](bug-decoders-own-settings-refuse-other-logins.md)
 - Fixed: [A view that masks a column by role showed it to an outsider](bug-view-that-asks-for-a-role-answers-wrongly.md)
 - Fixed: [A removed user's connections lived on](bug-removed-user-stays-connected.md)
 

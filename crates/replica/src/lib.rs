@@ -41,6 +41,7 @@ use std::time::Duration;
 
 use freshet_env::{Env, Listener, Priority, Task};
 use freshet_log::LogOptions;
+use freshet_log::names::KeptNames;
 use freshet_net::peer;
 use freshet_net::status::NodeStatus;
 use freshet_store::EngineKind;
@@ -72,6 +73,8 @@ pub struct ReplicaOptions {
     pub inherited_files: &'static [&'static str],
     /// `data` is such a copy, which is to be served as it is.
     pub is_salvage: bool,
+    /// The names that the source's roles have had, which the replica shares with its peers.
+    pub role_names: Arc<KeptNames>,
     pub engine: EngineKind,
     pub log: LogOptions,
     /// Answers [`peer::Request::StatusReports`].
@@ -90,6 +93,7 @@ impl ReplicaOptions {
             source_silence_max: SOURCE_SILENCE_MAX,
             inherited_files: &[],
             is_salvage: false,
+            role_names: Arc::default(),
             engine: EngineKind::Rocks,
             log: LogOptions::default(),
             gossip: None,

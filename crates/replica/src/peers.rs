@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use freshet_net::peer::{self, Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service};
 use freshet_store::Store;
 use freshet_stream::lanes::Consumer;
-use freshet_stream::{Stream, base_backup, lanes, verify};
+use freshet_stream::{Stream, base_backup, lanes, role_names, verify};
 use freshet_types::database::View;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{DatabaseId, Lsn};
@@ -27,6 +27,9 @@ impl Service for Node {
     async fn answer(&self, request: Request, link: &mut Link) -> Result<(), Broken> {
         if let Request::StatusReports = request {
             return peer::refer(&self.options.gossip, request, link).await;
+        }
+        if let Request::RoleNames = request {
+            return role_names::exchange(&self.options.role_names, link).await;
         }
         let stream = self.stream()?;
         match request {

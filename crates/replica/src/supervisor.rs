@@ -23,8 +23,9 @@ use freshet_env::{Priority, Task, WorkerPool};
 use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
-use freshet_stream::{RestartPositions, Stream};
+use freshet_stream::{RestartPositions, Stream, role_names};
 use freshet_types::{Fault, Lsn, Tip};
+use futures::future::join_all;
 use tokio::time::Instant;
 use tracing::info;
 
@@ -37,9 +38,11 @@ use crate::{applier, stopgap, upstreams};
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
+    let share = |upstream| role_names::share(&node.env, &node.options.role_names, upstream, || *node.database.lock());
     tokio::select! {
         biased;
         never = node.kept_copies.tend() => match never {},
+        _ = join_all(node.options.upstreams.iter().map(String::as_str).map(share)) => unreachable!("there is an upstream"),
         ended = make_attempts(node.clone()) => ended,
     }
 }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_sql::namespace::DATABASE;
-use freshet_sql::rights::{BoundRole, Rights};
+use freshet_sql::rights::BoundRole;
 use freshet_sql::scalar::truncated;
 use freshet_types::database::{Database, Isolation};
 use freshet_types::roles::SourceRole;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 
+use crate::Server;
 use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
 
 /// How long a login waits for the roles, which a store that an earlier release filled lacks at first.
@@ -50,14 +51,16 @@ pub fn check_database(asked: &str, source: &SourceDefaults) -> SqlResult<()> {
 pub async fn bind(
     name: &str,
     source: &SourceDefaults,
-    cache: &SourceDefaultsCache,
-    rights: &Arc<Rights>,
+    server: &Server,
     database: &dyn Database,
 ) -> SqlResult<Option<Arc<BoundRole>>> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
+    let rights = &server.rights;
     match source.role(name) {
-        None if cache.has_been_a_role(name) => Err(refused(format!("role \"{name}\" does not exist"))
-            .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name.")),
+        None if server.source_defaults.has_been_a_role(name) || is_listed_as_bound(name, server)? => {
+            Err(refused(format!("role \"{name}\" does not exist"))
+                .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name."))
+        }
         None => Ok(None),
         Some(SourceRole { can_login: false, .. }) => {
             Err(refused(format!("role \"{name}\" is not permitted to log in"))
@@ -79,4 +82,13 @@ pub async fn bind(
             })))
         }
     }
+}
+
+/// Whether the credentials list the user as a role's. Fails if they cannot tell.
+fn is_listed_as_bound(name: &str, server: &Server) -> SqlResult<bool> {
+    let Some(logins) = &server.logins else { return Ok(false) };
+    logins.bound_users().map(|bound| bound.contains(name)).map_err(|why| {
+        tracing::warn!("a login was refused: {why:#}");
+        SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node cannot read its roles.txt; its log says why")
+    })
 }

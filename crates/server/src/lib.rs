@@ -52,7 +52,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::client::{Client, Severity};
 use crate::revocations::Revocations;
 use crate::session::Session;
-use crate::source_defaults::SourceDefaultsCache;
+use crate::source_defaults::{Binding, SourceDefaultsCache};
 
 /// Connections beyond `connections_max`, so that a full node can still hear a cancel or say why it refuses.
 const SPARE_CONNECTIONS: usize = 64;
@@ -66,8 +66,10 @@ pub struct SqlOptions {
     pub query_threads: usize,
     /// Where analytical queries and sessions put what does not fit in memory.
     pub spill_dir: PathBuf,
-    /// Where a replica of PostgreSQL keeps the names of the source's roles, past and present.
-    pub roles_file: PathBuf,
+    /// The names of a PostgreSQL source's roles, past and present.
+    pub role_names: Arc<KeptNames>,
+    /// The database is a kept copy of lost commits, which no source will add to.
+    pub is_salvage: bool,
     pub cluster: Cluster,
     pub limits: Limits,
     /// Without them there is no TLS, and anyone may log in and write.
@@ -88,7 +90,12 @@ pub fn serve(
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
-    let SqlOptions { cluster, limits, logins, spill_dir, roles_file, .. } = options;
+    let SqlOptions { cluster, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
+    let binding = match (is_salvage, &logins) {
+        (false, _) => Binding::ToSource,
+        (true, Some(_)) => Binding::AsKept,
+        (true, None) => Binding::Off,
+    };
     let (registry, logins) = (Arc::new(Registry::new(limits.connections_max)), logins.map(Arc::new));
     let server = Server {
         env: env_of_sessions,
@@ -99,7 +106,7 @@ pub fn serve(
         reports,
         helpers,
         plans,
-        source_defaults: Arc::new(SourceDefaultsCache::new(KeptNames::open(env, roles_file))),
+        source_defaults: Arc::new(SourceDefaultsCache::new(role_names, binding)),
         rights: Arc::default(),
         registry,
         limits,

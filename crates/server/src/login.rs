@@ -61,9 +61,7 @@ impl Login {
         let source = binding::await_source(&server.source_defaults, &*self.database).await?;
         if let Some(source) = &source {
             binding::check_database(&self.database_name, source)?;
-            self.user.role =
-                binding::bind(&self.user.name, source, &server.source_defaults, &server.rights, &*self.database)
-                    .await?;
+            self.user.role = binding::bind(&self.user.name, source, server, &*self.database).await?;
         }
         let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;

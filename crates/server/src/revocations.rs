@@ -2,6 +2,7 @@
 //!
 //! A task of its own reads the source's grants as they change, so that no statement has to. It ends the sessions of a user
 //! who has been removed from `users.toml` or has less there now, and of a login whose name no longer means the same role.
+//! It also notes among the credentials which users are roles, for when every data directory has been lost.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,7 +31,7 @@ pub struct Revocations {
 impl Revocations {
     /// Runs until it is dropped.
     pub async fn run(self) -> Result<(), Fault> {
-        let mut may_have_source = true;
+        let (mut may_have_source, mut last_trouble) = (true, None);
         loop {
             tokio::time::sleep(PAUSE).await;
             // Sessions are listed first, so that none is held against a state from before its login.
@@ -38,21 +39,37 @@ impl Revocations {
             // Even with no session, the names of roles must be noted before a new copy replaces the store.
             let source = if may_have_source { self.read_source().await } else { Ok(None) };
             may_have_source = !matches!(source, Ok(None));
-            if open.is_empty() {
+            if open.is_empty() && !may_have_source {
                 continue;
             }
             // A file that is being copied into place removes nobody. Each login logs why it cannot be read.
             let users = self.logins.as_ref().and_then(|logins| logins.users().ok());
             // A node that can take no snapshot answers no query either.
             let source = source.unwrap_or_default().filter(|source| source.roles.is_some());
+            if let Some(users) = users.as_ref().filter(|_| source.is_some()) {
+                let trouble = self.note_bound_users(users).err();
+                if let Some(why) = trouble.as_ref().filter(|_| trouble != last_trouble) {
+                    tracing::warn!(
+                        "{why}; list them there, so that they stay bound to their roles if all data is lost"
+                    );
+                }
+                last_trouble = trouble;
+            }
             for (user, session) in open {
                 let why = users.as_ref().and_then(|users| change_of_user(&user, users));
-                if let Some(why) = why.or_else(|| follow_role(&user, source.as_deref()?)) {
+                if let Some(why) = why.or_else(|| follow_role(&user, source.as_deref()?, &self.source_defaults)) {
                     tracing::info!(user = &*user.name, peer = session.peer, "a session is ended, because {why}");
                     session.end();
                 }
             }
         }
+    }
+
+    /// Lists among the credentials each of the `users` whose name a role has had.
+    fn note_bound_users(&self, users: &Users) -> Result<(), String> {
+        let bound = users.list().map(|(name, _)| name).filter(|name| self.source_defaults.has_been_a_role(name));
+        let noted = self.logins.as_ref().map_or(Ok(()), |logins| logins.bound_users()?.append(bound));
+        noted.map_err(|why| format!("{why:#}"))
     }
 
     /// Brings the grants up to date, and returns the source's roles if there is a source.
@@ -80,9 +97,10 @@ fn change_of_user(user: &User, users: &Users) -> Option<&'static str> {
 }
 
 /// Notes whether the user's role is a superuser now. Returns why the session must end, if it must.
-fn follow_role(user: &User, source: &SourceDefaults) -> Option<&'static str> {
+fn follow_role(user: &User, source: &SourceDefaults, cache: &SourceDefaultsCache) -> Option<&'static str> {
     match (&user.role, source.role(&user.name)) {
-        (None, None) => None,
+        // Another node may have told us of the name only now.
+        (None, None) => cache.has_been_a_role(&user.name).then_some("a role of the source has had its user's name"),
         (None, Some(_)) => Some("the source now has a role of its user's name"),
         (Some(bound), Some(role)) if bound.oid == role.oid => {
             bound.is_superuser.store(role.is_superuser, Relaxed);

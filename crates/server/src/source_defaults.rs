@@ -35,21 +35,34 @@ pub struct SourceDefaults {
     row: Vec<u8>,
 }
 
+/// Which roles a node binds its logins to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Binding {
+    /// The source's. No login is let in until they are known.
+    ToSource,
+    /// Those of a kept copy. If that is of an earlier release's store it has none, and none will come.
+    AsKept,
+    /// None, for a kept copy without credentials. Anyone could take a name that is no role's, so binding
+    /// would only keep the operator from the lost commits.
+    Off,
+}
+
 pub struct SourceDefaultsCache {
     latest: Mutex<Option<(Arc<SourceDefaults>, Instant)>>,
     /// Every name that a role of the source has had. This outlasts the store, which a new copy replaces.
-    role_names: Mutex<KeptNames>,
+    role_names: Arc<KeptNames>,
+    binding: Binding,
 }
 
 impl SourceDefaultsCache {
     /// A cache that has read nothing yet.
-    pub fn new(role_names: KeptNames) -> SourceDefaultsCache {
-        SourceDefaultsCache { latest: Mutex::default(), role_names: Mutex::new(role_names) }
+    pub fn new(role_names: Arc<KeptNames>, binding: Binding) -> SourceDefaultsCache {
+        SourceDefaultsCache { latest: Mutex::default(), role_names, binding }
     }
 
     /// Whether a role of the source is known to have had the name of this login.
     pub fn has_been_a_role(&self, login: &str) -> bool {
-        self.role_names.lock().all().contains(truncated(login))
+        self.binding != Binding::Off && self.role_names.contains(truncated(login))
     }
 
     /// As they were `age_max` ago, or later. `None` if the database has no source.
@@ -65,9 +78,9 @@ impl SourceDefaultsCache {
             Some((defaults, _)) if defaults.row == row && defaults.overrides.are_those_of(&*view)? => defaults,
             known => {
                 if known.is_none_or(|(defaults, _)| defaults.row != row) {
-                    self.role_names.lock().add(&SourceRoles::read_names(&*view)?);
+                    self.role_names.add(&SourceRoles::read_names(&*view)?);
                 }
-                Arc::new(SourceDefaults::read(row, &*view)?)
+                Arc::new(SourceDefaults::read(row, &*view, self.binding)?)
             }
         };
         Ok(Some(cached.insert((defaults, Instant::now())).0.clone()))
@@ -80,10 +93,15 @@ impl SourceDefaults {
         self.roles.as_ref()?.by_name.get(truncated(name))
     }
 
-    fn read(row: Vec<u8>, view: &dyn View) -> SqlResult<SourceDefaults> {
+    fn read(row: Vec<u8>, view: &dyn View, binding: Binding) -> SqlResult<SourceDefaults> {
         let DatabaseSettings { defaults: mut settings, collations, identity, .. } =
             DatabaseSettings::from_main_row(&row)?;
         let utc = TimeZone::utc_among(DatabaseSettings::read_zones(view)?);
+        let roles = match (SourceRoles::read(view)?, binding) {
+            (roles, Binding::ToSource) => roles,
+            (roles, Binding::AsKept) => Some(roles.unwrap_or_default()),
+            (roles, Binding::Off) => Some(SourceRoles { by_name: BTreeMap::new(), ..roles.unwrap_or_default() }),
+        };
         Ok(SourceDefaults {
             encoding: settings.remove(Encoding::SETTING).flatten().map_or(Encoding::Utf8, |it| Encoding::named(&it)),
             settings,
@@ -91,7 +109,7 @@ impl SourceDefaults {
             overrides: SourceOverrides::read(view)?.into(),
             collations: Collations::of_source(&collations).into(),
             identity: identity.into(),
-            roles: SourceRoles::read(view)?,
+            roles,
             row,
         })
     }

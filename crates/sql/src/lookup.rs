@@ -29,6 +29,7 @@ impl Reference<'_> {
     /// What it means to the session's user, who must have access to that.
     pub fn find(&self, context: &Context, view: &dyn View) -> SqlResult<Option<Allowed>> {
         for name in self.candidates(&context.search_path) {
+            self.check_unambiguous(&name.schema, context)?;
             if let Some(found) = find_exactly(&name, None, context, view)? {
                 return Ok(Some(found));
             }
@@ -42,12 +43,23 @@ impl Reference<'_> {
                     .with_hint("If you mean another, give its schema."));
             }
         }
-        Ok(None)
+        self.check_independent_of_path(context).map(|()| None)
+    }
+
+    /// Fails if the name has no schema, and the search path is hidden.
+    pub(crate) fn check_independent_of_path(&self, context: &Context) -> SqlResult<()> {
+        if self.schema.is_none() { context.search_path.check_known() } else { Ok(()) }
+    }
+
+    /// Fails if a hidden search path could lead to another relation of this name than the one in `schema`.
+    pub(crate) fn check_unambiguous(&self, schema: &str, context: &Context) -> SqlResult<()> {
+        let is_shared = schema != PG_CATALOG && context.locale.overrides.is_shared_name(&self.table);
+        if is_shared { self.check_independent_of_path(context) } else { Ok(()) }
     }
 
     /// What it meant when the view was made. A source prints every name of a view with its schema.
     pub fn find_for_view(&self, within: &ViewQuery, context: &Context, view: &dyn View) -> SqlResult<Option<Allowed>> {
-        for name in self.candidates(&SearchPath(within.search_path.clone())) {
+        for name in self.candidates(&SearchPath::of(within.search_path.clone())) {
             let was_read = within.reads.iter().any(|(read, _)| *read == name.spelled());
             if (was_read || context.has_source() || system::is_reserved(&name.schema))
                 && let Some(found) = find_exactly(&name, Some(within), context, view)?

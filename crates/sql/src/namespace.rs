@@ -6,6 +6,7 @@ use std::fmt;
 
 pub use freshet_types::name::PG_CATALOG;
 use freshet_types::name::{PUBLIC, split_names};
+use freshet_types::settings::HIDDEN_SEARCH_PATH;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName};
 use sqlparser::ast::{Ident, ObjectName};
 
@@ -25,26 +26,51 @@ pub fn undefined_schema(schema: &str) -> SqlError {
 }
 
 /// The schemas that `search_path` names, whether or not they exist.
-#[derive(Debug)]
-pub struct SearchPath(pub(crate) Vec<String>);
+#[derive(Debug, Hash)]
+pub struct SearchPath {
+    schemas: Vec<String>,
+    /// The source would not say what its default is. `schemas` is then PostgreSQL's usual `public`.
+    is_hidden: bool,
+}
 
 impl Default for SearchPath {
     fn default() -> SearchPath {
-        SearchPath(vec![PUBLIC.to_owned()])
+        SearchPath::of(vec![PUBLIC.to_owned()])
     }
 }
 
 impl SearchPath {
-    pub const EMPTY: SearchPath = SearchPath(Vec::new());
+    pub const EMPTY: SearchPath = SearchPath::of(Vec::new());
+
+    /// The path that names these schemas.
+    pub const fn of(schemas: Vec<String>) -> SearchPath {
+        SearchPath { schemas, is_hidden: false }
+    }
+
+    /// Stands for a default that the source would not say. It finds what is built in, and a relation
+    /// that only `public` has. Anything else that depends on the path is refused.
+    pub fn hidden() -> SearchPath {
+        SearchPath { is_hidden: true, ..SearchPath::default() }
+    }
+
+    /// Fails if the path is [hidden](SearchPath::hidden).
+    pub fn check_known(&self) -> SqlResult<()> {
+        if self.is_hidden { Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, HIDDEN_SEARCH_PATH)) } else { Ok(()) }
+    }
+
+    /// The same path with only the schemas that `is_kept` accepts.
+    pub(crate) fn filtered(&self, is_kept: impl Fn(&&str) -> bool) -> SearchPath {
+        SearchPath { schemas: self.named().filter(is_kept).map(str::to_owned).collect(), ..*self }
+    }
 
     pub fn parse(setting: &str, user: &str) -> Option<SearchPath> {
         let names = if setting.trim().is_empty() { Vec::new() } else { split_names(setting, ',')? };
         let schemas = names.iter().map(|name| if name == "$user" { user } else { name });
-        Some(SearchPath(schemas.map(str::to_owned).collect()))
+        Some(SearchPath::of(schemas.map(str::to_owned).collect()))
     }
 
     pub fn named(&self) -> impl Iterator<Item = &str> + Send {
-        self.0.iter().map(String::as_str)
+        self.schemas.iter().map(String::as_str)
     }
 
     /// `pg_catalog` comes first, unless it has been given another place.

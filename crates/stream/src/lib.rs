@@ -20,6 +20,7 @@ mod history;
 mod holdings;
 pub mod lanes;
 mod recovery;
+pub mod role_names;
 mod spool;
 mod spool_table;
 mod stream;

@@ -32,6 +32,9 @@ pub struct Overrides {
     /// The stream is between two readings of the catalog, and a table may have been made and dropped between them.
     #[serde(default)]
     pub may_lack_tables: bool,
+    /// The names of relations in `public` that another schema has too.
+    #[serde(default)]
+    pub shared_names: BTreeSet<String>,
 }
 
 /// A function or operator of the source's own that has the name of a built-in one.
@@ -59,6 +62,7 @@ pub struct Cast {
 impl Overrides {
     pub fn extend(&mut self, other: Overrides) {
         self.relations.extend(other.relations);
+        self.shared_names.extend(other.shared_names);
         self.types.extend(other.types);
         self.overloads.extend(other.overloads);
         self.casts.extend(other.casts);

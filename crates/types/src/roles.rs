@@ -5,7 +5,7 @@
 //! One row lists the roles that there are. Each name that a role has ever had also gets a row of its own,
 //! which is never deleted. A login whose name has such a row and is not listed has lost its role, and is
 //! refused. Without that, `DROP ROLE` would give it every table. Decoders and replicas each keep the names in a
-//! file too, since a new copy of all tables starts from an empty store.
+//! file too, and exchange them, since a new copy of all tables starts from an empty store.
 
 use std::collections::BTreeMap;
 

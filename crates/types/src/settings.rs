@@ -11,6 +11,10 @@ use crate::database::View;
 use crate::roles::{self, SourceRoles};
 use crate::{Change, Format, KeyRange, Malformed, Op, SqlResult, TableId, crc32c};
 
+/// What a user is told of a default search path that the decoder cannot learn.
+pub const HIDDEN_SEARCH_PATH: &str = "the source's default for search_path is hidden by that of the decoder's own user, so \
+    what depends on it is refused until the session sets it. Or set it on the source, with ALTER DATABASE.";
+
 const UNREADABLE: Malformed = Malformed("the source's settings do not decode");
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +91,9 @@ impl DatabaseSettings {
             let others = ["client_min_messages", "default_transaction_read_only", "row_security"];
             if name.starts_with("lc_") || name.ends_with("_timeout") || others.contains(&name) {
                 return None;
+            }
+            if name == "search_path" {
+                return Some(HIDDEN_SEARCH_PATH.to_owned());
             }
             return Some(format!(
                 "the source's default for {name} is hidden by that of the decoder's own user, so queries are refused until \

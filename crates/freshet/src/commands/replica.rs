@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let query_memory = args.query_memory.unwrap_or_else(|| machine::query_memory(1));
     let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
-    let sql = sql.with_source_silence_max(args.max_source_silence.into());
+    let sql = sql.with_source_silence_max(args.max_source_silence.into()).with_salvage(args.salvage);
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = ReplicaOptions {
         memory_bytes: args.memory.as_u64(),
@@ -80,6 +80,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         source_silence_max: args.max_source_silence.into(),
         inherited_files: directory::INHERITED_FILES,
         is_salvage: args.salvage,
+        role_names: sql.role_names(),
         log: args.node.log_options(),
         gossip: Some(node.monitor.clone()),
         ..ReplicaOptions::new(args.node.data.clone(), args.upstream)

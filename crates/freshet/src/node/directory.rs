@@ -15,7 +15,7 @@ use freshet_env::Env;
 use freshet_log::control;
 use freshet_net::peer::FULL_DISK_PAUSE;
 use freshet_net::status::Role;
-use freshet_stream::Trouble;
+use freshet_stream::{Trouble, role_names};
 use rustix::fs::{FlockOperation, Mode, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::{FlockType, Pid, fcntl_getlk, umask};
@@ -25,7 +25,7 @@ const ROLE: &str = "role";
 /// An empty file, there if the node last ran with credentials.
 const CLOSED: &str = "closed";
 /// What makes a copy of a node's files a data directory of the same role, and no easier to read.
-pub const INHERITED_FILES: &[&str] = &[ROLE, CLOSED];
+pub const INHERITED_FILES: &[&str] = &[ROLE, CLOSED, role_names::FILE];
 /// In place of a role, while `freshet restore` fills the directory.
 const RESTORING: &str = "restoring";
 const ROLES: [Role; 3] = [Role::Primary, Role::Decoder, Role::Replica];

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use freshet_env::{Env, Listener, Task};
+use freshet_log::names::KeptNames;
 use freshet_net::credentials::Credentials;
 use freshet_server::SqlOptions;
+use freshet_stream::role_names;
 use freshet_types::database::Sessions;
 
 use super::{LimitArgs, Node, NodeArgs};
@@ -30,7 +32,8 @@ impl SqlPort {
             query_memory_bytes: query_memory.as_u64(),
             query_threads: std::thread::available_parallelism().map_or(1, usize::from),
             spill_dir: args.data.join("spill"),
-            roles_file: args.data.join("roles"),
+            role_names: KeptNames::open(&node.env, args.data.join(role_names::FILE)).into(),
+            is_salvage: false,
             cluster: node.monitor.for_sql(),
             limits: limits.limits(),
             logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
@@ -42,6 +45,17 @@ impl SqlPort {
     pub fn with_source_silence_max(mut self, bound: Duration) -> SqlPort {
         self.options.limits.source_silence_max = bound;
         self
+    }
+
+    /// Says whether the database is a kept copy of lost commits.
+    pub fn with_salvage(mut self, is_salvage: bool) -> SqlPort {
+        self.options.is_salvage = is_salvage;
+        self
+    }
+
+    /// The names of the source's roles, past and present, that logins are held against.
+    pub fn role_names(&self) -> Arc<KeptNames> {
+        self.options.role_names.clone()
     }
 
     pub fn serve(self, sessions: Arc<dyn Sessions>) -> anyhow::Result<Task> {

@@ -6,8 +6,10 @@
 //! node.crt     names the nodes' hosts, for SQL clients
 //! node.key     whoever holds it is a node, and can read all the data and change the voters
 //! users.toml   who may log in to SQL
+//! roles.txt    the users who may log in only as the source's role of their name
 //! ```
 
+mod bound_users;
 mod certificates;
 mod files;
 mod network;
@@ -18,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+pub use bound_users::BoundUsers;
 pub use certificates::certify;
 use freshet_env::Env;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
@@ -97,6 +100,11 @@ impl Logins {
     /// As the file has them now, so that a change needs no restart.
     pub fn users(&self) -> Result<Users> {
         Users::read(&self.dir)
+    }
+
+    /// The users who are bound to a source's role, as the file has them now.
+    pub fn bound_users(&self) -> Result<BoundUsers> {
+        BoundUsers::read(&self.dir)
     }
 }
 

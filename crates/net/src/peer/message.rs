@@ -55,6 +55,8 @@ pub enum Request {
     VoterBaseBackup,
     /// What the stream that has fed a replica kept off it. For a decoder of PostgreSQL that lacks the end of that stream.
     Protections,
+    /// [`Message::RoleNames`] in both directions, for as long as the link lasts.
+    RoleNames,
 }
 
 impl Request {
@@ -155,6 +157,8 @@ pub enum Message {
     },
     /// Behind PostgreSQL, comes before a manifest. The last is that of the node whose manifest it is.
     Timeline(u32),
+    /// Names that roles of the PostgreSQL source have, or have had.
+    RoleNames(Vec<String>),
 }
 
 impl Message {
@@ -169,6 +173,7 @@ impl Message {
             Message::Addressee(_) => "an addressee",
             Message::Protections { .. } => "a stream's protections",
             Message::Timeline(_) => "a timeline",
+            Message::RoleNames(_) => "names of roles",
             Message::Ping => "a ping",
             Message::Frame(_) => "a frame",
             Message::Chunk { .. } => "a chunk",

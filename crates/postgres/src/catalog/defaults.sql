@@ -4,7 +4,7 @@
 -- version adds is carried unless it has its built-in value, and replicas refuse what they do not know. A name with a dot is
 -- an application's or an extension's, and is carried if a database or a role sets it, for current_setting.
 --
--- Our own user may overrule a default, which is then hidden (NULL) unless it is set for the whole database.
+-- Our own user may overrule a default, which is then NULL unless it is set for the whole database: see hidden_defaults.rs.
 -- $FOLLOWED are as this session started with them, but for search_path. That and $RESET have been SET since, so
 -- pg_settings no longer has their origin.
 WITH assigned AS (

@@ -3,6 +3,7 @@
 pub(crate) mod collations;
 pub(crate) mod conversion;
 pub(crate) mod currency;
+mod hidden_defaults;
 pub(crate) mod kept_off;
 pub(crate) mod large_objects;
 pub(crate) mod mirror;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_log::names::KeptNames;
@@ -13,13 +14,16 @@ use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::{Collations, Encoding};
 use serde::Deserialize;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
-use super::{collations, currency, zones};
+use super::{collations, currency, hidden_defaults, zones};
 use crate::connection::Connection;
 use crate::connection::reopening::Reopener;
 use crate::{Interruption, Result, Source, catalog};
 
 const PAUSE: Duration = Duration::from_secs(1);
+/// A login that the source refuses is a line in its log, so it is not repeated at every look.
+const RETRY_PAUSE: Duration = Duration::from_secs(30);
 
 /// Of the defaults and the roles, the collations with their schemas, and the zones. The source's machine may get new libraries
 /// and rules at any time, so those are read every day.
@@ -54,29 +58,51 @@ const HARMLESS: &str = "\
 struct Defaults {
     defaults: BTreeMap<String, Option<String>>,
     roles: SourceRoles,
+    /// A default is hidden that the source may show later.
+    #[serde(skip)]
+    is_worth_retrying: bool,
 }
 
 pub(crate) struct SettingsWatch {
     fingerprints: [String; 3],
     settings: DatabaseSettings,
     /// Every name that a role has had, for replicas that start from a later copy of all tables.
-    role_names: KeptNames,
+    role_names: Arc<KeptNames>,
+    /// How many of those have gone into the stream.
+    names_told: usize,
+    /// When to read again, if the source was too busy to show a [hidden default](hidden_defaults).
+    retry_at: Option<Instant>,
 }
 
 impl SettingsWatch {
     /// A watch that has seen nothing yet.
-    pub fn new(role_names: KeptNames) -> SettingsWatch {
-        SettingsWatch { fingerprints: Default::default(), settings: DatabaseSettings::default(), role_names }
+    pub fn new(role_names: Arc<KeptNames>) -> SettingsWatch {
+        SettingsWatch {
+            fingerprints: Default::default(),
+            settings: DatabaseSettings::default(),
+            role_names,
+            names_told: 0,
+            retry_at: None,
+        }
     }
 
     /// The settings, the first time and whenever they have changed.
     pub async fn look(&mut self, sql: &mut Connection, source: &Source) -> Result<Option<DatabaseSettings>> {
+        let has_changed = self.read_again(sql, source).await?;
+        // Other nodes may have told us of names, too.
+        let new_role_names = self.role_names.untold(&mut self.names_told);
+        let is_news = has_changed || !new_role_names.is_empty();
+        Ok(is_news.then(|| DatabaseSettings { new_role_names, ..self.settings.clone() }))
+    }
+
+    /// Reads what may have changed, and returns whether it has.
+    async fn read_again(&mut self, sql: &mut Connection, source: &Source) -> Result<bool> {
         let fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
-        if fingerprints == self.fingerprints {
-            return Ok(None);
+        if fingerprints == self.fingerprints && self.retry_at.is_none_or(|at| Instant::now() < at) {
+            return Ok(false);
         }
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
-        let Defaults { defaults, roles } = read_defaults(&mut own).await?;
+        let Defaults { defaults, roles, is_worth_retrying } = read_defaults(&mut own, source).await?;
         let collations = async {
             match fingerprints[1] == self.fingerprints[1] {
                 true => Ok(known.collations.clone()),
@@ -93,13 +119,11 @@ impl SettingsWatch {
         let (collations, zones) = tokio::try_join!(collations, zones)?;
         let identity = sql.ask(IDENTITY).await?;
         let settings = DatabaseSettings { defaults, zones, collations, identity, roles, new_role_names: Vec::new() };
-        let (is_new, is_first) = (settings != self.settings, self.settings.roles.by_name.is_empty());
+        let has_changed = settings != self.settings;
+        self.role_names.add(settings.roles.by_name.keys());
         (self.fingerprints, self.settings) = (fingerprints, settings);
-        Ok(is_new.then(|| {
-            let added = self.role_names.add(self.settings.roles.by_name.keys());
-            let new_role_names = if is_first { self.role_names.all().iter().cloned().collect() } else { added };
-            DatabaseSettings { new_role_names, ..self.settings.clone() }
-        }))
+        self.retry_at = is_worth_retrying.then(|| Instant::now() + RETRY_PAUSE);
+        Ok(has_changed)
     }
 
     /// Reading takes the source a moment, for which no commit should wait. So this runs beside the stream.
@@ -144,25 +168,29 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
         }
     }
     let mut sql = Connection::with_defaults(&source.server).await?;
-    let Defaults { defaults, roles } = read_defaults(&mut sql).await?;
+    let Defaults { defaults, roles, .. } = read_defaults(&mut sql, source).await?;
     let collations = Collations::of_source(&collations::read(&mut sql, &source.collation_stand_ins).await?);
     let described = |(name, columns): (&str, Vec<String>)| {
         let problem = collations.find(name)?.problem()?;
         Some(if columns.is_empty() { problem } else { format!("{problem} Its columns: {}.", columns.join(", ")) })
     };
     let unfollowed = defaults.iter().filter_map(|(name, value)| match (value, roles.built_in_values.get(name)) {
-        (Some(value), Some(built_in)) => Some(DatabaseSettings::unsupported(name, value, built_in)),
+        (Some(value), Some(built_in)) => {
+            (value != built_in).then(|| DatabaseSettings::unsupported(name, value, built_in))
+        }
         _ => DatabaseSettings::problem(name, value.as_deref()),
     });
     Ok(in_use.into_iter().filter_map(described).chain(unfollowed).collect())
 }
 
 /// `sql` must have [the source's own defaults](Connection::with_defaults).
-async fn read_defaults(sql: &mut Connection) -> Result<Defaults> {
+async fn read_defaults(sql: &mut Connection, source: &Source) -> Result<Defaults> {
     let array = |names: &[&str]| format!("'{{{}}}'::text[]", names.join(","));
     let query = include_str!("defaults.sql")
         .replace("$FOLLOWED", &array(&[&DatabaseSettings::FOLLOWED[..], &[Encoding::SETTING]].concat()))
         .replace("$RESET", &array(&DatabaseSettings::SESSION_DEFAULTS))
         .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()));
-    sql.ask_names(&query).await
+    let mut read: Defaults = sql.ask_names(&query).await?;
+    read.is_worth_retrying = hidden_defaults::uncover(&mut read.defaults, sql, &source.server).await?;
+    Ok(read)
 }

@@ -66,8 +66,21 @@ pub(crate) fn pinned(name: &str) -> &'static str {
 /// so their `reset_val` is the source's. Those that replicas follow keep that value, but for the search path.
 pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
     let is_pinned = |name: &str| !kept.contains(&name);
+    let mut connection = start(server, replication, kept).await?;
+    let is_left = |name| !is_pinned(name) && name != "search_path" && DatabaseSettings::FOLLOWED.contains(&name);
+    let pinned: Vec<_> = SETTINGS.into_iter().filter(|&(name, _)| !is_left(name)).collect();
+    let sets: String = pinned.iter().map(|(name, value)| format!("SET {name} = {}; ", escape_literal(value))).collect();
+    let currency = if is_pinned(currency::SETTING) { currency::hold_default() } else { String::new() };
+    // The queries get a transaction of their own, which has the pinned isolation level.
+    connection.execute(&format!("BEGIN; {sets}COMMIT; {PREFERENCES}; {currency}")).await?;
+    read_back(&mut connection, &pinned).await?;
+    Ok(connection)
+}
+
+/// Logs in with the pinned settings in the startup packet, but for those in `kept`, and runs nothing.
+pub(super) async fn start(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
     let options = without_settings(server.options(), kept);
-    let startup = SETTINGS.into_iter().filter(|(name, _)| is_pinned(name)).chain([("replication", replication)]);
+    let startup = SETTINGS.into_iter().filter(|(name, _)| !kept.contains(name)).chain([("replication", replication)]);
     let startup = startup.chain((!server.options().is_empty()).then_some(("options", options.as_str())));
     let session = server.log_in(&startup.collect::<Vec<_>>()).await.map_err(|failure| match failure {
         LoginError::Refused(fields) => Refusal::from_fields(&fields).into(),
@@ -77,14 +90,6 @@ pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) ->
     let mut connection = Connection::over(session.socket);
     connection.link = Some(session.link);
     debug!(%server, link = ?connection.link, "logged in to the source");
-
-    let is_left = |name| !is_pinned(name) && name != "search_path" && DatabaseSettings::FOLLOWED.contains(&name);
-    let pinned: Vec<_> = SETTINGS.into_iter().filter(|&(name, _)| !is_left(name)).collect();
-    let sets: String = pinned.iter().map(|(name, value)| format!("SET {name} = {}; ", escape_literal(value))).collect();
-    let currency = if is_pinned(currency::SETTING) { currency::hold_default() } else { String::new() };
-    // The queries get a transaction of their own, which has the pinned isolation level.
-    connection.execute(&format!("BEGIN; {sets}COMMIT; {PREFERENCES}; {currency}")).await?;
-    read_back(&mut connection, &pinned).await?;
     Ok(connection)
 }
 

@@ -77,6 +77,12 @@ impl Connection {
         in_time(Connection::open(server, "false", &kept)).await
     }
 
+    /// A physical replication connection, on which `SHOW` gives the server's own value of each setting in
+    /// `names`. It takes no SQL, so the server is not checked against a pin.
+    pub async fn with_servers_defaults(server: &Server, names: &[&str]) -> Result<Connection> {
+        in_time(login::start(server, "true", names)).await
+    }
+
     /// It takes SQL too.
     pub async fn for_replication(server: &Server) -> Result<Connection> {
         in_time(Connection::open(server, "database", &[])).await

@@ -28,6 +28,7 @@ mod verify;
 mod vouching;
 mod withdrawals;
 
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -36,12 +37,14 @@ use async_trait::async_trait;
 use files::{CatalogVersion, Files};
 use freshet_decoder::{Decoder, DecoderOptions, FrontEnd, Shell, StreamEnd};
 use freshet_env::{Env, Listener};
+use freshet_log::names::KeptNames;
 use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
-use freshet_stream::LatestVouch;
+use freshet_stream::{LatestVouch, role_names};
 use freshet_translate::{Budget, Spill};
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use partner::Partner;
 use release_gate::ReleaseGate;
@@ -123,7 +126,7 @@ pub fn start_decoder(
 ) -> Decoder {
     let budget = Budget::new(options.memory_bytes, Spill::new(env, options.data.join(SPILL_FILE)));
     let node = Node {
-        status: SessionStatus::new(budget, &options.data).into(),
+        status: SessionStatus::new(budget, KeptNames::open(env, options.data.join(role_names::FILE))).into(),
         shell: Shell::new(env, options),
         source,
         decoders,
@@ -174,6 +177,7 @@ impl FrontEnd for Node {
                     biased;
                     ended = self.run(&mut files) => ended,
                     never = self.keep_vouching(&stream) => match never {},
+                    never = self.share_role_names() => match never {},
                 }
             };
             let is_to_begin_again = self.shell.while_good(&stream, running).await.is_some();
@@ -432,6 +436,14 @@ impl Node {
         } else if witness == Witness::Stream && (is_shut_out || enforced.is_ok()) {
             former_databases::limit_logical_from_outside(&self.source, name, database, passed).await;
         }
+    }
+
+    /// A standby reads no roles from the source, so it gets their names from its partner.
+    async fn share_role_names(&self) -> Infallible {
+        let (env, names) = (&self.shell.env, &self.status.role_names);
+        join_all(self.decoders.iter().map(|decoder| role_names::share(env, names, decoder, || self.database_id())))
+            .await;
+        std::future::pending().await
     }
 
     fn database_id(&self) -> Option<DatabaseId> {

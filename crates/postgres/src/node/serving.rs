@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{Broken, Link, Message, ProgressReport, Request, SILENCE_MAX, STALE_AFTER, Service};
-use freshet_stream::{Stream, base_backup, lanes};
+use freshet_stream::{Stream, base_backup, lanes, role_names};
 use freshet_types::{Comparison, DatabaseId, Tip};
 use tokio::time::{Instant, timeout};
 
@@ -92,6 +92,7 @@ impl Service for Node {
                 }
             }
             Request::Recopy(table) => self.answer_recopy(&table, link).await,
+            Request::RoleNames => role_names::exchange(&self.status.role_names, link).await,
             Request::Verify => self.answer_verify(link).await,
             Request::StatusReports => peer::refer(&self.shell.options.gossip, request, link).await,
             _ => Err(Broken::Peer("it is a decoder, whose primary is a PostgreSQL server".into())),

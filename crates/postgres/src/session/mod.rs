@@ -93,15 +93,15 @@ pub(crate) struct SessionStatus {
     pub proved_term: Mutex<Option<u64>>,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
-    /// Where the names of the source's roles, past and present, are kept.
-    roles_file: std::path::PathBuf,
+    /// The names of the source's roles, past and present.
+    pub role_names: Arc<KeptNames>,
     sender_failures: SenderFailures,
     judge: passing::Judge,
 }
 
 impl SessionStatus {
-    pub fn new(budget: Budget, directory: &std::path::Path) -> SessionStatus {
-        SessionStatus { budget, roles_file: directory.join("roles"), ..SessionStatus::default() }
+    pub fn new(budget: Budget, role_names: KeptNames) -> SessionStatus {
+        SessionStatus { budget, role_names: role_names.into(), ..SessionStatus::default() }
     }
 
     fn heed(&self, tip: Tip, verdict: Verdict) {
@@ -374,7 +374,7 @@ impl Session {
         probed: mpsc::Receiver<Probe>,
         confirmed: Option<Lsn>,
     ) -> Result<Infallible> {
-        let mut settings = SettingsWatch::new(KeptNames::open(&self.env, self.status.roles_file.clone()));
+        let mut settings = SettingsWatch::new(self.status.role_names.clone());
         let confirmed = match confirmed {
             Some(confirmed) => confirmed,
             None => copying::copy(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,

@@ -198,6 +198,9 @@ impl Binder<'_> {
             let has_one = |schema: &&str| {
                 in_schema(schema).is_some() || context.locale.overrides.have_type(schema, &reference.table)
             };
+            if reference.schema.is_none() && context.locale.overrides.have_type_anywhere(&reference.table) {
+                context.search_path.check_known()?;
+            }
             let found = match &reference.schema {
                 Some(schema) => in_schema(schema),
                 None => context.search_path.named().find(has_one).and_then(in_schema),

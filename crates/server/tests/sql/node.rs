@@ -68,7 +68,8 @@ impl Front {
         let options = SqlOptions {
             query_memory_bytes: QUERY_MEMORY_BYTES as u64,
             query_threads: 2,
-            roles_file: spill_dir.with_extension("roles"),
+            role_names: Arc::default(),
+            is_salvage: false,
             spill_dir,
             cluster: Arc::new(Vec::new),
             limits,

@@ -50,7 +50,7 @@ impl BoundRole {
         if path.named().all(|schema| is_usable(&schema)) {
             return path.clone();
         }
-        Arc::new(SearchPath(path.named().filter(is_usable).map(str::to_owned).collect()))
+        Arc::new(path.filtered(is_usable))
     }
 }
 

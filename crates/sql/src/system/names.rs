@@ -67,10 +67,16 @@ impl Objects {
                 && let Some(oid) =
                     look_up(Index::of(self.table, self.columns, "oid"), &format!("{namespace} {name}"), context)?
             {
+                // Only of relations is it known whether another schema has the name too.
+                if self.table == RELATIONS.table {
+                    reference.check_unambiguous(&schema, context)?;
+                } else if schema != PG_CATALOG {
+                    reference.check_independent_of_path(context)?;
+                }
                 return Ok(Some((schema.into_owned(), oid)));
             }
         }
-        Ok(None)
+        reference.check_independent_of_path(context).map(|()| None)
     }
 
     pub fn name(&self, oid: &str, context: &Context) -> SqlResult<Option<TableName<'static>>> {
@@ -128,8 +134,11 @@ pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context
 }
 
 fn is_needless(schema: &str, name: &str, context: &Context) -> SqlResult<bool> {
-    if schema == PG_CATALOG || context.search_path.named().all(|named| named != schema) {
+    if schema == PG_CATALOG {
         return Ok(false);
+    }
+    if context.search_path.named().all(|named| named != schema) {
+        return context.search_path.check_known().map(|()| false);
     }
     let reference = Reference { schema: Some(Cow::Borrowed(schema)), table: Cow::Borrowed(name) };
     for objects in [RELATIONS, TYPES, FUNCTIONS, COLLATIONS, OPERATOR_CLASSES] {
@@ -142,6 +151,7 @@ fn is_needless(schema: &str, name: &str, context: &Context) -> SqlResult<bool> {
 
 /// Whether the path leads to the schema, and past no operator that hides one of its own with this symbol.
 fn are_operators_visible(schema: &str, symbol: &str, context: &Context) -> SqlResult<bool> {
+    context.search_path.check_known()?;
     let index = Index::of("pg_operator", &["oprnamespace", "oprname", "oprleft", "oprright"], "oid");
     let (all, mut earlier) = (context.catalog()?.entries(index, context)?, Vec::new());
     for searched in context.search_path.searched() {

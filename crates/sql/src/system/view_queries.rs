@@ -39,7 +39,7 @@ fn queries(context: &Context) -> SqlResult<Vec<(i64, String)>> {
 }
 
 fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
-    let (mut query, path) = (parse_query(&view.sql)?, SearchPath(view.search_path.clone()));
+    let (mut query, path) = (parse_query(&view.sql)?, SearchPath::of(view.search_path.clone()));
     let was_meant = |name: &TableName<'_>| {
         super::computed(name).is_some() || view.reads.iter().any(|(read, _)| *read == name.spelled())
     };

@@ -48,6 +48,11 @@ impl SourceOverrides {
         !self.listed.relations.is_empty() && self.listed.relations.contains(&(schema.to_owned(), name.to_owned()))
     }
 
+    /// Whether `public` and another schema both have a relation of this name.
+    pub fn is_shared_name(&self, name: &str) -> bool {
+        self.listed.shared_names.contains(name)
+    }
+
     /// The digests of the view's definition: one, or several while it is changing.
     pub fn view_digests(&self, schema: &str, name: &str) -> impl Iterator<Item = i64> {
         let entry = |digest| (schema.to_owned(), name.to_owned(), digest);

@@ -20,7 +20,7 @@ use freshet_types::{Format, Frame, KeyRange, Lsn, Record, SourcePosition, TableS
 
 use super::recording::{copy_directory, files};
 use super::{RELEASED, samples};
-use crate::harness::Node;
+use crate::harness::{Node, sql};
 
 const FRONT_ENDS: [&str; 2] = ["pgoutput", "wal"];
 
@@ -49,6 +49,17 @@ async fn nodes_go_on_from(sample: &Path, front_end: &str) {
     let catalog = last_catalog(&decoder.data);
     assert_eq!(catalog.choices.reads_wal, front_end == "wal");
     check_store(&store.snapshot(), &catalog);
+    drop(store);
+    assert_salvaged(&replica).await;
+}
+
+/// An earlier release's store has no roles, and a kept copy of it will never get them.
+async fn assert_salvaged(replica: &Node) {
+    let mut reader = Node::new(Role::Replica, &["--salvage"]);
+    reader.data = replica.data.clone();
+    fs::write(reader.data.join("kept-copy"), "").unwrap();
+    reader.restart().await;
+    assert_eq!(sql(&reader.connect().await, "SELECT count(*) FROM orders").await, ["6000"]);
 }
 
 /// Every kind of reserved row is read, and the replica's catalog is the decoder's.

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use freshet_net::status::Role;
 
 use super::lost_in_restores::LOST;
-use super::{ORDERS, Trio, many_orders};
-use crate::harness::{Machine, Node, Setting, assert_mentions, error_of, freshet, output_of, sql};
+use super::roles::log_in;
+use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::harness::{Machine, Node, Setting, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+use crate::security::{Secrets, refusal};
 
 async fn kept_by(replica: &Node) -> Vec<PathBuf> {
     replica.status().await.kept_copies.into_iter().map(PathBuf::from).collect()
@@ -101,4 +103,45 @@ async fn nothing_is_kept_of_a_source_that_has_only_restarted_and_lost_its_slot()
     trio.decoder.restart().await;
     trio.assert_returns("orders").await;
     assert_eq!((trio.copies().await, kept_by(&trio.replica).await), (1, Vec::new()));
+}
+
+/// A stopped replica's directory is a kept copy but for the mark.
+fn as_kept_copy(replica: &Node, mut reader: Node) -> Node {
+    fs::write(replica.data.join("kept-copy"), "").unwrap();
+    reader.data = replica.data.clone();
+    reader
+}
+
+#[tokio::test]
+async fn without_credentials_the_operator_reads_all_under_any_name() {
+    let mut trio = Trio::start(&format!("{ORDERS} {LOST}; CREATE ROLE weak LOGIN; CREATE ROLE locked")).await;
+    trio.catch_up(&trio.replica).await;
+    trio.replica.terminate().await;
+    let mut reader = as_kept_copy(&trio.replica, Node::new(Role::Replica, &["--salvage"]));
+    reader.restart().await;
+    for user in ["weak", "locked"] {
+        let client = log_in(&reader.sql_address, user, "freshet").await.unwrap();
+        assert_eq!(sql(&client, "SELECT note FROM orders").await, ["lost"]);
+    }
+}
+
+#[tokio::test]
+async fn with_credentials_a_role_keeps_its_grants_and_a_new_user_reads_all() {
+    let (postgres, secrets) = (source_with(&format!("{ORDERS} {LOST}; CREATE ROLE weak LOGIN")).await, Secrets::new());
+    let password = secrets.run("user set weak");
+    let mut decoder = decoder_at(&postgres.address, &["--credentials", secrets.dir()]);
+    let mut replica = secrets.node(Role::Replica, &["--upstream", &decoder.peer_address]);
+    decoder.restart().await;
+    replica.restart().await;
+    let denial = async |node: &Node| {
+        refusal(secrets.log_in(node, "weak", &password).await.unwrap().simple_query("TABLE orders").await)
+    };
+    wait_for("the grants", async || denial(&replica).await.starts_with("42501").then_some(())).await;
+    replica.terminate().await;
+
+    let mut reader = as_kept_copy(&replica, secrets.node(Role::Replica, &["--salvage"]));
+    reader.restart().await;
+    assert_mentions(&denial(&reader).await, &["42501"]);
+    let rescuer = secrets.log_in(&reader, "rescuer", &secrets.run("user set rescuer")).await.unwrap();
+    assert_eq!(sql(&rescuer, "SELECT note FROM orders").await, ["lost"]);
 }

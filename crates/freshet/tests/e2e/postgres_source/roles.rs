@@ -102,7 +102,7 @@ async fn usual_company() -> Trio {
 }
 
 impl Trio {
-    async fn replica_as(&self, user: &str) -> Client {
+    pub(super) async fn replica_as(&self, user: &str) -> Client {
         log_in(&self.replica.sql_address, user, "postgres").await.unwrap()
     }
 
@@ -132,7 +132,7 @@ impl Trio {
         }
     }
 
-    async fn wait_for_refusal(&self, user: &str, words: &str) {
+    pub(super) async fn wait_for_refusal(&self, user: &str, words: &str) {
         let refusal = async || log_in(&self.replica.sql_address, user, "postgres").await.err();
         wait_for(words, async || refusal().await.filter(|said| said.contains(words))).await;
     }

@@ -100,18 +100,6 @@ async fn a_roles_timeouts_end_its_statements_and_its_sessions() {
 }
 
 #[tokio::test]
-async fn the_search_path_of_the_decoders_user_is_not_taken_for_the_databases() {
-    let trio = Trio::start(&format!("{ORDERS} ALTER ROLE freshet SET search_path = app, public")).await;
-    let count = async || {
-        let client = log_in(&trio.replica.sql_address, "ann", "postgres").await.unwrap();
-        answer(&client, "SELECT count(*) FROM orders").await
-    };
-    assert_mentions(&count().await.unwrap_err(), &["search_path", "ALTER DATABASE"]);
-    trio.run("ALTER DATABASE postgres SET search_path = public").await;
-    wait_for("an answer", async || count().await.ok()).await;
-}
-
-#[tokio::test]
 async fn quote_all_identifiers_refuses_only_what_the_source_printed_without_it() {
     let trio = Trio::start(&format!("{ORDERS} ALTER DATABASE postgres SET quote_all_identifiers = on")).await;
     let sessions = trio.sessions_of("freshet").await;

@@ -38,7 +38,7 @@ impl Secrets {
         self.directory.path().to_str().unwrap()
     }
 
-    fn file(&self, name: &str) -> PathBuf {
+    pub fn file(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
 
@@ -48,12 +48,12 @@ impl Secrets {
         command
     }
 
-    fn run(&self, words: &str) -> String {
+    pub fn run(&self, words: &str) -> String {
         output_of(&mut self.command(words)).trim().to_owned()
     }
 
     /// Not yet started.
-    fn node(&self, role: Role, flags: &[&str]) -> Node {
+    pub fn node(&self, role: Role, flags: &[&str]) -> Node {
         Node::new(role, &[&["--credentials", self.dir()], flags].concat())
     }
 
@@ -79,7 +79,7 @@ impl Secrets {
         self.url(node, &format!("{user}:{password}")).parse().unwrap()
     }
 
-    async fn log_in(&self, node: &Node, user: &str, password: &str) -> anyhow::Result<Client> {
+    pub async fn log_in(&self, node: &Node, user: &str, password: &str) -> anyhow::Result<Client> {
         Ok(self.server(node, user, password).connect().await?.0)
     }
 
@@ -121,7 +121,7 @@ impl Secured {
 
 /// The SQLSTATE and message of something that must fail.
 #[track_caller]
-fn refusal<T>(outcome: Result<T, impl Into<anyhow::Error>>) -> String {
+pub fn refusal<T>(outcome: Result<T, impl Into<anyhow::Error>>) -> String {
     let error = outcome.err().expect("it should have been refused").into();
     error
         .downcast_ref()

@@ -178,8 +178,10 @@ impl Settings {
         let texts = Settings(Arc::new(Values { changed, at_login, source, ..Values::default() }));
         let utc = texts.source().map_or_else(TimeZone::default, |source| source.utc.clone());
         let known = |name| Some(texts.get(name)).filter(|&value| value != UNKNOWN);
-        let unfollowed =
-            DatabaseSettings::FOLLOWED.into_iter().find_map(|name| DatabaseSettings::problem(name, known(name)));
+        // A hidden search path refuses only the statements that depend on it.
+        let mut for_all_queries = DatabaseSettings::FOLLOWED.into_iter().filter(|&name| name != "search_path");
+        let unfollowed = for_all_queries.find_map(|name| DatabaseSettings::problem(name, known(name)));
+        let path = |value| search_path(value, texts.get("session_authorization")).unwrap_or_default();
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
@@ -193,9 +195,7 @@ impl Settings {
             },
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
-            search_path: search_path(texts.get("search_path"), texts.get("session_authorization"))
-                .unwrap_or_default()
-                .into(),
+            search_path: known("search_path").map_or_else(SearchPath::hidden, path).into(),
             unfollowed: unfollowed.map(|problem| Arc::new(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, problem))),
             zone: utc.for_session(texts.get("TimeZone")).unwrap_or(utc),
             conventions: conventions(|name| texts.get(name), texts.source().map(|it| it.encoding).unwrap_or_default()),

@@ -1,0 +1,66 @@
+//! Learns the server's value of a setting that the decoder's own user overrules, as by `ALTER ROLE … SET`.
+//!
+//! A session keeps only the winning value, so `pg_settings` cannot show the server's. There are two other ways:
+//!
+//! 1. A physical replication connection takes no settings of a role or a database: see `InitPostgres`. `SHOW`
+//!    there is exact. It needs a `replication` line in `pg_hba.conf`.
+//! 2. The configuration files, or else the built-in value, unless the server's command line names the
+//!    setting. Only a superuser can read those, unless they have been granted.
+//!
+//! A default that neither shows stays hidden, and replicas refuse what depends on it.
+
+use std::collections::BTreeMap;
+
+use freshet_net::sql_client::Server;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use tracing::debug;
+
+use super::currency;
+use crate::connection::{Connection, in_time};
+use crate::{Interruption, Result};
+
+type Values = BTreeMap<String, Option<String>>;
+
+const MAY_READ_FILES: &str = "SELECT to_json(has_table_privilege('pg_file_settings', 'SELECT')
+    AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')
+    AND has_function_privilege('pg_read_file(text)', 'EXECUTE'))";
+
+/// Fills in the `defaults` that are `None`, where it can. Returns whether a later try may learn more.
+pub(super) async fn uncover(defaults: &mut Values, sql: &mut Connection, server: &Server) -> Result<bool> {
+    // Money is stored as our own sessions print it, so its locale cannot be another than theirs.
+    let hidden = defaults.iter().filter(|(name, value)| value.is_none() && *name != currency::SETTING);
+    let hidden: Vec<_> = hidden.map(|(name, _)| name.as_str()).collect();
+    if hidden.is_empty() {
+        return Ok(false);
+    }
+    let (learned, may_pass) = match show(&hidden, server).await {
+        Ok(shown) => (shown, false),
+        Err(why) => {
+            debug!(%why, "no physical replication connection shows the server's defaults");
+            (read_files(&hidden, sql).await?, matches!(why, Interruption::Reconnect(_)))
+        }
+    };
+    let is_worth_retrying = may_pass && learned.values().flatten().count() < hidden.len();
+    defaults.extend(learned);
+    Ok(is_worth_retrying)
+}
+
+async fn show(names: &[&str], server: &Server) -> Result<Values> {
+    let (mut connection, mut shown) = (Connection::with_servers_defaults(server, names).await?, Values::new());
+    for &name in names {
+        let row = in_time(connection.execute(&format!("SHOW {}", escape_identifier(name)))).await?;
+        shown.insert(name.to_owned(), row.into_iter().next());
+    }
+    connection.close().await;
+    Ok(shown)
+}
+
+async fn read_files(names: &[&str], sql: &mut Connection) -> Result<Values> {
+    if !sql.ask::<bool>(MAY_READ_FILES).await? {
+        return Ok(Values::new());
+    }
+    let names: Vec<_> = names.iter().map(|name| escape_literal(name)).collect();
+    let query = include_str!("file-settings.sql").replace("$NAMES", &names.join(", "));
+    let (_, read): ([u8; 1], Result<Values, _>) = sql.ask_each_and_try("SELECT 1", &query).await?;
+    Ok(read.unwrap_or_default())
+}
