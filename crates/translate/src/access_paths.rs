@@ -13,7 +13,7 @@ use freshet_value::format::{parse_printed, type_of_oid};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
-use super::proof::prints_alike;
+use super::polling::proof::prints_alike;
 use super::schema::{Attribute, ColumnNumber, TableSchema, is_mark};
 
 /// What one table's access paths may add to its definition.

@@ -125,33 +125,9 @@ impl Catalog {
         Protections { choices: self.choices.clone(), kept_off, server_start }
     }
 
-    /// The tables of the replicas' catalog, by name. One in transition also holds the name that it is about to have.
-    fn by_name(&self) -> BTreeMap<String, &Replicated> {
-        let coming = self.tables.values().filter(|table| table.transition.is_some());
-        let coming = coming.map(|table| (table.schema.name(), table));
-        coming.chain(self.tables.values().filter_map(|table| Some((table.held_name()?, table)))).collect()
-    }
-
     pub fn definitions(&self) -> Vec<Table> {
-        self.by_name().into_iter().map(|(name, table)| Table { name, ..self.definition(table) }).collect()
-    }
-
-    /// Visits the names that the replicas' catalog has lost since it was `before`, and then the rows that are new or have
-    /// changed. Only one is made at a time.
-    pub fn compare_definitions(&self, before: &Catalog, mut visit: impl FnMut(&str, Option<&Table>)) {
-        let (old, new) = (before.by_name(), self.by_name());
-        old.keys().filter(|&name| !new.contains_key(name)).for_each(|name| visit(name, None));
-        for (name, table) in new {
-            let former = old.get(&name).copied();
-            if former == Some(table) && table.schema.children.is_empty() {
-                continue;
-            }
-            let row = |catalog: &Catalog, table| Table { name: name.clone(), ..catalog.definition(table) };
-            let now = row(self, table);
-            if former.is_none_or(|former| row(before, former) != now) {
-                visit(&name, Some(&now));
-            }
-        }
+        let named = by_name(self.tables.values()).into_iter();
+        named.map(|(name, table)| table.definition(name, |child| self.tables.get(&child))).collect()
     }
 
     /// Whether no other table still holds the name that this one is about to have.
@@ -159,13 +135,12 @@ impl Catalog {
         let name = Some(table.schema.name());
         self.tables.values().all(|other| other.schema.oid == table.schema.oid || other.held_name() != name)
     }
+}
 
-    pub fn definition(&self, table: &Replicated) -> Table {
-        let children = table.schema.children.iter().filter_map(|(oid, _)| self.tables.get(oid));
-        let partitioning = table.access_paths.partitioning(children.clone().map(|child| child.schema.oid));
-        let children = children.map(|child| child.held_name().unwrap_or_else(|| child.schema.name())).collect();
-        Table { children, partitioning, indexes: table.access_paths.indexes.clone(), ..table.table() }
-    }
+/// The names in the replicas' catalog that these tables have. One in transition also holds the name that it is about to have.
+pub(super) fn by_name<'a>(tables: impl Iterator<Item = &'a Replicated> + Clone) -> BTreeMap<String, &'a Replicated> {
+    let coming = tables.clone().filter(|table| table.transition.is_some()).map(|table| (table.schema.name(), table));
+    coming.chain(tables.filter_map(|table| Some((table.held_name()?, table)))).collect()
 }
 
 impl Replicated {
@@ -203,6 +178,14 @@ impl Replicated {
             (None, Rows::Stale(reason)) => TableState::Copying { reason: reason.clone() },
             (None, Rows::Current) => TableState::Streaming,
         }
+    }
+
+    /// Its row in the replicas' catalog, under one of its names. `find` looks up a child.
+    pub(super) fn definition<'a>(&self, name: String, find: impl Fn(Oid) -> Option<&'a Replicated>) -> Table {
+        let children = self.schema.children.iter().filter_map(|&(oid, _)| find(oid));
+        let partitioning = self.access_paths.partitioning(children.clone().map(|child| child.schema.oid));
+        let children = children.map(|child| child.held_name().unwrap_or_else(|| child.schema.name())).collect();
+        Table { name, children, partitioning, indexes: self.access_paths.indexes.clone(), ..self.table() }
     }
 
     /// As replicas have it, but for its children and its access paths.

@@ -10,7 +10,7 @@ use freshet_types::Type;
 
 use super::choices::Choices;
 use super::pgoutput::{DescribedColumn, Description, Oid};
-use super::proof::{is_stored_alike, prints_alike};
+use super::polling::proof::{is_stored_alike, prints_alike};
 use super::schema::{Attribute, ColumnNumber, TableSchema};
 
 /// Those below it are PostgreSQL's.

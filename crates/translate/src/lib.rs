@@ -9,6 +9,7 @@ pub mod access_paths;
 mod attribute;
 mod budget;
 mod catalog;
+mod catalog_change;
 pub mod catalog_patch;
 mod characters;
 pub mod choices;
@@ -21,15 +22,14 @@ mod layout;
 pub mod lineage;
 mod overtaking;
 pub mod pgoutput;
-mod proof;
+mod polling;
 pub mod protections;
 mod ranges;
-mod readings;
 mod relation;
 pub mod schema;
 mod sequencer;
+mod snapshot;
 mod spill;
-mod stretches;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -37,6 +37,7 @@ mod transaction;
 mod transcoder;
 mod type_parts;
 mod types;
+mod untold;
 mod wal;
 pub mod whereabouts;
 
@@ -46,6 +47,7 @@ use std::sync::Arc;
 pub use budget::Budget;
 use budget::Scales;
 pub use catalog::{Catalog, Replicated, Rows};
+pub use catalog_change::{CatalogChange, Object, OverridesChange, Place, RowsAfter};
 pub use characters::Characters;
 pub use codec::{Codec, Scratch};
 use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
@@ -55,15 +57,14 @@ pub use layout::Layout;
 use lineage::Loss;
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
-pub use readings::{
-    CopySnapshot, Moment, OverridesChange, Readings, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
-};
+pub use polling::readings::{Moment, Readings, SchemaChange, Seen, Sign, Stretch};
+use polling::stretches::Stretches;
 use relation::{Codecs, Relation};
 use rustc_hash::{FxHashMap, FxHashSet};
 use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
+pub use snapshot::{CopySnapshot, SourceSnapshot};
 pub use spill::Spill;
-use stretches::Stretches;
 pub use tables::Tables;
 pub use tables::report;
 pub use transaction::XactStatuses;
@@ -103,6 +104,8 @@ pub enum Question {
 pub struct Translator {
     pub log: Sequencer,
     pub tables: Tables,
+    /// The feeder of the tables.
+    pub readings: Readings,
     stretches: Stretches,
     relations: FxHashMap<Oid, Relation>,
     codecs: Codecs,
@@ -139,6 +142,7 @@ impl Translator {
         Translator {
             log,
             tables,
+            readings: Readings::default(),
             stretches,
             relations,
             codecs: Codecs::default(),
@@ -185,7 +189,7 @@ impl Translator {
     }
 
     pub fn learn_catalog(&mut self, readings: &mut Readings) {
-        self.tables.readings.take_from(readings);
+        self.readings.take_from(readings);
         self.log.follow_timeline(readings.timeline.unwrap_or(0));
         self.first_snapshot.get_or_insert_with(|| readings.latest.snapshot.clone());
         self.pass();
@@ -193,7 +197,7 @@ impl Translator {
 
     /// Whether a later reading of the catalog would move the source position on.
     pub fn lacks_reading(&self) -> bool {
-        self.sent > self.tables.readings.latest.flushed
+        self.sent > self.readings.latest.flushed
     }
 
     /// Whether the log shows every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
@@ -204,7 +208,7 @@ impl Translator {
         if let Some(shown) = self.stretches.shown() {
             return lsn < shown;
         }
-        let (passed, readings) = (self.log.source_position().passed, &self.tables.readings);
+        let (passed, readings) = (self.log.source_position().passed, &self.readings);
         lsn < passed || lsn == passed && readings.changes.is_empty() && readings.latest.snapshot.sees_all_of(snapshot)
     }
 
@@ -223,7 +227,7 @@ impl Translator {
 
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
     fn pass(&mut self) {
-        let flushed = self.tables.readings.latest.flushed;
+        let flushed = self.readings.latest.flushed;
         let lsn =
             if self.log.catalog().choices.reads_wal { self.last_record_end(flushed) } else { self.sent.min(flushed) };
         self.advance(lsn, |moment| lsn <= moment.flushed);
@@ -241,14 +245,15 @@ impl Translator {
     }
 
     fn advance(&mut self, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
-        self.stretches.enter(&mut self.log, &mut self.tables.readings, &is_covered_by);
-        self.tables.advance(&mut self.log, lsn, &is_covered_by);
+        self.stretches.enter(&mut self.log, &mut self.readings, &is_covered_by);
+        self.readings.feed(&mut self.log, &mut self.tables, &is_covered_by);
+        self.tables.advance(&mut self.log, lsn);
         self.stretches.leave(&mut self.log, lsn);
     }
 
     /// Brings the tables to where they stand at this commit. False if the catalog must first be read again.
     fn approach_commit(&mut self, xid: SourceXid, commit_start: Lsn) -> bool {
-        let is_read = self.tables.readings.latest.follows(xid, commit_start);
+        let is_read = self.readings.latest.follows(xid, commit_start);
         if is_read {
             self.advance(commit_start, |moment| moment.follows(xid, commit_start));
             if !self.log.catalog().choices.reads_wal {
@@ -314,7 +319,7 @@ impl Translator {
 
     fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
         let run_bytes = self.run_bytes();
-        let Translator { log, tables, statuses, races, scratch, codecs, .. } = self;
+        let Translator { log, tables, readings, statuses, races, scratch, codecs, .. } = self;
         log.put_away_columns();
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted {
@@ -364,9 +369,9 @@ impl Translator {
         let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
             let earlier = transaction.used().rfind(|used| used.oid == oid).cloned();
             let described = transaction.relations.get_mut(&oid).or(self.relations.get_mut(&oid))?;
-            let may_have_private_rows = tables.readings.may_have_private_rows;
+            let may_have_private_rows = readings.may_have_private_rows;
             let caution = Caution { choices: &log.catalog().choices, may_have_private_rows };
-            described.renew_reader(table.version, &tables.schemas(table), caution, earlier.as_deref());
+            described.renew_reader(table.version, &readings.schemas(table), caution, earlier.as_deref());
             described.reader.clone()
         });
         let Some(reader) = reader else {
@@ -504,7 +509,7 @@ impl Translator {
         let mut transaction = self.end(xid);
         self.stretches.note_commit(xid, record);
         self.tables.check_copies(&mut self.log, &mut transaction, record.start);
-        self.tables.check_type_uses(&mut self.log, &transaction);
+        self.readings.check_type_uses(&mut self.log, &mut self.tables, &transaction);
         self.redefine_tables(&mut transaction);
         let had_held = transaction.end_held(&mut self.log, &mut self.races, |log, writer, oid, id| {
             self.tables.is_copying(log, oid, id) && self.tables.is_missed_by_copy(log, oid, writer)

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
-use freshet_types::mirror::Mirror;
+use freshet_types::mirror::{Mirror, PageId};
 use freshet_types::overrides::Overrides;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::showing::Showing;
@@ -25,8 +25,9 @@ use super::catalog::{Catalog, Replicated};
 use super::catalog_patch::EncodedCatalog;
 use super::columns::Columns;
 use super::lineage::{Landmark, Lineage};
-use super::pgoutput::SourceXid;
+use super::pgoutput::{Oid, SourceXid};
 use super::protections::Protections;
+use super::untold::Untold;
 
 const OIDS_OF_A_RUN: usize = 1000;
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
@@ -67,8 +68,8 @@ pub struct Sequencer {
     columns_put_away: usize,
     /// Since the last frame.
     is_catalog_changed: bool,
-    /// The catalog before the changes that replicas have yet to be told of, if there are any.
-    told: Option<Catalog>,
+    /// `None` if replicas have been told of every change of the catalog.
+    untold: Option<Untold>,
     are_overrides_untold: bool,
     untold_mark: Option<Lsn>,
     /// With the origin, since a replica that begins there has nothing from before.
@@ -94,7 +95,7 @@ impl Sequencer {
             catalog_version: 0,
             columns_put_away: 0,
             is_catalog_changed: false,
-            told: None,
+            untold: None,
             are_overrides_untold: false,
             untold_mark: None,
             told_protections: None,
@@ -193,11 +194,35 @@ impl Sequencer {
         &self.catalog
     }
 
+    /// For a change that may be of any tables. It has all of them cloned and compared.
     pub fn catalog_mut(&mut self) -> &mut Catalog {
+        let (untold, catalog) = self.begin_edit();
+        untold.touch_all(catalog);
+        catalog
+    }
+
+    /// For a change of one table. `None` if the catalog does not have it.
+    pub fn table_mut(&mut self, oid: Oid) -> Option<&mut Replicated> {
+        let (untold, catalog) = self.begin_edit();
+        untold.touch(catalog, oid);
+        catalog.tables.get_mut(&oid)
+    }
+
+    /// Adds a table to the catalog, or replaces or removes it.
+    pub fn set_table(&mut self, oid: Oid, table: Option<Replicated>) {
+        let (untold, catalog) = self.begin_edit();
+        untold.touch(catalog, oid);
+        match table {
+            Some(table) => catalog.tables.insert(oid, table),
+            None => catalog.tables.remove(&oid),
+        };
+    }
+
+    /// The caller must touch each table before it changes that.
+    fn begin_edit(&mut self) -> (&mut Untold, &mut Catalog) {
         self.catalog_version += 1;
         self.is_catalog_changed = true;
-        self.told.get_or_insert_with(|| self.catalog.clone());
-        &mut self.catalog
+        (self.untold.get_or_insert_default(), &mut self.catalog)
     }
 
     /// Call this now and then, and it keeps few of the catalog's columns unpacked.
@@ -210,12 +235,12 @@ impl Sequencer {
 
     pub fn overrides_mut(&mut self) -> &mut Overrides {
         self.are_overrides_untold = true;
-        &mut self.catalog_mut().overrides
+        &mut self.begin_edit().1.overrides
     }
 
     /// The tables or views are changing here, so the [`Mirror`] that replicas have is out of date.
     pub fn mark_change(&mut self) -> Lsn {
-        self.catalog_mut();
+        self.begin_edit();
         *self.untold_mark.insert(self.next)
     }
 
@@ -224,29 +249,34 @@ impl Sequencer {
         self.commit_small(mark.to_change());
     }
 
+    /// Replicas have been sent these pages. The next mirror removes those that it does not use.
+    pub fn note_mirror_pages(&mut self, pages: impl IntoIterator<Item = PageId>) {
+        self.begin_edit().1.mirror_pages.extend(pages);
+    }
+
     /// Its pages have been committed.
     pub fn commit_mirror(&mut self, mirror: &Mirror) {
-        let former = replace(&mut self.catalog_mut().mirror_pages, mirror.pages());
+        let former = replace(&mut self.begin_edit().1.mirror_pages, mirror.pages());
         self.commit_changes(&[mirror.to_changes(&former)]);
     }
 
     /// The changes that bring the replicas' catalog up to ours. They must be committed together, in this frame.
     /// Each is packed as it is made, since there may be one for every table.
     pub fn catalog_changes(&mut self) -> Vec<Run> {
-        let Some(told) = self.told.take() else { return Vec::new() };
+        let Some(untold) = self.untold.take() else { return Vec::new() };
         let change = |op, name: &str, row: &[u8]| {
             let mut bytes = Vec::new();
             Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row }.encode(&mut bytes);
             pack(&bytes)
         };
         let mut tables = Vec::new();
-        self.catalog.compare_definitions(&told, |name, table| {
+        untold.compare_definitions(&self.catalog, |name, table| {
             tables.push(match table {
                 Some(table) => change(Op::Update, name, &table.to_catalog_row()),
                 None => change(Op::Delete, name, &[]),
             });
         });
-        let oids = self.oid_changes(&told);
+        let oids = self.oid_changes(&untold);
         let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
         let protections = (self.catalog.origin, self.catalog.protections());
         let are_new = self.told_protections.as_ref() != Some(&protections);
@@ -256,20 +286,29 @@ impl Sequencer {
         tables
     }
 
-    /// The changes that tell replicas the oid of each table that is new since `told`. The first call tells them all, since a
+    /// The changes that tell replicas the oid of each table id that is new. The first call tells them all, since a
     /// stream that an earlier release began has none.
-    fn oid_changes(&mut self, told: &Catalog) -> Vec<Vec<u8>> {
-        let has_told = replace(&mut self.has_told_oids, true);
-        let is_in = |catalog: &Catalog, oid, id| catalog.tables.get(&oid).is_some_and(|table| table.id == id);
-        let gone = told.tables.iter().filter(|&(&oid, table)| !is_in(&self.catalog, oid, table.id));
-        let new = self.catalog.tables.iter().filter(|&(&oid, table)| !(has_told && is_in(told, oid, table.id)));
-        let gone = gone.map(|(_, table)| Mirror::store_table_oid(table.id, None));
-        gone.chain(new.map(|(&oid, table)| Mirror::store_table_oid(table.id, Some(oid)))).collect()
+    fn oid_changes(&mut self, untold: &Untold) -> Vec<Vec<u8>> {
+        let (mut gone, mut new) = (Vec::new(), Vec::new());
+        for oid in untold.touched(&self.catalog) {
+            let told = untold.told(&self.catalog, oid).map(|table| table.id);
+            let now = self.catalog.tables.get(&oid).map(|table| table.id);
+            if told != now {
+                gone.extend(told.map(|id| Mirror::store_table_oid(id, None)));
+                new.extend(now.map(|id| Mirror::store_table_oid(id, Some(oid))));
+            }
+        }
+        if !replace(&mut self.has_told_oids, true) {
+            new =
+                self.catalog.tables.iter().map(|(&oid, table)| Mirror::store_table_oid(table.id, Some(oid))).collect();
+        }
+        gone.extend(new);
+        gone
     }
 
     #[inline]
     pub fn commit_catalog(&mut self) {
-        if self.told.is_none() {
+        if self.untold.is_none() {
             return;
         }
         let runs = self.catalog_changes();
@@ -325,7 +364,7 @@ impl Sequencer {
     pub fn add_settings(&mut self, xid: Xid, settings: &DatabaseSettings) {
         const ROWS_OF_A_RUN: usize = 100;
         let changes = settings.to_changes();
-        self.catalog_mut().settings_digest = digest(&changes);
+        self.begin_edit().1.settings_digest = digest(&changes);
         let runs: Vec<_> = changes.chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
         self.add_changes(xid, &runs);
     }

@@ -7,8 +7,8 @@
 //!  in doubt         Streaming │        Altering        │ Copying                    │ Streaming
 //! ```
 //!
-//! Invariant: no commit is appended until the catalog has been read after it, and every table that has changed by
-//! that reading is in transition or past it. So replicas never show a commit beside rows that the source had
+//! Invariant: no commit is appended until every [`CatalogChange`] that may lie before it has been applied, so each
+//! table that has changed is in transition or past it. So replicas never show a commit beside rows that the source had
 //! lost by then. Likewise, between those two readings replicas have the [`Overrides`] of both.
 //!
 //! A copy fills a new table id. Of the transactions that write the table, those that its snapshot sees are
@@ -30,11 +30,11 @@ use tracing::{info, warn};
 
 use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
+use super::catalog_change::{CatalogChange, Object, OverridesChange, Place, RowsAfter};
 use super::pgoutput::Oid;
-use super::proof;
-use super::readings::{CopySnapshot, Moment, OverridesChange, Readings, SchemaChange};
 use super::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::{Sequencer, pack};
+use super::snapshot::CopySnapshot;
 use super::transaction::Transaction;
 use super::types::enum_of;
 
@@ -44,7 +44,6 @@ const UNMIRRORED_MAX: usize = 256;
 const COMING_COPIES_MAX: usize = 64;
 
 pub struct Tables {
-    pub readings: Readings,
     copies: FxHashMap<Oid, TableCopy>,
     /// The ids that these tables' next copies will fill.
     coming_copies: FxHashMap<Oid, TableId>,
@@ -72,9 +71,8 @@ struct TableCopy {
 
 impl Default for Tables {
     fn default() -> Tables {
-        let (readings, copies, coming_copies, unwritten, published_from_birth) = Default::default();
+        let (copies, coming_copies, unwritten, published_from_birth) = Default::default();
         Tables {
-            readings,
             copies,
             coming_copies,
             unwritten,
@@ -89,11 +87,32 @@ impl Default for Tables {
 }
 
 impl Tables {
-    /// The stream is at `lsn` in the source's WAL, and is about to show something that only some readings cover.
-    pub fn advance(&mut self, log: &mut Sequencer, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
-        while self.readings.changes.front().is_some_and(|change| !is_covered_by(&change.since)) {
-            self.begin_change(log);
+    /// Begins a change, which ends once the stream has [advanced](Tables::advance) to its place.
+    pub fn apply(&mut self, log: &mut Sequencer, CatalogChange { place, objects }: CatalogChange) {
+        let until = place.until;
+        self.next_end = self.next_end.min(until);
+        if !objects.iter().all(|object| matches!(object, Object::AccessPaths(..))) {
+            self.mark_change(log, place);
         }
+        self.note_new_partitions(log, &objects);
+        for object in objects {
+            match object {
+                Object::Table { schema, rows } => self.begin_transition(log, schema.oid, Some(*schema), rows, until),
+                Object::DroppedTable(oid) => self.begin_transition(log, oid, None, RowsAfter::Kept, until),
+                Object::AccessPaths(oid, later) => self.narrow_paths(log, oid, later, until),
+                Object::Overrides(OverridesChange { seen, last }) => {
+                    log.overrides_mut().extend(seen);
+                    log.overrides_mut().may_lack_tables = true;
+                    self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..last }));
+                }
+                Object::Unnamed => {}
+            }
+            log.put_away_columns();
+        }
+    }
+
+    /// The stream is at `lsn` in the source's WAL, and every change that may lie before it has been applied.
+    pub fn advance(&mut self, log: &mut Sequencer, lsn: Lsn) {
         log.pass_landmarks(lsn);
         if let Some((_, overrides)) = self.coming_overrides.take_if(|(until, _)| *until <= lsn) {
             *log.overrides_mut() = overrides;
@@ -105,69 +124,38 @@ impl Tables {
         log.commit_catalog();
     }
 
-    /// The stream has a row of this table, so it has come to the change that made the table, if one is queued.
-    pub fn advance_to_table(&mut self, log: &mut Sequencer, oid: Oid) {
-        let first = self.readings.changes.iter().position(|change| change.schemas.contains_key(&oid));
-        if let Some(first) = first.filter(|_| !log.catalog().tables.contains_key(&oid)) {
-            (0..=first).for_each(|_| self.begin_change(log));
-            log.commit_catalog();
-        }
-    }
-
-    fn begin_change(&mut self, log: &mut Sequencer) {
-        let SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone } =
-            self.readings.changes.pop_front().expect("one is queued");
-        self.next_end = self.next_end.min(until);
-        self.narrow_paths(log, access_paths, until);
-        if is_of_paths_alone {
-            return;
-        }
+    /// Tells replicas that their mirror is out of date, and that until the change ends they may lack a table.
+    fn mark_change(&mut self, log: &mut Sequencer, Place { after_reading, until, landmark }: Place) {
         landmark.into_iter().for_each(|landmark| log.expect_landmark(landmark));
         let mark = log.mark_change();
         match &mut self.unmirrored.get_mut(UNMIRRORED_MAX - 1) {
-            Some((last_without, _)) => *last_without = since.number,
-            None => self.unmirrored.push((since.number, mark)),
+            Some((last_without, _)) => *last_without = after_reading,
+            None => self.unmirrored.push((after_reading, mark)),
         }
-        let OverridesChange { seen, last } = overrides.unwrap_or_else(|| {
-            let coming = self.coming_overrides.take().map(|(_, coming)| coming);
-            OverridesChange::to(coming.unwrap_or_else(|| log.catalog().overrides.clone()))
-        });
-        log.overrides_mut().extend(seen);
+        let coming = self.coming_overrides.take().map_or_else(|| log.catalog().overrides.clone(), |(_, coming)| coming);
+        self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..coming }));
         log.overrides_mut().may_lack_tables = true;
-        self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..last }));
+    }
+
+    fn note_new_partitions(&mut self, log: &Sequencer, objects: &[Object]) {
         let known = &log.catalog().tables;
-        for parent in schemas.values().flatten().filter(|schema| schema.file.is_none()) {
-            if known.get(&parent.oid).is_some_and(|known| known.schema.stays_published_until(parent)) {
+        for object in objects {
+            if let Object::Table { schema: parent, .. } = object
+                && parent.file.is_none()
+                && known.get(&parent.oid).is_some_and(|known| known.schema.stays_published_until(parent))
+            {
                 let children = parent.children.iter().map(|&(child, _)| child);
                 self.published_from_birth.extend(children.filter(|child| !known.contains_key(child)));
             }
         }
-        for (oid, schema) in schemas {
-            // A copy takes the table for what it was at the last reading before it.
-            let is_misread = self.copies.get(&oid).is_some_and(|copy| since.number < copy.followed_by)
-                && schema.as_ref().is_some_and(|schema| schema.columns != log.catalog().tables[&oid].schema.columns);
-            // The first reading of a session may be the first since all tables were copied.
-            let may_span_copy = self.copies.contains_key(&oid) || since.number == 0;
-            let schemas = log.catalog().tables.get(&oid).zip(schema.as_ref()).filter(|_| may_span_copy);
-            let is_mislabeled = schemas.is_some_and(|(old, new)| proof::may_have_swapped_labels(&old.schema, new));
-            self.begin_transition(log, oid, schema, until);
-            if is_misread {
-                self.recopy(log, oid, "it was altered just as the last copy began".into());
-            } else if is_mislabeled {
-                self.recopy(log, oid, "labels of an enum may have swapped their names during the last copy".into());
-            }
-            log.put_away_columns();
-        }
     }
 
-    /// Leaves each table the access paths that hold throughout a change. It gets the rest at `until`.
-    fn narrow_paths(&mut self, log: &mut Sequencer, later: BTreeMap<Oid, Arc<AccessPaths>>, until: Lsn) {
-        for (oid, later) in later {
-            if let Some(table) = log.catalog().tables.get(&oid) {
-                set_paths(log, oid, Arc::new(table.access_paths.shared_with(&later)));
-            }
-            self.coming_paths.insert(oid, (until, later));
+    /// Leaves the table the access paths that hold throughout a change. It gets the rest at `until`.
+    fn narrow_paths(&mut self, log: &mut Sequencer, oid: Oid, later: Arc<AccessPaths>, until: Lsn) {
+        if let Some(table) = log.catalog().tables.get(&oid) {
+            set_paths(log, oid, Arc::new(table.access_paths.shared_with(&later)));
         }
+        self.coming_paths.insert(oid, (until, later));
     }
 
     fn complete_paths(&mut self, log: &mut Sequencer, lsn: Lsn) {
@@ -177,15 +165,21 @@ impl Tables {
         self.next_end = self.coming_paths.values().map(|&(until, _)| until).fold(self.next_end, Lsn::min);
     }
 
-    fn begin_transition(&mut self, log: &mut Sequencer, oid: Oid, schema: Option<TableSchema>, until: Lsn) {
+    fn begin_transition(
+        &mut self,
+        log: &mut Sequencer,
+        oid: Oid,
+        schema: Option<TableSchema>,
+        rows: RowsAfter,
+        until: Lsn,
+    ) {
         self.coming_copies.remove(&oid);
         let id = log.new_table_id();
-        let tables = &mut log.catalog_mut().tables;
-        let Some(table) = tables.get_mut(&oid) else {
+        let Some(table) = log.table_mut(oid) else {
             let transition = Some(Transition { from: None, until, is_drop: false, alterations: Default::default() });
             let new =
                 |schema| Replicated { transition, ..Replicated::new(id, schema, Rows::Stale("it is new".into())) };
-            return tables.extend(schema.map(|schema| (oid, new(schema))));
+            return log.set_table(oid, schema.map(new));
         };
         let earlier = table.transition.take();
         let was_dropped = earlier.as_ref().is_some_and(|earlier| earlier.is_drop);
@@ -196,9 +190,9 @@ impl Tables {
         }
         table.transition = Some(Transition { from, until, is_drop: schema.is_none(), alterations });
         let doubt = match schema {
-            Some(schema) if !was_dropped => adopt(table, schema),
+            Some(schema) if !was_dropped => adopt(table, schema, rows),
             unchosen_meanwhile => {
-                unchosen_meanwhile.map(|schema| adopt(table, schema));
+                unchosen_meanwhile.map(|schema| adopt(table, schema, rows));
                 Some("it was not among the chosen tables for a while".into())
             }
         };
@@ -221,7 +215,7 @@ impl Tables {
         for (oid, is_drop) in ending {
             self.has_news = true;
             if is_drop {
-                log.catalog_mut().tables.remove(&oid);
+                log.set_table(oid, None);
             } else {
                 let table = table_mut(log, oid);
                 let from = table.transition.take().and_then(|transition| transition.from);
@@ -296,23 +290,7 @@ impl Tables {
         }
     }
 
-    /// Has each table copied of which the transaction has written a value that may have been misread.
-    pub(super) fn check_type_uses(&mut self, log: &mut Sequencer, committing: &Transaction) {
-        for (&(oid, used), &lsn) in &committing.type_uses {
-            let Some(table) = self.receiving(log, oid, committing) else { continue };
-            if table.written_parts.may_mislead(used, lsn, || self.schemas(table)) {
-                self.recopy(log, oid, "the type of a column was altered just as it was written".into());
-            }
-        }
-    }
-
-    /// Whether the stream has come to every change that the reading with this number showed.
-    pub fn has_reached(&self, reading: u64) -> bool {
-        let Readings { changes, latest, .. } = &self.readings;
-        latest.number >= reading && changes.front().is_none_or(|change| change.since.number >= reading)
-    }
-
-    /// The mirror was read after that reading, which the stream [has reached](Tables::has_reached).
+    /// The mirror was read after that reading, which the stream [has reached](crate::Readings::has_reached).
     pub fn commit_mirror(&mut self, log: &mut Sequencer, mirror: Mirror, reading: u64) {
         log.commit_catalog();
         self.unmirrored.retain(|&(last_without, _)| last_without >= reading);
@@ -325,15 +303,13 @@ impl Tables {
         std::mem::take(&mut self.has_news)
     }
 
-    pub fn is_copying(&self, log: &Sequencer, oid: Oid, id: TableId) -> bool {
-        self.copies.contains_key(&oid) && log.catalog().tables[&oid].id == id
+    /// If a copy of the table is under way, the number of a reading of the catalog that came after its snapshot.
+    pub(super) fn reading_after_copy(&self, oid: Oid) -> Option<u64> {
+        self.copies.get(&oid).map(|copy| copy.followed_by)
     }
 
-    /// Every schema of the table that is known, the likeliest for the stream's next row first.
-    pub fn schemas<'a>(&'a self, table: &'a Replicated) -> Vec<&'a TableSchema> {
-        let earlier = table.transition.as_ref().and_then(|transition| transition.from.as_ref());
-        let later = self.readings.changes.iter().filter_map(|change| change.schemas.get(&table.schema.oid)?.as_ref());
-        [&table.schema].into_iter().chain(earlier).chain(later).collect()
+    pub fn is_copying(&self, log: &Sequencer, oid: Oid, id: TableId) -> bool {
+        self.copies.contains_key(&oid) && log.catalog().tables[&oid].id == id
     }
 
     /// Replicas drop what they hold of the table, and any copy of it that is under way is abandoned.
@@ -462,7 +438,7 @@ fn set_paths(log: &mut Sequencer, oid: Oid, paths: Arc<AccessPaths>) {
 }
 
 /// Gives the table its next schema. Returns why its rows cannot be kept, if they cannot.
-fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
+fn adopt(table: &mut Replicated, schema: TableSchema, rows: RowsAfter) -> Option<String> {
     let before = std::mem::replace(&mut table.schema, schema);
     let after = &table.schema;
     table.version += 1;
@@ -488,7 +464,10 @@ fn adopt(table: &mut Replicated, schema: TableSchema) -> Option<String> {
         return Some("the name of an enum's label has passed to another".into());
     }
     table.former_labels.extend(old_labels.difference(&new_labels).map(|(_, name)| name.clone()));
-    proof::doubt(&before, after)
+    match rows {
+        RowsAfter::Kept => None,
+        RowsAfter::Unknown(reason) => Some(reason),
+    }
 }
 
 fn labels(schema: &TableSchema) -> BTreeSet<&'static (Oid, String)> {
@@ -496,7 +475,7 @@ fn labels(schema: &TableSchema) -> BTreeSet<&'static (Oid, String)> {
 }
 
 pub(super) fn table_mut(log: &mut Sequencer, oid: Oid) -> &mut Replicated {
-    log.catalog_mut().tables.get_mut(&oid).expect("the table was found before")
+    log.table_mut(oid).expect("the table was found before")
 }
 
 /// Logs a table's state, unless that is the ordinary one.

@@ -51,7 +51,7 @@ impl Story {
         let mut translator =
             Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
         // The catalog has been read after all that the stories tell.
-        translator.tables.readings.latest =
+        translator.readings.latest =
             Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1000, running: Vec::new() } };
         Story { parser: Parser::default(), translator, aborted: Vec::new(), questions: 0 }
     }

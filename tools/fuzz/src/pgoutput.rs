@@ -64,7 +64,7 @@ fn translate(input: &[u8]) {
     let tables = [(TABLE, Replicated::new(TableId(9), schema, Rows::Current))].into();
     let catalog = Catalog { tables, ..Catalog::default() };
     let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
-    translator.tables.readings.latest =
+    translator.readings.latest =
         Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
 
     let _ = data_row(input);

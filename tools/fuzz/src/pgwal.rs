@@ -157,7 +157,7 @@ fn translate(wal: &[u8]) {
     let tables = [(schema.oid, Replicated::new(TableId(9), schema, Rows::Current))].into();
     let catalog = Catalog { tables, ..Catalog::default() };
     let mut translator = Translator::new(Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), catalog));
-    translator.tables.readings.latest =
+    translator.readings.latest =
         Moment { number: 1, flushed: Lsn::MAX, snapshot: SourceSnapshot { next: 1 << 30, running: Vec::new() } };
 
     let format = WalFormat { version: version(), segment_bytes: SEGMENT_BYTES, database: FILE[1] };

@@ -111,9 +111,9 @@ impl Streaming<'_> {
             }
             let passed = translator.log.source_position().passed;
             if let Some(index) =
-                waiting_mirror.take_if(|it| it.until <= passed && translator.tables.has_reached(it.after))
+                waiting_mirror.take_if(|it| it.until <= passed && translator.readings.has_reached(it.after))
             {
-                translator.log.catalog_mut().mirror_pages.extend(index.stored);
+                translator.log.note_mirror_pages(index.stored);
                 translator.tables.commit_mirror(&mut translator.log, index.mirror, index.after);
                 let _ = index.committed.send(());
             }
@@ -188,10 +188,11 @@ impl Streaming<'_> {
             Question::Catalog => self.await_reading().await?,
             Question::Table(oid) => {
                 let fresh = self.mailbox.first_to_come();
-                while self.translator.tables.readings.latest.number < fresh {
+                while self.translator.readings.latest.number < fresh {
                     self.await_reading().await?;
                 }
-                self.translator.tables.advance_to_table(&mut self.translator.log, oid);
+                let Translator { log, tables, readings, .. } = &mut self.translator;
+                readings.feed_up_to_table(log, tables, oid);
                 self.copies.start_if_new(oid, &mut self.translator).await;
             }
         }

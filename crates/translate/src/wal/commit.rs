@@ -52,14 +52,14 @@ impl Commit {
 
     /// Brings the tables to where they stand at this commit, or says what that must wait for.
     pub fn approach(&self, translator: &mut Translator) -> Result<(), Awaited> {
-        let (Commit { xid, record, .. }, readings) = (self, &translator.tables.readings);
+        let (Commit { xid, record, .. }, readings) = (self, &translator.readings);
         if self.has_changed_catalog && !readings.latest_whole.follows(*xid, record.start) {
             return Err(Awaited::Reading);
         }
         let is_flushed = record.end <= readings.latest.flushed;
         if self.has_changed_our_catalog && is_flushed {
-            let Translator { log, tables, stretches, .. } = translator;
-            stretches.enter_at(log, &mut tables.readings, *xid, record.start);
+            let Translator { log, readings, stretches, .. } = translator;
+            stretches.enter_at(log, readings, *xid, record.start);
         }
         let is_near = is_flushed && translator.approach_commit(*xid, record.start);
         if self.has_changed_our_catalog && is_near {

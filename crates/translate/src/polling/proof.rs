@@ -4,11 +4,11 @@
 //! in between. So the question is whether *every* way from one to the other keeps the rows. A rename, a dropped
 //! column, a wider `varchar` and a new column with a constant default do. Whatever is in doubt, a copy settles.
 
-use super::types::enum_of;
 use freshet_types::Type;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::schema::{Attribute, TableSchema};
+use crate::schema::{Attribute, TableSchema};
+use crate::types::enum_of;
 
 /// Why rows that were right for the table `before` may be wrong `after`, if they may.
 pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {

@@ -9,68 +9,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_types::Lsn;
-use freshet_types::overrides::Overrides;
-use serde::Deserialize;
 
-use super::access_paths::AccessPaths;
-use super::lineage::Landmark;
-use super::pgoutput::{Oid, SourceXid};
-use super::schema::TableSchema;
+use crate::access_paths::AccessPaths;
+use crate::catalog::Replicated;
+use crate::catalog_change::OverridesChange;
+use crate::lineage::Landmark;
+use crate::pgoutput::{Oid, SourceXid};
+use crate::schema::TableSchema;
+use crate::snapshot::{SourceSnapshot, precedes};
 
 /// Beyond this many, further changes are merged into the last, which proves less.
 const CHANGES_QUEUED_MAX: usize = 256;
-
-/// Which of the source's transactions a query could see.
-#[derive(Clone, Debug, Default, Deserialize)]
-pub struct SourceSnapshot {
-    /// No transaction with this id or a later one had ended.
-    pub next: u64,
-    pub running: Vec<u64>,
-}
-
-impl SourceSnapshot {
-    /// The stream has only the low half of an id.
-    pub fn has_ended(&self, xid: SourceXid) -> bool {
-        precedes(xid, self.next as SourceXid) && self.running.iter().all(|&running| running as SourceXid != xid)
-    }
-
-    /// Whether every transaction that had ended for the other has ended for this one too.
-    pub fn sees_all_of(&self, other: &SourceSnapshot) -> bool {
-        self.next >= other.next && self.running.iter().all(|xid| *xid >= other.next || other.running.contains(xid))
-    }
-}
-
-/// Which transactions a copy sees.
-pub enum CopySnapshot {
-    OnPrimary(SourceSnapshot),
-    /// A standby does not list those that are running. But it shows commits in the order of the WAL, and its replay
-    /// was between these two places.
-    OnStandby {
-        before: Lsn,
-        after: Lsn,
-        /// All earlier transactions had ended.
-        oldest: SourceXid,
-        /// Neither this one had, nor any later.
-        next: SourceXid,
-    },
-}
-
-impl CopySnapshot {
-    /// `None` if that cannot be told. The transaction's commit record starts somewhere in this part of the source's WAL.
-    pub fn sees(&self, xid: SourceXid, commit_start: RangeInclusive<Lsn>) -> Option<bool> {
-        let (before, after, oldest, next) = match *self {
-            CopySnapshot::OnPrimary(ref snapshot) => return Some(snapshot.has_ended(xid)),
-            CopySnapshot::OnStandby { before, after, oldest, next } => (before, after, oldest, next),
-        };
-        let is_seen = precedes(xid, oldest) || *commit_start.end() < before;
-        let is_unseen = !precedes(xid, next) || *commit_start.start() > after;
-        (is_seen != is_unseen).then_some(is_seen)
-    }
-}
-
-fn precedes(xid: SourceXid, other: SourceXid) -> bool {
-    (xid.wrapping_sub(other) as i32) < 0
-}
 
 /// When a reading was taken. The default is before everything.
 #[derive(Clone, Debug, Default)]
@@ -90,6 +39,7 @@ impl Moment {
     }
 }
 
+/// How two readings differ. It becomes a [`CatalogChange`](crate::CatalogChange) when the stream comes to it.
 pub struct SchemaChange {
     /// The last reading that lacked it.
     pub since: Moment,
@@ -143,18 +93,6 @@ impl Stretch {
     }
 }
 
-pub struct OverridesChange {
-    /// All that any reading has found in the course of the change.
-    pub seen: Overrides,
-    pub last: Overrides,
-}
-
-impl OverridesChange {
-    pub fn to(overrides: Overrides) -> OverridesChange {
-        OverridesChange { seen: overrides.clone(), last: overrides }
-    }
-}
-
 #[derive(Default)]
 pub struct Readings {
     /// Those that the stream has yet to come to, in order.
@@ -175,6 +113,19 @@ pub struct Readings {
 }
 
 impl Readings {
+    /// Whether the stream has come to every change that the reading with this number showed.
+    pub fn has_reached(&self, reading: u64) -> bool {
+        let Readings { changes, latest, .. } = self;
+        latest.number >= reading && changes.front().is_none_or(|change| change.since.number >= reading)
+    }
+
+    /// Every schema of the table that is known, the likeliest for the stream's next row first.
+    pub fn schemas<'a>(&'a self, table: &'a Replicated) -> Vec<&'a TableSchema> {
+        let earlier = table.transition.as_ref().and_then(|transition| transition.from.as_ref());
+        let later = self.changes.iter().filter_map(|change| change.schemas.get(&table.schema.oid)?.as_ref());
+        [&table.schema].into_iter().chain(earlier).chain(later).collect()
+    }
+
     pub fn push(&mut self, change: SchemaChange) {
         let is_full = self.changes.len() >= CHANGES_QUEUED_MAX;
         match self.changes.back_mut().filter(|_| is_full) {

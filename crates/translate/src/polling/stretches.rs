@@ -21,16 +21,16 @@
 use freshet_types::showing::Showing;
 use freshet_types::{CommitRecord, Lsn};
 
-use super::pgoutput::SourceXid;
 use super::readings::{Moment, Readings, Sign, Stretch};
-use super::sequencer::Sequencer;
+use crate::pgoutput::SourceXid;
+use crate::sequencer::Sequencer;
 
 /// A commit that changes a catalog lists what other sessions must forget. With one such message its record has 66 bytes: 26
 /// of headers, 8 of the time, 4 of flags, 8 of the database, 4 of a count and 16 of the message.
 const PLAIN_COMMIT_BYTES_MAX: u64 = 64;
 
 #[derive(Default)]
-pub(super) struct Stretches {
+pub struct Stretches {
     /// Those that the stream is in.
     begun: Vec<Begun>,
     /// How far in the source's WAL replicas show, unless that is as far as the stream has passed.

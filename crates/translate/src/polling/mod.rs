@@ -1,0 +1,78 @@
+//! The feeder of [`CatalogChange`]s that knows the source's catalog only from readings of it.
+//!
+//! A reading shows what has changed, but neither where nor how. All that must be inferred for
+//! that reason is here: between which commits a change lies ([`readings`]), whether a table's rows
+//! have survived it ([`proof`]), and at which commits the catalog is not known at all ([`stretches`]).
+
+pub mod proof;
+pub mod readings;
+pub mod stretches;
+
+use readings::{Moment, Readings, SchemaChange};
+
+use crate::catalog_change::{CatalogChange, Object, Place, RowsAfter};
+use crate::pgoutput::Oid;
+use crate::schema::TableSchema;
+use crate::transaction::Transaction;
+use crate::{Sequencer, Tables};
+
+impl Readings {
+    /// The stream is about to show something that only some readings cover. Applies each change
+    /// that may lie before it.
+    pub(crate) fn feed(&mut self, log: &mut Sequencer, tables: &mut Tables, is_covered_by: impl Fn(&Moment) -> bool) {
+        while let Some(change) = self.changes.pop_front_if(|change| !is_covered_by(&change.since)) {
+            apply(log, tables, change);
+        }
+    }
+
+    /// The stream has a row of this table, so it has come to the change that made the table, if one is queued.
+    pub fn feed_up_to_table(&mut self, log: &mut Sequencer, tables: &mut Tables, oid: Oid) {
+        let first = self.changes.iter().position(|change| change.schemas.contains_key(&oid));
+        if let Some(first) = first.filter(|_| !log.catalog().tables.contains_key(&oid)) {
+            self.changes.drain(..=first).for_each(|change| apply(log, tables, change));
+            log.commit_catalog();
+        }
+    }
+
+    /// Has each table copied of which the transaction has written a value that may have been misread.
+    pub(crate) fn check_type_uses(&self, log: &mut Sequencer, tables: &mut Tables, committing: &Transaction) {
+        for (&(oid, used), &lsn) in &committing.type_uses {
+            let Some(table) = tables.receiving(log, oid, committing) else { continue };
+            if table.written_parts.may_mislead(used, lsn, || self.schemas(table)) {
+                tables.recopy(log, oid, "the type of a column was altered just as it was written".into());
+            }
+        }
+    }
+}
+
+fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
+    let SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone } = change;
+    let place = Place { after_reading: since.number, until, landmark };
+    let mut objects = Vec::from_iter(access_paths.into_iter().map(|(oid, paths)| Object::AccessPaths(oid, paths)));
+    objects.extend(overrides.map(Object::Overrides));
+    objects.extend(schemas.into_iter().map(|(oid, schema)| match schema {
+        Some(schema) => Object::Table { rows: judge_rows(log, tables, &schema, &place), schema: Box::new(schema) },
+        None => Object::DroppedTable(oid),
+    }));
+    objects.extend((!is_of_paths_alone).then_some(Object::Unnamed));
+    tables.apply(log, CatalogChange { place, objects });
+}
+
+/// Whether the rows that replicas have of a table, or are being sent by a copy, are right for its next schema.
+fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, place: &Place) -> RowsAfter {
+    let Some(table) = log.catalog().tables.get(&next.oid) else { return RowsAfter::Unknown("it is new".into()) };
+    // Only the clones' columns are unpacked, since a change may be of every table.
+    let (before, after) = (table.schema.clone(), next.clone());
+    let copy = tables.reading_after_copy(next.oid);
+    // A copy takes the table for what it was at the last reading before it.
+    let is_misread = copy.is_some_and(|reading| place.after_reading < reading) && after.columns != before.columns;
+    // The first reading of a session may be the first since all tables were copied.
+    let may_span_copy = copy.is_some() || place.after_reading == 0;
+    if is_misread {
+        RowsAfter::Unknown("it was altered just as the last copy began".into())
+    } else if may_span_copy && proof::may_have_swapped_labels(&before, &after) {
+        RowsAfter::Unknown("labels of an enum may have swapped their names during the last copy".into())
+    } else {
+        proof::doubt(&before, &after).map_or(RowsAfter::Kept, RowsAfter::Unknown)
+    }
+}
