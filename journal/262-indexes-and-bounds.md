@@ -36,6 +36,9 @@ whatever the snapshot, and fail on an object that has since been dropped.
   would bring enums back, and is the next thing to do here.
 - A bound of `NaN` as a float is left out, since it differs from itself and would count as a change at every reading.
 
+`indisunique` was at first taken at its word. But a deferrable constraint is checked by a trigger, and a session under
+`session_replication_role = replica` commits duplicates past it. So, as in PostgreSQL's planner, such an index is not unique.
+
 Nothing is kept that mentions an excluded column, not even in `INCLUDE`, since an index's name usually tells its columns.
 A table has no bounds if any partition beneath it excludes a column of the key. The decoder's catalog travels in the
 stream, so this is judged before anything enters it.

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Type, Value};
 
-/// One of the source's valid indexes. Its `INCLUDE` columns are not listed.
+/// One of the source's valid indexes. It covers only the table's own rows, and not those of tables
+/// that inherit from it. Its `INCLUDE` columns are not listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceIndex {
     /// It stays when the index or its columns are renamed.
@@ -17,7 +18,8 @@ pub struct SourceIndex {
     pub name: String,
     /// The access method, such as `btree`.
     pub method: String,
-    /// No two rows that it covers have equal keys, unless a key has a NULL.
+    /// No two rows that it covers have equal keys, unless a key has a NULL. `NULLS NOT DISTINCT`
+    /// is not told apart. A deferrable constraint does not count, since its check can be switched off.
     pub is_unique: bool,
     pub keys: Vec<KeyPart>,
     /// The condition, as SQL, that the rows of a partial index meet.

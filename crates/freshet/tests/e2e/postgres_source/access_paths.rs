@@ -192,3 +192,11 @@ async fn what_is_uncertain_or_tells_of_an_excluded_column_is_left_out() {
         ["calm|", "no_number|", "tenth|FOR VALUES IN ('0.1')"]
     );
 }
+
+#[tokio::test]
+async fn a_deferrable_constraint_does_not_count_as_unique() {
+    let trio = Trio::start("CREATE TABLE berths (id int PRIMARY KEY, ship int UNIQUE DEFERRABLE)").await;
+    trio.run("SET session_replication_role = replica; INSERT INTO berths VALUES (1, 7), (2, 7)").await;
+    let unique = "SELECT index_name, is_unique FROM freshet_indexes ORDER BY 1";
+    assert_eq!(trio.read(unique).await, ["berths_pkey|t", "berths_ship_key|f"]);
+}

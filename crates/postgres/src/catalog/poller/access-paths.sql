@@ -6,7 +6,9 @@
 WITH keyed (relation, owner, numbers, classes, collations, options, expressions, predicate) AS (
     SELECT indrelid,
            json_build_object('Index', json_build_object(
-               'oid', indexrelid::int8, 'name', relname, 'method', amname, 'is_unique', indisunique
+               'oid', indexrelid::int8, 'name', relname, 'method', amname,
+               -- A deferrable one is enforced by a trigger, which session_replication_role can switch off.
+               'is_unique', indisunique AND indimmediate
            )),
            indkey::int2[], indclass::oid[], indcollation::oid[], indoption::int2[], indexprs, indpred
     FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid JOIN pg_am ON pg_am.oid = relam
