@@ -196,6 +196,7 @@ The protocol that Raft replaced, whose code is gone:
 - [202](202-reading-a-job-again.md) After a restart, a job is read again beside new commits
 - [203](203-judging-the-wal.md) Judging the second front end
 - [262](262-indexes-and-bounds.md) Replicas learn the source's indexes and partition bounds
+- [263](263-one-form-for-catalog-changes.md) One form for changes of the catalog
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
 - [232](232-defaults-that-the-decoders-user-hides.md) Defaults that the decoder's own user hides
 - [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again
