@@ -45,7 +45,7 @@ pub enum Object {
     DroppedTable(Oid),
     /// A table's indexes and partition bounds. No query waits for a change of these alone.
     AccessPaths(Oid, Arc<AccessPaths>),
-    Overrides(OverridesChange),
+    Overrides(Box<OverridesChange>),
     /// Something that the feeder cannot name, such as a table that came and went.
     Unnamed,
 }

@@ -100,7 +100,8 @@ impl Tables {
                 Object::Table { schema, rows } => self.begin_transition(log, schema.oid, Some(*schema), rows, until),
                 Object::DroppedTable(oid) => self.begin_transition(log, oid, None, RowsAfter::Kept, until),
                 Object::AccessPaths(oid, later) => self.narrow_paths(log, oid, later, until),
-                Object::Overrides(OverridesChange { seen, last }) => {
+                Object::Overrides(change) => {
+                    let OverridesChange { seen, last } = *change;
                     log.overrides_mut().extend(seen);
                     log.overrides_mut().may_lack_tables = true;
                     self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..last }));

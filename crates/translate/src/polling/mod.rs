@@ -49,7 +49,7 @@ fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
     let SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone } = change;
     let place = Place { after_reading: since.number, until, landmark };
     let mut objects = Vec::from_iter(access_paths.into_iter().map(|(oid, paths)| Object::AccessPaths(oid, paths)));
-    objects.extend(overrides.map(Object::Overrides));
+    objects.extend(overrides.map(|change| Object::Overrides(Box::new(change))));
     objects.extend(schemas.into_iter().map(|(oid, schema)| match schema {
         Some(schema) => Object::Table { rows: judge_rows(log, tables, &schema, &place), schema: Box::new(schema) },
         None => Object::DroppedTable(oid),
