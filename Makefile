@@ -61,7 +61,7 @@ upheaval: build
 front-ends: build
 	UPHEAVAL_MINUTES=$(MINUTES) UPHEAVAL_SEED=$(SEED) cargo test $(CARGO_FLAGS) --test e2e front_ends -- --nocapture
 
-## Random queries on a PostgreSQL source and its replica, 6,000 for each seed: make differential QUERY_SEEDS=1000..1300
+## Random queries on a PostgreSQL source and its replica, 10,000 for each seed: make differential QUERY_SEEDS=1000..1300
 QUERY_SEEDS ?= $(SEED)..$(shell expr $(SEED) + 25)
 differential: build
 	@scripts/install-dependencies test

@@ -206,6 +206,7 @@ impl Server {
             in_transaction: false,
             has_cursors: false,
             first_rows: None,
+            allows_nested_loops: true,
             after: Lsn::ZERO,
             max_staleness: None,
             max_source_silence: Default::default(),

@@ -4,7 +4,7 @@
 //! ```text
 //! syntax      text to commands                    scalar   typed expressions and functions
 //! namespace   which table a name means            system   pg_catalog and other computed tables
-//! plan        writes, DDL and reads by key        wait     reading one's own writes on a replica
+//! plan        writes, DDL and short queries       wait     reading one's own writes on a replica
 //! statement   what a running statement is given   memory   what sessions may hold
 //! lookup      finding it, and who may read it     activity what each session is doing
 //! rights      the source's roles and grants       access   holding a statement to those

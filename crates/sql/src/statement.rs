@@ -100,6 +100,8 @@ pub struct Context {
     pub max_staleness: Option<Duration>,
     /// Zero is no bound.
     pub max_source_silence: Duration,
+    /// The setting `enable_nestloop`. Without it, what would be a short plan is run as a report.
+    pub allows_nested_loops: bool,
     pub search_path: Arc<SearchPath>,
     pub isolation: &'static str,
     /// `None` outside a session.
@@ -192,7 +194,7 @@ pub trait RowSink: Send {
     fn notice(&mut self, message: String);
 }
 
-/// Runs analytical queries: all those that are more than a read of one table by its key.
+/// Runs analytical queries: all those that cannot be run by row, or turn out too long for that.
 pub trait QueryEngine: Send + Sync {
     fn describe(
         &self,

@@ -33,6 +33,7 @@ pub enum Leeway {
     Rounding,
 }
 
+#[derive(Clone)]
 pub struct Expectation {
     pub columns: Vec<Leeway>,
     pub is_ordered: bool,

@@ -7,7 +7,8 @@
 //!                     └────→ generate ───┘
 //! ```
 //!
-//! The rough [`Schedule`] adds `traps.toml`, `migrations` and long tables.
+//! The rough [`Schedule`] adds `traps.toml`, `migrations` and long tables. The keyed one draws an application's
+//! short queries, and asks each of both of the replica's executors.
 //!
 //! To have a new type or function tried, add it to `families.toml`. Apart from that, `every_type` asks a few
 //! fixed questions of each type that the source has.

@@ -46,11 +46,48 @@ impl Pair {
     }
 
     pub async fn ask(&self, query: &Query) -> Result<Outcome> {
+        Ok(match self.ask_as(query, &query.sql).await? {
+            // The replica has described the query in one executor, and then run it in the other.
+            Outcome::Refused(failure) if failure.message.contains("must not change result type") => {
+                Outcome::Wrong(format!("replica: {}", failure.message))
+            }
+            outcome => outcome,
+        })
+    }
+
+    /// Asks the query of the replica's executor for reports, even if it is short.
+    pub async fn ask_as_report(&self, query: &Query) -> Result<Outcome> {
+        self.replica.batch_execute("SET enable_nestloop = off").await?;
+        let outcome = self.ask(query).await?;
+        self.replica.batch_execute("RESET enable_nestloop").await?;
+        Ok(outcome)
+    }
+
+    /// Whether the replica runs the query to its end by row.
+    pub async fn runs_by_row(&self, query: &Query) -> Result<bool> {
+        let plan = answer(&self.replica, &format!("EXPLAIN ANALYZE {}", query.sql)).await?.unwrap_or_default();
+        Ok(plan.iter().flatten().flatten().any(|line| line.starts_with("Rows: ")))
+    }
+
+    /// Prepares each query that the replica takes, in place of all earlier ones. Returns those, each with its EXECUTE.
+    pub async fn prepare(&self, queries: impl Iterator<Item = &Query>) -> Result<Vec<(Query, String)>> {
+        self.replica.batch_execute("DEALLOCATE ALL").await?;
+        let mut prepared = Vec::new();
+        for (number, query) in queries.enumerate() {
+            if answer(&self.replica, &format!("PREPARE kept_{number} AS {}", query.sql)).await?.is_ok() {
+                prepared.push((query.clone(), format!("EXECUTE kept_{number}")));
+            }
+        }
+        Ok(prepared)
+    }
+
+    /// Asks the source `query`, and the replica `statement`, which stands for it.
+    pub async fn ask_as(&self, query: &Query, statement: &str) -> Result<Outcome> {
         let source = answer(&self.source, &query.sql).await?;
         if source.as_ref().map_or_else(|failure| failure.sqlstate == TIMED_OUT, |rows| rows.len() > ROWS_MAX) {
             return Ok(Outcome::TooLarge);
         }
-        Ok(match (source, answer(&self.replica, &query.sql).await?) {
+        Ok(match (source, answer(&self.replica, statement).await?) {
             (Err(failure), replica) => Outcome::Invalid { failure, is_answered: replica.is_ok() },
             (Ok(_), Err(failure)) if query.is_guarded && failure.sqlstate.starts_with('2') => {
                 Outcome::Wrong(format!("replica: {}", failure.message))

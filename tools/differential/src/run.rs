@@ -13,12 +13,12 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use crate::generate;
+use crate::generate::{self, Query};
 use crate::migrations::{migration, restoration};
 use crate::pair::Pair;
 use crate::patterns::pick;
 use crate::tables::{LONG_TABLES, Schedule, TABLES, Table};
-use crate::tally::Tally;
+use crate::tally::{Outcome, Tally};
 use crate::writes::Values;
 
 /// The time zone of each round. One has a change of half an hour in summer.
@@ -48,21 +48,25 @@ pub async fn run(options: &Options) -> Result<Tally> {
     let (writer, tally) = (Pair::open(&options.source, &options.replica).await?, RefCell::new(Tally::default()));
     let version =
         writer.source.query_one("SELECT current_setting('server_version_num')::int / 10000", &[]).await?.get(0);
-    let began = Instant::now();
+    let (began, is_keyed) = (Instant::now(), options.schedule == Schedule::Keyed);
     for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
         writer.write(&values.refill(dice)).await?;
-        let long_table = (options.schedule == Schedule::Rough).then(|| pick(&LONG_TABLES, dice));
+        let long_table = (options.schedule != Schedule::Plain).then(|| pick(&LONG_TABLES, dice));
         let mut migrated: Vec<&Table> = Vec::new();
         if let Some(long) = long_table {
             writer.write(&values.refill_in_runs(long, dice)).await?;
             migrated.extend(TABLES.choose_multiple(dice, MIGRATED_TABLES).chain([long]));
         }
+        let mut kept = Vec::new();
         for (round, zone) in ZONES.into_iter().enumerate() {
             writer.write(&values.changes(dice)).await?;
-            let queries: Vec<_> =
-                (0..QUERIES_PER_ROUND).map(|_| generate::query(&values, version, long_table, dice)).collect();
+            let draw = |_| match is_keyed {
+                true => generate::keyed_query(&values, version, dice),
+                false => generate::query(&values, version, long_table, dice),
+            };
+            let queries: Vec<_> = (0..QUERIES_PER_ROUND).map(draw).collect();
             let place = format!("seed {seed}, round {round}, time zone {zone}");
             for queries in queries.chunks(if migrated.is_empty() { QUERIES_PER_ROUND } else { QUERIES_PER_MIGRATION }) {
                 if let Some(long) = long_table {
@@ -70,12 +74,25 @@ pub async fn run(options: &Options) -> Result<Tally> {
                     let statements: String = tables.iter().map(|table| migration(table, &values, dice)).collect();
                     writer.write(&(statements + &values.change(long, dice))).await?;
                 }
+                if is_keyed {
+                    pairs[0].begin_round(zone).await?;
+                    ask_again(&pairs[0], &kept, &tally, &place).await?;
+                    let may_migrate =
+                        |query: &&Query| migrated.iter().any(|it| query.sql.contains(&format!(" {} ", it.name)));
+                    kept = pairs[0].prepare(queries.iter().filter(may_migrate)).await?;
+                }
                 let queries = RefCell::new(queries.iter());
                 let ask_all = async |pair: &Pair| {
                     pair.begin_round(zone).await?;
                     while let Some(query) = { queries.borrow_mut().next() } {
                         let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
+                        let is_alike = matches!(outcome, Outcome::Same { .. });
                         tally.borrow_mut().count(outcome, &query.sql, &place);
+                        if is_keyed && is_alike && pair.runs_by_row(query).await? {
+                            let outcome = pair.ask_as_report(query).await?;
+                            tally.borrow_mut().by_row += 1;
+                            tally.borrow_mut().count(outcome, &query.sql, &format!("{place}, as a report"));
+                        }
                     }
                     anyhow::Ok(())
                 };
@@ -90,4 +107,17 @@ pub async fn run(options: &Options) -> Result<Tally> {
         }
     }
     Ok(tally.into_inner())
+}
+
+/// Asks queries that were planned before the last migration: by their prepared statements, and by
+/// their text, which may find a shared plan.
+async fn ask_again(pair: &Pair, kept: &[(Query, String)], tally: &RefCell<Tally>, place: &str) -> Result<()> {
+    for (query, execute) in kept {
+        for outcome in [pair.ask_as(query, execute).await?, pair.ask(query).await?] {
+            let tally = &mut *tally.borrow_mut();
+            tally.same_from_kept_plans += u64::from(matches!(outcome, Outcome::Same { .. }));
+            tally.count(outcome, &query.sql, &format!("{place}, from a kept plan"));
+        }
+    }
+    Ok(())
 }

@@ -23,6 +23,8 @@ pub enum Schedule {
     Plain,
     /// Also the forms that once were wrong, migrations between queries, and tables of many batches
     Rough,
+    /// Joins and subqueries by key, each run by row and as a report, and again from its kept plan after a migration
+    Keyed,
 }
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
@@ -101,7 +103,7 @@ impl Table {
 pub fn schema(schedule: Schedule) -> String {
     let mut schema = include_str!("setup.sql").to_owned();
     schema.extend(TABLES.iter().map(Table::definition));
-    if schedule == Schedule::Rough {
+    if schedule != Schedule::Plain {
         schema.extend(LONG_TABLES.iter().map(Table::definition));
         schema.extend(TABLES.iter().chain(&*LONG_TABLES).map(Table::view_definition));
     }

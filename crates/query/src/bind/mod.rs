@@ -48,6 +48,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::error::no_parameter;
+use freshet_sql::plan::asks_to_analyze;
 use freshet_sql::scalar;
 use freshet_sql::statement::{Context, OutputColumn, Signature};
 use freshet_types::database::View;
@@ -217,20 +218,6 @@ impl<'a> Binder<'a> {
         });
         Ok(fenced.explained()?.data)
     }
-}
-
-/// Options that only add or hide detail are accepted, and change nothing.
-fn asks_to_analyze(options: &[ast::UtilityOption]) -> SqlResult<bool> {
-    let mut analyze = false;
-    for option in options {
-        let setting = option.arg.as_ref().map(|arg| arg.to_string().to_lowercase());
-        match (identifier(&option.name).as_str(), setting.as_deref()) {
-            ("analyze", setting) => analyze = !matches!(setting, Some("false" | "off" | "0")),
-            ("verbose" | "costs" | "buffers" | "timing" | "summary", _) | ("format", Some("text")) => {}
-            _ => return Err(SqlError::unsupported(format_args!("EXPLAIN ({option})"))),
-        }
-    }
-    Ok(analyze)
 }
 
 fn identifier(ident: &ast::Ident) -> String {

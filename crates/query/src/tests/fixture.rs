@@ -62,6 +62,7 @@ impl Fixture {
             in_transaction: false,
             has_cursors: false,
             first_rows: None,
+            allows_nested_loops: true,
             after: Lsn::FIRST,
             max_staleness: None,
             max_source_silence: Default::default(),

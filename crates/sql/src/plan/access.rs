@@ -5,11 +5,12 @@
 //! so the keys need only *include* those that match. That is what makes it safe to round a bound to
 //! its column's type, or to drop one that is out of range.
 
-use freshet_types::{KeyRange, SqlResult, Table, Type, Value, key};
+use freshet_types::{KeyRange, SqlResult, Table, TableId, Type, Value, WideRows, key};
 use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Locale;
 
+use super::walk::conjuncts;
 use crate::memory::{Tally, footprint};
 use crate::scalar::{Expr, Scope};
 
@@ -44,17 +45,47 @@ pub enum Keys {
     Ranges(Vec<KeyRange>),
 }
 
+/// Says whether an expression's value is at hand before the table is read, and stays the same meanwhile.
+pub type IsKnown<'a> = &'a dyn Fn(&Expr) -> bool;
+
+impl Keys {
+    /// How many keys or ranges must be sought.
+    pub fn count(&self) -> usize {
+        match self {
+            Keys::One(_) => 1,
+            Keys::List(keys) => keys.len(),
+            Keys::Ranges(ranges) => ranges.len(),
+        }
+    }
+
+    /// The size of the widest row that may be among them, or zero if all are ordinary.
+    pub fn widest_row(&self, table: TableId, wide: &WideRows) -> usize {
+        match self {
+            Keys::One(key) => wide.at(table, key),
+            Keys::List(keys) => keys.iter().map(|key| wide.at(table, key)).max().unwrap_or(0),
+            Keys::Ranges(ranges) => wide.within(table, ranges),
+        }
+    }
+}
+
 impl Access {
+    /// The way to the rows of a statement that has only this table.
     pub fn plan(table: &Table, filter: Option<&Expr>) -> Access {
-        let mut conditions = Vec::new();
-        filter.into_iter().for_each(|filter| conjuncts(filter, &mut conditions));
+        Access::choose(table, 0, &filter.map(conjuncts).unwrap_or_default(), &Expr::is_fixed)
+    }
+
+    /// The way to the rows that meet all of `conditions`, in which the table's columns are numbered from `first`.
+    pub fn choose(table: &Table, first: usize, conditions: &[&Expr], is_known: IsKnown<'_>) -> Access {
         let mut access = Access::default();
         for &column in &table.primary_key {
             let (ty, conditions) = (table.columns[column].ty, conditions.iter().copied());
-            let one = conditions.clone().find_map(|condition| equality(condition, column)).map(Candidates::One);
-            let Some(candidates) = one.or_else(|| conditions.clone().find_map(|condition| list(condition, column)))
+            let column = first + column;
+            let one =
+                conditions.clone().find_map(|condition| equality(condition, column, is_known)).map(Candidates::One);
+            let Some(candidates) =
+                one.or_else(|| conditions.clone().find_map(|condition| list(condition, column, is_known)))
             else {
-                let bounds = conditions.filter_map(|condition| comparison(condition, column));
+                let bounds = conditions.filter_map(|condition| comparison(condition, column, is_known));
                 let bounds = bounds.filter(|(comparison, _)| *comparison != Comparison::NotEqual);
                 access.bounds = bounds.map(|(comparison, value)| (ty, comparison, value.clone())).collect();
                 return access;
@@ -66,6 +97,36 @@ impl Access {
 
     pub fn is_full_scan(&self) -> bool {
         self.leading.is_empty() && self.bounds.is_empty()
+    }
+
+    /// Ranks the ways into different tables. The greater is likely to give fewer rows.
+    pub fn narrowness(&self) -> impl Ord + use<> {
+        let is_one_key = self.covers_key && self.constant_columns() == self.leading.len();
+        (is_one_key, self.covers_key, !self.leading.is_empty(), self.bounds.len().min(2))
+    }
+
+    /// What EXPLAIN calls it.
+    pub fn name(&self) -> &'static str {
+        match (self.covers_key, self.is_full_scan()) {
+            (true, _) => "Key Lookup",
+            (false, false) => "Key Range",
+            (false, true) => "Key Scan",
+        }
+    }
+
+    /// How many of the key's columns it narrows.
+    pub fn key_columns(&self) -> usize {
+        self.leading.len() + usize::from(!self.bounds.is_empty())
+    }
+
+    /// The expressions that [`Access::keys`] evaluates.
+    pub fn values(&self) -> impl Iterator<Item = &Expr> {
+        let leading = self.leading.iter().flat_map(|(_, candidates)| match candidates {
+            Candidates::One(value) => std::slice::from_ref(value),
+            Candidates::List(values) => &values[..],
+            Candidates::Set(_) => &[],
+        });
+        leading.chain(self.bounds.iter().map(|(.., value)| value))
     }
 
     /// How many of the key's leading columns have the same value in every row.
@@ -205,13 +266,6 @@ fn append(value: &Value, column: Type, key: &mut Vec<u8>) -> Option<Fit> {
     Some(Fit::Nearby)
 }
 
-fn conjuncts<'a>(condition: &'a Expr, all: &mut Vec<&'a Expr>) {
-    match condition {
-        Expr::And(conditions) => conditions.iter().for_each(|condition| conjuncts(condition, all)),
-        _ => all.push(condition),
-    }
-}
-
 /// Whether `expr` is the column, or a conversion of it that keeps values distinct and in order.
 fn is_column(expr: &Expr, column: usize) -> bool {
     match expr {
@@ -230,26 +284,26 @@ fn is_column(expr: &Expr, column: usize) -> bool {
 }
 
 /// The condition as `column <comparison> value`.
-fn comparison(condition: &Expr, column: usize) -> Option<(Comparison, &Expr)> {
+fn comparison<'e>(condition: &'e Expr, column: usize, is_known: IsKnown<'_>) -> Option<(Comparison, &'e Expr)> {
     let Expr::Compare { comparison, operands } = condition else { return None };
     match &**operands {
-        [left, value] if is_column(left, column) && value.is_fixed() => Some((*comparison, value)),
-        [value, right] if is_column(right, column) && value.is_fixed() => Some((comparison.mirrored(), value)),
+        [left, value] if is_column(left, column) && is_known(value) => Some((*comparison, value)),
+        [value, right] if is_column(right, column) && is_known(value) => Some((comparison.mirrored(), value)),
         _ => None,
     }
 }
 
-fn equality(condition: &Expr, column: usize) -> Option<Expr> {
-    comparison(condition, column)
+fn equality(condition: &Expr, column: usize, is_known: IsKnown<'_>) -> Option<Expr> {
+    comparison(condition, column, is_known)
         .filter(|(comparison, _)| *comparison == Comparison::Equal)
         .map(|(_, value)| value.clone())
 }
 
-fn list(condition: &Expr, column: usize) -> Option<Candidates> {
+fn list(condition: &Expr, column: usize, is_known: IsKnown<'_>) -> Option<Candidates> {
     match condition {
         Expr::In { value, set } if is_column(value, column) => Some(Candidates::Set(*set)),
         Expr::Or(options) => {
-            options.iter().map(|option| equality(option, column)).collect::<Option<_>>().map(Candidates::List)
+            options.iter().map(|option| equality(option, column, is_known)).collect::<Option<_>>().map(Candidates::List)
         }
         _ => None,
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type};
 use freshet_value::locale::Locale;
 use sqlparser::ast::Statement;
@@ -9,13 +10,16 @@ use sqlparser::ast::Statement;
 use super::execution::Execution;
 use super::insert::Insert;
 use super::modify::Modify;
+use super::read::Read;
+use super::reads::TableRead;
 use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
-use crate::scalar::{Binder, LiteralLabels, SetSource};
-use crate::statement::{OutputColumn, RowSink, Signature};
+use crate::scalar::{Binder, SetSource};
+use crate::statement::{Context, OutputColumn, RowSink, Signature};
 
 pub struct Bound {
+    /// The table that it writes or locks.
     pub table: Option<Arc<Table>>,
     /// Its literals were read, and its comparisons chosen, in this one.
     locale: Locale,
@@ -29,6 +33,8 @@ pub struct Bound {
 }
 
 enum Action {
+    /// A query of tables that is run by row. It may still turn into an analytical one.
+    Read(Box<Read>),
     Select(Box<Select>),
     Insert(Box<Insert>),
     Modify(Box<Modify>),
@@ -47,6 +53,9 @@ impl Bound {
         declared: &[Option<Type>],
         execution: &mut Execution<'_>,
     ) -> SqlResult<Bound> {
+        if let Some(bound) = Bound::read(statement, declared, execution.context, execution.taken_view()) {
+            return Ok(bound);
+        }
         let is_read = matches!(statement, Statement::Query(query) if query.locks.is_empty());
         let (mut parameters, mut subqueries, mut by_engine) = (declared.to_vec(), Vec::new(), false);
         let (locale, labels) = (&execution.context.locale, execution.context.labels.as_deref());
@@ -88,25 +97,62 @@ impl Bound {
         }
     }
 
-    /// `None` if the statement is in error, or its plan would not be [self-contained](Bound::is_self_contained).
-    pub fn self_contained(
+    /// `None` unless the statement is a query of tables that can be run by row.
+    fn read(
+        statement: &Statement,
+        declared: &[Option<Type>],
+        context: &Context,
+        view: Option<&dyn View>,
+    ) -> Option<Bound> {
+        let read = Read::plan(statement, declared, context, view?).ok()?;
+        Some(Bound {
+            table: None,
+            locale: context.locale.clone(),
+            parameters: read.parameters.clone(),
+            columns: Some(read.columns.clone()),
+            sets: Vec::new(),
+            has_subqueries: false,
+            action: Action::Read(Box::new(read)),
+        })
+    }
+
+    /// `None` if the statement is in error, or its plan could not be [shared](Bound::is_shareable).
+    pub fn shareable(
         statement: &Statement,
         table: Option<Arc<Table>>,
         declared: &[Option<Type>],
-        locale: &Locale,
-        labels: &LiteralLabels,
+        context: &Context,
+        view: Option<&dyn View>,
     ) -> Option<Bound> {
+        if let Some(bound) = Bound::read(statement, declared, context, view) {
+            return Some(bound);
+        }
+        let locale = &context.locale;
         let mut binder = Binder::new(declared, &[], locale);
-        binder.labels = Some(labels);
+        binder.labels = context.labels.as_deref();
         let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
         let (parameters, sets, _) = binder.finish();
         Some(Bound { table, locale: locale.clone(), parameters, columns, sets, has_subqueries: false, action })
-            .filter(Bound::is_self_contained)
+            .filter(Bound::is_shareable)
     }
 
-    /// Whether it rests on nothing but its statement, its table's definition and its locale.
-    pub fn is_self_contained(&self) -> bool {
+    /// Whether it rests on nothing but its statement, and what [`Bound::is_current`] checks.
+    pub fn is_shareable(&self) -> bool {
         !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
+    }
+
+    /// Whether it can be run without its statement's syntax tree.
+    pub fn is_self_contained(&self) -> bool {
+        self.is_shareable() && !matches!(self.action, Action::Read(_))
+    }
+
+    /// The definitions that it holds.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.table.iter().chain(self.reads().iter().map(|read| &read.table))
+    }
+
+    fn reads(&self) -> &[TableRead] {
+        if let Action::Read(read) = &self.action { &read.tables } else { &[] }
     }
 
     pub fn may_read_tables(&self) -> bool {
@@ -134,10 +180,13 @@ impl Bound {
         Ok(Signature { parameters: parameters.collect::<SqlResult<_>>()?, columns: self.columns.clone() })
     }
 
-    pub fn is_current(&self, table: &Option<Arc<Table>>, locale: &Locale) -> bool {
+    /// Whether this execution may use the plan. `table` is the one that it has locked, if any.
+    pub fn is_current(&self, table: &Option<Arc<Table>>, execution: &Execution<'_>) -> bool {
+        let holds = |read: &TableRead| execution.taken_view().is_some_and(|view| read.holds(execution.context, view));
         let same = |(ours, theirs): (&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(ours, theirs);
         !self.has_subqueries
-            && self.locale == *locale
+            && self.locale == execution.context.locale
+            && self.reads().iter().all(holds)
             && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)
     }
 
@@ -148,7 +197,8 @@ impl Bound {
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
         match &self.action {
-            Action::Analytical => {
+            Action::Read(read) if let Some(tag) = read.execute(execution, sink).await? => Ok(tag),
+            Action::Read(_) | Action::Analytical => {
                 let outcome = Box::pin(self.analytical(statement, execution, sink)).await;
                 execution.finish(outcome, sink).await
             }
@@ -157,19 +207,15 @@ impl Bound {
         }
     }
 
-    /// Neither for an analytical query nor for DDL.
+    /// Only for a plan that is [self-contained](Bound::is_self_contained).
     pub async fn execute_alone(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Tag> {
-        let sets = if self.sets.is_empty() {
-            Default::default()
-        } else {
-            Box::pin(subquery::sets(&self.sets, execution)).await?
-        };
+        let sets = subquery::sets(&self.sets, execution).await?;
         let scope = execution.scope(&sets);
         let outcome = match &self.action {
             Action::Select(select) => select.execute(scope, execution, sink).await,
             Action::Insert(insert) => insert.execute(scope, execution, sink).await,
             Action::Modify(modify) => modify.execute(scope, execution, sink).await,
-            Action::Analytical | Action::Ddl => unreachable!("these run from their trees"),
+            Action::Read(_) | Action::Analytical | Action::Ddl => unreachable!("these run from their trees"),
         };
         execution.finish(outcome, sink).await
     }

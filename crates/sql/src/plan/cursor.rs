@@ -55,7 +55,8 @@ pub struct Cursor<'a> {
     _tally: Tally,
 }
 
-enum Feed {
+/// Where rows come from. It never waits.
+pub enum Feed {
     /// Found and locked in one step, with no view.
     LockedKey(TableId, Vec<u8>),
     Keys(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
@@ -72,7 +73,8 @@ enum Feed {
     Listed(vec::IntoIter<KeyedRow>),
 }
 
-enum Step {
+/// What one step of a feed has come to.
+pub enum Fed {
     Found(KeyedRow),
     Skipped,
     End,
@@ -93,11 +95,7 @@ impl<'a> Cursor<'a> {
             _ if locking => execution.view_of(table.id).await?.wide_rows(),
             _ => execution.view().await?.wide_rows(),
         };
-        let row_bytes_max = wide_rows.map_or(0, |rows| match &keys {
-            Keys::One(key) => rows.at(table.id, key),
-            Keys::List(keys) => keys.iter().map(|key| rows.at(table.id, key)).max().unwrap_or(0),
-            Keys::Ranges(ranges) => rows.within(table.id, ranges),
-        });
+        let row_bytes_max = wide_rows.map_or(0, |wide| keys.widest_row(table.id, &wide));
         let may_be_long = match &keys {
             Keys::One(_) => false,
             Keys::List(keys) => keys.len() > BATCH_ROWS_MAX,
@@ -105,21 +103,14 @@ impl<'a> Cursor<'a> {
         };
         let feed = match keys {
             Keys::One(key) if locking && !execution.has_view() => Feed::LockedKey(table.id, key),
-            Keys::One(key) => Feed::Keys(execution.view().await?, table.id, vec![key].into_iter()),
-            Keys::List(mut keys) => {
+            Keys::List(mut keys) if keys.len() >= KEYS_TOGETHER_MIN && row_bytes_max == 0 => {
                 if access.descending {
                     keys.reverse();
                 }
-                let view = execution.view().await?;
-                match keys.len() >= KEYS_TOGETHER_MIN && row_bytes_max == 0 {
-                    true => Feed::Lookups(Box::new(Ahead::new(Lookups::new(view, table.clone(), keys, filter)))),
-                    false => Feed::Keys(view, table.id, keys.into_iter()),
-                }
+                let lookups = Lookups::new(execution.view().await?, table.clone(), keys, filter);
+                Feed::Lookups(Box::new(Ahead::new(lookups)))
             }
-            Keys::Ranges(ranges) if access.descending => {
-                Feed::Backwards(Box::new(Backwards::new(execution.view().await?, table.id, ranges)))
-            }
-            Keys::Ranges(ranges) => Feed::Ranges(execution.view().await?, table.id, ranges.into_iter(), None),
+            keys => Feed::of_keys(execution.view().await?, table.id, keys, access.descending),
         };
         let wide = may_be_long.then(|| filter.scope.context.helpers.wide_batches()).flatten();
         Ok(Cursor { wide, row_bytes_max, _tally: tally, ..Cursor::new(feed, locking.then_some(table.id), filter) })
@@ -254,6 +245,21 @@ impl<'a> Cursor<'a> {
 }
 
 impl Feed {
+    /// The rows at `keys`, read on the caller's thread.
+    pub fn of_keys(view: Arc<dyn View>, table: TableId, keys: Keys, descending: bool) -> Feed {
+        match keys {
+            Keys::One(key) => Feed::Keys(view, table, vec![key].into_iter()),
+            Keys::List(mut keys) => {
+                if descending {
+                    keys.reverse();
+                }
+                Feed::Keys(view, table, keys.into_iter())
+            }
+            Keys::Ranges(ranges) if descending => Feed::Backwards(Box::new(Backwards::new(view, table, ranges))),
+            Keys::Ranges(ranges) => Feed::Ranges(view, table, ranges.into_iter(), None),
+        }
+    }
+
     fn rest(&mut self) {
         match self {
             Feed::Lookups(lookups) => lookups.rest(),
@@ -274,51 +280,52 @@ impl Feed {
                 break;
             }
             match self.step(filter)? {
-                Step::Found(row) => {
+                Fed::Found(row) => {
                     bytes += row.key.len() + row.row.len();
                     rows.push(row);
                 }
-                Step::Skipped => {}
-                Step::End => return Ok((rows, false)),
+                Fed::Skipped => {}
+                Fed::End => return Ok((rows, false)),
             }
         }
         Ok((rows, true))
     }
 
-    fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Step> {
-        let offer = |row: KeyedRow| Ok(if filter.passes(&row.row)? { Step::Found(row) } else { Step::Skipped });
+    /// Looks at one row at most.
+    pub fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Fed> {
+        let offer = |row: KeyedRow| Ok(if filter.passes(&row.row)? { Fed::Found(row) } else { Fed::Skipped });
         match self {
-            Feed::LockedKey(..) | Feed::Lookups(_) => Ok(Step::End),
+            Feed::LockedKey(..) | Feed::Lookups(_) => Ok(Fed::End),
             Feed::Keys(view, table, keys) => {
-                let Some(key) = keys.next() else { return Ok(Step::End) };
-                view.get(*table, &key)?.map_or(Ok(Step::Skipped), |row| offer(KeyedRow { key, row }))
+                let Some(key) = keys.next() else { return Ok(Fed::End) };
+                view.get(*table, &key)?.map_or(Ok(Fed::Skipped), |row| offer(KeyedRow { key, row }))
             }
             Feed::Chosen(view, table, keys) => {
-                let Some(key) = keys.next() else { return Ok(Step::End) };
-                Ok(view.get(*table, &key)?.map_or(Step::Skipped, |row| Step::Found(KeyedRow { key, row })))
+                let Some(key) = keys.next() else { return Ok(Fed::End) };
+                Ok(view.get(*table, &key)?.map_or(Fed::Skipped, |row| Fed::Found(KeyedRow { key, row })))
             }
             Feed::Ranges(view, table, ranges, scan) => {
                 if let Some(scan) = scan
                     && let Some((key, row)) = scan.next()?
                 {
                     let found = filter.passes(row)?.then(|| KeyedRow { key: key.to_vec(), row: row.to_vec() });
-                    return Ok(found.map_or(Step::Skipped, Step::Found));
+                    return Ok(found.map_or(Fed::Skipped, Fed::Found));
                 }
-                let Some(range) = ranges.next() else { return Ok(Step::End) };
+                let Some(range) = ranges.next() else { return Ok(Fed::End) };
                 *scan = Some(view.scan(*table, &range)?);
-                Ok(Step::Skipped)
+                Ok(Fed::Skipped)
             }
-            Feed::Backwards(rows) if rows.has_ended() => Ok(Step::End),
-            Feed::Backwards(rows) => rows.next()?.map_or(Ok(Step::Skipped), offer),
+            Feed::Backwards(rows) if rows.has_ended() => Ok(Fed::End),
+            Feed::Backwards(rows) => rows.next()?.map_or(Ok(Fed::Skipped), offer),
             Feed::Series { next, last, step } => {
                 let within = |value: &i64| if *step > 0 { value <= last } else { value >= last };
-                let Some(value) = next.filter(within) else { return Ok(Step::End) };
+                let Some(value) = next.filter(within) else { return Ok(Fed::End) };
                 *next = value.checked_add(*step);
                 let mut row = Vec::with_capacity(16);
                 Field::Int(value).encode(&mut row);
                 offer(KeyedRow { key: Vec::new(), row })
             }
-            Feed::Listed(rows) => rows.next().map_or(Ok(Step::End), offer),
+            Feed::Listed(rows) => rows.next().map_or(Ok(Fed::End), offer),
         }
     }
 }

@@ -109,6 +109,11 @@ impl<'a> Execution<'a> {
         })
     }
 
+    /// The statement's view, if it has been taken.
+    pub fn taken_view(&self) -> Option<&dyn View> {
+        self.view.as_deref()
+    }
+
     pub fn has_view(&self) -> bool {
         self.view.is_some()
     }

@@ -1,16 +1,16 @@
 //! Statements on data and schema: planned once, and run many times.
 //!
-//! Writes, DDL and reads of one table by its key run here, a row at a time, on the session's thread.
+//! Writes, DDL and queries that reach each table by its key run here, a row at a time, on the session's thread.
 //! Every other query, and every subquery of a write, goes to the [`QueryEngine`](crate::statement::QueryEngine).
 //!
 //! ```text
+//! a query ─bind→ tree ─short→ nested loops, or one table that select streams
 //! WHERE ─access→ keys or ranges ─cursor→ batches of rows, locked if need be ─→ select, modify
 //! VALUES, a query, COPY ──────────────────────────────────────────────────────→ insert
 //! ```
 //!
-//! A plan holds the definition of the one table that it names. Each execution finds that definition
-//! anyway, when it locks the table or takes its view, and plans again if the two differ. So sessions
-//! can [share](shared) plans.
+//! A plan holds the definitions of the tables that it names. Each execution finds those anyway, when it locks
+//! a table or takes its view, and plans again if any differs. So sessions can [share](shared) plans.
 //!
 //! Rows move in bounded batches, so memory does not grow with the number that a statement touches.
 
@@ -19,6 +19,7 @@ mod ahead;
 mod answer;
 mod assignment;
 mod backwards;
+mod bind;
 mod bound;
 mod conflict;
 mod cursor;
@@ -34,15 +35,20 @@ mod modify;
 mod order;
 mod output;
 mod outset;
+mod read;
+mod reads;
 mod rows;
 mod select;
 mod shared;
+mod short;
 mod simple_query;
 mod source;
 mod stepping;
 mod subquery;
 mod target;
 mod templated;
+mod tree;
+mod walk;
 
 use std::fmt;
 use std::sync::Arc;
@@ -59,6 +65,7 @@ use self::bound::Bound;
 use self::execution::Execution;
 pub use self::helpers::Helpers;
 pub use self::outset::Outset;
+pub use self::read::asks_to_analyze;
 pub use self::shared::Plans;
 use self::target::Subject;
 pub use self::target::{blame_copy_to, check_copy_of_table};
@@ -120,8 +127,9 @@ impl Plan {
         let renewed = execution.context_of_view().await?;
         let context = renewed.as_deref().unwrap_or(context);
         let mut execution = execution.with_context(context);
-        let table = Subject::of(&statement)?.look_up(&statement, &mut execution).await?;
-        if let Some(plan) = context.plans.get(wording).filter(|plan| plan.first.is_current(&table, &context.locale)) {
+        let table = Subject::of(&statement)?.look_up(&mut execution).await?;
+        if let Some(plan) = context.plans.get(wording, context).filter(|plan| plan.first.is_current(&table, &execution))
+        {
             return Ok(plan);
         }
         let labels = Arc::default();
@@ -129,7 +137,7 @@ impl Plan {
         let mut execution = execution.with_context(&labelled);
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
         let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
-        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound, labels)?))
+        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound, labels)?, context))
     }
 
     pub fn statement(&self) -> Arc<Statement> {
@@ -161,8 +169,8 @@ impl Plan {
         loop {
             let mut execution = Execution::new(txn, context);
             let bound = async {
-                let table = self.subject.look_up(&self.statement, &mut execution).await?;
-                if !(self.first.is_self_contained() && self.first.is_current(&table, &context.locale)) {
+                let table = self.subject.look_up(&mut execution).await?;
+                if !(self.first.is_shareable() && self.first.is_current(&table, &execution)) {
                     let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
                     let mut bound = Bound::new(&self.statement, table, &declared, &mut execution).await?;
                     bound.describe(&self.statement, &mut execution).await?;
@@ -178,7 +186,7 @@ impl Plan {
 
     /// For a query that will be executed later.
     pub async fn outset(&self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<Outset> {
-        Outset::take(&self.subject, &self.statement, &mut Execution::new(txn, context)).await
+        Outset::take(&self.subject, &mut Execution::new(txn, context)).await
     }
 
     /// The parameters must be those of the signature. Waiting for a table is left to the caller: see [`TableWait`].
@@ -203,9 +211,9 @@ impl Plan {
         let renewed = execution.context_of_view().await?;
         let context = renewed.as_deref().unwrap_or(context);
         let mut execution = execution.with_context(context);
-        let table = self.subject.open(&self.statement, &mut execution).await?;
+        let table = self.subject.open(&mut execution).await?;
         outset.map_or(Ok(()), |outset| outset.check_table(table.as_deref()))?;
-        let latest = match self.first.is_current(&table, &context.locale) {
+        let latest = match self.first.is_current(&table, &execution) {
             true => None,
             false => Some(Box::pin(self.bind_again(table, &mut execution)).await?),
         };
@@ -213,8 +221,7 @@ impl Plan {
     }
 
     async fn bind_again(&self, table: Option<Arc<Table>>, execution: &mut Execution<'_>) -> SqlResult<Arc<Bound>> {
-        let context = execution.context;
-        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table, &context.locale)) {
+        if let Some(latest) = self.latest.lock().clone().filter(|latest| latest.is_current(&table, execution)) {
             return Ok(latest);
         }
         let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
@@ -274,7 +281,7 @@ pub async fn run_owned(
 }
 
 async fn bind(statement: &Statement, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Bound> {
-    let table = Subject::of(statement)?.open(statement, execution).await?;
+    let table = Subject::of(statement)?.open(execution).await?;
     let bound = Bound::new(statement, table, &[], execution).await?;
     if let count @ 1.. = bound.parameters.len() {
         return Err(no_parameter(format_args!("${count}")));

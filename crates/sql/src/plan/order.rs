@@ -4,7 +4,8 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use freshet_types::database::KeyedRow;
-use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
+use freshet_types::row::Field;
+use freshet_types::{SqlError, SqlResult, SqlState, Table};
 use freshet_value::compare::compare;
 use sqlparser::ast::{self, OrderBySort};
 
@@ -17,59 +18,89 @@ use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::{Tally, footprint};
 use crate::scalar::{
-    Binder, Expr, Purpose, Scope, comparison_type, identifier, refuse_negated_position, unparenthesized,
+    Binder, Expr, Purpose, Scope, Typed, comparison_type, identifier, refuse_negated_position, unparenthesized,
 };
 
 /// For the keys and values that SELECT FOR UPDATE chooses before it locks any row.
 const CHOSEN_BYTES_MAX: usize = 64 << 20;
 
 pub struct SortKey {
-    value: Expr,
+    /// In the form in which it is compared.
+    pub value: Expr,
     descending: bool,
     nulls_first: bool,
+}
+
+/// The output that an item of ORDER BY or GROUP BY means, if it is a position or an output's bare name.
+pub fn named_output<'i>(expr: &ast::Expr, items: &'i [Item]) -> SqlResult<Option<&'i Item>> {
+    refuse_negated_position(expr)?;
+    match unparenthesized(expr) {
+        // The parser takes these functions, which need no parentheses, for names.
+        ast::Expr::Identifier(name)
+            if name.quote_style.is_none() && matches!(&*identifier(name), "current_schema" | "current_role") =>
+        {
+            Ok(None)
+        }
+        ast::Expr::Identifier(name) => {
+            let mut named = items.iter().filter(|item| item.name == identifier(name));
+            let first = named.next();
+            refuse(&[(named.next().is_some(), "ORDER BY a name that two columns have")]).map(|()| first)
+        }
+        ast::Expr::Value(position) => {
+            let item = position.to_string().parse::<usize>().ok().and_then(|n| items.get(n.checked_sub(1)?));
+            item.map(Some).ok_or_else(|| SqlError::unsupported(format_args!("ORDER BY {position}")))
+        }
+        _ => Ok(None),
+    }
 }
 
 impl SortKey {
     /// A bare name or number means an output column, if there is one.
     pub fn bind(key: &ast::OrderByExpr, items: &[Item], binder: &mut Binder<'_>) -> SqlResult<SortKey> {
+        let value =
+            named_output(&key.expr, items)?.map_or_else(|| binder.bind(&key.expr), |it| Ok(it.value.clone()))?;
+        SortKey::new(key, value, binder)
+    }
+
+    /// Sorts by `value`, in the direction that `key` asks for.
+    pub fn new(key: &ast::OrderByExpr, value: Typed, binder: &mut Binder<'_>) -> SqlResult<SortKey> {
         let descending = key.options.sort == Some(OrderBySort::Desc);
         refuse(&[(key.with_fill.is_some() || matches!(key.options.sort, Some(OrderBySort::Using(_))), "this order")])?;
-        refuse_negated_position(&key.expr)?;
-        let named = |name| items.iter().filter(move |item| item.name == identifier(name));
-        let value = match unparenthesized(&key.expr) {
-            ast::Expr::Identifier(name) if named(name).count() > 1 => {
-                return Err(SqlError::unsupported("ORDER BY a name that two columns have"));
-            }
-            ast::Expr::Identifier(name) if let Some(item) = named(name).next() => item.value.clone(),
-            ast::Expr::Value(position) => {
-                let item = position.to_string().parse::<usize>().ok().and_then(|n| items.get(n.checked_sub(1)?));
-                item.ok_or_else(|| SqlError::unsupported(format_args!("ORDER BY {position}")))?.value.clone()
-            }
-            expr => binder.bind(expr)?,
-        };
         let ty = comparison_type([&value])?;
         let nulls_first = key.options.nulls_first.unwrap_or(descending);
         let collation = binder.collation_for(Purpose::Order, ty, [&value])?;
         Ok(SortKey { value: binder.comparable(value, ty, collation)?, descending, nulls_first })
     }
 
-    fn compare(&self, left: &Value, right: &Value) -> Ordering {
-        let order = compare(left.into(), right.into());
-        let reversed = if left.is_null() || right.is_null() { self.nulls_first } else { self.descending };
+    /// Orders two of its values.
+    pub fn compare(&self, left: Field<'_>, right: Field<'_>) -> Ordering {
+        let order = compare(left, right);
+        let has_null = matches!(left, Field::Null) || matches!(right, Field::Null);
+        let reversed = if has_null { self.nulls_first } else { self.descending };
         if reversed { order.reverse() } else { order }
     }
 }
 
-/// If the keys, taken forwards or backwards, give rows in this order: whether it is backwards.
-pub fn key_direction(order: &[SortKey], table: &Table, access: &Access) -> Option<bool> {
+/// If the table's keys, taken forwards or backwards, give its rows in this order: whether it is backwards, and the
+/// sort keys that come after the whole key. The table's columns are numbered from `first`.
+pub fn key_direction<'o>(
+    mut order: &'o [SortKey],
+    table: &Table,
+    first: usize,
+    access: &Access,
+) -> Option<(bool, &'o [SortKey])> {
     let (constant, varying) = table.primary_key.split_at(access.constant_columns());
-    let is_constant = |key: &&SortKey| matches!(key.value, Expr::Column(index) if constant.contains(&index));
-    let mut pairs = order.iter().filter(|key| !is_constant(key)).zip(varying).peekable();
-    let descending = pairs.peek().is_some_and(|(key, _)| key.descending);
-    let agrees = |(key, column): (&SortKey, &usize)| {
-        key.descending == descending && matches!(key.value, Expr::Column(index) if index == *column)
-    };
-    (order.is_empty() || !table.primary_key.is_empty() && pairs.all(agrees)).then_some(descending)
+    let is_column = |key: &SortKey, column: usize| matches!(key.value, Expr::Column(index) if index == first + column);
+    let mut descending = None;
+    for &column in varying {
+        let constants = order.iter().take_while(|key| constant.iter().any(|&column| is_column(key, column))).count();
+        order = &order[constants..];
+        let Some(key) = order.split_off_first() else { break };
+        if !is_column(key, column) || *descending.get_or_insert(key.descending) != key.descending {
+            return None;
+        }
+    }
+    (order.is_empty() || !table.primary_key.is_empty()).then_some((descending.unwrap_or(false), order))
 }
 
 /// The keys of the rows that pass the filter, in order. The rows themselves are not kept, since their locks may have to
@@ -119,7 +150,8 @@ async fn sorted_keys(
         }
     }
     all.sort_by(|(left, _), (right, _)| {
-        let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(left, right));
+        let mut orders =
+            order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(left.into(), right.into()));
         orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
     });
     let mut keys: Vec<_> = all.into_iter().map(|(_, key)| key).collect();

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, Table, TableId};
-use sqlparser::ast::Statement;
 
 use super::execution::Execution;
 use super::stepping::Stepping;
@@ -23,13 +22,9 @@ pub struct Outset {
 }
 
 impl Outset {
-    pub(super) async fn take(
-        subject: &Subject<'_>,
-        statement: &Statement,
-        execution: &mut Execution<'_>,
-    ) -> SqlResult<Outset> {
+    pub(super) async fn take(subject: &Subject<'_>, execution: &mut Execution<'_>) -> SqlResult<Outset> {
         let locks = match subject {
-            Subject::Write { .. } => subject.open(statement, execution).await?.map(|table| table.id),
+            Subject::Write { .. } => subject.open(execution).await?.map(|table| table.id),
             _ => None,
         };
         Ok(Outset {

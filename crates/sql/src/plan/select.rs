@@ -1,14 +1,15 @@
-//! The queries that need no planner: of nothing, of `generate_series`, or of one table in key order,
-//! forwards or backwards. `min` or `max` of the key is the first row of such a query.
-//! SELECT FOR UPDATE has nowhere else to go, so it alone may search a whole table, or sort.
+//! Rows that are streamed from one source: from nothing, from `generate_series`, or from one table in key order,
+//! forwards or backwards.
+//!
+//! A read of a table gets here from its [typed tree](super::tree). What is bound here has no table, or is SELECT FOR
+//! UPDATE, which has nowhere else to go, and so may search a whole table, or sort.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_types::Type::{Date, Int2, Int4, Int8, Text, Timestamp, TimestampTz};
+use freshet_types::Type::Int8;
 use freshet_types::database::KeyedRow;
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Table, Type, Value};
-use sqlparser::ast::{FunctionArg, FunctionArgExpr};
 
 use super::access::Access;
 use super::cursor::Cursor;
@@ -24,7 +25,7 @@ use super::target::relation;
 use super::{Tag, refuse};
 use crate::memory::Tally;
 use crate::namespace::is_only;
-use crate::scalar::{Binder, Expr, Purpose, Scope};
+use crate::scalar::{Binder, Expr, Scope};
 use crate::statement::{OutputColumn, RowSink};
 use crate::wait;
 
@@ -49,11 +50,25 @@ impl Select {
         table: Option<&'a Arc<Table>>,
         binder: &mut Binder<'a>,
     ) -> SqlResult<(Select, Vec<OutputColumn>)> {
-        let extreme = Selection::extreme(query, table, binder)?;
-        let is_aggregate = extreme.is_some();
-        let (selection, items) = extreme.map_or_else(|| Selection::bind(query, table, binder), Ok)?;
+        let (selection, items) = Selection::bind(query, table, binder)?;
         let (items, columns) = output::settle(items, binder)?;
-        Ok((Select { selection, items, is_aggregate }, columns))
+        Ok((Select { selection, items, is_aggregate: false }, columns))
+    }
+
+    /// Gives `items` for each row of `table` that passes `filter`.
+    pub fn of_table(table: Arc<Table>, access: Access, filter: Option<Expr>, items: Vec<Expr>) -> Select {
+        let source = Source::Table { table, access, locking: false, sort: Vec::new() };
+        Select { selection: Selection { source, filter, limit: None, offset: None }, items, is_aggregate: false }
+    }
+
+    /// Applies OFFSET and LIMIT.
+    pub fn within(self, offset: Option<Expr>, limit: Option<Expr>) -> Select {
+        Select { selection: Selection { offset, limit, ..self.selection }, ..self }
+    }
+
+    /// Gives only the first row, or a NULL if there is none, as the `min` or `max` of a key does.
+    pub fn first_or_null(self) -> Select {
+        Select { is_aggregate: true, ..self.within(None, Some(Expr::Constant(Value::Int(1)))) }
     }
 
     pub fn has_table(&self) -> bool {
@@ -81,7 +96,7 @@ impl Select {
 }
 
 impl Selection {
-    /// `table` is the one that the query names, if that is a user's.
+    /// `table` is the one that the query names, if it locks its rows.
     pub fn bind<'a>(
         query: &SimpleQuery<'a>,
         table: Option<&'a Arc<Table>>,
@@ -104,50 +119,16 @@ impl Selection {
         };
         let filter = query.filter.map(|filter| binder.argument(filter, Type::Bool, "WHERE")).transpose()?;
         let order = query.order.iter().map(|key| SortKey::bind(key, &items, binder)).collect::<SqlResult<Vec<_>>>()?;
-        if let Source::Table { table, access, locking, sort } = &mut source {
+        if let Source::Table { table, access, sort, .. } = &mut source {
             *access = Access::plan(table, filter.as_ref());
-            match key_direction(&order, table, access) {
-                Some(descending) => access.descending = descending,
+            match key_direction(&order, table, 0, access) {
+                Some((descending, _)) => access.descending = descending,
                 None => *sort = order,
             }
-            let searches = access.is_full_scan() && filter.is_some();
-            refuse(&[(!*locking && (searches || !sort.is_empty()), "a search or a sort here")])?;
         } else {
             refuse(&[(!order.is_empty(), "ORDER BY here")])?;
         }
         Ok((Selection { source, filter, limit, offset }, items))
-    }
-
-    /// `None` unless the query is a lone `min` or `max` of a table.
-    fn extreme<'a>(
-        query: &SimpleQuery<'a>,
-        table: Option<&'a Arc<Table>>,
-        binder: &mut Binder<'a>,
-    ) -> SqlResult<Option<(Selection, Vec<Item>)>> {
-        let SimpleQuery { items: [item], order: [], limit: None, offset: None, locking: false, .. } = query else {
-            return Ok(None);
-        };
-        let Some((function, [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))], alias)) = source::plain_call(item)
-        else {
-            return Ok(None);
-        };
-        let Some(function) = ["min", "max"].into_iter().find(|name| source::is_named(function, name)) else {
-            return Ok(None);
-        };
-        let (mut selection, _) = Selection::bind(&SimpleQuery { items: &[], ..*query }, table, binder)?;
-        let value = binder.bind(argument)?;
-        let keeps_type = matches!(value.ty, Some(Int2 | Int4 | Int8 | Text | Date | Timestamp | TimestampTz));
-        let is_in_key_order = binder.collation_for(Purpose::Order, value.ty.unwrap_or(Text), [&value])?.is_none();
-        match (&mut selection.source, &value.expr) {
-            (Source::Table { table, access, .. }, Expr::Column(index))
-                if keeps_type && is_in_key_order && table.primary_key.get(access.constant_columns()) == Some(index) =>
-            {
-                access.descending = function == "max";
-            }
-            _ => return Err(SqlError::unsupported("an aggregate here")),
-        }
-        selection.limit = Some(Expr::Constant(Value::Int(1)));
-        Ok(Some((selection, vec![Item { name: alias.as_deref().unwrap_or(function).to_owned(), value }])))
     }
 
     /// Those of the rows that a [`Reader`] gives.
@@ -157,13 +138,6 @@ impl Selection {
             Source::Series(_, column) | Source::Wait(_, column) => std::slice::from_ref(column),
             Source::Table { table, .. } => &table.columns,
         }
-    }
-
-    /// OFFSET and LIMIT.
-    fn bounds(&self, scope: &Scope<'_>) -> SqlResult<(usize, usize)> {
-        let skip = row_count(&self.offset, scope, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)?.unwrap_or(0);
-        let take = row_count(&self.limit, scope, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)?.unwrap_or(usize::MAX);
-        Ok((skip, take))
     }
 
     /// Locks and gives the rows of one Execute.
@@ -180,7 +154,7 @@ impl Selection {
         let mut rest = match earlier {
             Some(rest) => rest,
             None => {
-                let (skip, take) = self.bounds(&scope)?;
+                let (skip, take) = row_bounds(&self.offset, &self.limit, &scope)?;
                 let (keys, _tally) = chosen_keys(table, access, sort, filter, execution).await?;
                 Rest { keys: keys.into(), _tally, skip, take }
             }
@@ -200,7 +174,7 @@ impl Selection {
     }
 
     pub async fn open<'a>(&'a self, scope: Scope<'a>, execution: &mut Execution<'_>) -> SqlResult<Reader<'a>> {
-        let (skip, take) = self.bounds(&scope)?;
+        let (skip, take) = row_bounds(&self.offset, &self.limit, &scope)?;
         let filter = Filter { columns: self.columns(), condition: self.filter.as_ref(), scope };
         let one_row = || Cursor::listed(vec![KeyedRow { key: Vec::new(), row: Vec::new() }], filter);
         let cursor = match &self.source {
@@ -276,6 +250,13 @@ impl Reader<'_> {
         }
         Ok(())
     }
+}
+
+/// How many rows OFFSET skips, and how many LIMIT then takes.
+pub fn row_bounds(offset: &Option<Expr>, limit: &Option<Expr>, scope: &Scope<'_>) -> SqlResult<(usize, usize)> {
+    let skip = row_count(offset, scope, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)?.unwrap_or(0);
+    let take = row_count(limit, scope, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)?.unwrap_or(usize::MAX);
+    Ok((skip, take))
 }
 
 fn row_count(count: &Option<Expr>, scope: &Scope<'_>, clause: &str, state: SqlState) -> SqlResult<Option<usize>> {

@@ -1,56 +1,77 @@
-//! The plans that all sessions of a node share, by their statements' wording.
+//! The plans that all sessions of a node share.
 //!
 //! Sharing spares a client that prepares nothing, or prepares every time, both parsing and planning. It serves the
 //! others too: one plan that every thread reads stays in the processors' caches, where hundreds of copies would not.
 //!
-//! Only a plan that rests on nothing but its table's definition and its locale is kept. Whoever takes one checks both, and
-//! replaces the plan if either differs, so DDL, search paths and time zones need not know of this.
+//! Whoever takes a plan checks all that it rests on: the locale, and [each table](super::reads) with the rights to
+//! it. So the key only has to keep apart the sessions that would replace each other's plans for ever, such as those
+//! of two tenants with a schema each. The plans that are used least make room for new ones.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use rustc_hash::FxBuildHasher;
 
 use super::Plan;
-use crate::syntax::Wording;
+use crate::statement::Context;
+use crate::syntax::{Wording, tokens_at_once};
 
 /// See [`weight`].
-const WEIGHT_MAX: usize = 2 << 10;
-/// With more, all are forgotten, and those in use are planned again.
-const ALL_WEIGHT_MAX: usize = 32 << 10;
+const WEIGHT_MAX: u64 = 4 << 10;
+const ALL_WEIGHT_MAX: u64 = 64 << 10;
+/// The cache makes a shard for each 32 of these, and each shard must have room for the heaviest plan.
+const PLANS_EXPECTED: usize = 256;
 
-#[derive(Default)]
-pub struct Plans(RwLock<Kept>);
+/// By the hash of a wording and of its session's settings.
+pub struct Plans(Cache<u64, Arc<Kept>, ByWeight>);
 
-#[derive(Default)]
 struct Kept {
-    plans: FxHashMap<Wording, Arc<Plan>>,
-    weight: usize,
+    wording: Wording,
+    plan: Arc<Plan>,
+    weight: u64,
+}
+
+#[derive(Clone)]
+struct ByWeight;
+
+impl Weighter<u64, Arc<Kept>> for ByWeight {
+    fn weight(&self, _: &u64, kept: &Arc<Kept>) -> u64 {
+        kept.weight
+    }
+}
+
+impl Default for Plans {
+    fn default() -> Plans {
+        Plans(Cache::with_weighter(PLANS_EXPECTED, ALL_WEIGHT_MAX, ByWeight))
+    }
 }
 
 impl Plans {
-    /// It may be for another definition of its table.
-    pub fn get(&self, wording: &Wording) -> Option<Arc<Plan>> {
-        self.0.read().plans.get(wording).cloned()
+    /// A plan of this statement, which may be out of date, or beyond the session's rights.
+    pub fn get(&self, wording: &Wording, context: &Context) -> Option<Arc<Plan>> {
+        let kept = self.0.get(&key(wording, context))?;
+        (kept.wording == *wording).then(|| kept.plan.clone())
     }
 
-    pub(super) fn keep(&self, wording: &Wording, plan: Plan) -> Arc<Plan> {
+    pub(super) fn keep(&self, wording: &Wording, plan: Plan, context: &Context) -> Arc<Plan> {
         let (weight, plan) = (weight(wording, &plan), Arc::new(plan));
-        if plan.first.is_self_contained() && weight <= WEIGHT_MAX {
-            let kept = &mut *self.0.write();
-            if kept.weight + weight > ALL_WEIGHT_MAX {
-                *kept = Kept::default();
-            }
-            if kept.plans.insert(wording.clone(), plan.clone()).is_none() {
-                kept.weight += weight;
-            }
+        if plan.first.is_shareable() && weight <= WEIGHT_MAX {
+            let kept = Kept { wording: wording.clone(), plan: plan.clone(), weight };
+            self.0.insert(key(wording, context), Arc::new(kept));
         }
         plan
     }
 }
 
-/// A plan's size, in about hundreds of bytes. Each row of VALUES, and each `*`, stands for all of the table's columns.
-fn weight(Wording { text, declared }: &Wording, plan: &Plan) -> usize {
-    let columns = plan.first.table.as_ref().map_or(0, |table| table.columns.len());
-    text.len() + declared.len() + columns * (1 + text.matches(['(', '*']).count())
+fn key(wording: &Wording, context: &Context) -> u64 {
+    FxBuildHasher.hash_one((wording, &context.search_path, context.locale.zone.name()))
+}
+
+/// A plan's size, in about hundreds of bytes. Each row of VALUES, and each `*`, stands for all of a table's columns.
+fn weight(Wording { text, declared }: &Wording, plan: &Plan) -> u64 {
+    let columns = || plan.first.tables().map(|table| table.columns.len());
+    let stars = text.matches('*').count() + plan.first.table.as_ref().map_or(0, |_| text.matches('(').count());
+    (2 * tokens_at_once(text) + text.len() / 16 + declared.len() + columns().sum::<usize>() * (1 + stars)) as u64
 }

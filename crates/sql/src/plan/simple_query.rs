@@ -1,4 +1,4 @@
-//! Recognises a query of at most one table, with no grouping and no WITH.
+//! Takes a plain SELECT apart, and refuses every clause that the parser knows and the binders here do not.
 
 use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast::{
@@ -7,6 +7,21 @@ use sqlparser::ast::{
 
 use super::refuse;
 
+/// One SELECT, with no WITH and no windows.
+pub struct Clauses<'a> {
+    pub is_distinct: bool,
+    pub items: &'a [ast::SelectItem],
+    pub from: &'a [TableWithJoins],
+    pub filter: Option<&'a ast::Expr>,
+    pub groups: &'a [ast::Expr],
+    pub having: Option<&'a ast::Expr>,
+    pub order: &'a [ast::OrderByExpr],
+    pub limit: Option<&'a ast::Expr>,
+    pub offset: Option<&'a ast::Expr>,
+    pub locking: bool,
+}
+
+/// A query of at most one table, with no grouping.
 pub struct SimpleQuery<'a> {
     pub items: &'a [ast::SelectItem],
     pub origin: Origin<'a>,
@@ -34,6 +49,11 @@ pub struct Named<'a> {
 
 impl<'a> Named<'a> {
     pub fn of(from: &'a TableWithJoins) -> SqlResult<Named<'a>> {
+        refuse(&[(!from.joins.is_empty(), "a join here")])?;
+        Named::of_factor(&from.relation)
+    }
+
+    pub fn of_factor(factor: &'a TableFactor) -> SqlResult<Named<'a>> {
         let TableFactor::Table {
             name,
             alias,
@@ -45,12 +65,11 @@ impl<'a> Named<'a> {
             json_path: None,
             sample: None,
             index_hints,
-        } = &from.relation
+        } = factor
         else {
             return Err(SqlError::unsupported("anything but a plain table here"));
         };
         refuse(&[
-            (!from.joins.is_empty(), "a join here"),
             (!with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty(), "a table hint"),
             (args.as_ref().is_some_and(|args| args.settings.is_some()), "SETTINGS"),
             (args.is_none() && alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()), "renaming columns here"),
@@ -69,6 +88,25 @@ impl<'a> Named<'a> {
 impl<'a> SimpleQuery<'a> {
     /// Any other query is `0A000`.
     pub fn of(query: &'a ast::Query) -> SqlResult<SimpleQuery<'a>> {
+        let Clauses { is_distinct, items, from, filter, groups, having, order, limit, offset, locking } =
+            Clauses::of(query)?;
+        refuse(&[
+            (is_distinct || having.is_some(), "DISTINCT or HAVING here"),
+            (from.len() > 1, "a join here"),
+            (!groups.is_empty(), "GROUP BY here"),
+        ])?;
+        let origin = match from.first().map(Named::of).transpose()? {
+            None => Origin::Nothing,
+            Some(named @ Named { arguments: Some(arguments), .. }) => Origin::Function(named, arguments),
+            Some(named) => Origin::Table(named),
+        };
+        Ok(SimpleQuery { items, origin, filter, order, limit, offset, locking })
+    }
+}
+
+impl<'a> Clauses<'a> {
+    /// Any other query is `0A000`.
+    pub fn of(query: &'a ast::Query) -> SqlResult<Clauses<'a>> {
         let SetExpr::Select(select) = body(query)? else { return Err(SqlError::unsupported("a compound query here")) };
         let locking = match query.locks.as_slice() {
             [] => false,
@@ -87,15 +125,20 @@ impl<'a> SimpleQuery<'a> {
             }
             Some(_) => return Err(SqlError::unsupported("this form of LIMIT")),
         };
-        let origin = match from(select)?.map(Named::of).transpose()? {
-            None => Origin::Nothing,
-            Some(named @ Named { arguments: Some(arguments), .. }) => Origin::Function(named, arguments),
-            Some(named) => Origin::Table(named),
+        let limit = match &query.fetch {
+            None => limit,
+            Some(ast::Fetch { with_ties: false, percent: false, quantity: Some(count) }) if limit.is_none() => {
+                Some(count)
+            }
+            Some(_) => return Err(SqlError::unsupported("this form of FETCH here")),
         };
-        Ok(SimpleQuery {
+        Ok(Clauses {
+            groups: groups(select)?,
+            is_distinct: select.distinct.is_some(),
             items: &select.projection,
-            origin,
+            from: &select.from,
             filter: select.selection.as_ref(),
+            having: select.having.as_ref(),
             order,
             limit,
             offset,
@@ -106,21 +149,22 @@ impl<'a> SimpleQuery<'a> {
 
 /// The rows of a bare VALUES list.
 pub fn values(query: &ast::Query) -> Option<&[ast::Parens<Vec<ast::Expr>>]> {
-    let bare = query.order_by.is_none() && query.limit_clause.is_none() && query.locks.is_empty();
+    let bare =
+        query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none() && query.locks.is_empty();
     match body(query) {
         Ok(SetExpr::Values(values)) if bare => Some(&values.rows),
         _ => None,
     }
 }
 
-/// Leaves ORDER BY, LIMIT and FOR UPDATE to the caller.
+/// Leaves ORDER BY, LIMIT, FETCH and FOR UPDATE to the caller.
 fn body(query: &ast::Query) -> SqlResult<&SetExpr> {
     let ast::Query {
         with: None,
         body,
         order_by: _,
         limit_clause: _,
-        fetch: None,
+        fetch: _,
         locks: _,
         for_clause: None,
         settings: None,
@@ -128,24 +172,25 @@ fn body(query: &ast::Query) -> SqlResult<&SetExpr> {
         pipe_operators,
     } = query
     else {
-        return Err(SqlError::unsupported("WITH or FETCH here"));
+        return Err(SqlError::unsupported("WITH here"));
     };
     refuse(&[(!pipe_operators.is_empty(), "a pipe operator")])?;
     Ok(body)
 }
 
-fn from(select: &ast::Select) -> SqlResult<Option<&ast::TableWithJoins>> {
+/// The keys of GROUP BY, if the SELECT has no clause that [`Clauses`] lacks.
+fn groups(select: &ast::Select) -> SqlResult<&[ast::Expr]> {
     let ast::Select {
         select_token: _,
         optimizer_hints: _,
-        distinct: None,
+        distinct: None | Some(ast::Distinct::Distinct),
         select_modifiers: None,
         top: None,
         top_before_distinct: _,
         projection: _,
         exclude: None,
         into: None,
-        from,
+        from: _,
         lateral_views,
         prewhere: None,
         selection: _,
@@ -154,7 +199,7 @@ fn from(select: &ast::Select) -> SqlResult<Option<&ast::TableWithJoins>> {
         cluster_by,
         distribute_by,
         sort_by,
-        having: None,
+        having: _,
         named_window,
         qualify: None,
         window_before_qualify: _,
@@ -162,14 +207,13 @@ fn from(select: &ast::Select) -> SqlResult<Option<&ast::TableWithJoins>> {
         flavor: ast::SelectFlavor::Standard,
     } = select
     else {
-        return Err(SqlError::unsupported("DISTINCT, HAVING or INTO here"));
+        return Err(SqlError::unsupported("DISTINCT ON or INTO here"));
     };
     let foreign = lateral_views.len() + connect_by.len() + cluster_by.len() + distribute_by.len() + sort_by.len();
     refuse(&[
-        (from.len() > 1, "a join here"),
-        (!groups.is_empty() || !modifiers.is_empty(), "GROUP BY here"),
+        (!modifiers.is_empty(), "this GROUP BY"),
         (!named_window.is_empty(), "WINDOW here"),
         (foreign > 0, "a clause that PostgreSQL does not have"),
     ])?;
-    Ok(from.first())
+    Ok(groups)
 }

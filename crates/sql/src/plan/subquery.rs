@@ -78,7 +78,13 @@ impl Deref for Sets {
     }
 }
 
+/// Works out a statement's sets.
 pub async fn sets(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlResult<Sets> {
+    // The future is large, and most statements have no sets.
+    if sources.is_empty() { Ok(Sets::default()) } else { Box::pin(gather_all(sources, execution)).await }
+}
+
+async fn gather_all(sources: &[SetSource], execution: &mut Execution<'_>) -> SqlResult<Sets> {
     let mut tally = Tally::default();
     loop {
         let sets = gather(sources, &mut tally, execution).await;

@@ -1,7 +1,6 @@
 //! The table that a statement names, and its columns.
 
 use std::borrow::Cow;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use freshet_types::database::{TableLock, Transaction};
@@ -10,8 +9,7 @@ use sqlparser::ast::{self, Ident, ObjectName, Statement};
 
 use super::execution::{Execution, changes_system_table, writes_view};
 use super::simple_query::{Named, Origin, SimpleQuery};
-use crate::access::Readable;
-use crate::lookup::{Allowed, Found};
+use crate::lookup::Found;
 use crate::namespace::{Reference, undefined_schema};
 use crate::quote::quote_name;
 use crate::scalar::{Relation, identifier};
@@ -22,8 +20,8 @@ use crate::system::names::{kind_of_relation, schema_oid};
 pub enum Subject<'a> {
     /// DDL finds its own tables.
     Schema,
-    /// A query, and its table if it has exactly one. That may turn out not to be a user's.
-    Read(Option<Reference<'a>>),
+    /// A query's plan looks up [its own tables](super::reads).
+    Read,
     Write {
         command: &'static str,
         table: Reference<'a>,
@@ -41,13 +39,9 @@ impl<'a> Subject<'a> {
                 Ok(SimpleQuery { origin: Origin::Table(table), locking: true, .. }) => {
                     write("SELECT FOR UPDATE", table.name)
                 }
-                // A name that has the source's database before it is left to the engine for analytical queries.
-                Ok(SimpleQuery { origin: Origin::Table(table), .. }) => {
-                    Ok(Subject::Read(Reference::of(table.name).ok()))
-                }
-                _ => Ok(Subject::Read(None)),
+                _ => Ok(Subject::Read),
             },
-            Statement::Explain { .. } => Ok(Subject::Read(None)),
+            Statement::Explain { .. } => Ok(Subject::Read),
             Statement::CreateSchema { .. }
             | Statement::CreateTable(_)
             | Statement::CreateView(_)
@@ -64,73 +58,37 @@ impl<'a> Subject<'a> {
     pub fn into_owned(self) -> Subject<'static> {
         match self {
             Subject::Schema => Subject::Schema,
-            Subject::Read(table) => Subject::Read(table.map(Reference::into_owned)),
+            Subject::Read => Subject::Read,
             Subject::Write { command, table } => Subject::Write { command, table: table.into_owned() },
         }
     }
 
     /// The definition that the statement's view shows.
-    pub async fn look_up(&self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
+    pub async fn look_up(&self, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
         match self {
             Subject::Schema => Ok(None),
             // Even a query of no table fixes the snapshot of a REPEATABLE READ transaction.
-            Subject::Read(None) => execution.view().await.map(|_| None),
-            Subject::Read(Some(table)) | Subject::Write { table, .. } => {
-                let found = match table.find(execution.context, &*execution.view().await?)? {
-                    // Only the engine for analytical queries knows just which columns a query uses.
-                    Some(Allowed { found: Found::Stored(table), readable })
-                        if matches!(self, Subject::Read(_)) && may_use_denied_column(statement, &table, &readable) =>
-                    {
-                        return Ok(None);
-                    }
-                    allowed => allowed.map(|allowed| allowed.found),
-                };
-                match (found, self) {
-                    // Only the engine for analytical queries computes generated columns.
-                    (Some(Found::Stored(table)), Subject::Read(_)) if table.has_computed_columns() => Ok(None),
-                    (Some(Found::Stored(table)), _) => Ok(Some(table)),
-                    (_, Subject::Read(_)) => Ok(None),
-                    (Some(Found::System(_)), _) => Err(changes_system_table()),
-                    (Some(Found::View(..)), _) => Err(writes_view()),
-                    (None, _) => Err(table.undefined()),
+            Subject::Read => execution.view().await.map(|_| None),
+            Subject::Write { table, .. } => {
+                match table.find(execution.context, &*execution.view().await?)?.map(|allowed| allowed.found) {
+                    Some(Found::Stored(table)) => Ok(Some(table)),
+                    Some(Found::System(_)) => Err(changes_system_table()),
+                    Some(Found::View(..)) => Err(writes_view()),
+                    None => Err(table.undefined()),
                 }
             }
         }
     }
 
     /// The definition to run with, which a write locks.
-    pub async fn open(&self, statement: &Statement, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
+    pub async fn open(&self, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Table>>> {
         match self {
             Subject::Write { command, table } => {
                 execution.lock_existing(command, table, TableLock::Shared).await.map(Some)
             }
-            _ => self.look_up(statement, execution).await,
+            _ => self.look_up(execution).await,
         }
     }
-}
-
-/// Whether a query of this one table has a star, or any name that could mean a denied column or the whole row.
-fn may_use_denied_column(statement: &Statement, table: &Table, readable: &Readable) -> bool {
-    if matches!(readable, Readable::All) {
-        return false;
-    }
-    let Statement::Query(query) = statement else { return true };
-    let Ok(SimpleQuery { items, .. }) = SimpleQuery::of(query) else { return true };
-    let is_granted = |name: &Ident| {
-        let mut columns = table.columns.iter().zip(table.column_numbers());
-        let name = identifier(name);
-        columns.any(|(column, number)| column.name == name && readable.denial_of(number).is_none())
-    };
-    let find_other = |expr: &ast::Expr| match expr {
-        ast::Expr::Identifier(name) if !is_granted(name) => ControlFlow::Break(()),
-        ast::Expr::CompoundIdentifier(path) if !path.last().is_some_and(is_granted) => ControlFlow::Break(()),
-        ast::Expr::Wildcard(_) | ast::Expr::QualifiedWildcard(..) => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    };
-    let is_star = |item: &ast::SelectItem| {
-        !matches!(item, ast::SelectItem::UnnamedExpr(_) | ast::SelectItem::ExprWithAlias { .. })
-    };
-    items.iter().any(is_star) || ast::visit_expressions(statement, find_other).is_break()
 }
 
 /// Returns whether other tables inherit from this one, since COPY leaves those out. It leaves out generated columns too,

@@ -14,8 +14,10 @@ use crate::statement::{Context, RowSink};
 use crate::syntax::{self, Command, Template, Wording};
 use crate::table_wait::TableWait;
 
-/// A longer statement is seldom sent twice.
+/// A longer write is seldom sent twice.
 const TEMPLATE_BYTES_MAX: usize = 512;
+/// A query that an ORM wrote names every column in full, and is sent again and again.
+const QUERY_TEMPLATE_BYTES_MAX: usize = 4096;
 
 /// A statement that was not prepared, and is to be run as if it had been.
 pub struct Templated<'t> {
@@ -32,8 +34,10 @@ enum Known {
 impl<'t> Templated<'t> {
     /// `None` if the statement has no template, or that cannot be parsed.
     pub fn recognize(text: &'t str, context: &Context) -> Option<Templated<'t>> {
-        let template = (text.len() <= TEMPLATE_BYTES_MAX).then(|| Template::of(text))??;
-        let known = match context.plans.get(&template.wording) {
+        let is_query = text.get(.."select".len()).is_some_and(|verb| verb.eq_ignore_ascii_case("select"));
+        let bytes_max = if is_query { QUERY_TEMPLATE_BYTES_MAX } else { TEMPLATE_BYTES_MAX };
+        let template = (text.len() <= bytes_max).then(|| Template::of(text))??;
+        let known = match context.plans.get(&template.wording, context) {
             Some(plan) => Known::Plan(plan),
             None => Known::Tree(tree(&template.wording.text).ok()?),
         };
@@ -66,13 +70,13 @@ impl<'t> Templated<'t> {
 impl Known {
     async fn plan(self, wording: &Wording, execution: &mut Execution<'_>) -> SqlResult<Option<Arc<Plan>>> {
         Ok(match self {
-            Known::Plan(plan) => match plan.subject.open(&plan.statement, execution).await? {
-                table if plan.first.is_current(&table, &execution.context.locale) => Some(plan),
-                table => plan_template(wording, plan.statement.clone(), table, execution.context),
+            Known::Plan(plan) => match plan.subject.open(execution).await? {
+                table if plan.first.is_current(&table, execution) => Some(plan),
+                table => plan_template(wording, plan.statement.clone(), table, execution),
             },
             Known::Tree(tree) => {
-                let table = Subject::of(&tree)?.open(&tree, execution).await?;
-                plan_template(wording, tree, table, execution.context)
+                let table = Subject::of(&tree)?.open(execution).await?;
+                plan_template(wording, tree, table, execution)
             }
         })
     }
@@ -82,12 +86,13 @@ fn plan_template(
     wording: &Wording,
     statement: Arc<Statement>,
     table: Option<Arc<Table>>,
-    context: &Context,
+    execution: &Execution<'_>,
 ) -> Option<Arc<Plan>> {
-    let labels = Arc::default();
-    let bound = Bound::self_contained(&statement, table, &wording.declared, &context.locale, &labels)?;
+    let (labels, context) = (Arc::default(), execution.context);
+    let bound =
+        Bound::shareable(&statement, table, &wording.declared, &context.with_labels(&labels), execution.taken_view())?;
     let signature = bound.signature().ok()?;
-    Some(context.plans.keep(wording, Plan::new(statement, signature, bound, labels).ok()?))
+    Some(context.plans.keep(wording, Plan::new(statement, signature, bound, labels).ok()?, context))
 }
 
 fn tree(text: &str) -> SqlResult<Arc<Statement>> {

@@ -14,7 +14,8 @@ use super::split::{Lexeme, lexeme};
 
 const VERBS: [&str; 4] = ["insert", "update", "delete", "select"];
 /// What may follow a string that is a whole operand.
-const OPERAND_ENDS: [&str; 7] = ["", ",", ")", "and", "or", "where", "returning"];
+const OPERAND_ENDS: [&str; 13] =
+    ["", ",", ")", "and", "or", "where", "returning", "group", "order", "limit", "join", "inner", "left"];
 /// A minus is part of its literal, and changes the type of these.
 const AT_THE_EDGE: [&str; 2] = ["2147483648", "9223372036854775808"];
 
@@ -53,12 +54,12 @@ impl Template {
                 b'(' => depth += 1,
                 b')' => depth -= 1,
                 // There a number may name a column.
-                _ if in_order => {}
+                _ if in_order && !is_any(last, &["limit", "offset"]) => {}
                 b'0'..=b'9' if last == "." => return None,
                 b'0'..=b'9' => lifted = Some(number(part)?),
                 b'\'' if stands_alone() => lifted = Some(string(part)?),
-                _ if is_any(part, &["order"]) => in_order = true,
-                _ if is_any(part, &["select"]) => return None,
+                _ if is_any(part, &["order", "group"]) => in_order = true,
+                _ if is_any(part, &["select"]) && !is_any(verb, &["select"]) => return None,
                 _ if depth == 0 && part != "," => in_values = is_any(part, &["values"]),
                 _ => {}
             }
@@ -148,11 +149,21 @@ mod tests {
                 "SELECT 1, date '2020-01-01' /* 2 */ FROM t ORDER BY a, 1",
                 "SELECT $1, date '2020-01-01' /* 2 */ FROM t ORDER BY a, 1",
             ),
+            (
+                "SELECT a, (SELECT 1) FROM t WHERE b = 'x' GROUP BY 1 ORDER BY 2 LIMIT 3 OFFSET 4",
+                "SELECT a, (SELECT $1) FROM t WHERE b = $2 GROUP BY 1 ORDER BY 2 LIMIT $3 OFFSET $4",
+            ),
         ] {
             assert_eq!(lifted(statement).as_deref(), Some(template));
         }
-        let doubtful =
-            ["SELECT 1e+5", "SELECT .5", "SELECT -2147483648", "SELECT $1", "SELECT a = 'x''", "SELECT (SELECT 1)"];
+        let doubtful = [
+            "SELECT 1e+5",
+            "SELECT .5",
+            "SELECT -2147483648",
+            "SELECT $1",
+            "SELECT a = 'x''",
+            "DELETE FROM t WHERE k = (SELECT 1)",
+        ];
         for statement in doubtful.into_iter().chain(["CREATE TABLE t (v varchar(3))"]) {
             assert_eq!(lifted(statement), None, "{statement}");
         }

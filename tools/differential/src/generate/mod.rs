@@ -6,6 +6,7 @@
 
 mod expressions;
 mod groups;
+mod keyed;
 mod selects;
 mod traps;
 
@@ -20,6 +21,7 @@ use crate::writes::Values;
 
 const LONG_PERCENT: u32 = 2;
 
+#[derive(Clone)]
 pub struct Query {
     pub sql: String,
     pub expectation: Expectation,
@@ -66,6 +68,8 @@ struct Generator<'a> {
     long_table: Option<&'static Table>,
     /// Nothing may then take time by the square of a table's rows.
     is_long: bool,
+    /// Every table is then reached by its key.
+    is_keyed: bool,
 }
 
 /// `source_version` is the major version of PostgreSQL, some of whose own faults are stepped around.
@@ -73,9 +77,8 @@ struct Generator<'a> {
 pub fn query(values: &Values, source_version: i32, long_table: Option<&'static Table>, dice: &mut StdRng) -> Query {
     let is_rough = long_table.is_some();
     let long_table = long_table.filter(|_| dice.random_ratio(LONG_PERCENT, 100));
-    let (is_long, common_tables) = (long_table.is_some(), Vec::new());
-    let mut generator =
-        Generator { dice, values, source_version, aliases: 0, common_tables, is_rough, long_table, is_long };
+    let is_long = long_table.is_some();
+    let mut generator = Generator { long_table, is_long, is_rough, ..Generator::new(values, source_version, dice) };
     let select = match generator.dice.random_range(0..100) {
         choice if is_long => generator.select(&Scope { subqueries: u32::from(choice < 25), ..Scope::default() }, None),
         _ if is_rough && generator.chance(20) => return generator.trap(),
@@ -88,14 +91,22 @@ pub fn query(values: &Values, source_version: i32, long_table: Option<&'static T
         90..94 => generator.select(&Scope { subqueries: 2, ..Scope::default() }, None),
         _ => generator.with(),
     };
-    let leeway =
-        |it: &Expr| if it.is_chosen { Leeway::Choice(it.family.twins) } else { Leeway::Order(it.family.twins) };
-    let expectation =
-        Expectation { columns: select.columns.iter().map(leeway).collect(), is_ordered: select.is_ordered };
-    Query { sql: select.sql, expectation, is_guarded: false }
+    select.into_query()
 }
 
-impl Generator<'_> {
+/// A query of the keyed schedule.
+pub fn keyed_query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
+    let mut generator = Generator { is_keyed: true, ..Generator::new(values, source_version, dice) };
+    let subqueries = generator.pick(&[0, 0, 0, 1, 1, 2]);
+    generator.select(&Scope { subqueries, ..Scope::default() }, None).into_query()
+}
+
+impl<'a> Generator<'a> {
+    fn new(values: &'a Values, source_version: i32, dice: &'a mut StdRng) -> Generator<'a> {
+        let (aliases, common_tables, is_rough, long_table, is_long, is_keyed) = Default::default();
+        Generator { dice, values, source_version, aliases, common_tables, is_rough, long_table, is_long, is_keyed }
+    }
+
     fn chance(&mut self, percent: u32) -> bool {
         self.dice.random_ratio(percent, 100)
     }
@@ -129,6 +140,14 @@ impl Expr {
 }
 
 impl Select {
+    fn into_query(self) -> Query {
+        let leeway =
+            |it: &Expr| if it.is_chosen { Leeway::Choice(it.family.twins) } else { Leeway::Order(it.family.twins) };
+        let expectation =
+            Expectation { columns: self.columns.iter().map(leeway).collect(), is_ordered: self.is_ordered };
+        Query { sql: self.sql, expectation, is_guarded: false }
+    }
+
     fn of(columns: Vec<Expr>, quantifier: &str, clauses: &str) -> Select {
         let named: Vec<_> =
             columns.iter().enumerate().map(|(index, it)| format!("{} AS x{}", it.sql, index + 1)).collect();

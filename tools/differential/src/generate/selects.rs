@@ -46,12 +46,12 @@ impl Generator<'_> {
         if select.is_unsortable {
             return select;
         }
-        if self.chance(4) && !select.sql.starts_with("SELECT DISTINCT") {
+        if !self.is_keyed && self.chance(4) && !select.sql.starts_with("SELECT DISTINCT") {
             select.sql = select.sql.replacen("SELECT", "SELECT DISTINCT ON (1)", 1);
             select.columns = select.columns.into_iter().map(Expr::chosen).collect();
             return self.ordered(select, "");
         }
-        if self.chance(14) {
+        if !self.is_keyed && self.chance(14) {
             let families: Vec<_> = select.columns.iter().map(|column| column.family).collect();
             let operator = self.expand("«UNION|INTERSECT|EXCEPT»«| ALL»");
             let right = self.block(&Scope { subqueries: 0, ..outer.clone() }, Some(&families));
@@ -75,6 +75,10 @@ impl Generator<'_> {
             let select = self.block(outer, Some(&[family]));
             return self.ordered(select, " LIMIT 1");
         }
+        if self.is_keyed {
+            let (clauses, rows, _) = self.keyed_rows(outer, Some(family));
+            return Select::of(vec![self.aggregate(Some(family), &rows, false)], "", &clauses);
+        }
         let (from, rows) = self.table(Some(family));
         let filter = self.filter(&rows, outer);
         Select::of(vec![self.aggregate(Some(family), &rows, false)], "", &format!(" FROM {from}{filter}"))
@@ -90,9 +94,14 @@ impl Generator<'_> {
 
     /// One SELECT, up to its HAVING.
     fn block(&mut self, outer: &Scope, wanted: Option<&[&'static Family]>) -> Select {
-        let (from, mut rows) = self.from(outer, wanted.map(|families| families[0]));
-        rows.subqueries = outer.subqueries;
-        let mut clauses = format!(" FROM {from}{}", self.filter(&rows, outer));
+        let first_wanted = wanted.map(|families| families[0]);
+        let (mut clauses, rows, keys) = if self.is_keyed {
+            self.keyed_rows(outer, first_wanted)
+        } else {
+            let (from, mut rows) = self.from(outer, first_wanted);
+            rows.subqueries = outer.subqueries;
+            (format!(" FROM {from}{}", self.filter(&rows, outer)), rows, Vec::new())
+        };
         let mut is_unsortable = false;
         let mut columns = match (wanted, self.dice.random_range(0..100)) {
             (Some(families), _) => families.iter().map(|family| self.value(family, &rows, 1)).collect(),
@@ -108,6 +117,10 @@ impl Generator<'_> {
                 is_unsortable = has_sets && (repeats || self.source_version < 18);
                 clauses += &grouping;
                 columns
+            }
+            // Sorted by some of these, the rows may need no sort.
+            (None, 35..55) if self.is_keyed => {
+                keys.into_iter().filter(|_| self.chance(85)).chain([rows.columns[0].clone()]).collect()
             }
             (None, 35..50) => vec![self.any_value(&rows, 0), self.window(&rows)],
             (None, _) => self.several(3, |this| this.any_value(&rows, 2)),
@@ -207,13 +220,18 @@ impl Generator<'_> {
         if let Some(table) = self.long_table.take() {
             return self.scope_of(table);
         }
+        let table = self.table_with(wanted);
+        self.scope_of(table)
+    }
+
+    pub(super) fn table_with(&mut self, wanted: Option<&'static Family>) -> &'static Table {
         let has = |table: &&Table| table.columns.iter().any(|column| Some(column.family) == wanted);
         let fitting: Vec<_> = TABLES.iter().filter(has).collect();
         let table = fitting.choose(self.dice).copied().or_else(|| TABLES.choose(self.dice));
-        self.scope_of(table.expect("there are tables"))
+        table.expect("there are tables")
     }
 
-    fn scope_of(&mut self, table: &Table) -> (String, Scope) {
+    pub(super) fn scope_of(&mut self, table: &Table) -> (String, Scope) {
         let alias = self.alias();
         let columns = table.names_and_families().map(|(name, family)| Expr::exact(format!("{alias}.{name}"), family));
         let scope = Scope { columns: columns.collect(), unique: Some(vec![format!("{alias}.id")]), subqueries: 0 };

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use freshet_differential::{EVERY_TYPE_SCHEMA, Options, Schedule, run, schema, walk_every_type};
+use freshet_differential::{
+    EVERY_TYPE_SCHEMA, Options, QUERIES_PER_SEED, Schedule, Tally, run, schema, walk_every_type,
+};
 use freshet_net::status::Role;
 
 use crate::harness::{Node, Postgres, connect, sql};
@@ -48,12 +50,13 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-async fn ask_random_queries(options: &Options) {
+async fn ask_random_queries(options: &Options) -> Tally {
     let tally = run(options).await.unwrap();
     println!("{}seeds {:?}: {tally}", tally.reasons(), options.seeds);
     assert!(tally.passes());
     assert!(tally.refused_percent() < REFUSED_PERCENT_MAX);
     assert!(tally.invalid < tally.valid() / 5 && tally.same_with_rows > tally.same / 2, "the queries ask too little");
+    tally
 }
 
 #[tokio::test]
@@ -74,6 +77,18 @@ async fn random_queries_of_forms_that_were_wrong_between_migrations_and_over_lon
     let mut followed = follow("en_US.UTF-8", "Europe/Berlin", &schema(Schedule::Rough)).await;
     followed.options.schedule = Schedule::Rough;
     ask_random_queries(&followed.options).await;
+}
+
+#[tokio::test]
+async fn random_queries_by_key_on_both_executors_and_from_plans_kept_across_migrations() {
+    for (locale, zone) in [("C", "UTC"), ("en_US.UTF-8", "Europe/Berlin")] {
+        let mut followed = follow(locale, zone, &schema(Schedule::Keyed)).await;
+        followed.options.schedule = Schedule::Keyed;
+        let tally = ask_random_queries(&followed.options).await;
+        let drawn = (seeds().count() * QUERIES_PER_SEED) as u64;
+        assert!(tally.by_row > drawn / 3, "too few queries were run by row");
+        assert!(tally.same_from_kept_plans > drawn / 20, "too few plans were kept");
+    }
 }
 
 #[tokio::test]

@@ -54,6 +54,7 @@ struct Values {
     transaction_timeout: Duration,
     default_isolation: &'static str,
     default_read_only: bool,
+    allows_nested_loops: bool,
     least_message: Option<Severity>,
     search_path: Arc<SearchPath>,
     zone: TimeZone,
@@ -193,6 +194,7 @@ impl Settings {
                 SERIALIZABLE => SERIALIZABLE,
                 level => isolation_level(level).expect(CHECKED),
             },
+            allows_nested_loops: switch(texts.get("enable_nestloop")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
             search_path: known("search_path").map_or_else(SearchPath::hidden, path).into(),
@@ -346,6 +348,11 @@ impl Settings {
 
     pub fn default_isolation(&self) -> &'static str {
         self.0.default_isolation
+    }
+
+    /// Whether a query may run as a short plan.
+    pub fn allows_nested_loops(&self) -> bool {
+        self.0.allows_nested_loops
     }
 
     pub fn default_read_only(&self) -> bool {

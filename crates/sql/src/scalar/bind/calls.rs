@@ -127,7 +127,7 @@ impl Binder<'_> {
             return self.polymorphic(call, arguments);
         }
         let function = Function::resolve(name, &given)?;
-        if self.resolver.is_none() && function.reads_catalog() {
+        if self.source_types.is_none() && function.reads_catalog() {
             return Err(SqlError::unsupported(format_args!("{name} outside a query")));
         }
         self.draws += usize::from(matches!(name, "random" | "gen_random_uuid"));

@@ -105,7 +105,7 @@ pub struct Binder<'a> {
     pub relations: Vec<Relation<'a>>,
     /// Asked first about every node, by a caller that works some of them out itself.
     pub resolver: Option<Resolver<'a>>,
-    /// The source's own types, by name. Only a query can know of them.
+    /// The source's own types, by name. Only a caller that can read the catalog has them.
     pub source_types: Option<SourceTypes<'a>>,
     /// Where a type's bare name is looked for. Only a query can know, since other plans are shared among sessions.
     pub search_path: Option<&'a SearchPath>,

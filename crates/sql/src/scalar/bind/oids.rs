@@ -140,7 +140,7 @@ impl Binder<'_> {
     /// A value that is to become one of the type `to`, with any name looked up that that takes.
     pub(super) fn with_names(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Typed> {
         if let Some(kind) = named_kind(to) {
-            if self.resolver.is_none() {
+            if self.source_types.is_none() {
                 return Err(needs_names(kind));
             }
             let is_name =

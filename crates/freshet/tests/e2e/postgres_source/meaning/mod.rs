@@ -4,6 +4,8 @@
 //! replica must give the same rows in the same order. A line that begins with `?` may be refused instead. `PG_BIN` chooses
 //! the older of the two sources, so any version can be tried.
 
+mod short_plans;
+
 use freshet_net::status::Role;
 use tokio_postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 

@@ -1,0 +1,139 @@
+//! Queries that reach every table by its key are run by row, from plans that are kept.
+
+use tokio_postgres::Client;
+
+use super::{Pair, SETTINGS};
+use crate::harness::{Postgres, connect, sql, wait_for};
+use crate::postgres_source::right_or_refused::try_sql;
+
+const SHOP: &str = "
+    CREATE TABLE goods (id int PRIMARY KEY, name text, cost int);
+    CREATE TABLE purchases (id bigint PRIMARY KEY, gift_id int, total numeric(8, 2));
+    CREATE TABLE lines (purchase_id bigint, n int, item_id int, quantity int, PRIMARY KEY (purchase_id, n));
+    INSERT INTO goods SELECT id, 'item ' || id, id FROM generate_series(1, 5) id;
+    INSERT INTO purchases SELECT id, nullif(id % 7, 0), id * 1.5 FROM generate_series(1, 6000) id;
+    INSERT INTO lines SELECT id, n, 1 + (id + n) % 5, id % 3 * n FROM purchases, generate_series(1, id % 4) n;
+";
+const GIFT: &str = "SELECT i.name FROM purchases p JOIN goods i ON i.id = p.gift_id WHERE p.id = ";
+
+async fn shop() -> Pair {
+    let pair = Pair::start().await;
+    pair.change(SHOP).await;
+    pair
+}
+
+impl Pair {
+    /// Returns once the replica shows what the statements did on the source.
+    async fn change(&self, statements: &str) {
+        sql(&connect(&self.source_url).await.unwrap(), statements).await;
+        self.trio.catch_up(&self.trio.replica).await;
+    }
+
+    async fn ends_by_row(&self, query: &str) -> bool {
+        self.plan(&format!("ANALYZE {query}")).await.contains("\nRows: ")
+    }
+}
+
+/// The gift of the second purchase, or the SQLSTATE, by a prepared statement and by a text.
+async fn gifts(client: &Client, prepared: &tokio_postgres::Statement) -> [String; 2] {
+    let state = |error: tokio_postgres::Error| error.code().unwrap().code().to_owned();
+    let by_text = client.simple_query(&format!("{GIFT}2")).await.map(|messages| match &messages[1] {
+        tokio_postgres::SimpleQueryMessage::Row(row) => row.get(0).unwrap().to_owned(),
+        _ => "no row".to_owned(),
+    });
+    [client.query_one(prepared, &[&2_i64]).await.map(|row| row.get(0)), by_text].map(|it| it.unwrap_or_else(state))
+}
+
+#[tokio::test]
+async fn joins_subqueries_and_groups_by_key_are_run_by_row() {
+    let (pair, script) = (shop().await, include_str!("short.sql"));
+    pair.compare(script).await;
+    for query in script.lines() {
+        assert!(pair.ends_by_row(query).await, "{query}");
+    }
+    let plan = pair.plan(script.lines().next().unwrap()).await;
+    let loops = ["Key Lookup on purchases p (id)", "Key Range on lines l (purchase_id)", "Key Lookup on goods i (id)"];
+    assert_eq!(plan, format!("Nested Loop\n  {}", loops.join("\n  ")));
+}
+
+#[tokio::test]
+async fn a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report() {
+    let pair = shop().await;
+    for query in [
+        "SELECT count(*), sum(total) FROM purchases WHERE id > 5",
+        "SELECT p.id, i.name FROM purchases p JOIN goods i ON i.id = p.gift_id WHERE p.id > 5000 ORDER BY 1",
+        "SELECT id, repeat('x', 20000) FROM purchases WHERE id < 100 ORDER BY total",
+        // The subquery has several rows only where it is not asked for.
+        "SELECT CASE WHEN id = 1 THEN (SELECT n FROM lines WHERE purchase_id = p.id) END FROM purchases p WHERE id < 4 ORDER BY id",
+    ] {
+        assert!(pair.plan(query).await.contains("Key Range") && !pair.ends_by_row(query).await, "{query}");
+        pair.compare(query).await;
+    }
+    let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await);
+    for query in [
+        "SELECT (SELECT n FROM lines WHERE purchase_id = p.id) FROM purchases p WHERE id = 3",
+        "SELECT 1 / quantity FROM purchases p JOIN lines l ON l.purchase_id = p.id WHERE p.id = 3",
+        "SELECT n, count(*) FROM lines WHERE purchase_id = 3",
+        "SELECT (SELECT name FROM goods WHERE id = item_id) FROM lines WHERE purchase_id = 3 GROUP BY n",
+        "SELECT id FROM purchases p JOIN goods i ON i.id = p.gift_id WHERE p.id = 3",
+        "SELECT DISTINCT n FROM lines WHERE purchase_id = 3 ORDER BY quantity",
+        "SELECT 1 FROM purchases p, lines l JOIN goods i ON i.id = p.gift_id WHERE p.id = 3 AND l.purchase_id = 3",
+        "SELECT n FROM lines WHERE purchase_id = 3 AND count(*) > 0",
+        "SELECT n FROM lines WHERE purchase_id = 3 ORDER BY quantity LIMIT -1",
+    ] {
+        let [theirs, ours] = [source.simple_query(query).await, replica.simple_query(query).await];
+        assert_eq!(ours.unwrap_err().code(), theirs.unwrap_err().code(), "{query}");
+    }
+    sql(&replica, "SET enable_nestloop = off").await;
+    assert!(!try_sql(&replica, &format!("EXPLAIN {GIFT}2")).await.unwrap().concat().contains("Key Lookup"));
+}
+
+#[tokio::test]
+async fn a_kept_plan_follows_each_of_its_tables_and_the_search_path() {
+    let pair = shop().await;
+    let replica = pair.trio.replica.connect().await;
+    let prepared = replica.prepare(&format!("{GIFT}$1")).await.unwrap();
+    assert_eq!(gifts(&replica, &prepared).await, ["item 2"; 2]);
+    pair.change("ALTER TABLE goods DROP name, ADD name text DEFAULT 'added'").await;
+    assert_eq!(gifts(&replica, &prepared).await, ["added"; 2]);
+    pair.change(
+        "CREATE SCHEMA other; CREATE TABLE other.goods (name text, id int PRIMARY KEY);
+         INSERT INTO other.goods VALUES ('other', 2)",
+    )
+    .await;
+    sql(&replica, "SET search_path = other, public").await;
+    assert_eq!(gifts(&replica, &prepared).await, ["other"; 2]);
+    pair.change("DROP TABLE other.goods; CREATE VIEW other.goods AS SELECT 2 AS id, 'viewed' AS name").await;
+    assert_eq!(gifts(&replica, &prepared).await, ["viewed"; 2]);
+    sql(&replica, "RESET search_path").await;
+    pair.change("ALTER TABLE goods RENAME TO former").await;
+    assert_eq!(gifts(&replica, &prepared).await, ["42P01"; 2]);
+}
+
+#[tokio::test]
+async fn a_kept_plan_is_held_to_the_grants_of_whoever_runs_it() {
+    let postgres = Postgres::start_with(&SETTINGS).await;
+    // A login is bound to a new role only after some seconds.
+    sql(&postgres.connect().await, "CREATE ROLE clerk LOGIN").await;
+    let pair = Pair::on(postgres, "UTF8").await;
+    pair.change(&format!("{SHOP} GRANT SELECT ON purchases TO clerk; GRANT SELECT (id, name) ON goods TO clerk")).await;
+    let owner = pair.trio.replica.connect().await;
+    let of_owner = owner.prepare(&format!("{GIFT}$1")).await.unwrap();
+    assert_eq!(gifts(&owner, &of_owner).await, ["item 2"; 2]);
+    let clerk = connect(&pair.trio.replica.url().replacen("freshet@", "clerk@", 1)).await.unwrap();
+    let prepared = clerk.prepare(&format!("{GIFT}$1")).await.unwrap();
+    assert_eq!(gifts(&clerk, &prepared).await, ["item 2"; 2]);
+    for query in [
+        "SELECT * FROM goods WHERE id = 1",
+        "SELECT name FROM goods WHERE id < 3 ORDER BY cost",
+        "SELECT total FROM purchases p WHERE id = 1 AND EXISTS (SELECT * FROM goods WHERE id = p.gift_id)",
+        "SELECT total FROM purchases p LEFT JOIN goods i ON i.id = p.gift_id AND i.cost > 1 WHERE p.id = 1",
+        "SELECT (SELECT count(*) FROM lines WHERE purchase_id = 1)",
+    ] {
+        sql(&owner, query).await;
+        assert_eq!(clerk.simple_query(query).await.unwrap_err().code().unwrap().code(), "42501", "{query}");
+    }
+    pair.change("REVOKE SELECT (name) ON goods FROM clerk").await;
+    wait_for("the clerk to be refused", async || (gifts(&clerk, &prepared).await == ["42501"; 2]).then_some(())).await;
+    assert_eq!(gifts(&owner, &of_owner).await, ["item 2"; 2]);
+}

@@ -1,0 +1,168 @@
+//! Expressions. The scalar binder does the work, and asks here about the nodes that only a query
+//! can have: columns, aggregates and subqueries. Each of those becomes a slot.
+
+use std::mem::take;
+
+use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::cast::Coercion;
+use freshet_value::compare::Comparison;
+use freshet_value::locale::Derivation;
+use sqlparser::ast::{self, SelectItem};
+
+use super::{Block, QueryBinder};
+use crate::plan::refuse;
+use crate::plan::tree::{Condition, Slot, Subquery, Usage};
+use crate::plan::walk::{conjuncts, each_part, renumber_sets};
+use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, Volatility, comparison_type, is_current_schema};
+
+/// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
+/// only the nodes of one expression.
+const DEPTH_MAX: usize = 64;
+/// What a level of queries counts for, in nodes.
+const QUERY_DEPTH: usize = 8;
+
+impl<'a> QueryBinder<'a> {
+    /// Binds an expression, whose type may be left open.
+    pub(super) fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        let mut scalar = self.scalar_binder();
+        scalar.parameters.clone_from(&self.parameters);
+        scalar.resolver = Some(Box::new(|node, depth| self.resolve(node, depth)));
+        let mut value = scalar.bind(expr)?;
+        let (inferred, sets, _) = scalar.finish();
+
+        // The subqueries within it have had scalar binders of their own meanwhile.
+        self.parameters.resize(inferred.len().max(self.parameters.len()), None);
+        for (known, inferred) in self.parameters.iter_mut().zip(inferred) {
+            refuse(&[(inferred.is_some_and(|ty| *known.get_or_insert(ty) != ty), "a parameter of two types")])?;
+        }
+        let offset = self.sets.len();
+        renumber_sets(&mut value.expr, offset);
+        for mut set in sets {
+            match &mut set {
+                SetSource::List(members) => members.iter_mut().for_each(|member| renumber_sets(member, offset)),
+                SetSource::Elements(array, _) => renumber_sets(array, offset),
+                SetSource::Query(..) => return Err(SqlError::unsupported("this subquery here")),
+            }
+            self.sets.push(set);
+        }
+        each_part(&value.expr, &mut |part| {
+            self.nodes += 1;
+            self.is_volatile |= matches!(part, Expr::Call(function, _) if function.volatility == Volatility::Volatile);
+        });
+        Ok(value)
+    }
+
+    /// Lends out a scalar binder that sees no columns, to convert values that are bound already.
+    pub(super) fn convert<T>(&mut self, work: impl FnOnce(&mut Binder<'a>) -> SqlResult<T>) -> SqlResult<T> {
+        let mut scalar = self.scalar_binder();
+        (scalar.parameters, scalar.sets) = (take(&mut self.parameters), take(&mut self.sets));
+        let outcome = work(&mut scalar);
+        (self.parameters, self.sets, _) = scalar.finish();
+        outcome
+    }
+
+    fn scalar_binder(&self) -> Binder<'a> {
+        let mut scalar = Binder::new(&[], &[], &self.context.locale);
+        scalar.labels = self.context.labels.as_deref();
+        scalar
+    }
+
+    /// A value in the form in which it is compared with others of the same expression.
+    pub(super) fn key(&mut self, value: Typed, purpose: Purpose) -> SqlResult<Expr> {
+        self.convert(|scalar| {
+            let ty = comparison_type([&value])?;
+            let collation = scalar.collation_for(purpose, ty, [&value])?;
+            scalar.comparable(value, ty, collation)
+        })
+    }
+
+    pub(super) fn boolean(&mut self, expr: &ast::Expr) -> SqlResult<Expr> {
+        let value = self.expr(expr)?;
+        self.convert(|scalar| scalar.coerce(value, Type::Bool, Coercion::Assignment))
+    }
+
+    /// Binds a clause such as WHERE, and splits it at its ANDs.
+    pub(super) fn conditions(&mut self, clause: Option<&ast::Expr>) -> SqlResult<Vec<Condition>> {
+        let Some(clause) = clause else { return Ok(Vec::new()) };
+        let whole = self.boolean(clause)?;
+        Ok(conjuncts(&whole).into_iter().map(|expr| self.condition(expr.clone())).collect())
+    }
+
+    fn condition(&self, expr: Expr) -> Condition {
+        Condition { needs: self.needs([&expr]), expr }
+    }
+
+    /// `None` leaves the node to the scalar binder.
+    fn resolve(&mut self, node: &ast::Expr, depth: usize) -> SqlResult<Option<Typed>> {
+        use ast::Expr::*;
+        match node {
+            Identifier(name) if is_current_schema(name) => Ok(None),
+            Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
+            CompoundIdentifier(path) => self.column(path).map(Some),
+            Function(call) if let Some(name) = super::aggregates::name_of(call) => {
+                self.deeper(depth, |binder| binder.aggregate(name, call)).map(Some)
+            }
+            Subquery(query) => self.deeper(depth, |binder| binder.scalar_subquery(query)).map(Some),
+            Exists { subquery, negated } => self.deeper(depth, |binder| {
+                let block = binder.block(subquery)?;
+                Ok(Some(truth(binder.add_subquery(block, Usage::Exists), *negated)))
+            }),
+            InSubquery { expr, subquery, negated } => {
+                self.deeper(depth, |binder| Ok(Some(truth(binder.in_subquery(expr, subquery)?, *negated))))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn deeper<T>(&mut self, nodes: usize, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        let outer = self.depth;
+        self.depth += nodes + QUERY_DEPTH;
+        refuse(&[(self.depth > DEPTH_MAX, "so deep a subquery here")])?;
+        let bound = bind(self);
+        self.depth = outer;
+        bound
+    }
+
+    fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
+        // An output that is this subquery would take its name from what the star stands for.
+        let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+        refuse(&[(query.body.as_select().is_some_and(|it| it.projection.iter().any(is_star)), "a star here")])?;
+        let block = self.block(query)?;
+        let value = only_column(&block)?;
+        Ok(Typed { expr: self.add_subquery(block, Usage::Scalar), ..value })
+    }
+
+    fn in_subquery(&mut self, value: &ast::Expr, query: &ast::Query) -> SqlResult<Expr> {
+        let (block, slot) = (self.block(query)?, self.new_slot(Slot::Member));
+        let (value, member) = (self.expr(value)?, Typed { expr: Expr::Column(slot), ..only_column(&block)? });
+        refuse(&[(member.collation == Derivation::Name, "IN of names here")])?;
+        let operands = self.convert(|scalar| {
+            let value = scalar.vector_as_array(value)?;
+            let ty = comparison_type([&value, &member])?;
+            let collation = scalar.collation_for(Purpose::Equality, ty, [&value, &member])?;
+            Ok([scalar.comparable(value, ty, collation)?, scalar.comparable(member, ty, collation)?])
+        })?;
+        let test = self.condition(Expr::Compare { comparison: Comparison::Equal, operands: Box::new(operands) });
+        Ok(self.add_subquery(block, Usage::Any { member: slot, test }))
+    }
+
+    /// Returns the expression that stands for the subquery's result.
+    fn add_subquery(&mut self, Block { query, outer_slots, .. }: Block, usage: Usage) -> Expr {
+        let slot = self.new_slot(Slot::Subquery(self.subqueries.len()));
+        self.subqueries.push(Subquery { query, usage, slot, outer_slots });
+        Expr::Column(slot)
+    }
+}
+
+/// The type and collation of a subquery's one column, as the query around it sees them.
+fn only_column(block: &Block) -> SqlResult<Typed> {
+    let ([column], Some(first)) = (&block.columns[..], &block.first) else {
+        return Err(SqlError::unsupported("a subquery of other than one column here"));
+    };
+    let value = Typed::new(first.expr.clone(), column.ty);
+    Ok(Typed { collation: first.collation.weakened(), declared: first.declared, ..value })
+}
+
+fn truth(test: Expr, is_negated: bool) -> Typed {
+    Typed::new(if is_negated { Expr::Not(Box::new(test)) } else { test }, Type::Bool)
+}

@@ -1,0 +1,131 @@
+//! A query that is planned to run by row, or the EXPLAIN of one.
+
+use async_trait::async_trait;
+use freshet_types::database::View;
+use freshet_types::{Lsn, SqlError, SqlResult, Type, Value};
+use sqlparser::ast::{self, Statement};
+
+use super::bind::{BoundQuery, bind};
+use super::execution::Execution;
+use super::reads::TableRead;
+use super::short::{RowPlan, ShortPlan};
+use super::{Tag, refuse, subquery};
+use crate::scalar::{SetSource, identifier};
+use crate::statement::{Context, OutputColumn, RowSink};
+
+pub struct Read {
+    plan: RowPlan,
+    sets: Vec<SetSource>,
+    pub tables: Vec<TableRead>,
+    pub parameters: Vec<Option<Type>>,
+    pub columns: Vec<OutputColumn>,
+    explanation: Option<Explanation>,
+}
+
+struct Explanation {
+    lines: Vec<String>,
+    /// Whether the query is also run.
+    analyzes: bool,
+}
+
+impl Read {
+    /// Fails for a statement that is in error, that reads no table, or that cannot be run by row.
+    pub fn plan(
+        statement: &Statement,
+        declared: &[Option<Type>],
+        context: &Context,
+        view: &dyn View,
+    ) -> SqlResult<Read> {
+        let (query, analyzes) = match statement {
+            Statement::Query(query) => (query, None),
+            Statement::Explain { analyze, statement, format: None, options, .. }
+                if let Statement::Query(query) = &**statement =>
+            {
+                (query, Some(*analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?))
+            }
+            _ => return Err(SqlError::unsupported("this statement here")),
+        };
+        let BoundQuery { tree, mut columns, parameters, sets, reads } = bind(query, declared, context, view)?;
+        refuse(&[(reads.is_empty(), "a query of no table here")])?;
+        let plan = ShortPlan::new(tree)?;
+        let explanation = analyzes.map(|analyzes| Explanation { lines: plan.explain(), analyzes });
+        let plan = plan.into_row_plan()?;
+        // A report takes such a parameter for text, and clients rely on that.
+        refuse(&[(matches!(plan, RowPlan::Short(_)) && parameters.contains(&None), "a parameter of no type here")])?;
+        if explanation.is_some() {
+            columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
+        }
+        Ok(Read { plan, sets, tables: reads, parameters, columns, explanation })
+    }
+
+    /// `None` if the statement must be run as a report instead. Nothing has then been sent.
+    pub async fn execute(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
+        if matches!(self.plan, RowPlan::Short(_)) && !execution.context.allows_nested_loops {
+            return Ok(None);
+        }
+        match &self.explanation {
+            Some(explanation) => Box::pin(self.explain(explanation, execution, sink)).await,
+            None => self.run(execution, sink).await,
+        }
+    }
+
+    async fn run(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
+        let outcome = match &self.plan {
+            RowPlan::Streamed(select) => {
+                let sets = subquery::sets(&self.sets, execution).await?;
+                select.execute(execution.scope(&sets), execution, sink).await
+            }
+            RowPlan::Short(plan) => {
+                let view = execution.view().await?;
+                let sets = subquery::sets(&self.sets, execution).await;
+                let Ok(rows) = sets.and_then(|sets| plan.run(&view, execution.scope(&sets))) else {
+                    return execution.context.interrupt.check().map(|()| None);
+                };
+                let sent = if rows.is_empty() { Ok(()) } else { execution.send(&rows, None, sink).await };
+                sent.map(|()| Tag::counted("SELECT", rows.len() as u64))
+            }
+        };
+        execution.finish(outcome, sink).await.map(Some)
+    }
+
+    async fn explain(
+        &self,
+        explanation: &Explanation,
+        execution: &mut Execution<'_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<Option<Tag>> {
+        let mut lines = explanation.lines.clone();
+        if explanation.analyzes {
+            let Some(tag) = self.run(execution, &mut Discard).await? else { return Ok(None) };
+            lines.push(format!("Rows: {}", tag.rows()));
+        }
+        let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::Text(line)]).collect();
+        sink.rows(&rows, execution.txn.rests_on()).await.map(|()| Some(Tag::plain("EXPLAIN")))
+    }
+}
+
+/// Whether EXPLAIN's options ask to run the query. Those that only add or hide detail change nothing.
+pub fn asks_to_analyze(options: &[ast::UtilityOption]) -> SqlResult<bool> {
+    let mut analyze = false;
+    for option in options {
+        let setting = option.arg.as_ref().map(|arg| arg.to_string().to_lowercase());
+        match (&*identifier(&option.name), setting.as_deref()) {
+            ("analyze", setting) => analyze = !matches!(setting, Some("false" | "off" | "0")),
+            ("verbose" | "costs" | "buffers" | "timing" | "summary", _) | ("format", Some("text")) => {}
+            _ => return Err(SqlError::unsupported(format_args!("EXPLAIN ({option})"))),
+        }
+    }
+    Ok(analyze)
+}
+
+/// Takes the rows of an EXPLAIN ANALYZE's query.
+struct Discard;
+
+#[async_trait]
+impl RowSink for Discard {
+    async fn rows(&mut self, _: &[Vec<Value>], _: Lsn) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn notice(&mut self, _: String) {}
+}

@@ -1,0 +1,52 @@
+//! How much a short plan may do before it is given up for a report.
+//!
+//! The bounds are near those of one batch of a streamed read, since neither lets go of its thread.
+//! They are also the most that a query can waste before it starts again.
+
+use freshet_types::{SqlError, SqlResult, SqlState};
+
+use crate::plan::rows::BATCH_BYTES_MAX;
+
+/// What is left of one bound.
+pub struct Allowance(usize);
+
+pub struct Budget {
+    /// Keys and ranges that are sought. Each may cost as much as hundreds of rows in a range.
+    pub lookups: Allowance,
+    /// Rows that are looked at.
+    pub rows: Allowance,
+    /// Comparisons with the rows of an `IN (SELECT …)`.
+    pub comparisons: Allowance,
+    /// The memory of a run. No pool counts it, as each thread has only one run at a time.
+    pub bytes: Allowance,
+    /// The footprint of the answer, which outlasts the run.
+    pub answer_bytes: Allowance,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        Budget {
+            lookups: Allowance(512),
+            rows: Allowance(4096),
+            comparisons: Allowance(1 << 16),
+            bytes: Allowance(2 << 20),
+            answer_bytes: Allowance(BATCH_BYTES_MAX),
+        }
+    }
+}
+
+impl Allowance {
+    /// Fails unless `amount` is left.
+    pub fn check(&self, amount: usize) -> SqlResult<()> {
+        if amount <= self.0 { Ok(()) } else { Err(too_long()) }
+    }
+
+    pub fn spend(&mut self, amount: usize) -> SqlResult<()> {
+        self.check(amount).map(|()| self.0 -= amount)
+    }
+}
+
+/// No client sees this error.
+pub fn too_long() -> SqlError {
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the query is too long to be run by row")
+}

@@ -1,0 +1,124 @@
+//! Groups and aggregates in a short plan.
+//!
+//! As in PostgreSQL, a group keeps its first row, and its outputs are evaluated on that. The binder
+//! has made sure that they use only what the whole group has in common.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_types::row::Field;
+use freshet_types::{SqlResult, Type, Value};
+use freshet_value::arithmetic::Arithmetic;
+use freshet_value::cast::{Coercion, cast};
+use freshet_value::compare::compare;
+use freshet_value::locale::Locale;
+use freshet_value::numeric::NUMERIC;
+
+use super::run::{Fields, Key, Nest, Run, Visit};
+use crate::plan::tree::{Aggregate, Fold, Grouping};
+
+struct Group<'a> {
+    /// The slots of each loop in turn, as the group's first row had them.
+    first_row: Fields<'a>,
+    /// One for each aggregate.
+    states: Vec<State<'a>>,
+}
+
+/// What an aggregate has made of its values so far.
+struct State<'a> {
+    count: i64,
+    sum: Value,
+    /// The best value of a `min` or `max`, and the key that it is compared by.
+    best: Field<'a>,
+    best_key: Field<'a>,
+    /// The values of an aggregate with DISTINCT.
+    seen: BTreeSet<Key<'a>>,
+}
+
+impl<'a> Run<'a> {
+    /// Visits each group that passes HAVING, with its aggregates in their slots.
+    pub fn each_group(&mut self, nest: Nest<'a>, grouping: &'a Grouping, visit: Visit<'_, 'a>) -> SqlResult<()> {
+        let slots = || nest.loops.steps.iter().flat_map(|step| step.slots.clone());
+        let mut groups = BTreeMap::new();
+        // With no keys there is one group, even of no rows.
+        if grouping.keys.is_empty() {
+            groups.insert(Key(&[]), self.new_group(&[], grouping)?);
+        }
+        self.each_row(nest, &mut |run| {
+            let group = match groups.entry(Key(run.fields(grouping.keys.iter())?)) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let first_row = run.new_fields(slots().count())?;
+                    first_row.iter_mut().zip(slots()).for_each(|(field, slot)| *field = run.row[slot]);
+                    entry.insert(run.new_group(first_row, grouping)?)
+                }
+            };
+            for (state, aggregate) in group.states.iter_mut().zip(&grouping.aggregates) {
+                run.feed(aggregate, state)?;
+            }
+            Ok(!nest.loops.needs_one_row)
+        })?;
+        for Group { first_row, states } in groups.into_values() {
+            slots().zip(first_row).for_each(|(slot, field)| self.row[slot] = *field);
+            for (state, aggregate) in states.into_iter().zip(&grouping.aggregates) {
+                self.row[aggregate.slot] = self.result(&aggregate.fold, state)?;
+            }
+            if self.all_hold(&grouping.having)? && !visit(self)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn new_group(&mut self, first_row: Fields<'a>, grouping: &Grouping) -> SqlResult<Group<'a>> {
+        self.budget.bytes.spend(size_of::<Group>() + grouping.aggregates.len() * size_of::<State>())?;
+        let new =
+            |_| State { count: 0, sum: Value::Null, best: Field::Null, best_key: Field::Null, seen: BTreeSet::new() };
+        Ok(Group { first_row, states: grouping.aggregates.iter().map(new).collect() })
+    }
+
+    /// Gives the aggregate the current row.
+    fn feed(&mut self, aggregate: &'a Aggregate, state: &mut State<'a>) -> SqlResult<()> {
+        if let Some(filter) = &aggregate.filter
+            && !filter.holds(&self.scope())?
+        {
+            return Ok(());
+        }
+        let value = self.field(&aggregate.argument)?;
+        if matches!(value, Field::Null) {
+            return Ok(());
+        }
+        if let Some(key) = &aggregate.distinct
+            && !state.seen.insert(Key(self.fields([key].into_iter())?))
+        {
+            return Ok(());
+        }
+        state.count += 1;
+        match &aggregate.fold {
+            Fold::Count => {}
+            Fold::Sum(_) | Fold::Mean if state.count == 1 => state.sum = value.to_value()?,
+            Fold::Sum(ty) => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, *ty)?,
+            Fold::Mean => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, NUMERIC)?,
+            Fold::Extreme { beats, key } => {
+                let key = self.field(key)?;
+                // Of two that are equal, PostgreSQL's `numeric_larger` and its kin keep the later.
+                if state.count == 1 || !beats.holds(compare(state.best_key, key)) {
+                    (state.best, state.best_key) = (value, key);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn result(&mut self, fold: &Fold, state: State<'a>) -> SqlResult<Field<'a>> {
+        match fold {
+            Fold::Count => Ok(Field::Int(state.count)),
+            Fold::Sum(_) => self.keep(&state.sum),
+            Fold::Mean => {
+                let count = cast(Value::Int(state.count), Type::Int8, NUMERIC, Coercion::Implicit, Locale::c())?;
+                self.keep(&Arithmetic::Divide.apply(&state.sum, &count, NUMERIC)?)
+            }
+            Fold::Extreme { .. } => Ok(state.best),
+        }
+    }
+}

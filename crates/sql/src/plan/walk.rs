@@ -1,0 +1,89 @@
+//! Walks over a typed expression. The binder bounds its depth, so they may recurse.
+
+use std::mem::discriminant;
+
+use crate::scalar::Expr;
+
+/// The operands of `$expr`, as shared or as mutable references.
+macro_rules! operands {
+    ($expr:expr, $iter:ident $(, $mutable:tt)?) => {
+        match $expr {
+            Expr::Constant(_) | Expr::Parameter(_) | Expr::Column(_) | Expr::Subquery(_) | Expr::Exists(_) => Vec::new(),
+            Expr::Cast { value, .. }
+            | Expr::In { value, .. }
+            | Expr::IsNull(value)
+            | Expr::Not(value)
+            | Expr::Md5(value)
+            | Expr::Output(value, _) => vec![& $($mutable)? **value],
+            Expr::Arithmetic { operands, .. }
+            | Expr::Compare { operands, .. }
+            | Expr::IsDistinct(operands)
+            | Expr::NullIf(operands) => operands.$iter().collect(),
+            Expr::And(values)
+            | Expr::Or(values)
+            | Expr::Coalesce(values)
+            | Expr::Extreme { values, .. }
+            | Expr::Concat(values)
+            | Expr::Call(_, values)
+            | Expr::Generic(_, values)
+            | Expr::Polymorphic(_, values) => values.$iter().collect(),
+            Expr::Case { branches, otherwise } => {
+                branches.$iter().flat_map(|(when, then)| [when, then]).chain([& $($mutable)? **otherwise]).collect()
+            }
+            Expr::Switch { subject, branches, otherwise } => {
+                let ends = [& $($mutable)? **subject, & $($mutable)? **otherwise];
+                branches.$iter().flat_map(|(when, then)| [when, then]).chain(ends).collect()
+            }
+        }
+    };
+}
+
+/// The expressions directly beneath `expr`.
+pub fn operands(expr: &Expr) -> Vec<&Expr> {
+    operands!(expr, iter)
+}
+
+/// Shows `visit` the expression and everything within it.
+pub fn each_part(expr: &Expr, visit: &mut impl FnMut(&Expr)) {
+    visit(expr);
+    operands(expr).into_iter().for_each(|operand| each_part(operand, visit));
+}
+
+/// Adds `offset` to the number of each set that the expression looks values up in.
+pub fn renumber_sets(expr: &mut Expr, offset: usize) {
+    if let Expr::In { set, .. } = expr {
+        *set += offset;
+    }
+    let operands: Vec<&mut Expr> = operands!(expr, iter_mut, mut);
+    operands.into_iter().for_each(|operand| renumber_sets(operand, offset));
+}
+
+/// Splits a condition at its ANDs.
+pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
+    match condition {
+        Expr::And(conditions) => conditions.iter().flat_map(conjuncts).collect(),
+        _ => vec![condition],
+    }
+}
+
+/// Whether two expressions are the same computation. In doubt they are not.
+pub fn is_same(left: &Expr, right: &Expr) -> bool {
+    use Expr::*;
+    let is_same_node = match (left, right) {
+        (Constant(a), Constant(b)) => a == b,
+        (Parameter(a), Parameter(b)) | (Column(a), Column(b)) | (In { set: a, .. }, In { set: b, .. }) => a == b,
+        (Cast { to: a, .. }, Cast { to: b, .. }) | (Output(_, a), Output(_, b)) => a == b,
+        (Arithmetic { operator: a, .. }, Arithmetic { operator: b, .. }) => a == b,
+        (Compare { comparison: a, .. }, Compare { comparison: b, .. }) => a == b,
+        (Extreme { beats: a, .. }, Extreme { beats: b, .. }) => a == b,
+        (Call(a, _), Call(b, _)) => a.name == b.name && a.arguments == b.arguments,
+        (Generic(a, _), Generic(b, _)) => a.function == b.function && a.collation == b.collation,
+        (Polymorphic(a, _), Polymorphic(b, _)) => a.function.name == b.function.name && a.collation == b.collation,
+        (Subquery(_) | Exists(_), _) => false,
+        _ => discriminant(left) == discriminant(right),
+    };
+    is_same_node && {
+        let (left, right) = (operands(left), operands(right));
+        left.len() == right.len() && left.into_iter().zip(right).all(|(left, right)| is_same(left, right))
+    }
+}
