@@ -14,6 +14,7 @@ use freshet_types::{Fault, TableId};
 use parking_lot::{Mutex, RwLock};
 
 use super::allowance::Allowance;
+use super::folders::{Folders, SEGMENTS_IN_A_FOLDER, further_folders};
 use super::piece::{Piece, Run};
 use super::set::SegmentSet;
 use crate::damage::Damage;
@@ -33,6 +34,7 @@ pub struct Manifest {
     cache: Arc<Cache>,
     /// Shared by all readers.
     pub pages: Allowance,
+    pub folders: Folders,
     pub damage: Damage,
     /// See [`StoreOptions::segment_bytes`](crate::StoreOptions::segment_bytes).
     pub segment_bytes: u64,
@@ -55,10 +57,11 @@ pub struct Edit {
     pub unnamed: Vec<u64>,
 }
 
-/// What segments take of a store's memory: their cache, their readers' pages, and what a fold reads and writes.
+/// What segments take of a store's memory: their cache, their readers' pages, and what folds read and write.
 pub fn reserved_bytes(memory_bytes: u64, segment_bytes: u64) -> u64 {
-    let wanted = memory_bytes / CACHE_SHARE + memory_bytes / PAGES_SHARE + 3 * segment_bytes;
-    if segment_bytes == 0 { 0 } else { wanted.min(memory_bytes / 3) }
+    let wanted = memory_bytes / CACHE_SHARE + memory_bytes / PAGES_SHARE + SEGMENTS_IN_A_FOLDER * segment_bytes;
+    let further = further_folders(memory_bytes, segment_bytes) * SEGMENTS_IN_A_FOLDER * segment_bytes;
+    if segment_bytes == 0 { 0 } else { wanted.min(memory_bytes / 3) + further }
 }
 
 fn file_name(number: u64) -> String {
@@ -97,6 +100,7 @@ impl Manifest {
             dir: dir.to_owned(),
             cache,
             pages: Allowance::new(memory_bytes / PAGES_SHARE),
+            folders: Folders::new(memory_bytes, segment_bytes),
             damage,
             segment_bytes,
             reserved_bytes: reserved_bytes(memory_bytes, segment_bytes),
@@ -110,6 +114,11 @@ impl Manifest {
 
     pub fn set(&self) -> Arc<SegmentSet> {
         self.set.load()
+    }
+
+    /// Begins a run that several threads may write. It takes a number that no segment will have.
+    pub fn new_run(&self) -> Run {
+        Run(self.next_number.fetch_add(1, Ordering::Relaxed))
     }
 
     /// Makes a durable file, which is then ready to be named. With no `run`, it begins one.

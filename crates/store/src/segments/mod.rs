@@ -21,6 +21,7 @@
 
 mod allowance;
 mod cursor;
+mod folders;
 mod manifest;
 mod merge;
 mod piece;

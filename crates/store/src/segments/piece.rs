@@ -12,7 +12,7 @@ use crate::transactions::{TransactionStatus, TransactionTable};
 const VERSION_BYTES: u64 = 24;
 
 /// Segments that one sealing or one merge wrote, and which therefore do not overlap, though neighbours may share a
-/// row that has many versions. It is the first one's number.
+/// row that has many versions. It is a number that was taken no later than any of theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Run(pub u64);
 

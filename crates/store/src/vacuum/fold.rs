@@ -4,7 +4,9 @@
 //! transaction has replaced: it reads the keys of that one's segments, and leaves them as they are. A *fold* takes all that
 //! is committed in a range of keys, from the engine too, and so may drop every kind of garbage.
 //!
-//! Each step has four parts, and after any of them, or after a crash, every snapshot shows what it did before:
+//! A step is *prepared* first: its versions are read, and its files written. That may happen [ahead](super::parts) of
+//! earlier steps. Then it is *committed* in four writes, and after any of them, or after a crash, every snapshot shows
+//! what it did before:
 //!
 //! 1. The engine loses the versions beneath delete markers that are about to go.
 //! 2. One edit names the new segments, and cuts the keys that they cover off the old ones.
@@ -32,7 +34,7 @@ use crate::shared::Shared;
 use crate::transactions::{StatusLookup, VersionStatus};
 
 /// What a version that waits to be written, or to be deleted, takes in memory beyond its key and row.
-const OVERHEAD_BYTES: usize = 96;
+pub const OVERHEAD_BYTES: usize = 96;
 /// A step that finds mostly garbage ends once it has passed over as many versions as a segment has bytes, over this.
 const BYTES_FOR_A_VERSION_PASSED: usize = 16;
 /// A row is divided among segments only once it has so many versions in one, and those weigh this part of a segment.
@@ -57,7 +59,30 @@ pub struct Rewrite {
     pub is_fold: bool,
     /// If so, their versions are given their commits, and no longer name their transactions.
     pub is_committed: bool,
-    pub run: Option<Run>,
+    pub run: Run,
+    /// For a [part](Rewrite::part) of a rewrite: the key at which the next part begins, and `rest` ends.
+    pub border: Option<Vec<u8>>,
+}
+
+/// A step that has been prepared. Nothing that it has done shows yet.
+pub struct Step {
+    /// In files, and not yet named.
+    written: Vec<Piece>,
+    deletions: Deletions,
+    /// The key at which the next step begins, unless the rewrite ends here.
+    next: Option<Vec<u8>>,
+}
+
+impl Step {
+    /// The memory in which the step keeps the keys that it will delete from the engine.
+    pub fn deletion_bytes(&self) -> usize {
+        self.deletions.memory_bytes()
+    }
+
+    /// Removes the files of a step that will never be committed.
+    pub fn discard(&self, manifest: &Manifest) {
+        manifest.discard(&self.written);
+    }
 }
 
 /// The versions for one new segment.
@@ -75,7 +100,7 @@ struct Kept {
     op: Op,
 }
 
-/// What leaves the engine, by the parts of a step.
+/// What leaves the engine, by the writes of a step.
 #[derive(Default)]
 struct Deletions {
     beneath_markers: Batch,
@@ -99,9 +124,16 @@ struct Row {
 }
 
 impl Rewrite {
-    /// Usually writes one segment, and returns how many versions have left the engine. `bounds` are the same at each step.
-    pub fn step(&mut self, shared: &Shared, bounds: &Bounds) -> Result<usize, Fault> {
-        let (rows, manifest) = (&*shared.engine.rows, &shared.engine.manifest);
+    /// A copy that prepares the steps from `start` to `border`, or with no border to the end.
+    pub fn part(&self, start: Vec<u8>, border: Option<Vec<u8>>) -> Rewrite {
+        let rest = KeyRange { start, end: border.clone().or_else(|| self.rest.end.clone()) };
+        Rewrite { pieces: self.pieces.clone(), rest, border, ..*self }
+    }
+
+    /// Prepares the first step of `rest`, which usually writes one segment, and takes its keys off
+    /// `rest`. `bounds` are the same at each step.
+    pub fn prepare(&mut self, shared: &Shared, bounds: &Bounds) -> Result<Step, Fault> {
+        let manifest = &shared.engine.manifest;
         let moves_filled = shared.visibility.moves_filled();
         let oldest = bounds.held_at(moves_filled.get(&self.table).copied().unwrap_or(Lsn::MAX)).oldest();
         let statuses = || StatusLookup::new(shared.visibility.transactions.load());
@@ -119,10 +151,16 @@ impl Rewrite {
         let next = manifest.damage.note(reading.read(shared, self));
         let next = next.and_then(|next| reading.write_out(manifest, self).map(|()| next));
         let next = next.inspect_err(|_| manifest.discard(&reading.written))?;
-        let Reading { written, deletions: Deletions { beneath_markers, versions, markers, garbage, done }, .. } =
-            reading;
+        self.move_to(next.clone());
+        Ok(Step { written: reading.written, deletions: reading.deletions, next })
+    }
 
-        self.run = written.first().map(|piece| piece.run).or(self.run);
+    /// Commits a step that a part has prepared from the start of `rest`. Returns how many versions
+    /// have left the engine.
+    pub fn commit(&mut self, shared: &Shared, Step { written, deletions, next }: Step) -> Result<usize, Fault> {
+        let (rows, manifest) = (&*shared.engine.rows, &shared.engine.manifest);
+        let Deletions { beneath_markers, versions, markers, garbage, done } = deletions;
+        assert!(written.iter().all(|piece| piece.from >= self.rest.start), "steps are committed in key order");
         let mut edit = Edit { named: written, ..Edit::default() };
         self.cut_inputs(next, &mut edit);
         let deleted = done + beneath_markers.len() + versions.len() + markers.len() + garbage.len();
@@ -150,6 +188,10 @@ impl Rewrite {
                 }
             }
         }
+        self.move_to(next);
+    }
+
+    fn move_to(&mut self, next: Option<Vec<u8>>) {
         self.rest = match next {
             Some(start) => KeyRange { start, end: self.rest.end.take() },
             None => KeyRange { start: Vec::new(), end: Some(Vec::new()) },
@@ -192,13 +234,16 @@ impl Reading {
                 continue;
             }
             let (order, head) = match (stored.as_ref().map(Stored::head), merge.head()) {
-                (None, None) => return self.end_row(rewrite).map(|()| None),
+                (None, None) => return self.end_row(rewrite).map(|()| rewrite.border.clone()),
                 (Some(ours), Some(theirs)) if rank(&ours) >= rank(&theirs) => (rank(&ours).cmp(&rank(&theirs)), theirs),
                 (None, Some(theirs)) => (Ordering::Greater, theirs),
                 (Some(ours), _) => (Ordering::Less, ours),
             };
             if self.row.prefix.get(layout::TABLE_BYTES..) != Some(head.key) {
                 self.end_row(rewrite)?;
+                if rewrite.border.as_deref().is_some_and(|border| head.key >= border) {
+                    return Ok(rewrite.border.clone());
+                }
                 if self.memory_bytes().max(passed * BYTES_FOR_A_VERSION_PASSED) >= budget || !self.written.is_empty() {
                     return Ok(Some(head.key.to_vec()));
                 }
@@ -241,8 +286,7 @@ impl Reading {
 
     fn write_out(&mut self, manifest: &Manifest, rewrite: &Rewrite) -> Result<(), Fault> {
         if !self.output.versions.is_empty() {
-            let run = self.written.first().map(|piece| piece.run).or(rewrite.run);
-            let piece = manifest.write(rewrite.table, run, &self.output.versions())?;
+            let piece = manifest.write(rewrite.table, Some(rewrite.run), &self.output.versions())?;
             self.written
                 .push(Piece { is_final: rewrite.is_fold && piece.summary().committed_by <= self.oldest, ..piece });
             self.output.truncate(0);
@@ -251,9 +295,7 @@ impl Reading {
     }
 
     fn memory_bytes(&self) -> usize {
-        let Deletions { beneath_markers, versions, markers, garbage, .. } = &self.deletions;
-        let deleted = [beneath_markers, versions, markers, garbage].map(weight);
-        self.output.bytes.len() + self.output.versions.len() * OVERHEAD_BYTES + deleted.iter().sum::<usize>()
+        self.output.bytes.len() + self.output.versions.len() * OVERHEAD_BYTES + self.deletions.memory_bytes()
     }
 
     /// Decides where one version goes. `engine_key` is given if the engine has it, whether or not a segment has too.
@@ -334,6 +376,12 @@ impl Reading {
             self.output.push(head, &row);
         }
         Ok(())
+    }
+}
+
+impl Deletions {
+    fn memory_bytes(&self) -> usize {
+        [&self.beneath_markers, &self.versions, &self.markers, &self.garbage].map(weight).iter().sum()
     }
 }
 

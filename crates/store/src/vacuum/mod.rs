@@ -12,6 +12,7 @@
 
 mod fold;
 mod moves;
+mod parts;
 mod plan;
 mod segments;
 mod totals;
@@ -53,6 +54,8 @@ const TOMBSTONES_MAX: usize = 16 << 10;
 const BEHIND_PAUSE: Duration = Duration::from_millis(50);
 
 pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
+    // No transaction may be retired under a folder that a cancelled vacuum has left running.
+    access.with(|shared| Ok(shared.engine.manifest.folders.clone()))?.all_idle().await;
     access.with(|shared| Ok(take(&mut shared.metadata.lock().unvacuumed_bytes)))?;
     for neighbours in access.with(dropped_tables)? {
         remove_tables(access, &neighbours).await?;

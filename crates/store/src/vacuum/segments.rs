@@ -2,6 +2,9 @@
 //!
 //! Only what has committed by the horizon is folded, so no replay after a crash writes it again. Until then a
 //! transaction's segments are merged among themselves, which bounds how many a reader must look into.
+//!
+//! Tables, and rewrites that share no piece, are tended side by side in the vacuum's own task. Only
+//! their reading and writing runs on [other threads](super::parts).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -10,10 +13,11 @@ use std::sync::atomic::Ordering;
 
 use freshet_segments::Head;
 use freshet_types::{Fault, KeyRange, TableId, Xid};
+use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::fold::{DEPTH_MIN, Rewrite, cursors_bytes_max};
 use super::plan::{self, Survey};
-use super::{SLICE_BYTES, TOMBSTONES_MAX, step, totals};
+use super::{parts, step, totals};
 use crate::cuts::is_among;
 use crate::engine::Engine;
 use crate::layout;
@@ -26,8 +30,6 @@ use crate::transactions::TransactionStatus;
 const CURSOR_BYTES: u64 = 256 << 10;
 /// Scanning a row of the engine, and not of a segment, loses about as much as folding this many bytes costs.
 const BYTES_FOR_A_ROW_SCANNED: u64 = 128;
-/// Files are removed in the middle of a rewrite once they weigh as much as this many segments.
-const UNNAMED_SEGMENTS_MAX: u64 = 16;
 
 /// `copying` must be as of the horizon of `bounds`, and no transaction may have been retired since those were taken.
 /// Returns the tables that it has folded.
@@ -40,16 +42,20 @@ pub async fn tend(
         let scanned = Vec::from_iter(engine.rows_scanned.lock().keys().copied());
         Ok((BTreeSet::from_iter(engine.manifest.set().tables().chain(scanned)), engine.manifest.segment_bytes))
     })?;
-    let (depth_max, mut folded) = (DEPTH_MIN.max((segment_bytes / CURSOR_BYTES) as usize), BTreeSet::new());
-    for table in tables.into_iter().filter(|_| segment_bytes > 0) {
-        let tending =
-            Tending { access, bounds, table, depth_max: access.with(|it| Ok(depth_for(it, table, depth_max)))? };
-        match tending.tend(copying.contains(&table)).await {
-            Ok(has_folded) => folded.extend(has_folded.then_some(table)),
-            Err(fault) => fault.unless_full_disk()?,
+    let folders = access.with(|shared| Ok(shared.engine.manifest.folders.clone()))?;
+    let (depth_max, at_once) = (DEPTH_MIN.max((segment_bytes / CURSOR_BYTES) as usize), folders.count);
+    let tend_table = |table| async move {
+        let depth_max = access.with(|shared| Ok(depth_for(shared, table, depth_max)))?;
+        match (Tending { access, bounds, table, depth_max, at_once }).tend(copying.contains(&table)).await {
+            Ok(has_folded) => Ok(has_folded.then_some(table)),
+            Err(fault) => fault.unless_full_disk().map(|()| None),
         }
-    }
-    Ok(folded)
+    };
+    let tables = if segment_bytes > 0 { tables } else { BTreeSet::new() };
+    let folded: Result<Vec<_>, Fault> =
+        stream::iter(tables).map(tend_table).buffer_unordered(at_once).try_collect().await;
+    folders.all_idle().await;
+    Ok(folded?.into_iter().flatten().collect())
 }
 
 /// Fewer of a table's segments are merged at a time if their cursors are heavy, as those of hundreds of columns are.
@@ -66,6 +72,8 @@ struct Tending<'a> {
     bounds: &'a Bounds,
     table: TableId,
     depth_max: usize,
+    /// How many rewrites are worth running side by side.
+    at_once: usize,
 }
 
 /// A table's pieces. Those under `None` have committed by the horizon, and the others are under their transactions.
@@ -82,15 +90,17 @@ impl Tending<'_> {
         }
         let may_fold = !is_being_copied && self.trim().await?;
         let ranges = if may_fold { self.access.with(|shared| self.ranges_to_fold(shared))? } else { Vec::new() };
-        for rest in ranges.iter().cloned() {
+        let has_ranges = !ranges.is_empty();
+        self.rewrite_each(ranges, |rest| {
             let inputs = self.committed_in(&rest)?;
-            self.rewrite(Rewrite { rest, is_fold: true, ..self.merging(None, inputs) }).await?;
-        }
+            Ok(Rewrite { rest, is_fold: true, ..self.merging(None, inputs)? })
+        })
+        .await?;
         // What was too little to be worth a fold must still not pile up, nor keep its transaction from being retired.
         self.merge_to_depth(None, (self.depth_max / 4).max(2)).await?;
         let with_cuts = self.access.with(|shared| Ok(shared.metadata_writer().settled_with_cuts(self.bounds)))?;
         self.finalize(&with_cuts).await?;
-        Ok(!ranges.is_empty())
+        Ok(has_ranges)
     }
 
     /// Returns false if a trim must wait for an old reader. A fold would then rewrite everything, and drop nothing.
@@ -110,7 +120,7 @@ impl Tending<'_> {
                 // A file is removed only once nobody holds its piece.
                 drop(staged);
                 pieces.extend(own);
-                self.rewrite(Rewrite { above: Some(xid), ..self.merging(None, pieces) }).await?;
+                self.rewrite(Rewrite { above: Some(xid), ..self.merging(None, pieces)? }).await?;
                 self.finalize(&[xid]).await?;
                 staged = self.staged_and_committed()?;
             }
@@ -134,7 +144,7 @@ impl Tending<'_> {
                 manifest.edit(&**rows, self.table, Edit { named, ..Edit::default() }).map(|()| true)
             });
             if !is_final.await? {
-                self.rewrite(self.merging(None, vec![piece])).await?;
+                self.rewrite(self.merging(None, vec![piece])?).await?;
             }
         }
         Ok(())
@@ -224,9 +234,7 @@ impl Tending<'_> {
                 break;
             }
             merges_left -= merges.len();
-            for inputs in merges {
-                self.rewrite(self.merging(group, inputs)).await?;
-            }
+            self.rewrite_each(merges, |inputs| self.merging(group, inputs)).await?;
             pieces = self.group(group)?;
         }
         Ok(())
@@ -236,48 +244,36 @@ impl Tending<'_> {
     async fn join_small(&self, xid: Xid) -> Result<(), Fault> {
         let segment_bytes = self.access.with(|shared| Ok(shared.engine.manifest.segment_bytes))?;
         let Some(inputs) = plan::pieces_to_join(self.group(Some(xid))?, segment_bytes) else { return Ok(()) };
-        self.rewrite(self.merging(Some(xid), inputs)).await
+        self.rewrite(self.merging(Some(xid), inputs)?).await
     }
 
-    fn merging(&self, group: Option<Xid>, inputs: Vec<Arc<Piece>>) -> Rewrite {
-        let (table, rest, is_committed) = (self.table, KeyRange::default(), group.is_none());
-        Rewrite {
-            table,
+    fn merging(&self, group: Option<Xid>, inputs: Vec<Arc<Piece>>) -> Result<Rewrite, Fault> {
+        Ok(Rewrite {
+            table: self.table,
             pieces: inputs.into_iter().collect(),
             above: None,
-            rest,
+            rest: KeyRange::default(),
             is_fold: false,
-            is_committed,
-            run: None,
-        }
+            is_committed: group.is_none(),
+            run: self.access.with(|shared| Ok(shared.engine.manifest.new_run()))?,
+            border: None,
+        })
     }
 
-    async fn rewrite(&self, mut rewrite: Rewrite) -> Result<(), Fault> {
+    /// Runs one rewrite for each of `jobs`, side by side. No two may share a piece.
+    async fn rewrite_each<T>(&self, jobs: Vec<T>, plan: impl Fn(T) -> Result<Rewrite, Fault>) -> Result<(), Fault> {
+        stream::iter(jobs).map(plan).try_for_each_concurrent(self.at_once, |rewrite| self.rewrite(rewrite)).await
+    }
+
+    async fn rewrite(&self, rewrite: Rewrite) -> Result<(), Fault> {
         tracing::debug!(
             table = self.table.0,
             inputs = rewrite.pieces.totals().pieces,
             rewrite.is_fold,
             "rewriting segments"
         );
-        let (mut uncompacted, mut tombstones) = (rewrite.rest.clone(), 0);
-        while !rewrite.rest.is_empty() {
-            step(self.access, |shared| {
-                let (rows, manifest) = (&*shared.engine.rows, &shared.engine.manifest);
-                manifest.env.room.check()?;
-                tombstones += rewrite.step(shared, self.bounds)?;
-                let end =
-                    if rewrite.rest.is_empty() { uncompacted.end.clone() } else { Some(rewrite.rest.start.clone()) };
-                let done = layout::span(self.table, &KeyRange { start: uncompacted.start.clone(), end });
-                if tombstones >= TOMBSTONES_MAX && (rewrite.rest.is_empty() || rows.span_bytes(&done) >= SLICE_BYTES) {
-                    rows.compact(&done)?;
-                    (uncompacted.start, tombstones) = (rewrite.rest.start.clone(), 0);
-                }
-                let is_due = manifest.unnamed_bytes() >= UNNAMED_SEGMENTS_MAX * manifest.segment_bytes;
-                if is_due { manifest.remove_unnamed(rows) } else { Ok(()) }
-            })
-            .await?;
-        }
         let drops_garbage = rewrite.is_fold || rewrite.above.is_some();
+        parts::run(self.access, self.bounds, rewrite).await?;
         self.access.with(|shared| Ok(_ = shared.engine.folds.fetch_add(drops_garbage.into(), Ordering::Relaxed)))
     }
 }
