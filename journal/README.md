@@ -78,6 +78,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [181](181-trimming.md) Not folding what a job has just written
 - [182](182-judging-segments.md) Judging sealing and folding
 - [258](258-a-tree-of-segments.md) A tree of segments
+- [259](259-folding-in-parallel.md) Folding in parallel
 - [183](183-waiting-for-staging.md) An optional wait at a large COMMIT
 
 ## The primary
