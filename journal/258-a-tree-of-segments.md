@@ -48,4 +48,5 @@ of 50 and of 5,000 tables took 58 and 132 µs before, and 78 and 74 after.
 
 - Reads from anywhere, and folds, step up once between 255 and 4,000, and are level from there. The cache keeps at most
   2,048 files open, so beyond that most reads open one and parse its footer. That is the likely cause; it was not profiled.
+  Once pages were cached too, a read from anywhere took 7 µs at 255 and 33 at 100,000, and one of 100 keys 4.5 and 8.7.
 - A vacuum still looks at every segment, even with nothing to do: 0.8 s in every ten at 100,000.

@@ -24,13 +24,14 @@ Folders run at bulk priority, and wait while the engine is behind. Near a full d
 ## Numbers
 
 `scale::folding_a_load_in_random_order`: 128 sealed segments of 100,000 random keys each, with a segment size of 16 MB.
-The four ran at the same time, at bulk priority, on a machine with six times more work than cores. So the waits say
-only how they compare, and an idle machine has not been measured. One run each.
+The four ran at the same time, at bulk priority, on a machine with six times more work than cores. The second row of
+waits is from later runs, one after another, with about as much work as cores. One run each.
 
 | Folders | 1 | 2 | 4 | 8 |
 |---|--:|--:|--:|--:|
 | Processor time, s | 20.2 | 20.4 | 20.3 | 19.7 |
-| Wait, s | 132 | 74 | 48 | 41 |
+| Wait on the crowded machine, s | 132 | 74 | 48 | 41 |
+| Wait on the calmer one, s | 16.9 | 14.0 | 6.9 | 4.8 |
 | Folders ready to run, on average | 1.0 | 1.4 | 2.2 | 4.0 |
 | Segments afterwards | 92 | 99 | 99 | 99 |
 | The process's peak, MB | 90 | 153 | 235 | 316 |
