@@ -24,12 +24,13 @@ Folders run at bulk priority, and wait while the engine is behind. Near a full d
 ## Numbers
 
 `scale::folding_a_load_in_random_order`: 128 sealed segments of 100,000 random keys each, with a segment size of 16 MB.
-The four ran at the same time, at bulk priority, on a machine with six times more work than cores. The second row of
-waits is from later runs, one after another, with about as much work as cores. One run each.
+The four ran at the same time, at bulk priority, on a machine with six times more work than cores. The calmer
+figures are from later runs, one after another, with about as much work as cores. One run each.
 
 | Folders | 1 | 2 | 4 | 8 |
 |---|--:|--:|--:|--:|
-| Processor time, s | 20.2 | 20.4 | 20.3 | 19.7 |
+| Processor time on the crowded machine, s | 20.2 | 20.4 | 20.3 | 19.7 |
+| Processor time on the calmer one, s | 17.0 | 18.6 | 18.8 | 21.5 |
 | Wait on the crowded machine, s | 132 | 74 | 48 | 41 |
 | Wait on the calmer one, s | 16.9 | 14.0 | 6.9 | 4.8 |
 | Folders ready to run, on average | 1.0 | 1.4 | 2.2 | 4.0 |
@@ -37,7 +38,8 @@ waits is from later runs, one after another, with about as much work as cores. O
 | The process's peak, MB | 90 | 153 | 235 | 316 |
 
 Before the change, the same load took 19.5 and 21.8 s of processor time. With 32 segments it was 3.1 to 3.2 s before and
-2.7 to 3.0 after. So the split costs no processor time, and 8% more segments, since each part's last one is short.
+2.7 to 3.0 after. On the calmer machine eight folders took a quarter more than one; why was not found.
+There are 8% more segments, since each part's last one is short.
 With segments of only 64 rows, a fold takes 510, 570 and 600 µs for each of 255, 4,000 and 20,000, against 230, 460 and 530
 before. There a part is little work for the thread that is started for it.
 
