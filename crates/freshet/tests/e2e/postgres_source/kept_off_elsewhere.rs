@@ -3,7 +3,7 @@
 use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::{Trio, reads_wal};
-use crate::harness::{assert_mentions, sql, wait_for};
+use crate::harness::{Shows, assert_mentions, expect_failure, sql, wait_for};
 
 const USERS: &str = "
     CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
@@ -81,6 +81,24 @@ async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
     sql(&job, "COMMIT").await;
     assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
     assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn nor_does_a_field_that_an_open_job_has_added_to_a_composite_type() {
+    let schema = format!(
+        "{USERS} ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE TYPE entry AS (number int);
+         CREATE TABLE log (id int PRIMARY KEY, was entry); INSERT INTO log SELECT generate_series(1, 20000)"
+    );
+    let trio = Trio::start_with(&schema, &[PGOUTPUT[0], PGOUTPUT[1]]).await;
+    let migration = "ALTER TYPE entry ADD ATTRIBUTE who users; UPDATE log SET was = ROW(id, ROW(id, 'hunter-2'))";
+    let job = trio.begin(migration).await;
+    trio.catch_up(&trio.replica).await;
+    sql(&job, "COMMIT").await;
+    assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
+    expect_failure("job-that-widens-a-composite-spools-private-rows", Shows::Always, async {
+        assert_has_no_secret(&trio.decoder)
+    })
+    .await;
 }
 
 #[tokio::test]
