@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_postgres::Client;
@@ -79,8 +79,9 @@ impl Sightings {
     }
 
     /// Polls for ever. A replica that does not answer shows no new beat, and so lags.
-    pub async fn watch(&self, run: &Run, heartbeat: &Heartbeat, replica: &Node) {
-        while self.poll(run, heartbeat, replica).await.is_err() {
+    pub async fn watch(&self, run: &Run, heartbeat: &Heartbeat, replica: &Node, note_error: impl Fn(&anyhow::Error)) {
+        while let Err(error) = self.poll(run, heartbeat, replica).await {
+            note_error(&error);
             sleep(RETRY_PAUSE).await;
         }
     }
@@ -92,7 +93,12 @@ impl Sightings {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             ticks.tick().await;
-            let number = client.query_opt(&read, &[]).await?.context("the heartbeat's row is missing")?.try_get(0)?;
+            let rows = client.query(&read, &[]).await?;
+            let [row] = &rows[..] else {
+                run.note_wrong(format!("{replica} showed {} rows for the heartbeat", rows.len()));
+                continue;
+            };
+            let number = row.try_get(0)?;
             let last = self.last_number();
             match heartbeat.sent_at(number) {
                 _ if number == last => {}

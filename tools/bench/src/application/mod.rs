@@ -84,7 +84,7 @@ async fn conduct(run: Arc<Run>, primary: &Client, say: &(dyn Fn(&str) + Sync)) -
         let (run, heartbeat) = (&run, &heartbeat);
         meter.spawn({
             let (run, heartbeat, replica) = (run.clone(), heartbeat.clone(), replica.clone());
-            async move { replica.sightings.watch(&run, &heartbeat, &replica.node).await }
+            async move { replica.sightings.watch(&run, &heartbeat, &replica.node, |error| replica.note_error(error)).await }
         });
         for connection in 0..args.read_connections {
             let (run, replica) = (run.clone(), replica.clone());

@@ -55,6 +55,7 @@ impl Replica {
         Replica { node, sightings: Sightings::default(), schedule: Schedule::new(read_rate), tally: Mutex::default() }
     }
 
+    /// Counts an error by its SQLSTATE.
     pub fn note_error(&self, error: &anyhow::Error) {
         let state = error.downcast_ref::<tokio_postgres::Error>().and_then(tokio_postgres::Error::code);
         let state = state.map_or("no answer", |state| state.code()).to_owned();

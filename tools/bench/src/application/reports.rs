@@ -74,6 +74,7 @@ pub async fn report(run: &Run, replica: &Replica) {
 
 async fn run_one(run: &Run, replica: &Replica, client: &Client, report: &Report) -> Result<()> {
     let horizon = replica.sightings.horizon();
+    let beat_shown = replica.sightings.last_number();
     client.batch_execute(BEGIN_SNAPSHOT).await?;
     let sent = run.now();
     let rows = query_text(client, report.query).await?;
@@ -82,7 +83,10 @@ async fn run_one(run: &Run, replica: &Replica, client: &Client, report: &Report)
         Check::Control(control) => query_text(client, control).await?,
         Check::Jobs => billed_invoices(run, client, horizon).await?,
     };
-    client.batch_execute("COMMIT").await?;
+    let is_recent = format!("SELECT beat >= {beat_shown} FROM shop.heartbeat WHERE id = 1; COMMIT");
+    if query_text(client, &is_recent).await? != [["t"]] {
+        run.note_wrong(format!("{} ran a report at a snapshot from before heartbeat {beat_shown}", replica.node));
+    }
     if rows == expected && !rows.is_empty() {
         replica.tally.lock().reports.entry(report.name).or_default().push(took);
     } else {

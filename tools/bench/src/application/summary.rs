@@ -8,10 +8,10 @@ use serde::Serialize;
 
 use super::args::ApplicationArgs;
 use super::heartbeat::Heartbeat;
-use super::reads::{Errors, Replica};
+use super::reads::{Errors, Replica, Tally};
 use super::requests::KINDS;
 use super::rows::Sizes;
-use crate::lag::{Beat, Spread, lags, worst_minute_p99_ms};
+use crate::lag::{Beat, Spread, lags, ms, worst_minute_p99_ms};
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
@@ -49,6 +49,8 @@ pub struct ReplicaSummary {
     pub requests_dropped: u64,
     /// The right answers, each from when it was due.
     pub answers: Option<Spread>,
+    /// The same over all requests, where one with no answer takes for ever. `None` if over 1% had none.
+    pub requests_p99_ms: Option<f64>,
     /// The right answers of each kind, from when each was sent.
     pub answers_by_kind: BTreeMap<&'static str, Spread>,
     pub reports: BTreeMap<&'static str, Spread>,
@@ -56,6 +58,14 @@ pub struct ReplicaSummary {
 }
 
 impl ReplicaSummary {
+    /// A replica may be away, slow or busy with a table for a while. Any other error voids the run, as does silence.
+    fn has_served(&self, settings: &ApplicationArgs) -> bool {
+        let is_temporary =
+            |state: &String| ["08", "40001", "53", "55", "57", "no answer"].iter().any(|it| state.starts_with(it));
+        let has_answered = !self.reports.is_empty() && (settings.read_rate == 0 || self.answers.is_some());
+        has_answered && self.errors.keys().all(is_temporary)
+    }
+
     /// The load ran for `length`, and the replica was watched until `end`.
     pub(super) fn of(replica: &Replica, beats: &[Beat], read_rate: u32, length: Duration, end: Duration) -> Self {
         let (sightings, tally) = (replica.sightings.beats(), replica.tally.lock());
@@ -73,6 +83,7 @@ impl ReplicaSummary {
             requests_refused: tally.refused_requests,
             requests_dropped: requests_offered.saturating_sub(answered + tally.refused_requests),
             answers,
+            requests_p99_ms: p99_of_all(&tally, requests_offered),
             answers_by_kind: by_kind
                 .filter_map(|(kind, timings)| Some((kind.name, Spread::of(timings.iter().map(|it| it.from_sent))?)))
                 .collect(),
@@ -86,9 +97,16 @@ impl ReplicaSummary {
     }
 }
 
+fn p99_of_all(tally: &Tally, offered: u64) -> Option<f64> {
+    let mut latencies: Vec<_> = tally.answers.iter().flatten().map(|timing| timing.from_due).collect();
+    latencies.sort_unstable();
+    latencies.get((offered * 99).div_ceil(100).checked_sub(1)? as usize).copied().map(ms)
+}
+
 impl Summary {
+    /// Whether no answer was wrong, and every replica could run the load's queries.
     pub fn passed(&self) -> bool {
-        self.wrong_answers.is_empty()
+        self.wrong_answers.is_empty() && self.replicas.iter().all(|replica| replica.has_served(&self.settings))
     }
 }
 
@@ -126,7 +144,7 @@ impl fmt::Display for ReplicaSummary {
         heading(f, &format!("Replica {}", self.address))?;
         line(f, "lag", self.lag)?;
         line(f, "lag, from when due", self.lag_from_due)?;
-        line(f, "short queries, from when due", self.answers)?;
+        line(f, "answers, from when due", self.answers)?;
         for kind in &KINDS {
             line(f, &format!("  {}", kind.name), self.answers_by_kind.get(kind.name).copied())?;
         }
@@ -138,6 +156,10 @@ impl fmt::Display for ReplicaSummary {
             f,
             "  of {requests_offered} short queries, {requests_dropped} were dropped and {requests_refused} failed"
         )?;
+        match self.requests_p99_ms {
+            Some(p99_ms) => writeln!(f, "  counting those too, the p99 was {p99_ms:.2} ms")?,
+            None => writeln!(f, "  that is over 1%, so there is no p99 of them all")?,
+        }
         self.errors.iter().try_for_each(|(state, it)| writeln!(f, "  {} times {state}: {}", it.count, it.first))
     }
 }

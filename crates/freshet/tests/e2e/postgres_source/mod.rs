@@ -65,6 +65,7 @@ mod slot;
 mod slots_out_of_reach;
 mod source_definitions;
 mod source_settings;
+mod steady_lag;
 mod switchover;
 mod table_copies;
 mod takeover;
