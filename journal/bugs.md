@@ -47,6 +47,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [The name of an excluded column silently meant another column](bug-excluded-name-means-another-column.md)
 - Fixed: [Floats lost digits behind a pooler that dropped a setting](bug-pooler-drops-a-setting-and-floats-lose-digits.md)
 - Fixed: [`?port=` led to another server](bug-port-parameter-leads-to-another-server.md)
 - Fixed: [`UNION ALL` gave the rows of whichever arm was ready first](bug-union-all-gives-its-default-first.md)
@@ -267,6 +268,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica that is too far behind refuses every base backup once its decoder returns with an old disk](bug-outdated-replica-refuses-every-base-backup.md)
 - Fixed: [A standby decoder on a lost history counts as in sync, and then displaces the good stream](bug-standby-on-a-lost-history-counts-as-in-sync.md)
 - Fixed: [A takeover during a copy of all tables waits 30 s](bug-takeover-during-a-whole-copy-waits-30-s.md)
+- Fixed: [Once the source's catalog had been analyzed, reading many new tables took quadratic time](bug-analyzed-catalog-makes-reading-it-quadratic.md)
 - Fixed: [Some 300,000 columns in the source's tables stop the decoder](bug-large-catalog-stops-the-decoder.md)
 - Fixed: [Any user's huge comment has all tables copied again and again](bug-huge-comment-stops-every-table.md)
 - Fixed: [In a SQL_ASCII database, a default that is not UTF-8 stops every table](bug-bad-byte-in-catalog-stops-every-table.md)

@@ -197,7 +197,8 @@ impl Replicated {
             (column, Some(sql.unwrap_or_else(|| UNREADABLE.into())))
         });
         let mut shown: Vec<_> = schema.columns.iter().map(|column| (column, None)).chain(computed).collect();
-        shown.retain(|(column, _)| !column.is_excluded);
+        let excluded = shown.extract_if(.., |(column, _)| column.is_excluded);
+        let excluded_columns = excluded.map(|(column, _)| column.name.clone()).collect();
         shown.sort_by_key(|(column, _)| column.number);
         let columns = shown.iter().map(|(column, sql)| Column {
             collation: column.collation.clone(),
@@ -212,6 +213,6 @@ impl Replicated {
         });
         let key = schema.key.iter().filter_map(|&number| shown.iter().position(|(it, _)| it.number == number));
         let (columns, primary_key) = (columns.collect(), key.collect());
-        Table { columns, primary_key, state: self.state(), ..Table::new(self.id, schema.name()) }
+        Table { columns, primary_key, excluded_columns, state: self.state(), ..Table::new(self.id, schema.name()) }
     }
 }

@@ -93,6 +93,10 @@ pub struct Table {
     /// How its rows are divided among its children, if it is partitioned and that is known.
     #[serde(default)]
     pub partitioning: Option<Partitioning>,
+    /// The names of the source's columns that are kept off the replicas. A query that uses one must not take it for
+    /// another column's.
+    #[serde(default)]
+    pub excluded_columns: Vec<String>,
 }
 
 /// What a view stands for.
@@ -115,8 +119,8 @@ pub struct ViewQuery {
 impl Table {
     /// With no columns yet.
     pub fn new(id: TableId, name: impl Into<String>) -> Table {
-        let (columns, primary_key, children, state, view, indexes, partitioning) = Default::default();
-        Table { id, name: name.into(), columns, primary_key, children, state, view, indexes, partitioning }
+        let (columns, primary_key, children, state, view, indexes, partitioning, excluded_columns) = Default::default();
+        Table { id, name: name.into(), columns, primary_key, children, state, view, indexes, partitioning, excluded_columns }
     }
 
     /// The key of the named table's row in [`TableId::CATALOG`].

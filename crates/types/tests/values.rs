@@ -173,6 +173,7 @@ fn a_row_from_before_add_column_reads_the_missing_value() {
         indexes: Vec::new(),
         partitioning: None,
         view: None,
+        excluded_columns: Vec::new(),
         state: Default::default(),
     };
     assert_eq!(Table::from_catalog_row(&table.to_catalog_row()).as_ref(), Ok(&table));

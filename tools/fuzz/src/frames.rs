@@ -118,6 +118,7 @@ fn sample_table() -> Table {
         indexes: Vec::new(),
         partitioning: None,
         view: None,
+        excluded_columns: Vec::new(),
         state: Default::default(),
     }
 }

@@ -111,7 +111,9 @@ SELECT json_build_object('Table', described) FROM (
         coalesce(is_listed, false) AS is_listed,
         pg_has_role(relowner, 'USAGE') AS is_owned,
         ($OBSTACLE) AS obstacle
-    FROM asked JOIN candidate USING (oid) LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
+    -- Without this fence the planner may describe every candidate first, and search those for each table that is asked.
+    FROM (SELECT * FROM asked JOIN candidate USING (oid) OFFSET 0) AS candidate
+    LEFT JOIN memberships USING (oid) LEFT JOIN children USING (oid)
     LEFT JOIN guards USING (oid) CROSS JOIN LATERAL (
         SELECT
             array_agg(attnum) FILTER (WHERE is_sent) AS numbers,

@@ -110,6 +110,7 @@ impl Binder<'_> {
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
         self.unlisted_tables += usize::from(!self.context.user.may_read(&name));
+        self.excluded_columns.extend_from_slice(&table.excluded_columns);
         let scanned =
             self.scan(&table.name, provider, columns)?.collated(table.columns.iter().map(Derivation::of_column));
         let scanned = scanned.declared(table.columns.iter().map(|column| column.declared));

@@ -45,6 +45,7 @@ impl Binder<'_> {
                 return self.join_using(left, right, kind, names);
             }
             Some(JoinConstraint::Natural) => {
+                self.check_natural_join(&attributes)?;
                 let shared = |name: &String| visible(&right.attributes).any(|other| other.name == *name);
                 let names = visible(&left.attributes).map(|column| column.name.clone()).filter(shared).collect();
                 return self.join_using(left, right, kind, names);

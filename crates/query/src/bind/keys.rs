@@ -143,7 +143,8 @@ impl Binder<'_> {
             bare = inner;
         }
         let is_column = matches!(bare, ast::Expr::Identifier(name)
-            if self.scope().attributes.iter().any(|column| !column.is_later && column.name == identifier(name)));
+            if self.may_mean_excluded(&identifier(name))
+                || self.scope().attributes.iter().any(|column| !column.is_later && column.name == identifier(name)));
         let named = if is_column { None } else { named_output(expr, outputs, "GROUP BY")? };
         all_named.extend(named);
         let value = match named {

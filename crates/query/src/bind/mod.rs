@@ -9,6 +9,7 @@ mod collations;
 mod collected;
 mod domain;
 mod drawn;
+mod excluded;
 mod expr;
 mod failures;
 mod from;
@@ -92,6 +93,8 @@ struct Binder<'a> {
     depth: usize,
     /// How many of the tables so far the user may read only through a view.
     unlisted_tables: usize,
+    /// The [excluded] columns of the tables so far, once for each time that its table is named.
+    excluded_columns: Vec<String>,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
     copying: Copying,
@@ -151,6 +154,7 @@ impl<'a> Binder<'a> {
             conditions,
             depth,
             unlisted_tables: 0,
+            excluded_columns: Vec::new(),
             has_outer_join,
             copying: Copying::Allowed,
             keeps_rows: false,

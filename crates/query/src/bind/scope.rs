@@ -12,7 +12,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use sqlparser::ast;
 
 use super::relation::{Attribute, Typed};
-use super::{Binder, identifier};
+use super::{Binder, excluded, identifier};
 use crate::columns::data_type;
 
 /// Where in a query an expression stands, which decides whether it may aggregate.
@@ -96,6 +96,9 @@ impl Binder<'_> {
             let mut named = visible.iter().filter(|attribute| attribute.name == name);
             match (named.next(), named.next()) {
                 (Some(_), Some(_)) => return Err(ambiguous_column(&name)),
+                (Some(_), None) if depth > 0 && table.is_none() && self.may_mean_excluded(&name) => {
+                    return Err(excluded::refusal(&name));
+                }
                 (Some(found), None) => return Ok(seen_from(depth, found.if_granted()?)),
                 _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
                     let message = format!("column {}.{name} does not exist", table.table);

@@ -108,6 +108,7 @@ impl Fixture {
             indexes: Vec::new(),
             partitioning: None,
             view: None,
+            excluded_columns: Vec::new(),
             state: Default::default(),
         };
         self.define(&table);

@@ -53,6 +53,7 @@ pub fn define(name: &str, id: Option<TableId>) -> Vec<u8> {
             indexes: Vec::new(),
             partitioning: None,
             view: None,
+            excluded_columns: Vec::new(),
             state: Default::default(),
         }
         .to_catalog_row()

@@ -3,7 +3,7 @@
 use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::{Trio, reads_wal};
-use crate::harness::{Shows, assert_mentions, expect_failure, sql, wait_for};
+use crate::harness::{Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
 
 const USERS: &str = "
     CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
@@ -111,6 +111,32 @@ async fn so_is_one_that_holds_rows_of_a_table_which_the_publication_leaves_out()
     trio.run("ALTER PUBLICATION reports ADD TABLE users").await;
     if !reads_wal() {
         trio.assert_returns("log").await;
+    }
+}
+
+#[tokio::test]
+async fn an_excluded_columns_name_is_not_taken_for_another_columns() {
+    let schema = "CREATE TABLE o (id int PRIMARY KEY, email text); INSERT INTO o VALUES (1, 'a'), (2, 'b');
+        CREATE TABLE i (id int PRIMARY KEY, email text); INSERT INTO i VALUES (1, 'b'), (2, 'a')";
+    let trio = Trio::start_with(schema, &["--exclude-columns=i.email"]).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    for query in [
+        "SELECT id FROM o WHERE id IN (SELECT id FROM i WHERE email = 'a')",
+        "SELECT id FROM o WHERE id = 1 AND EXISTS (SELECT FROM i WHERE i.id = o.id AND email = 'a')",
+        "SELECT (SELECT email FROM (SELECT * FROM i) AS whole WHERE id = 1) FROM o WHERE id = 1",
+        "SELECT count(*) FROM o NATURAL JOIN i",
+        "SELECT count(*) FROM i NATURAL JOIN i AS again",
+        "SELECT 1 AS email, count(*) FROM i GROUP BY email",
+    ] {
+        let answer = rows_or_refusal(&replica, query).await;
+        assert!(answer.as_ref().is_err_and(|refusal| refusal.starts_with("42703")), "{query}: {answer:?}");
+    }
+    for query in [
+        "SELECT id FROM o WHERE id IN (SELECT id FROM i WHERE o.email = 'a')",
+        "SELECT email FROM o WHERE id IN (SELECT id FROM i) ORDER BY email",
+        "SELECT o.email FROM o JOIN i USING (id) ORDER BY 1",
+    ] {
+        assert_eq!(sql(&replica, query).await, trio.run(query).await, "{query}");
     }
 }
 

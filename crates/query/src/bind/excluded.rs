@@ -1,0 +1,33 @@
+//! Keeps the name of an excluded column from meaning something else.
+//!
+//! A replica's table lacks its excluded columns. In `… FROM o WHERE id IN (SELECT id FROM i WHERE
+//! email = 'a')` with `i.email` excluded, `email` would then fall through to `o.email`, and the
+//! answer would silently differ from the source's. So wherever SQL looks further for a name that it
+//! has not found, the query is refused if any table so far has excluded that name. A name with its
+//! table before it is never in doubt.
+
+use freshet_types::{SqlError, SqlResult, SqlState};
+
+use super::Binder;
+use super::relation::Attribute;
+
+impl Binder<'_> {
+    /// Whether a name with no table before it may, on the source, mean an excluded column.
+    pub fn may_mean_excluded(&self, name: &str) -> bool {
+        self.excluded_columns.iter().any(|excluded| excluded == name)
+    }
+
+    /// Fails if, on the source, a NATURAL JOIN whose sides have these columns may compare an excluded one too.
+    pub fn check_natural_join(&self, columns: &[Attribute]) -> SqlResult<()> {
+        let is_shared = |&(index, name): &(usize, &String)| {
+            columns.iter().any(|column| column.name == *name) || self.excluded_columns[..index].contains(name)
+        };
+        self.excluded_columns.iter().enumerate().find(is_shared).map_or(Ok(()), |(_, name)| Err(refusal(name)))
+    }
+}
+
+/// The error for a name that may mean an excluded column.
+pub fn refusal(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_COLUMN, format!("\"{name}\" may mean a column that is kept off this replica"))
+        .with_hint("If you mean another column, put its table before it. In place of NATURAL, write USING.")
+}
