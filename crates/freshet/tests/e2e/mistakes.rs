@@ -15,7 +15,9 @@ async fn a_mistake_in_a_config_file_does_not_print_the_password() {
         format!("source = \"{url}\n"),
         format!("source = {url}\n"),
         format!("source = \"{url}\"\nsource = \"{url}\"\n"),
-        "source = \"host=127.0.0.1 user=app password=swordfish\"\n".to_owned(),
+        "source = \"host=127.0.0.1 user=app password='swordfish\"\n".to_owned(),
+        "source = \"host=127.0.0.1 user=app pasword=swordfish\"\n".to_owned(),
+        "source = \"host=127.0.0.1 user=app password=a swordfish\"\n".to_owned(),
     ];
     let complaints = files.map(|text| {
         let decoder = Node::new(Role::Decoder, &[]);
