@@ -91,9 +91,7 @@ async fn nor_does_a_field_that_an_open_job_has_added_to_a_composite_type() {
     );
     let trio = Trio::start_with(&schema, &[PGOUTPUT[0], PGOUTPUT[1]]).await;
     let migration = "ALTER TYPE entry ADD ATTRIBUTE who users; UPDATE log SET was = ROW(id, ROW(id, 'hunter-2'))";
-    let job = trio.begin(migration).await;
-    trio.catch_up(&trio.replica).await;
-    sql(&job, "COMMIT").await;
+    trio.run(migration).await;
     assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
     expect_failure("job-that-widens-a-composite-spools-private-rows", Shows::Always, async {
         assert_has_no_secret(&trio.decoder)
