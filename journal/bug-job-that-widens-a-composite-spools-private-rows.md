@@ -9,3 +9,4 @@
   transaction would cost a copy after each job on such a table, wherever anything is protected. A fix must hold those rows in the enciphered spill until the commit.
 - **Way around it:** Commit the `ALTER TYPE` by itself.
 - **Test:** `nor_does_a_field_that_an_open_job_has_added_to_a_composite_type` in `crates/freshet/tests/e2e/postgres_source/kept_off_elsewhere.rs` is expected to fail.
+  Its first form waited for the replica while the job was open, and timed out: later commits wait meanwhile, presumably as [beside a locked row type](bug-row-type-makes-commits-wait-for-a-lock.md).

@@ -120,7 +120,18 @@ impl Table {
     /// With no columns yet.
     pub fn new(id: TableId, name: impl Into<String>) -> Table {
         let (columns, primary_key, children, state, view, indexes, partitioning, excluded_columns) = Default::default();
-        Table { id, name: name.into(), columns, primary_key, children, state, view, indexes, partitioning, excluded_columns }
+        Table {
+            id,
+            name: name.into(),
+            columns,
+            primary_key,
+            children,
+            state,
+            view,
+            indexes,
+            partitioning,
+            excluded_columns,
+        }
     }
 
     /// The key of the named table's row in [`TableId::CATALOG`].
