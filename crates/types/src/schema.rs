@@ -177,6 +177,11 @@ impl Table {
         table.ok_or(Malformed("a table's definition does not decode"))
     }
 
+    /// Whether the source's table has a column of this name that is kept off the replicas.
+    pub fn has_excluded(&self, name: &str) -> bool {
+        self.excluded_columns.iter().any(|excluded| excluded == name)
+    }
+
     pub fn column_index(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
     }

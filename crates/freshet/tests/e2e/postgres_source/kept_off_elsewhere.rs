@@ -125,6 +125,7 @@ async fn an_excluded_columns_name_is_not_taken_for_another_columns() {
         "SELECT count(*) FROM o NATURAL JOIN i",
         "SELECT count(*) FROM i NATURAL JOIN i AS again",
         "SELECT 1 AS email, count(*) FROM i GROUP BY email",
+        "SELECT 1 AS email, count(*) FROM i WHERE id < 3 GROUP BY email",
     ] {
         let answer = rows_or_refusal(&replica, query).await;
         assert!(answer.as_ref().is_err_and(|refusal| refusal.starts_with("42703")), "{query}: {answer:?}");

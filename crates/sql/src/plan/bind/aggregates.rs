@@ -120,7 +120,9 @@ impl QueryBinder<'_> {
     /// In GROUP BY a bare name is a column's before it is an output's.
     fn group_key(&mut self, group: &ast::Expr, items: &[Item]) -> SqlResult<Typed> {
         let is_column = matches!(unparenthesized(group), ast::Expr::Identifier(name)
-            if self.level().tables.iter().any(|joined| joined.table.column_index(&identifier(name)).is_some()));
+        if self.level().tables.iter().any(|joined| {
+            joined.table.column_index(&identifier(name)).is_some() || joined.table.has_excluded(&identifier(name))
+        }));
         let output = if is_column { None } else { named_output(group, items)? };
         let value = output.map_or_else(|| self.expr(group), |item| Ok(item.value.clone()))?;
         let needs = self.needs([&value.expr]);

@@ -88,6 +88,8 @@ impl QueryBinder<'_> {
                 (Some(_), Some(_)) => return Err(ambiguous_column(&name)),
                 (Some((table, column)), None) => return self.use_column(depth, table, column),
                 _ if qualifier.is_some() && !tables.is_empty() => break,
+                // On the source the name means that column, and no outer query's.
+                _ if tables.iter().any(|(_, it)| it.table.has_excluded(&name)) => break,
                 _ => {}
             }
         }
