@@ -10,8 +10,9 @@ commit order. Three things may not happen: a copy, a query that waits, or a comm
 
 The first idea was two more fields in `TableSchema`. But any difference there starts a transition, so `CREATE INDEX` would
 have made queries of its table wait, and the first start after an upgrade would have put every table in one. So they are
-`AccessPaths`, a part of their own in the decoder's catalog, which only the poller reads. A first copy and an upgraded
-directory both begin with none, and gain them from the first reading. That is one path for both.
+`AccessPaths`, a part of their own in the decoder's catalog. An upgraded directory begins with none, and gains them from the
+first reading. A first copy did the same at first, so that there would be one way in. But that sent every table's definition
+a second time, and a decoder behind 120 tables of 1,500 columns was once seen at 66 MB of its 64. So a copy now reads them itself.
 
 A change is known only to lie between two readings. So, as with overrides, replicas get what is true of both readings when
 the stream enters that stretch, and the rest when it leaves it. A unique index is thus withdrawn before a duplicate can
