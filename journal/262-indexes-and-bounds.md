@@ -10,9 +10,8 @@ commit order. Three things may not happen: a copy, a query that waits, or a comm
 
 The first idea was two more fields in `TableSchema`. But any difference there starts a transition, so `CREATE INDEX` would
 have made queries of its table wait, and the first start after an upgrade would have put every table in one. So they are
-`AccessPaths`, a part of their own in the decoder's catalog. An upgraded directory begins with none, and gains them from the
-first reading. A first copy did the same at first, so that there would be one way in. But that sent every table's definition
-a second time, and a decoder behind 120 tables of 1,500 columns was once seen at 66 MB of its 64. So a copy now reads them itself.
+`AccessPaths`, a part of their own in the decoder's catalog, which only the poller reads. A first copy and an upgraded
+directory both begin with none, and gain them from the first reading. That is one path for both.
 
 A change is known only to lie between two readings. So, as with overrides, replicas get what is true of both readings when
 the stream enters that stretch, and the rest when it leaves it. A unique index is thus withdrawn before a duplicate can
@@ -59,3 +58,18 @@ also sums the invalid indexes. With 5,000 tables of three indexes each, on Postg
 Either costs about a tenth more. The second was expected to be cheaper, and is not measurably so. The first was kept, since
 it ignores tables that are not followed. Only the tables whose digest has changed are then described: 10 ms for one, which is
 mostly planning, and 89 ms for 250 that have a partial index each.
+
+## Memory, and a guess that was wrong
+
+With `--read wal`, 64 MB and 120 tables of 1,500 columns, the decoder's peak has little room, and the test of that
+(`budgets::so_does_one_that_reads_their_rows_from_the_wal`) failed once. The guess was that the first reading, which brings
+the access paths, has every definition sent a second time. So the first copy was made to read them itself, in the commit
+"Read access paths with the first copy". That did not lower the peak, and was taken back. The cause is not known.
+
+These are builds partly at `opt-level` 1, on a busy machine. They differ by other changes too, and the peak includes the program's own pages.
+
+| Build | Runs | Peak, MB | Failed |
+|---|--:|--:|--:|
+| Two without access paths | 11 | 56 to 64 | 0 |
+| With them, and the change of [263](263-one-form-for-catalog-changes.md) | 5 | 61 to 66 | 1 |
+| With them read by the copy | 7 | 61 to 69 | 2 |

@@ -102,8 +102,6 @@ async fn copy_tables(
     let precedent = Precedent::of(log.catalog());
     let mut at_snapshot = connect_at(source, &snapshot).await?;
     let schemas = catalog::schemas_keeping_off(&mut at_snapshot, source, &precedent).await?;
-    // Left to the poller, these would have every table's definition sent a second time.
-    let mut paths = catalog::poller::access_paths::read_all(&mut at_snapshot, &schemas).await?;
     let overrides = overrides::read(&mut at_snapshot, source).await?;
     drop(at_snapshot);
     let replicated = |schema: TableSchema| {
@@ -115,8 +113,7 @@ async fn copy_tables(
         } else {
             Rows::Stale("it has only now been published".into())
         };
-        let access_paths = paths.remove(&schema.oid).unwrap_or_default();
-        (schema.oid, Replicated { access_paths, ..Replicated::new(log.new_table_id(), schema, rows) })
+        (schema.oid, Replicated::new(log.new_table_id(), schema, rows))
     };
     let mut tables: BTreeMap<_, _> = schemas.into_iter().map(replicated).collect();
     drop(published);

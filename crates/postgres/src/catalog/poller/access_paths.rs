@@ -60,14 +60,6 @@ impl PathWatch {
     }
 }
 
-/// The access paths of all chosen tables, which have these schemas under the connection's snapshot.
-pub(crate) async fn read_all(sql: &mut Connection, schemas: &[TableSchema]) -> Result<BTreeMap<Oid, Arc<AccessPaths>>> {
-    let schemas: BTreeMap<_, _> = schemas.iter().map(|schema| (schema.oid, schema.clone())).collect();
-    let mut watch = PathWatch::start(&Catalog::default());
-    watch.note(read(sql, &Vec::from_iter(schemas.keys().copied())).await?, &schemas);
-    Ok(watch.known)
-}
-
 /// Describes each of the tables, as the connection's snapshot shows it.
 pub(super) async fn read(sql: &mut Connection, tables: &[Oid]) -> Result<BTreeMap<Oid, Described>> {
     let query = without_comments(include_str!("access-paths.sql"))

@@ -14,7 +14,7 @@
 //! The signs of what came and went are counted in the poller's own session on the source. So on a new connection it
 //! assumes the worst of all the time since its last delivered reading, as it does at its start.
 
-pub(crate) mod access_paths;
+mod access_paths;
 pub(crate) mod parents;
 pub(crate) mod stirrings;
 
