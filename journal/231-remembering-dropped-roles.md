@@ -31,3 +31,17 @@ lease, at 10,000 a day with names of 40 bytes, adds 0.4 MB a day.
 
 `--salvage` waited for roles that a copy of 0.1.0's store will never get, and bound the operator to whatever role had the name
 in the manual. With credentials a login stays bound, or the copy would be a way around the grants. Without them nobody is bound.
+
+## Bound roles during migrations
+
+A plain role and a login that is no role each ran seven queries for 30 s, on a crowded machine. Five times a second the source made
+a table, added a column and added a partition, and every 2 s it replaced one table. The worst time of a login and its query:
+
+| The role reads | With few tables | Beside 3,000 | The other login |
+|---|---|---|---|
+| An older table, view or granted column | 0.24 s | 0.45 s | 0.37 s |
+| The table that is replaced | 4.6 s | Over 10 s | 1.1 s; over 10 s beside 3,000 |
+| A table that it is denied | 4.6 s | Over 10 s | |
+
+6 of 34 reads of the replaced table were wrongly denied with `42501`, since no mirror had the table of their snapshot. That is
+now `55006`, which is tried again. The wait for a new table's grants remains: ending it needs grants in the stream.

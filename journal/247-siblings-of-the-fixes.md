@@ -26,7 +26,6 @@ was mended has a test there.
 
 - An open job that adds a field of a protected row type to a composite type, and fills it, puts those rows in the spools
   of decoders and replicas. No query shows them, since the table is set aside at the commit.
-- A dropped role is forgotten by a replica that starts empty after the decoder has lost its disk too.
 - Some statements that PostgreSQL takes are syntax errors, and not `0A000`: `((SELECT 1) UNION (SELECT 1))` as a value,
   `TABLE t` in a subquery, and `E'\xc3\xb6'`. A vertical tab before a number is `22P02`.
 - Some that it refuses are answered: `'+infinity'::date` before 16, an unused `WINDOW` that names a denied column, and

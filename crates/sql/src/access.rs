@@ -7,7 +7,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 
 use crate::rights::{BoundRole, Grants, Privileges, RoleId};
 use crate::statement::Context;
-use crate::system::current_mirror;
+use crate::system::{being_read, current_mirror};
 
 /// Which columns of a relation a statement may use.
 #[derive(Clone)]
@@ -73,6 +73,11 @@ impl Request<'_> {
             // Only the view's owner is in doubt, and nothing is hidden from a superuser.
             _ if role.is_superuser() && grants.lacking.is_some() => return Ok(Readable::All),
             Verdict::Unknown if role.is_superuser() => return Ok(Readable::All),
+            // The relation came and went between two mirrors, or the snapshot is older than they are.
+            Verdict::Unknown if grants.lacking.is_none() && oid.is_some() => {
+                current_mirror(view, context)?;
+                return Err(being_read());
+            }
             Verdict::NoSchema => denied("schema", &self.name.schema),
             Verdict::NoRelation | Verdict::Unknown => denied(self.kind, &self.name.table),
         };
@@ -96,6 +101,10 @@ impl Request<'_> {
             Some(view) => view.source_oid.and_then(|view| grants.owner_of(view)),
             None => Some(role.oid),
         };
+        // No grant on the relation could add to this, so a new one need not wait for the mirror.
+        if reader.is_some_and(|reader| grants.reads_all_data(reader)) {
+            return Verdict::Whole;
+        }
         let Some((reader, oid)) = reader.zip(oid) else { return Verdict::Unknown };
         // The names in a view were resolved when it was made.
         if self.within.is_none() {

@@ -120,6 +120,11 @@ impl Grants {
         Some(self.roles.privileges(role, *owner, grants) | by_role)
     }
 
+    /// Whether `role` may read every relation in every schema, through `pg_read_all_data`.
+    pub fn reads_all_data(&self, role: RoleId) -> bool {
+        self.roles.relates(role, Relationship::Usage, READ_ALL_DATA)
+    }
+
     /// The owner of the relation with this oid, if there is one.
     pub fn owner_of(&self, relation: u32) -> Option<RoleId> {
         self.relations.get(&relation).map(|it| it.whole.owner)

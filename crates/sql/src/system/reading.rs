@@ -29,7 +29,8 @@ pub(crate) fn current_mirror(view: &dyn View, context: &Context) -> SqlResult<Mi
     Ok(mirror)
 }
 
-fn being_read() -> SqlError {
+/// The error of a statement that a later mirror may serve. Its session tries it again for a while.
+pub(crate) fn being_read() -> SqlError {
     SqlError::new(SqlState::OBJECT_IN_USE, "the catalog is being read from the source").with_hint("Try again shortly.")
 }
 

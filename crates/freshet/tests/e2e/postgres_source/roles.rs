@@ -2,9 +2,9 @@
 
 use tokio_postgres::{Client, Config, NoTls};
 
-use super::Trio;
 use super::locales::{Sessions, answer};
 use super::promises::{drop_slots, follow};
+use super::{ORDERS, Trio};
 use crate::harness::{Postgres, assert_mentions, sql, wait_for};
 
 const ROLES: [&str; 9] =
@@ -213,6 +213,33 @@ async fn late_grants_follow_their_tables_and_columns_through_a_swap_of_names() {
         refusal(&outsider, "TABLE newest"),
     );
     assert_eq!(refusals, ("42501".into(), "55006".into(), "55006".into()));
+}
+
+#[tokio::test]
+async fn a_role_that_reads_all_data_needs_no_mirror_of_a_new_table() {
+    let roles = "CREATE ROLE keeper; CREATE ROLE ann LOGIN IN ROLE pg_read_all_data";
+    let trio = Trio::start_as("reader", &format!("{ORDERS} {roles}; {READER}"), &[]).await;
+    let ann = trio.replica_as("ann").await;
+    sql(&ann, "TABLE orders").await;
+    trio.run("REVOKE EXECUTE ON FUNCTION has_any_column_privilege(name, oid, text) FROM PUBLIC, freshet").await;
+    trio.decoder.wait_until("cannot mirror", |status| !status.mirror.is_empty()).await;
+    trio.run("CREATE TABLE newest (id int PRIMARY KEY); INSERT INTO newest VALUES (1)").await;
+    trio.assert_returns("newest").await;
+    assert_eq!(sql(&ann, "TABLE newest").await, ["1"]);
+}
+
+/// The node's latest grants no longer have the table that the snapshot shows.
+#[tokio::test]
+async fn a_granted_table_that_is_replaced_is_never_denied() {
+    let grant = "GRANT SELECT ON orders TO ann;";
+    let trio = Trio::start(&format!("{ORDERS} CREATE ROLE ann LOGIN; {grant}")).await;
+    let (early, late) = (trio.replica_as("ann").await, trio.replica_as("ann").await);
+    sql(&early, "TABLE orders").await;
+    sql(&early, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders").await;
+    trio.run(&format!("DROP TABLE orders; {ORDERS} {grant} INSERT INTO orders VALUES (1)")).await;
+    trio.assert_returns("orders").await;
+    assert_eq!(sql(&late, "SELECT id FROM orders").await, ["1"]);
+    assert_mentions(&answer(&early, "TABLE orders").await.unwrap_err(), &["40001"]);
 }
 
 /// A decoder's user that is no superuser, and so can lose the right to a function.
