@@ -57,6 +57,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`width_bucket`, `corr`, intervals and `to_char` gave another version's results](bug-results-of-other-versions.md)
 - Fixed: [Outside UTF-8, a computed `jsonb` had its keys in another order, and a long name was cut elsewhere](bug-jsonb-orders-its-keys-by-utf-8.md)
 - Fixed: [A subquery with `UNION` or `*` lost its column's name, so `ORDER BY` took another column](bug-subquery-loses-its-columns-name.md)
+- Fixed: [`ORDER BY current_schema` meant an output of that name](bug-order-by-current-schema-means-an-output.md)
 - Fixed: [After `DROP COLUMN`, a report showed another column's values](bug-dropped-column-read-from-cache.md)
 - Fixed: [A recursive `UNION` lost rows](bug-recursive-union-loses-rows.md)
 - Fixed: [`date_part` of a date followed the session's time zone](bug-date-part-of-a-date.md)

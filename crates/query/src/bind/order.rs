@@ -5,7 +5,7 @@
 
 use datafusion::logical_expr::{LogicalPlan, SortExpr};
 use freshet_sql::error::syntax_error;
-use freshet_sql::scalar::{Purpose, refuse_negated_position};
+use freshet_sql::scalar::{Purpose, is_bare_call, refuse_negated_position};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use sqlparser::ast;
 
@@ -29,6 +29,7 @@ pub fn named_output(expr: &ast::Expr, outputs: &[(String, Typed)], clause: &str)
                 false => Err(bad_reference(format!("{clause} position {position} is not in select list"))),
             }
         }
+        ast::Expr::Identifier(name) if is_bare_call(name) => Ok(None),
         ast::Expr::Identifier(name) => {
             let name = identifier(name);
             let mut named = (0..outputs.len()).filter(|&index| outputs[index].0 == name);

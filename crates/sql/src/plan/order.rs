@@ -18,7 +18,8 @@ use super::refuse;
 use super::rows::{BATCH_ROWS_MAX, fields};
 use crate::memory::{Tally, footprint};
 use crate::scalar::{
-    Binder, Expr, Purpose, Scope, Typed, comparison_type, identifier, refuse_negated_position, unparenthesized,
+    Binder, Expr, Purpose, Scope, Typed, comparison_type, identifier, is_bare_call, refuse_negated_position,
+    unparenthesized,
 };
 
 /// For the keys and values that SELECT FOR UPDATE chooses before it locks any row.
@@ -35,12 +36,7 @@ pub struct SortKey {
 pub fn named_output<'i>(expr: &ast::Expr, items: &'i [Item]) -> SqlResult<Option<&'i Item>> {
     refuse_negated_position(expr)?;
     match unparenthesized(expr) {
-        // The parser takes these functions, which need no parentheses, for names.
-        ast::Expr::Identifier(name)
-            if name.quote_style.is_none() && matches!(&*identifier(name), "current_schema" | "current_role") =>
-        {
-            Ok(None)
-        }
+        ast::Expr::Identifier(name) if is_bare_call(name) => Ok(None),
         ast::Expr::Identifier(name) => {
             let mut named = items.iter().filter(|item| item.name == identifier(name));
             let first = named.next();

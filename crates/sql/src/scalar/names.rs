@@ -39,6 +39,11 @@ pub fn is_current_schema(ident: &Ident) -> bool {
     ident.quote_style.is_none() && ident.value.eq_ignore_ascii_case("current_schema")
 }
 
+/// Whether this is a call that needs no parentheses and that the parser takes for a name. It never means an output column.
+pub fn is_bare_call(ident: &Ident) -> bool {
+    is_current_schema(ident) || ident.quote_style.is_none() && ident.value.eq_ignore_ascii_case("current_role")
+}
+
 pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
     while let ast::Expr::Nested(inner) = expr {
         expr = inner;

@@ -14,3 +14,6 @@ SELECT count(*) FROM items GROUP BY CUBE (n, (n + 1) * 2, (n)::text) ORDER BY 1
 SELECT count(*) FROM items GROUP BY GROUPING SETS ((n + 1) * (n - 1), (), (n, n / 2)) ORDER BY 1
 SELECT count(*) FROM items GROUP BY ROLLUP (((n + 1) * 2, n), (n / 2)) ORDER BY 1
 SELECT count(*) FROM items GROUP BY CUBE ((n, n / 2), (n) + 2) ORDER BY 1
+
+-- In ORDER BY this keyword is a function, whatever the outputs are called.
+SELECT id, -id AS current_schema FROM prices WHERE id < 4 ORDER BY current_schema, id

@@ -21,4 +21,3 @@ SELECT n, sum(quantity) FROM lines WHERE purchase_id < 30 GROUP BY 1 ORDER BY 2 
 SELECT DISTINCT n FROM lines WHERE purchase_id < 30 ORDER BY n DESC LIMIT 2
 SELECT max(n) FROM lines WHERE purchase_id = 4
 SELECT max(n), 1 FROM lines WHERE purchase_id = 7 AND quantity > 0
-SELECT id, -id AS current_schema FROM purchases WHERE id < 4 ORDER BY current_schema, id
