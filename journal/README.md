@@ -266,6 +266,7 @@ The protocol that Raft replaced, whose code is gone:
 - [88](88-reading-the-core.md) Reading the core, and following the README as a stranger
 - [247](247-siblings-of-the-fixes.md) Trying the siblings of the fixes after 0.1.0
 - [265](265-outside-checks-after-0-1-0.md) Outside checks of the first fixes after 0.1.0
+- [269](269-reading-the-first-speed-work.md) Reading the first work on speed after 0.1.0
 - [08](08-what-separate-machines-found.md) What separate machines found
 - [61](61-fuzzing.md) Fuzzing without a second build
 - [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
