@@ -4,6 +4,7 @@
 //! up before recovery starts, so that a slow start can be watched.
 
 mod args;
+mod code_pages;
 pub mod directory;
 mod limits;
 pub mod process;
@@ -24,7 +25,7 @@ pub use limits::LimitArgs;
 use parking_lot::RwLock;
 pub use sql::SqlPort;
 use tokio::sync::oneshot;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::signals::StopSignals;
 
@@ -79,6 +80,9 @@ impl<R: Send + Sync + 'static> Node<R> {
 
         let listener = node.bind("--http", &args.http, std::net::TcpListener::bind)?;
         http::serve(listener, node.monitor.clone())?;
+        if let Err(cause) = code_pages::release() {
+            warn!("the code that ran at the start stays resident, and counts towards --memory: {cause}");
+        }
         Ok(node)
     }
 
