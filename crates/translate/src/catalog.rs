@@ -68,6 +68,9 @@ pub struct Replicated {
     pub transition: Option<Transition>,
     #[serde(default)]
     pub access_paths: Arc<AccessPaths>,
+    /// Whether its definition on the replicas names its excluded columns. One that 0.1.0 sent does not.
+    #[serde(default)]
+    pub names_excluded_columns: bool,
 }
 
 /// What the replicas hold of a table.
@@ -156,6 +159,7 @@ impl Replicated {
             rows,
             transition: None,
             access_paths: Arc::default(),
+            names_excluded_columns: true,
         }
     }
 
@@ -198,7 +202,8 @@ impl Replicated {
         });
         let mut shown: Vec<_> = schema.columns.iter().map(|column| (column, None)).chain(computed).collect();
         let excluded = shown.extract_if(.., |(column, _)| column.is_excluded);
-        let excluded_columns = excluded.map(|(column, _)| column.name.clone()).collect();
+        let excluded_columns =
+            excluded.filter(|_| self.names_excluded_columns).map(|(column, _)| column.name.clone()).collect();
         shown.sort_by_key(|(column, _)| column.number);
         let columns = shown.iter().map(|(column, sql)| Column {
             collation: column.collation.clone(),

@@ -121,6 +121,7 @@ impl Tables {
         if lsn >= self.next_end {
             self.end_transitions(log, lsn);
             self.complete_paths(log, lsn);
+            name_excluded_columns(log);
         }
         log.commit_catalog();
     }
@@ -429,6 +430,14 @@ impl Tables {
     pub fn recopy(&mut self, log: &mut Sequencer, oid: Oid, reason: String) {
         self.unwritten.remove(&oid);
         self.give_up_rows(log, oid, Rows::Stale(reason));
+    }
+}
+
+/// Has the definitions that an earlier release sent go out again, if they lack excluded columns' names.
+fn name_excluded_columns(log: &mut Sequencer) {
+    let lacking = log.catalog().tables.iter().filter(|(_, table)| !table.names_excluded_columns);
+    for oid in Vec::from_iter(lacking.map(|(&oid, _)| oid)) {
+        table_mut(log, oid).names_excluded_columns = true;
     }
 }
 

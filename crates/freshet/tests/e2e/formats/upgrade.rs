@@ -234,6 +234,8 @@ async fn upgrade_behind_postgres(front_end: &str) {
     for (replica, (question, answer)) in site.replicas.iter().flat_map(|replica| GAINED.map(|it| (replica, it))) {
         let client = replica.connect().await;
         wait_for(question, async || (sql(&client, question).await == [answer]).then_some(())).await;
+        let by_excluded = "SELECT 1 AS secret FROM people GROUP BY secret";
+        wait_for("the excluded column's name", async || client.simple_query(by_excluded).await.err()).await;
     }
 
     site.assert_nothing_was_filled_again().await;
