@@ -6,6 +6,8 @@ and some are unused. Start with 01, 03 and 07.
 
 Each bug has a short entry of its own. [The list of bugs](bugs.md) has them by kind, as fixed or open.
 
+[The status](status.md) says what is built, measured and missing.
+
 ## Old words
 
 Entries up to 98 keep the words of their time. The code and the documents now use these:
