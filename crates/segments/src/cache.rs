@@ -14,10 +14,10 @@ use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-use crate::cursor::SharedVersion;
-use crate::decode::StringPage;
 use crate::deltas::NumberPage;
-use crate::file::SegmentFile;
+use crate::file::{SegmentFile, allocated};
+use crate::strings::StringPage;
+use crate::version::SharedVersion;
 
 const OPEN_FILES_MAX: u64 = 2048;
 /// Each shard has its own lock, and its own part of the budget.
@@ -109,11 +109,6 @@ fn weighted<Key: Eq + std::hash::Hash, Value: Clone>(bytes: u64, shards: u64) ->
 fn whole_steps(bytes: u64, bytes_max: u64) -> u64 {
     let step = (bytes_max / ROOM_STEPS).max(1).next_multiple_of(SHARDS_MAX * NEWCOMERS_SHARE);
     bytes / step * step
-}
-
-/// The memory that an allocation takes. The allocator has four sizes from each power of two to the next.
-pub fn allocated(bytes: usize) -> usize {
-    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16))
 }
 
 impl Cache {

@@ -14,7 +14,7 @@ use crate::cache::{Part, PartKey, Sharing};
 use crate::decode::{NumberReader, PlaceReader, StringReader};
 use crate::file::SegmentFile;
 use crate::segment::Segment;
-use crate::version::{Head, Origin};
+use crate::version::{Current, Head, Origin, SharedVersion};
 
 /// A cursor that has moved this often since it last sought a key is scanning, and keeps out of the cache.
 const SHARED_MOVES_MAX: u32 = 256;
@@ -38,20 +38,6 @@ pub struct Cursor {
     row: Vec<u8>,
     /// The version whose row `row` is.
     row_of: Option<u32>,
-}
-
-#[derive(Clone, Copy)]
-struct Current {
-    number: u32,
-    position: Lsn,
-    origin: Origin,
-    op: Op,
-}
-
-/// A version, but for its key, as the cache keeps it.
-pub struct SharedVersion {
-    head: Current,
-    pub row: Box<[u8]>,
 }
 
 impl Segment {

@@ -3,19 +3,16 @@
 //! A reader that is given [`Sharing`] takes its pages from the cache, and leaves there those that it had to
 //! read. Any other reader neither looks into the cache nor changes it, and reuses its own buffers.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_types::{Fault, Malformed};
+use freshet_types::Fault;
 
-use crate::cache::{Part, PartKey, Sharing, allocated};
+use crate::cache::{Part, PartKey, Sharing};
 use crate::deltas::{self, NumberPage};
 use crate::file::{PADDING_BYTES, PageBuffer, SegmentFile};
 use crate::index::{CURSOR_AHEAD_BYTES_MAX, Codec, Numbers, Page, Strings};
-
-/// Before each plain string.
-const LENGTH_BYTES: usize = size_of::<u32>();
+use crate::strings::{LENGTH_BYTES, StringPage};
 
 #[derive(Default)]
 pub struct PlaceReader {
@@ -112,50 +109,6 @@ impl NumberReader {
         self.first_row = page.first_row + first as u32;
         if !is_reused {
             sharing.insert(PartKey::Page { offset: page.offset }, Part::Numbers(numbers));
-        }
-        Ok(())
-    }
-}
-
-/// A page of plain strings, decompressed.
-#[derive(Default)]
-pub struct StringPage {
-    bytes: Vec<u8>,
-    spans: Vec<Range<u32>>,
-}
-
-impl StringPage {
-    /// The memory that the page's contents take.
-    pub fn memory_bytes(&self) -> usize {
-        allocated(self.bytes.capacity()) + allocated(self.spans.capacity() * size_of::<Range<u32>>())
-    }
-
-    #[inline(always)]
-    fn at(&self, span: &Range<u32>) -> &[u8] {
-        &self.bytes[span.start as usize..span.end as usize]
-    }
-
-    /// Replaces the strings with those of `page`, whose compressed bytes are `body`.
-    fn decode(&mut self, codec: Codec, page: &Page, body: &[u8]) -> Result<(), Malformed> {
-        thread_local!(static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default());
-        let bytes = &mut self.bytes;
-        self.spans.clear();
-        self.spans.reserve_exact(page.rows as usize);
-        bytes.resize(page.uncompressed_bytes as usize, 0);
-        bytes.shrink_to(2 * bytes.len());
-        let length = match codec {
-            Codec::Lz4 => lz4_flex::block::decompress_into(body, bytes).ok(),
-            Codec::Zstd => ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, &mut bytes[..])).ok(),
-        };
-        let mut end = 0;
-        let span = |_| {
-            let start = end + LENGTH_BYTES;
-            end = start + u32::from_le_bytes(*bytes.get(end..)?.first_chunk()?) as usize;
-            Some(start as u32..end as u32)
-        };
-        self.spans.extend((0..page.rows).map_while(span));
-        if length != Some(bytes.len()) || end != bytes.len() || self.spans.len() != page.rows as usize {
-            return Err(Malformed("a page of strings is malformed"));
         }
         Ok(())
     }

@@ -8,8 +8,7 @@ use std::sync::OnceLock;
 use freshet_types::Malformed;
 use freshet_types::wire::Cursor;
 
-use crate::cache::allocated;
-use crate::file::PADDING_BYTES;
+use crate::file::{PADDING_BYTES, allocated};
 
 /// The format makes every miniblock a multiple of this many values.
 const GROUP: usize = 32;

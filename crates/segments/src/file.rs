@@ -131,3 +131,8 @@ fn failed(path: &Path, cause: io::Error) -> Fault {
         _ => Fault::disk(path)(cause),
     }
 }
+
+/// The memory that an allocation takes. The allocator has four sizes from each power of two to the next.
+pub fn allocated(bytes: usize) -> usize {
+    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(16))
+}

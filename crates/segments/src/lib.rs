@@ -8,7 +8,7 @@
 //! | `version` | What goes in and comes out |
 //! | `index` | The file's layout, and where its pages are |
 //! | `encode`, `write` | Columns into pages; versions into a file |
-//! | `file`, `decode`, `deltas` | Checked bytes out of a file; values out of pages |
+//! | `file`, `decode`, `deltas`, `strings` | Checked bytes out of a file; values out of pages |
 //! | `cache`, `segment` | Open files, shared pages and rows, and a handle on one file |
 //! | `cursor`, `columns`, `recall` | Reading version by version; column by column; and what scans need not work out again |
 //! | `excerpt` | Reading version by version in next to no memory |
@@ -27,6 +27,7 @@ mod file;
 mod index;
 mod recall;
 mod segment;
+mod strings;
 mod version;
 mod write;
 

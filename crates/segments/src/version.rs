@@ -75,3 +75,18 @@ impl Summary {
 pub fn is_whole_row(op: Op) -> bool {
     matches!(op, Op::Insert | Op::Update | Op::Copied)
 }
+
+/// The version that a cursor stands on, by its number in the segment.
+#[derive(Clone, Copy)]
+pub struct Current {
+    pub number: u32,
+    pub position: Lsn,
+    pub origin: Origin,
+    pub op: Op,
+}
+
+/// A version, but for its key, as the cache keeps it.
+pub struct SharedVersion {
+    pub head: Current,
+    pub row: Box<[u8]>,
+}

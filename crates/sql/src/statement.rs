@@ -18,7 +18,7 @@ use crate::activity::{Activities, Activity};
 use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
-use crate::plan::{Helpers, Plans};
+use crate::plan::{Helpers, Plans, SessionKey};
 use crate::rights::BoundRole;
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
@@ -151,6 +151,11 @@ impl Context {
 
     pub fn relations(&self) -> SqlResult<&Relations> {
         self.catalog()?.relations()
+    }
+
+    /// Where among the shared plans this session's are kept.
+    pub fn session_key(&self) -> SessionKey {
+        SessionKey::new(&self.search_path, self.locale.zone.name())
     }
 
     pub fn has_source(&self) -> bool {

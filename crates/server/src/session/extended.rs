@@ -50,7 +50,7 @@ impl Session<'_> {
             Some(lookup) => Wording { text: lookup.equivalent.to_owned(), declared: Default::default() },
             None => Wording { text: query, declared },
         };
-        let command = match self.context.plans.get(&wording, &self.context) {
+        let command = match self.context.plans.get(&wording, self.context.session_key()) {
             Some(plan) => Some(Command::Data(plan.statement())),
             None => only_command(&wording.text)?,
         };

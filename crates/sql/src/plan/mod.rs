@@ -66,7 +66,7 @@ use self::execution::Execution;
 pub use self::helpers::Helpers;
 pub use self::outset::Outset;
 pub use self::read::asks_to_analyze;
-pub use self::shared::Plans;
+pub use self::shared::{Plans, SessionKey};
 use self::target::Subject;
 pub use self::target::{blame_copy_to, check_copy_of_table};
 pub use self::templated::Templated;
@@ -128,7 +128,8 @@ impl Plan {
         let context = renewed.as_deref().unwrap_or(context);
         let mut execution = execution.with_context(context);
         let table = Subject::of(&statement)?.look_up(&mut execution).await?;
-        if let Some(plan) = context.plans.get(wording, context).filter(|plan| plan.first.is_current(&table, &execution))
+        if let Some(plan) =
+            context.plans.get(wording, context.session_key()).filter(|plan| plan.first.is_current(&table, &execution))
         {
             return Ok(plan);
         }
@@ -137,7 +138,7 @@ impl Plan {
         let mut execution = execution.with_context(&labelled);
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
         let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
-        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound, labels)?, context))
+        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound, labels)?, context.session_key()))
     }
 
     pub fn statement(&self) -> Arc<Statement> {

@@ -15,7 +15,7 @@ use quick_cache::sync::Cache;
 use rustc_hash::FxBuildHasher;
 
 use super::Plan;
-use crate::statement::Context;
+use crate::namespace::SearchPath;
 use crate::syntax::{Wording, tokens_at_once};
 
 /// See [`weight`].
@@ -26,6 +26,16 @@ const PLANS_EXPECTED: usize = 256;
 
 /// By the hash of a wording and of its session's settings.
 pub struct Plans(Cache<u64, Arc<Kept>, ByWeight>);
+
+/// A hash of the settings by which sessions' plans are kept apart.
+#[derive(Clone, Copy, Hash)]
+pub struct SessionKey(u64);
+
+impl SessionKey {
+    pub fn new(search_path: &SearchPath, time_zone: &str) -> SessionKey {
+        SessionKey(FxBuildHasher.hash_one((search_path, time_zone)))
+    }
+}
 
 struct Kept {
     wording: Wording,
@@ -50,23 +60,19 @@ impl Default for Plans {
 
 impl Plans {
     /// A plan of this statement, which may be out of date, or beyond the session's rights.
-    pub fn get(&self, wording: &Wording, context: &Context) -> Option<Arc<Plan>> {
-        let kept = self.0.get(&key(wording, context))?;
+    pub fn get(&self, wording: &Wording, session: SessionKey) -> Option<Arc<Plan>> {
+        let kept = self.0.get(&FxBuildHasher.hash_one((wording, session)))?;
         (kept.wording == *wording).then(|| kept.plan.clone())
     }
 
-    pub(super) fn keep(&self, wording: &Wording, plan: Plan, context: &Context) -> Arc<Plan> {
+    pub(super) fn keep(&self, wording: &Wording, plan: Plan, session: SessionKey) -> Arc<Plan> {
         let (weight, plan) = (weight(wording, &plan), Arc::new(plan));
         if plan.first.is_shareable() && weight <= WEIGHT_MAX {
             let kept = Kept { wording: wording.clone(), plan: plan.clone(), weight };
-            self.0.insert(key(wording, context), Arc::new(kept));
+            self.0.insert(FxBuildHasher.hash_one((wording, session)), Arc::new(kept));
         }
         plan
     }
-}
-
-fn key(wording: &Wording, context: &Context) -> u64 {
-    FxBuildHasher.hash_one((wording, &context.search_path, context.locale.zone.name()))
 }
 
 /// A plan's size, in about hundreds of bytes. Each row of VALUES, and each `*`, stands for all of a table's columns.

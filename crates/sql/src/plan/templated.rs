@@ -37,7 +37,7 @@ impl<'t> Templated<'t> {
         let is_query = text.get(.."select".len()).is_some_and(|verb| verb.eq_ignore_ascii_case("select"));
         let bytes_max = if is_query { QUERY_TEMPLATE_BYTES_MAX } else { TEMPLATE_BYTES_MAX };
         let template = (text.len() <= bytes_max).then(|| Template::of(text))??;
-        let known = match context.plans.get(&template.wording, context) {
+        let known = match context.plans.get(&template.wording, context.session_key()) {
             Some(plan) => Known::Plan(plan),
             None => Known::Tree(tree(&template.wording.text).ok()?),
         };
@@ -92,7 +92,7 @@ fn plan_template(
     let bound =
         Bound::shareable(&statement, table, &wording.declared, &context.with_labels(&labels), execution.taken_view())?;
     let signature = bound.signature().ok()?;
-    Some(context.plans.keep(wording, Plan::new(statement, signature, bound, labels).ok()?, context))
+    Some(context.plans.keep(wording, Plan::new(statement, signature, bound, labels).ok()?, context.session_key()))
 }
 
 fn tree(text: &str) -> SqlResult<Arc<Statement>> {
