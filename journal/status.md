@@ -90,3 +90,10 @@ Changed for a change of behaviour: two tests of `users_code` (a superuser sets m
 ## Timings
 
 ## Checks
+
+- **Outside, on `73be0780`** ([271](271-outside-checks-after-the-last-fixes.md); earlier, [265](265-outside-checks-after-0-1-0.md)): no commit was lost. The 26 new cases were kept in three runs of three, and 200 of the 201 older ones;
+  the other was undecided, since adding labels to an enum is about a sixth slower than in 0.1.0. Of 20 recorded runs under faults, 18 held. Two met the known issue after a restore, and in one of those a takeover took
+  24 s of 20, probably by starvation. Those loads have few joins, so they say little of the row executor.
+- **Installs, on `0754499f`:** the README's quick start ran behind PostgreSQL 19 from `cargo install --git`, and from the Debian package of that binary. `cargo deny` passed.
+- **Found by the first full runs, and mended:** [a quadratic reading of large catalogs](bug-analyzed-catalog-makes-reading-it-quadratic.md), and [a decoder over its least budget](bug-decoder-outgrew-its-least-budget.md).
+  The last fixes (`code_pages.rs`, the names of excluded columns after an upgrade, and four mutual imports) have had no second reader.
