@@ -89,6 +89,38 @@ Changed for a change of behaviour: two tests of `users_code` (a superuser sets m
 
 ## Timings
 
+Old and new took turns on an idle machine of 32 cores, behind PostgreSQL 19. Every run is here, and every answer was right.
+
+**Four flat-out jobs on 3 million rows beside 15,000 transactions a second, and the draining of a backlog.** `1c593c10` against `88bc33cc`.
+
+| | Old | New |
+|---|---|---|
+| `--read wal`: worst lag, ms | 88, 90, 106 | 97, 43, 100 |
+| Its usual lag, ms | 6.4, 7.0, 6.8 | 8.0, 7.3, 7.4 |
+| The default: worst lag, s | 28, 33, 31 | 30, 37, 32 |
+| Its usual lag, ms | 26, 31, 15 | 83, 20, 76 |
+| Draining `jsonb`, thousand rows a second (a standby: about 60) | 8.4, 6.3, 8.3 | **23.3, 27.8, 29.8** |
+| Draining small transactions | 616, 660, 652 | 538, 669, 616 |
+
+**Worse, and not traced:** both usual lags, the decoder's time for a small row (7%), and processor time in all (7%).
+
+**The application, with 5,000 tables and `--read wal`.** `1c593c10` against `feed6764`, two runs each, and the standby once. The source held 5,000 transactions a second, with a peak of 200 MB of WAL a second.
+
+| | Standby | Old | New |
+|---|---|---|---|
+| Median lag, ms | 3.3 | 634, 645 | **776, 1,035** |
+| Worst lag, s | 2.7 | 5.0, 5.1 | **6.1, 7.4** |
+| Short queries dropped, of 5,000 a second | 2 in all | 98.6%, 98.7% | 98.0%, 97.8% |
+| An account by its id, median ms | 0.33 | 0.87, 0.90 | 0.90, 0.96 |
+| Three tables by their keys, median ms | 0.41 | 1,564, 1,784 | **1.74, 1.62** |
+| The replica's cores, of 8 | 2.9 | 7.5, 7.5 | 7.5, 7.3 |
+
+**The lag is worse than in 0.1.0,** and so were the jobs' time (13.1 and 13.8 s against 11.3 and 11.5), the decoder's cores, the p99 by id and two reports of four. We suspect the dearer reading of the catalog, and have not profiled it.
+The dropped queries presumably wait behind those that need an index. The default front end was not run on this load.
+A third run of the old build ended in a deadlock on the source. The load's own migration updated rows before it locked their table; it now locks first.
+
+**Short queries,** prepared, in one run of each on 2 million orders: three tables by their keys rose from 1,938 a second to 27,429 (0.43 of a standby's rate), and by UUIDs from 178 to 32,042 (0.54).
+
 ## Checks
 
 - **Outside, on `73be0780`** ([271](271-outside-checks-after-the-last-fixes.md); earlier, [265](265-outside-checks-after-0-1-0.md)): no commit was lost. The 26 new cases were kept in three runs of three, and 200 of the 201 older ones;

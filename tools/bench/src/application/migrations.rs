@@ -37,7 +37,8 @@ fn migration(table: TenantTable, number: u64) -> Vec<String> {
         ],
         1 => vec![
             format!("ALTER TABLE {name} ADD COLUMN draft_{number} text"),
-            format!("UPDATE {name} SET draft_{number} = title; ALTER TABLE {name} ALTER draft_{number} SET DEFAULT ''"),
+            // The table's lock comes before its rows', or this would deadlock with a writer that waits for a row.
+            format!("ALTER TABLE {name} ALTER draft_{number} SET DEFAULT ''; UPDATE {name} SET draft_{number} = title"),
             format!("ALTER TABLE {name} DROP COLUMN draft_{number}"),
         ],
         _ => vec![
