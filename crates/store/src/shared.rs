@@ -18,6 +18,7 @@ pub struct Shared {
     pub metadata: Mutex<Metadata>,
     /// Held while a range of wide rows is split, which reads some of them.
     pub splitting: Mutex<()>,
+    pub index_source: std::sync::OnceLock<Arc<dyn freshet_types::database::IndexSource>>,
 }
 
 /// A cursor, and a transaction table that is no newer than it.

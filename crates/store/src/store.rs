@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_env::Env;
 use freshet_types::change::positioned;
+use freshet_types::database::IndexSource;
 use freshet_types::{DISK_VERSION, DatabaseId, Fault, Lsn, Op, Progress, RecoveryPoint, TableId, WideRows, Xid};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -132,7 +133,13 @@ impl Store {
             left_over,
             ..Metadata::default()
         });
-        let shared = Arc::new(Shared { engine, visibility, metadata, splitting: Mutex::default() });
+        let shared = Arc::new(Shared {
+            engine,
+            visibility,
+            metadata,
+            splitting: Mutex::default(),
+            index_source: Default::default(),
+        });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -172,6 +179,11 @@ impl Store {
         }
         writer.finish()?;
         if markers.is_empty() { Ok(()) } else { shared.metadata_writer().note_markers(markers) }
+    }
+
+    /// Says which indexes to build ahead of the queries that use them. Only the first call counts.
+    pub fn set_index_source(&self, source: Arc<dyn IndexSource>) {
+        _ = self.0.shared.index_source.set(source);
     }
 
     /// Does nothing if `xid` is known, or is before [`Store::applied`] and so has been retired.

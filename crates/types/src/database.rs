@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 
 use crate::columnar::{ColumnScan, Wanted};
+use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, WideRows};
 
 /// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
@@ -177,8 +178,32 @@ pub trait View: Send + Sync {
         None
     }
 
+    /// A reader of the table through an index, or `None` if this view keeps no indexes.
+    fn scan_index(&self, _table: TableId, _read: IndexRead) -> Option<Box<dyn IndexScan>> {
+        None
+    }
+
+    /// What a probe of `ranges` would find, for about the cost of a probe that finds nothing.
+    /// `None` if this view keeps no indexes.
+    fn estimate_index(
+        &self,
+        _table: TableId,
+        _index: &Arc<dyn Index>,
+        _ranges: &[EntryRange],
+    ) -> Option<IndexEstimate> {
+        None
+    }
+
     /// `None` if no row has ever been wide.
     fn wide_rows(&self) -> Option<Arc<WideRows>>;
+}
+
+/// Tells a store which indexes to build before any query asks for them.
+pub trait IndexSource: Send + Sync {
+    /// The indexes that this node keeps of `table`. The store asks in the background: once for each
+    /// table that has enough rows, and again when its definition changes. That definition may be an
+    /// open transaction's, and so not in `view`, which is there for settings and collations.
+    fn indexes(&self, view: &dyn View, table: &Arc<Table>) -> Vec<Arc<dyn Index>>;
 }
 
 /// A part of a table, as one view shows it.

@@ -15,6 +15,7 @@ pub mod fault;
 pub mod format;
 pub mod frame;
 pub mod history;
+pub mod index;
 pub mod intern;
 mod intervals;
 pub mod key;

@@ -1,12 +1,14 @@
 //! The store as of one commit, and the rule for which version of a row that shows.
 
 mod columns;
+mod probe;
 mod scan;
 
 use std::sync::Arc;
 
 use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
+use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use freshet_types::{
     Fault, KeyRange, Lsn, Op, RefusedColumn, SqlResult, Table, TableId, TableState, WideRows, Xid, copy,
 };
@@ -285,6 +287,14 @@ impl View for Snapshot {
     fn estimate_row_bytes(&self, table: TableId) -> Option<f64> {
         let totals = self.shared.engine.manifest.set().of(table).totals();
         (totals.bytes > 0 && totals.versions > 0).then(|| totals.bytes as f64 / totals.versions as f64)
+    }
+
+    fn scan_index(&self, table: TableId, read: IndexRead) -> Option<Box<dyn IndexScan>> {
+        Some(Box::new(probe::Prober::new(self.clone(), table, read)))
+    }
+
+    fn estimate_index(&self, table: TableId, index: &Arc<dyn Index>, ranges: &[EntryRange]) -> Option<IndexEstimate> {
+        probe::estimate(self, table, index, ranges).ok()
     }
 
     fn wide_rows(&self) -> Option<Arc<WideRows>> {
