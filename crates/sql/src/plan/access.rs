@@ -21,7 +21,7 @@ const KEY_OVERHEAD_BYTES: usize = 16;
 /// A range has two keys, and is made of a third.
 const RANGE_KEYS: usize = 3;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Access {
     /// For the key's leading columns.
     leading: Vec<(Type, Candidates)>,
@@ -32,6 +32,7 @@ pub struct Access {
     pub descending: bool,
 }
 
+#[derive(Clone)]
 enum Candidates {
     One(Expr),
     List(Vec<Expr>),
@@ -99,10 +100,15 @@ impl Access {
         self.leading.is_empty() && self.bounds.is_empty()
     }
 
-    /// Ranks the ways into different tables. The greater is likely to give fewer rows.
-    pub fn narrowness(&self) -> impl Ord + use<> {
-        let is_one_key = self.covers_key && self.constant_columns() == self.leading.len();
-        (is_one_key, self.covers_key, !self.leading.is_empty(), self.bounds.len().min(2))
+    /// A guess at how many rows it finds in a table of `table_rows`.
+    pub fn guessed_rows(&self, table_rows: f64) -> f64 {
+        let keys = 4f64.powi((self.leading.len() - self.constant_columns()) as i32);
+        let bounded = 0.25f64.powi(self.bounds.len().min(2) as i32);
+        match (self.covers_key, self.leading.is_empty()) {
+            (true, _) => keys,
+            (false, false) => keys * (5.0 + 15.0 * bounded),
+            (false, true) => table_rows * bounded,
+        }
     }
 
     /// What EXPLAIN calls it.

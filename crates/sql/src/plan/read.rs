@@ -8,7 +8,7 @@ use sqlparser::ast::{self, Statement};
 use super::bind::{BoundQuery, bind};
 use super::execution::Execution;
 use super::reads::TableRead;
-use super::short::{RowPlan, ShortPlan};
+use super::short::{Planning, RowPlan, ShortPlan};
 use super::{Tag, refuse, subquery};
 use crate::scalar::{SetSource, identifier};
 use crate::statement::{Context, OutputColumn, RowSink};
@@ -47,7 +47,7 @@ impl Read {
         };
         let BoundQuery { tree, mut columns, parameters, sets, reads } = bind(query, declared, context, view)?;
         refuse(&[(reads.is_empty(), "a query of no table here")])?;
-        let plan = ShortPlan::new(tree)?;
+        let plan = ShortPlan::new(tree, Planning { context, view })?;
         let explanation = analyzes.map(|analyzes| Explanation { lines: plan.explain(), analyzes });
         let plan = plan.into_row_plan()?;
         // A report takes such a parameter for text, and clients rely on that.

@@ -10,7 +10,6 @@
 use super::ShortPlan;
 use super::loops::{Loops, Step};
 use crate::plan::tree::{Query, Usage};
-use crate::quote::quote_name;
 
 impl ShortPlan {
     /// The lines of EXPLAIN.
@@ -47,18 +46,8 @@ fn describe(query: &Query, loops: &Loops, mut depth: usize, lines: &mut Vec<Stri
     lines.extend(loops.steps.iter().map(|step| "  ".repeat(depth) + &describe_step(query, step)));
 }
 
-fn describe_step(query: &Query, Step { table, access, .. }: &Step) -> String {
+fn describe_step(query: &Query, Step { table, way, .. }: &Step) -> String {
     let joined = &query.tables[*table];
     let side = if joined.is_left_joined { "Left " } else { "" };
-    let direction = if access.descending { " Backward" } else { "" };
-    let mut line = format!("{side}{}{direction} on {}", access.name(), quote_name(&joined.table.names().table));
-    if let Some(alias) = &joined.alias {
-        line += &format!(" {}", quote_name(alias));
-    }
-    let key = joined.table.primary_key.iter().take(access.key_columns());
-    let names: Vec<_> = key.map(|&column| quote_name(&joined.table.columns[column].name)).collect();
-    if !names.is_empty() {
-        line += &format!(" ({})", names.join(", "));
-    }
-    line
+    format!("{side}{}", way.describe(joined.alias.as_deref()))
 }

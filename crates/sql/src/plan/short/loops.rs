@@ -5,16 +5,13 @@
 //! drops that join's rows whole. A left join's ON stays with its table, which can come as soon as
 //! the tables that the ON names have. Only the ON may narrow that table: WHERE sees its NULLs too.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use freshet_types::{SqlError, SqlResult};
-use freshet_value::compare::Comparison;
 
-use crate::plan::access::Access;
-use crate::plan::order::key_direction;
+use super::way::{Planning, Target, Way};
 use crate::plan::refuse;
-use crate::plan::tree::{Aggregate, Condition, Fold, Joined, Needs, Query, Slot, Tree};
+use crate::plan::tree::{Aggregate, Condition, Fold, Needs, Query, Slot, Tree};
 use crate::plan::walk::each_part;
 use crate::scalar::{Expr, Volatility};
 
@@ -33,8 +30,8 @@ pub struct Loops {
 pub struct Step {
     /// An index into the query's tables.
     pub table: usize,
-    pub access: Access,
-    /// The subqueries whose results `access` looks for.
+    pub way: Way,
+    /// The subqueries whose results `way` looks for.
     pub key_subqueries: Vec<usize>,
     /// The table's slots, up to the last that the statement names.
     pub slots: Range<usize>,
@@ -44,7 +41,7 @@ pub struct Step {
 
 impl Loops {
     /// `may_scan` says that the caller can do with a whole table in key order, even with no LIMIT.
-    pub fn plan(query: &Query, may_scan: bool, tree: &Tree) -> SqlResult<Loops> {
+    pub fn plan(query: &Query, may_scan: bool, tree: &Tree, planning: Planning<'_>) -> SqlResult<Loops> {
         let inner = query.tables.iter().filter(|joined| !joined.is_left_joined);
         let mut pending: Vec<_> = inner.flat_map(|joined| &joined.on).chain(&query.filter).cloned().collect();
         let mut unplaced: Vec<_> = (0..query.tables.len()).collect();
@@ -54,19 +51,21 @@ impl Loops {
         let first_conditions = take_ready(&mut pending, &unplaced);
         let mut steps = Vec::new();
         while !unplaced.is_empty() {
-            let ways =
-                unplaced.iter().filter_map(|&table| Some((table, way_into(table, query, &unplaced, &pending, tree)?)));
-            let (table, access) = ways
-                .min_by_key(|(_, access)| Reverse(access.narrowness()))
-                .filter(|(_, access)| !access.is_full_scan() || steps.is_empty() && query.filter.is_empty())
+            let ways = unplaced
+                .iter()
+                .filter_map(|&table| Some((table, way_into(table, query, &unplaced, &pending, tree, planning)?)));
+            let (table, mut way) = ways
+                .min_by(|(_, left), (_, right)| left.rows().total_cmp(&right.rows()))
+                .filter(|(_, way)| !way.is_full_scan() || steps.is_empty() && query.filter.is_empty())
                 .ok_or_else(|| SqlError::unsupported("a search here"))?;
             unplaced.retain(|&other| other != table);
             let slots = query.tables[table].slots.clone();
             let last_used = slots.clone().rfind(|&slot| matches!(tree.slots[slot], Slot::Column { is_used: true }));
+            way.use_columns(|column| matches!(tree.slots[slots.start + column], Slot::Column { is_used: true }));
             steps.push(Step {
                 table,
-                key_subqueries: Needs::of(access.values(), &tree.slots, &tree.subqueries).subqueries,
-                access,
+                key_subqueries: Needs::of(way.values(), &tree.slots, &tree.subqueries).subqueries,
+                way,
                 slots: slots.start..last_used.map_or(slots.start, |slot| slot + 1),
                 conditions: take_ready(&mut pending, &unplaced),
             });
@@ -75,17 +74,21 @@ impl Loops {
         let sorts = !query.order.is_empty() && (query.grouping.is_some() || !direct_to_order(query, &mut steps));
         let is_in_order = !sorts && query.grouping.is_none() && query.distinct.is_none();
         let may_scan = needs_one_row || is_in_order && (may_scan || query.limit.is_some());
-        refuse(&[(!may_scan && steps.iter().any(|step| step.access.is_full_scan()), "a whole table here")])?;
+        refuse(&[(!may_scan && steps.iter().any(|step| step.way.is_full_scan()), "a whole table here")])?;
         Ok(Loops { first_conditions, steps, sorts, needs_one_row })
     }
 }
 
 /// The best way into `table` for a loop within those of all that are not `unplaced`. `None` if it
 /// cannot come yet.
-///
-/// This is the one place that chooses a way into a table. A secondary index would be another
-/// candidate here, and a partitioned table a choice among its partitions by the same conditions.
-fn way_into(table: usize, query: &Query, unplaced: &[usize], pending: &[Condition], tree: &Tree) -> Option<Access> {
+fn way_into(
+    table: usize,
+    query: &Query,
+    unplaced: &[usize],
+    pending: &[Condition],
+    tree: &Tree,
+    planning: Planning<'_>,
+) -> Option<Way> {
     let joined = &query.tables[table];
     let awaits = |needs: &Needs, except: Option<usize>| {
         unplaced.iter().any(|&other| Some(other) != except && needs.reads(&query.tables[other]))
@@ -97,7 +100,8 @@ fn way_into(table: usize, query: &Query, unplaced: &[usize], pending: &[Conditio
     let conditions: Vec<_> = conditions.iter().filter(|it| it.needs.reads(joined)).map(|it| &it.expr).collect();
     let is_known =
         |value: &Expr| !is_volatile(value) && !awaits(&Needs::of([value], &tree.slots, &tree.subqueries), None);
-    Some(Access::choose(&joined.table, joined.slots.start, &conditions, &is_known))
+    let (table, first) = (&joined.table, joined.slots.start);
+    Some(Way::choose(&Target { table, first, conditions: &conditions, is_known: &is_known, planning }))
 }
 
 fn is_volatile(expr: &Expr) -> bool {
@@ -115,10 +119,8 @@ fn is_volatile(expr: &Expr) -> bool {
 fn direct_to_order(query: &Query, steps: &mut [Step]) -> bool {
     let (mut order, mut settled) = (&query.order[..], Vec::new());
     for step in steps {
-        let Joined { table, slots, .. } = &query.tables[step.table];
-        let Some((descending, rest)) = key_direction(order, table, slots.start, &step.access) else { return false };
-        step.access.descending = descending;
-        settled.push(slots);
+        let Some(rest) = step.way.direct(order, query.limit.is_some()) else { return false };
+        settled.push(&query.tables[step.table].slots);
         let is_settled =
             |value: &Expr| matches!(value, Expr::Column(slot) if settled.iter().any(|it| it.contains(slot)));
         order = &rest[rest.iter().take_while(|key| is_settled(&key.value)).count()..];
@@ -130,13 +132,10 @@ fn direct_to_order(query: &Query, steps: &mut [Step]) -> bool {
 /// loop begin at the right end.
 fn direct_to_extreme(query: &Query, steps: &mut [Step]) -> bool {
     let (Some(grouping), [step]) = (&query.grouping, steps) else { return false };
-    let ([], [Aggregate { fold: Fold::Extreme { beats, key: Expr::Column(slot) }, filter: None, .. }]) =
+    let ([], [Aggregate { fold: Fold::Extreme { beats, key }, filter: None, .. }]) =
         (&grouping.keys[..], &grouping.aggregates[..])
     else {
         return false;
     };
-    let Joined { table, slots, .. } = &query.tables[step.table];
-    let is_next = table.primary_key.get(step.access.constant_columns()).is_some_and(|it| slots.start + it == *slot);
-    step.access.descending = is_next && *beats == Comparison::Greater;
-    is_next
+    step.way.direct_to_extreme(key, *beats)
 }

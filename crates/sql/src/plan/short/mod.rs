@@ -17,7 +17,9 @@ mod budget;
 mod explain;
 mod groups;
 mod loops;
+mod reader;
 mod run;
+mod way;
 
 use std::sync::Arc;
 
@@ -25,6 +27,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlResult, Value};
 
 use self::loops::Loops;
+pub use self::way::Planning;
 use super::refuse;
 use super::select::Select;
 use super::tree::{NODES_MAX, Query, Tree, Usage};
@@ -47,17 +50,18 @@ pub enum RowPlan {
 
 impl ShortPlan {
     /// Fails if some table could only be searched.
-    pub fn new(tree: Tree) -> SqlResult<ShortPlan> {
-        let loops = Loops::plan(&tree.query, is_one_table(&tree) && tree.query.grouping.is_none(), &tree)?;
+    pub fn new(tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+        let loops = Loops::plan(&tree.query, is_one_table(&tree) && tree.query.grouping.is_none(), &tree, planning)?;
         let subqueries =
-            tree.subqueries.iter().map(|it| Loops::plan(&it.query, matches!(it.usage, Usage::Exists), &tree));
+            tree.subqueries.iter().map(|it| Loops::plan(&it.query, matches!(it.usage, Usage::Exists), &tree, planning));
         let subqueries = subqueries.collect::<SqlResult<_>>()?;
         Ok(ShortPlan { tree, loops, subqueries })
     }
 
     /// Chooses between streaming the rows and gathering them.
-    pub fn into_row_plan(mut self) -> SqlResult<RowPlan> {
-        let Some(items) = self.streamed_outputs() else {
+    pub fn into_row_plan(self) -> SqlResult<RowPlan> {
+        let access = self.loops.steps.first().and_then(|step| step.way.key_access());
+        let Some((items, access)) = self.streamed_outputs().zip(access) else {
             refuse(&[
                 (self.tree.is_volatile, "a volatile function here"),
                 (self.tree.nodes > NODES_MAX, "so large a query here"),
@@ -68,7 +72,7 @@ impl ShortPlan {
             return Ok(RowPlan::Short(Box::new(self)));
         };
         let Query { mut tables, filter, offset, limit, .. } = self.tree.query;
-        let (table, access) = (tables.remove(0).table, self.loops.steps.remove(0).access);
+        let table = tables.remove(0).table;
         let filter = (!filter.is_empty()).then(|| Expr::And(filter.into_iter().map(|it| it.expr).collect()));
         let select = Select::of_table(table, access, filter, items);
         Ok(RowPlan::Streamed(Box::new(match self.loops.needs_one_row {

@@ -12,18 +12,17 @@ use bumpalo::Bump;
 use freshet_types::database::View;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
-use freshet_types::{SqlResult, Value, WideRows};
+use freshet_types::{SqlResult, Value};
 use freshet_value::compare::compare;
 
 use super::ShortPlan;
-use super::budget::{Budget, too_long};
+use super::budget::Budget;
 use super::loops::{Loops, Step};
+use super::reader::{Reader, Store};
 use crate::error::too_many_rows;
-use crate::memory::{Tally, footprint};
-use crate::plan::cursor::{Fed, Feed};
-use crate::plan::filter::Filter;
+use crate::memory::footprint;
 use crate::plan::select::row_bounds;
-use crate::plan::tree::{Condition, Joined, Query, Subquery, Usage};
+use crate::plan::tree::{Condition, Query, Subquery, Usage};
 use crate::scalar::{Expr, Scope};
 
 pub type Fields<'a> = &'a [Field<'a>];
@@ -33,8 +32,7 @@ pub type Visit<'v, 'a> = &'v mut dyn FnMut(&mut Run<'a>) -> SqlResult<bool>;
 
 pub struct Run<'a> {
     plan: &'a ShortPlan,
-    view: &'a Arc<dyn View>,
-    wide_rows: Option<Arc<WideRows>>,
+    store: Store<'a>,
     /// All but the row.
     scope: Scope<'a>,
     arena: &'a Bump,
@@ -62,8 +60,7 @@ pub fn all_rows(plan: &ShortPlan, view: &Arc<dyn View>, scope: Scope<'_>) -> Sql
     let arena = Bump::with_capacity(4 << 10);
     let mut run = Run {
         plan,
-        view,
-        wide_rows: view.wide_rows(),
+        store: Store::new(view, scope, &arena),
         scope,
         arena: &arena,
         row: vec![Field::Null; plan.tree.slots.len()],
@@ -132,17 +129,20 @@ impl<'a> Run<'a> {
     fn join(&mut self, nest: Nest<'a>, steps: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
         let [step, inner @ ..] = steps else { return visit(self) };
         let joined = &nest.query.tables[step.table];
-        let mut feed = self.open(joined, step)?;
+        self.answer_subqueries(&step.key_subqueries)?;
+        let mut reader = Reader::open(&step.way, &self.row, &mut self.store, &mut self.budget)?;
         let mut ahead = Vec::new();
         if !nest.stops_early && !inner.is_empty() {
             // Counting the rows is far cheaper than finding out by a lookup for each that they are too many.
-            while let Some(row) = self.next_row(&mut feed)? {
+            while let Some(row) = reader.next(&mut self.store, &mut self.budget)? {
                 ahead.push(row);
                 self.budget.lookups.check(ahead.len())?;
             }
         }
         let (mut ahead, mut has_match) = (ahead.into_iter(), false);
-        while let Some(row) = ahead.next().map_or_else(|| self.next_row(&mut feed), |row| Ok(Some(row)))? {
+        while let Some(row) =
+            ahead.next().map_or_else(|| reader.next(&mut self.store, &mut self.budget), |row| Ok(Some(row)))?
+        {
             let mut cursor = Cursor(row);
             for (field, column) in self.row[step.slots.clone()].iter_mut().zip(&joined.table.columns) {
                 *field = column.read(&mut cursor)?;
@@ -160,36 +160,6 @@ impl<'a> Run<'a> {
         }
         self.row[step.slots.clone()].fill(Field::Null);
         Ok(!self.all_hold(&step.conditions)? || self.join(nest, inner, visit)?)
-    }
-
-    fn open(&mut self, joined: &Joined, step: &'a Step) -> SqlResult<Option<Feed>> {
-        self.answer_subqueries(&step.key_subqueries)?;
-        let mut tally = Tally::default();
-        let keys = step.access.keys(&self.scope(), &mut tally)?;
-        self.budget.lookups.spend(keys.count().max(1))?;
-        // A wide row may be read only with memory that has to be waited for.
-        if self.wide_rows.as_ref().is_some_and(|wide| keys.widest_row(joined.table.id, wide) > 0) {
-            return Err(too_long());
-        }
-        Ok(Some(Feed::of_keys(self.view.clone(), joined.table.id, keys, step.access.descending)))
-    }
-
-    /// The next encoded row. The feed is taken away at its end.
-    fn next_row(&mut self, feed: &mut Option<Feed>) -> SqlResult<Option<&'a [u8]>> {
-        let every_row = Filter { columns: &[], condition: None, scope: self.scope };
-        while let Some(rows) = feed {
-            self.scope.context.interrupt.check()?;
-            match rows.step(&every_row)? {
-                Fed::Found(found) => {
-                    self.budget.rows.spend(1)?;
-                    self.budget.bytes.spend(found.row.len())?;
-                    return Ok(Some(self.arena.alloc_slice_copy(&found.row)));
-                }
-                Fed::Skipped => {}
-                Fed::End => *feed = None,
-            }
-        }
-        Ok(None)
     }
 
     /// Whether every condition is true of the row. A subquery is run only once those before its own have held.
