@@ -98,6 +98,11 @@ impl<'a> Values<'a> {
         self.offset
     }
 
+    /// The bytes of the values that have yet to be read.
+    pub fn unread(&self) -> &'a [u8] {
+        &self.data[self.offset..]
+    }
+
     /// Whether the values that were read account for every byte, as they do if their shapes were right.
     pub fn is_spent(&self) -> bool {
         self.offset == self.data.len()

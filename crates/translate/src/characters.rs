@@ -4,7 +4,31 @@
 //! Invariant: two texts that differ there differ here, and have as many characters. So the rarer of two codes for one character
 //! counts as none, and so does one that stands for two.
 
+use std::sync::Arc;
+
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::schema::{MARKS, is_mark};
+
+/// The encoding of the source's database.
+#[derive(Clone)]
+pub enum Encoding {
+    Utf8,
+    /// Its bytes are whatever clients sent, and are taken for UTF-8.
+    SqlAscii,
+    Other(Arc<Characters>),
+}
+
+impl Encoding {
+    /// Converts a name. Each byte that is no character becomes its own [mark](is_mark).
+    pub fn to_marked(&self, bytes: &[u8]) -> String {
+        match self {
+            Encoding::Utf8 => String::from_utf8_lossy(bytes).into(),
+            Encoding::SqlAscii => from_utf8(bytes),
+            Encoding::Other(characters) => from_other(bytes, characters),
+        }
+    }
+}
 
 pub struct Characters {
     /// A code is its bytes as one number.
@@ -48,4 +72,33 @@ impl Characters {
             _ => 2,
         }
     }
+}
+
+fn marks(bytes: &[u8]) -> String {
+    bytes.iter().map(|&byte| char::from_u32(MARKS + u32::from(byte)).expect("it is in the last plane")).collect()
+}
+
+fn from_utf8(bytes: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match is_mark(character) {
+                true => text += &marks(character.to_string().as_bytes()),
+                false => text.push(character),
+            }
+        }
+        text += &marks(chunk.invalid());
+    }
+    text
+}
+
+fn from_other(bytes: &[u8], characters: &Characters) -> String {
+    let mut text = String::new();
+    for character in characters.read(bytes) {
+        match character {
+            Ok(character) => text.push(character),
+            Err(bytes) => text += &marks(bytes),
+        }
+    }
+    text
 }

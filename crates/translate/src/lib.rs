@@ -30,6 +30,7 @@ pub mod schema;
 mod sequencer;
 mod snapshot;
 mod spill;
+pub mod system_catalog;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -48,7 +49,7 @@ pub use budget::Budget;
 use budget::Scales;
 pub use catalog::{Catalog, Replicated, Rows};
 pub use catalog_change::{CatalogChange, Object, OverridesChange, Place, RowsAfter};
-pub use characters::Characters;
+pub use characters::{Characters, Encoding};
 pub use codec::{Codec, Scratch};
 use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
 pub use interruption::{Interruption, Result};

@@ -14,13 +14,14 @@ const MISSHAPEN: Malformed = Malformed("a stored array does not fit its dimensio
 const HEADER_BYTES: usize = 4;
 
 /// A stored array whose header has been read.
-pub(crate) struct Elements<'a> {
+pub struct Elements<'a> {
     /// None if it is empty.
     pub dimensions: Vec<Dimension>,
     pub values: Values<'a>,
 }
 
 impl<'a> Elements<'a> {
+    /// Reads the header of an array. `bytes` lack its length, and are not compressed.
     pub fn of(bytes: &'a [u8]) -> Result<Elements<'a>, Malformed> {
         let mut fields = Fields(bytes);
         let (rank, offset_past_bitmap, _element_oid) = (fields.u32()? as usize, fields.u32()? as usize, fields.u32()?);

@@ -7,6 +7,7 @@ pub(crate) mod array;
 pub(crate) mod jsonb;
 mod numeric;
 
+pub use array::Elements;
 use freshet_types::{Interval, Malformed, Type, Value};
 use freshet_value::format::parse_binary;
 use numeric::StoredNumeric;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_translate::Characters;
+pub(super) use freshet_translate::Encoding;
 use freshet_translate::pgoutput::{Datum, data_row};
 use freshet_translate::schema::{MARKS, is_mark};
 use parking_lot::Mutex;
@@ -20,16 +21,9 @@ use crate::Result;
 /// By the encoding's name. The server takes some tenths of a second to list those of an EUC encoding.
 static LISTED: Mutex<BTreeMap<String, Arc<Characters>>> = Mutex::new(BTreeMap::new());
 
-#[derive(Clone)]
-pub(super) enum Encoding {
-    Utf8,
-    /// Its bytes are whatever clients sent, and are taken for UTF-8.
-    SqlAscii,
-    Other(Arc<Characters>),
-}
-
 impl Connection {
-    pub(super) async fn encoding(&mut self) -> Result<Encoding> {
+    /// The database's encoding.
+    pub async fn encoding(&mut self) -> Result<Encoding> {
         if let Some(known) = &self.encoding {
             return Ok(known.clone());
         }
@@ -86,10 +80,7 @@ impl Connection {
         in_time(self.send_query(&query)).await?;
         while let Some(row) = in_time(self.next_row()).await? {
             let json = if let [Datum::Text(json)] = data_row(&row)?[..] { json } else { b"null" };
-            match &encoding {
-                Encoding::Other(characters) => take(from_json(&from_other(json, characters))?),
-                _ => take(from_json(&from_utf8(json))?),
-            }
+            take(from_json(&encoding.to_marked(json))?);
         }
         Ok(())
     }
@@ -131,33 +122,4 @@ impl Spelling {
     pub fn refusal(self, sql: &str, refusal: Refusal) -> Refusal {
         Refusal { is_in_function: refusal.is_in_function && !self.has_marks(sql), ..refusal }
     }
-}
-
-fn marks(bytes: &[u8]) -> String {
-    bytes.iter().map(|&byte| char::from_u32(MARKS + u32::from(byte)).expect("it is in the last plane")).collect()
-}
-
-fn from_utf8(bytes: &[u8]) -> String {
-    let mut text = String::new();
-    for chunk in bytes.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            match is_mark(character) {
-                true => text += &marks(character.to_string().as_bytes()),
-                false => text.push(character),
-            }
-        }
-        text += &marks(chunk.invalid());
-    }
-    text
-}
-
-fn from_other(bytes: &[u8], characters: &Characters) -> String {
-    let mut text = String::new();
-    for character in characters.read(bytes) {
-        match character {
-            Ok(character) => text.push(character),
-            Err(bytes) => text += &marks(bytes),
-        }
-    }
-    text
 }

@@ -1,0 +1,101 @@
+//! The rows of the source's own catalogs, such as `pg_class`, as far as tables are judged by them.
+//!
+//! Both front ends keep a [`SystemCatalog`]. One fills it by SQL, and the other from the WAL's tuples.
+//!
+//! ```text
+//! cells ─ Row::read ─→ rows ─→ an Overlay ─ SystemCatalog::commit ─→ Touched ─→ the affected tables
+//! ```
+//!
+//! Invariant: it holds nothing temporary, and no statistic. So temporary tables and `ANALYZE` touch nothing.
+
+mod declare;
+mod field;
+mod keys;
+mod overlay;
+mod packed_map;
+pub mod rows;
+mod touched;
+mod view;
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+pub use declare::SystemColumn;
+pub use field::{Cell, ColumnList, Function, IsSet, MissingValue, Readers, SortOrder};
+pub use overlay::Overlay;
+use packed_map::PackedMap;
+use rows::{PgClass, PgNamespace, PgType};
+pub use rows::{Row, RowKey, SystemRow, SystemTable};
+use serde::{Deserialize, Serialize};
+pub use touched::Touched;
+pub use view::View;
+
+use crate::pgoutput::Oid;
+
+/// A commit holds at most about so many entries uncompressed.
+const EDITS_MAX: usize = 2048;
+
+/// The committed rows of the followed catalogs. Clones share their memory.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SystemCatalog {
+    entries: PackedMap,
+}
+
+impl SystemCatalog {
+    /// The memory that the rows take.
+    pub fn bytes(&self) -> usize {
+        self.entries.bytes()
+    }
+
+    /// The catalog as it is committed.
+    pub fn view(&self) -> View<'_> {
+        View { committed: self, overlay: None }
+    }
+
+    /// The catalog as an open transaction sees it.
+    pub fn view_with<'a>(&'a self, overlay: &'a Overlay) -> View<'a> {
+        View { committed: self, overlay: Some(overlay) }
+    }
+
+    /// Takes over a transaction's rows, and tells what they have changed.
+    pub fn commit(&mut self, overlay: &Overlay) -> Touched {
+        let mut touched = Touched::default();
+        for &table in SystemTable::ALL {
+            let (mut edits, mut last_holder) = (BTreeMap::new(), None);
+            overlay.scan(keys::of_owners(table, 0..=Oid::MAX), |key, packed| {
+                let row_key = keys::to_row_key(key);
+                let new = packed.as_ref().map(|packed| Row::unpack(table, packed));
+                let new = new.filter(|row| self.has_holder_of(row, &mut last_holder));
+                let old = self.view().row(row_key);
+                if old == new {
+                    return;
+                }
+                touched.note(old.as_ref(), new.as_ref());
+                for (row, entry) in [(&old, None), (&new, Some(Vec::new()))] {
+                    let numbers = row.iter().flat_map(Row::mentions);
+                    edits.extend(numbers.map(|number| (keys::of_mention(number, row_key), entry.clone())));
+                }
+                edits.insert(key, new.and(packed));
+                if edits.len() >= EDITS_MAX {
+                    self.entries.edit(take(&mut edits));
+                }
+            });
+            self.entries.edit(edits);
+        }
+        touched
+    }
+
+    /// Whether the object that a row is a part of is kept. `last` is the answer for the row before.
+    fn has_holder_of(&self, row: &Row, last: &mut Option<(Oid, bool)>) -> bool {
+        let (view, RowKey { table, parts: [owner, ..] }) = (self.view(), row.key());
+        let holder = if let Row::PgType(it) = row { it.typnamespace } else { owner };
+        last.take_if(|(known, _)| *known != holder);
+        let look_up = || match table {
+            SystemTable::PgClass => true,
+            SystemTable::PgType => view.get::<PgNamespace>(holder).is_some(),
+            SystemTable::PgEnum | SystemTable::PgRange => view.get::<PgType>(holder).is_some(),
+            _ => !table.is_of_relations() || view.get::<PgClass>(holder).is_some_and(|class| class.has_row_type()),
+        };
+        last.get_or_insert_with(|| (holder, look_up())).1
+    }
+}

@@ -1,0 +1,111 @@
+//! A sorted map that keeps its entries in small compressed pages.
+//!
+//! Neighbouring catalog rows are much alike, so they take a third of their packed size or less, and
+//! no allocation each. A look-up costs one page's decompression, about a microsecond.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A page is split when it has grown to twice this, before compression.
+const PAGE_BYTES: usize = 2 << 10;
+/// What a page takes beside its bytes: its entry in the tree, and its allocation's header and slack.
+const PAGE_OVERHEAD_BYTES: usize = 128;
+
+/// Keys compare as their bytes do.
+pub(super) type Key = [u8; 13];
+
+/// Clones share their pages.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct PackedMap {
+    /// By its first key. Each entry in a page is a key, a length of four bytes, and a value.
+    pages: BTreeMap<Key, Arc<[u8]>>,
+    bytes: usize,
+}
+
+impl PackedMap {
+    /// The memory that the map takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Calls `visit` for each entry in the range, in order.
+    pub fn scan(&self, keys: RangeInclusive<Key>, mut visit: impl FnMut(Key, &[u8])) {
+        let first = self.page_of(keys.start()).unwrap_or(*keys.start());
+        for (_, page) in self.pages.range(first..=*keys.end()) {
+            let page = decompress(page);
+            let from_start = entries(&page).skip_while(|(key, _)| key < keys.start());
+            from_start.take_while(|(key, _)| key <= keys.end()).for_each(|(key, value)| visit(key, value));
+        }
+    }
+
+    /// Sets or removes each of these entries. Every page that they touch is rewritten once.
+    pub fn edit(&mut self, edits: BTreeMap<Key, Option<Vec<u8>>>) {
+        let mut edits = edits.into_iter().peekable();
+        while let Some((first_edited, _)) = edits.peek() {
+            let next_page = self.pages.range((Excluded(*first_edited), Unbounded)).next().map(|(&key, _)| key);
+            let (page, end) = match self.page_of(first_edited) {
+                Some(page) => (Some(page), next_page),
+                None => (next_page, self.pages.keys().nth(1).copied()),
+            };
+            let old = page.map(|page| self.take_page(page)).unwrap_or_default();
+            let (mut old, mut merged) = (entries(&old).peekable(), Vec::with_capacity(2 * PAGE_BYTES));
+            while let Some((edited, value)) = edits.next_if(|(key, _)| end.is_none_or(|end| *key < end)) {
+                while let Some((key, value)) = old.next_if(|(key, _)| *key < edited) {
+                    append(&mut merged, key, value);
+                }
+                old.next_if(|(key, _)| *key == edited);
+                value.iter().for_each(|value| append(&mut merged, edited, value));
+            }
+            old.for_each(|(key, value)| append(&mut merged, key, value));
+            self.add_pages(&merged);
+        }
+    }
+
+    /// The first key of the last page that begins at or before `key`.
+    fn page_of(&self, key: &Key) -> Option<Key> {
+        self.pages.range(..=*key).next_back().map(|(&first, _)| first)
+    }
+
+    fn take_page(&mut self, first: Key) -> Vec<u8> {
+        let page = self.pages.remove(&first).expect("it was just found");
+        self.bytes -= page.len() + PAGE_OVERHEAD_BYTES;
+        decompress(&page)
+    }
+
+    fn add_pages(&mut self, mut plain: &[u8]) {
+        while let Some(&first) = plain.first_chunk() {
+            let mut rest = if plain.len() < 2 * PAGE_BYTES { &[] } else { plain };
+            while plain.len() - rest.len() < PAGE_BYTES && take_entry(&mut rest).is_some() {}
+            let page = lz4_flex::block::compress_prepend_size(&plain[..plain.len() - rest.len()]);
+            self.bytes += page.len() + PAGE_OVERHEAD_BYTES;
+            self.pages.insert(first, page.into());
+            plain = rest;
+        }
+    }
+}
+
+fn decompress(page: &[u8]) -> Vec<u8> {
+    lz4_flex::block::decompress_size_prepended(page).expect("it was compressed here")
+}
+
+fn append(page: &mut Vec<u8>, key: Key, value: &[u8]) {
+    page.extend_from_slice(&key);
+    page.extend_from_slice(&(value.len() as u32).to_le_bytes());
+    page.extend_from_slice(value);
+}
+
+fn take_entry<'a>(page: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
+    let (&key, rest) = page.split_first_chunk()?;
+    let (&length, rest) = rest.split_first_chunk()?;
+    let (value, rest) = rest.split_at(u32::from_le_bytes(length) as usize);
+    *page = rest;
+    Some((key, value))
+}
+
+fn entries(mut page: &[u8]) -> impl Iterator<Item = (Key, &[u8])> {
+    std::iter::from_fn(move || take_entry(&mut page))
+}

@@ -1,0 +1,384 @@
+//! The catalogs that are followed, each with only the columns that are needed.
+//!
+//! A field has the name of its column, by which both SQL and the WAL's tuples are read. So no code
+//! tests PostgreSQL's version: a column that a version lacks reads as NULL, and NULL as the default.
+
+use freshet_types::Malformed;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::declare::{SystemColumn, pack, system_tables, unpack};
+use super::field::{Cell, ColumnList, Field, Function, IsSet, MissingValue, Readers, SortOrder};
+use crate::characters::Encoding;
+use crate::pgoutput::{Oid, SourceXid};
+
+/// Objects with lower oids came with the database.
+pub const FIRST_NORMAL_OID: Oid = 16384;
+pub const PG_CATALOG: Oid = 11;
+pub(crate) const INTERNAL_LANGUAGE: Oid = 12;
+const C_LANGUAGE: Oid = 13;
+const PG_TOAST: Oid = 99;
+const CSTRING: Oid = 2275;
+
+/// The row type of one followed catalog.
+pub trait SystemRow: Serialize + DeserializeOwned {
+    const TABLE: SystemTable;
+}
+
+system_tables! {
+    /// A schema that is not temporary.
+    PgNamespace = "pg_namespace", oid 2615, key (oid) {
+        oid: Oid,
+        xmin: SourceXid,
+        nspname: String,
+        nspowner: Oid,
+        nspacl: Option<Readers>,
+    }
+
+    /// A relation that is neither temporary nor the index of a TOAST table.
+    PgClass = "pg_class", oid 1259, key (oid) {
+        oid: Oid,
+        xmin: SourceXid,
+        relname: String,
+        relnamespace: Oid,
+        reltype: Oid,
+        reloftype: Oid,
+        relowner: Oid,
+        relam: Oid,
+        relfilenode: u32,
+        reltablespace: Oid,
+        reltoastrelid: Oid,
+        relpersistence: u8,
+        relkind: u8,
+        relnatts: i16,
+        relhassubclass: bool,
+        relrowsecurity: bool,
+        relforcerowsecurity: bool,
+        relispopulated: bool,
+        relreplident: u8,
+        relispartition: bool,
+        /// For the transient relation of a rewrite, the one that it is to replace.
+        relrewrite: Oid,
+        relacl: Option<Readers>,
+        /// The stored tree.
+        relpartbound: Option<String>,
+    }
+
+    /// A type that is not temporary.
+    PgType = "pg_type", oid 1247, key (oid) {
+        oid: Oid,
+        xmin: SourceXid,
+        /// The WAL lacks this, and only `pgoutput` needs it.
+        cmin: u32,
+        typname: String,
+        typnamespace: Oid,
+        typlen: i16,
+        typtype: u8,
+        typcategory: u8,
+        typdelim: u8,
+        typrelid: Oid,
+        typelem: Oid,
+        typarray: Oid,
+        typinput: Function,
+        typoutput: Function,
+        typalign: u8,
+        typbasetype: Oid,
+        typtypmod: i32,
+    }
+
+    /// A column, even a dropped one, of a relation that [has a row type](PgClass::has_row_type).
+    PgAttribute = "pg_attribute", oid 1249, key (attrelid, attnum) {
+        attrelid: Oid,
+        attnum: i16,
+        attname: String,
+        xmin: SourceXid,
+        atttypid: Oid,
+        attlen: i16,
+        atttypmod: i32,
+        attalign: u8,
+        attnotnull: bool,
+        atthasdef: bool,
+        atthasmissing: bool,
+        attgenerated: u8,
+        attisdropped: bool,
+        attcollation: Oid,
+        attmissingval: MissingValue,
+    }
+
+    /// A column's default, or the expression of a generated column.
+    PgAttrdef = "pg_attrdef", oid 2604, key (adrelid, oid) {
+        adrelid: Oid,
+        oid: Oid,
+        adnum: i16,
+    }
+
+    /// An index.
+    PgIndex = "pg_index", oid 2610, key (indrelid, indexrelid) {
+        indrelid: Oid,
+        indexrelid: Oid,
+        xmin: SourceXid,
+        indnkeyatts: i16,
+        indisunique: bool,
+        indisprimary: bool,
+        indimmediate: bool,
+        indisvalid: bool,
+        indisreplident: bool,
+        indkey: Vec<i16>,
+        indcollation: Vec<Oid>,
+        indclass: Vec<Oid>,
+        indoption: Vec<i16>,
+        indpred: IsSet,
+    }
+
+    /// A primary key, a unique constraint, or a `NOT NULL` that is not valid.
+    PgConstraint = "pg_constraint", oid 2606, key (conrelid, oid) {
+        conrelid: Oid,
+        oid: Oid,
+        contype: u8,
+        convalidated: bool,
+        conindid: Oid,
+        conkey: ColumnList,
+    }
+
+    /// The link from a table to one of its parents.
+    PgInherits = "pg_inherits", oid 2611, key (inhrelid, inhparent) {
+        inhrelid: Oid,
+        inhparent: Oid,
+        xmin: SourceXid,
+        inhdetachpending: bool,
+    }
+
+    /// The key of a partitioned table.
+    PgPartitionedTable = "pg_partitioned_table", oid 3350, key (partrelid) {
+        partrelid: Oid,
+        partstrat: u8,
+        partattrs: Vec<i16>,
+        partclass: Vec<Oid>,
+        partcollation: Vec<Oid>,
+    }
+
+    /// A table that a publication lists.
+    PgPublicationRel = "pg_publication_rel", oid 6106, key (prrelid, oid) {
+        prrelid: Oid,
+        oid: Oid,
+        prpubid: Oid,
+        /// From 19.
+        prexcept: bool,
+        /// This and the next are from 15.
+        prqual: IsSet,
+        prattrs: IsSet,
+    }
+
+    /// A schema that a publication lists. PostgreSQL 14 lacks this catalog.
+    PgPublicationNamespace = "pg_publication_namespace", oid 6237, key (pnnspid, oid) {
+        pnnspid: Oid,
+        oid: Oid,
+        pnpubid: Oid,
+    }
+
+    /// A publication.
+    PgPublication = "pg_publication", oid 6104, key (oid) {
+        oid: Oid,
+        xmin: SourceXid,
+        pubname: String,
+        puballtables: bool,
+        pubinsert: bool,
+        pubupdate: bool,
+        pubdelete: bool,
+        pubtruncate: bool,
+        pubviaroot: bool,
+        /// From 18.
+        pubgencols: u8,
+    }
+
+    /// A label of an enum.
+    PgEnum = "pg_enum", oid 3501, key (enumtypid, oid) {
+        enumtypid: Oid,
+        oid: Oid,
+        xmin: SourceXid,
+        /// The WAL lacks this, and only `pgoutput` needs it.
+        cmin: u32,
+        enumsortorder: SortOrder,
+        enumlabel: String,
+    }
+
+    /// A range type, with its multirange type.
+    PgRange = "pg_range", oid 3541, key (rngtypid) {
+        rngtypid: Oid,
+        rngsubtype: Oid,
+        rngmultitypid: Oid,
+    }
+
+    /// A cast.
+    PgCast = "pg_cast", oid 2605, key (castsource, oid) {
+        castsource: Oid,
+        oid: Oid,
+        casttarget: Oid,
+        castmethod: u8,
+    }
+
+    /// A function in C that prints a type, or the one that reads a `citext`.
+    PgProc = "pg_proc", oid 1255, key (oid) {
+        oid: Oid,
+        proname: String,
+        prolang: Oid,
+        prorettype: Oid,
+        prosrc: String,
+    }
+
+    /// That a type belongs to an extension.
+    PgDepend = "pg_depend", oid 2608, key (objid, refobjid) {
+        objid: Oid,
+        refobjid: Oid,
+        classid: Oid,
+        deptype: u8,
+    }
+
+    /// An extension.
+    PgExtension = "pg_extension", oid 3079, key (oid) {
+        oid: Oid,
+        extname: String,
+    }
+
+    /// A collation.
+    PgCollation = "pg_collation", oid 3456, key (oid) {
+        oid: Oid,
+        collname: String,
+        collnamespace: Oid,
+    }
+
+    /// An operator class.
+    PgOpclass = "pg_opclass", oid 2616, key (oid) {
+        oid: Oid,
+        opcname: String,
+        opcnamespace: Oid,
+        opcintype: Oid,
+    }
+
+    /// An access method.
+    PgAm = "pg_am", oid 2601, key (oid) {
+        oid: Oid,
+        amname: String,
+    }
+
+    /// A role. SQL reads these from `pg_roles`, which needs no superuser. No password is ever read.
+    PgAuthid = "pg_authid", oid 1260, key (oid) {
+        oid: Oid,
+        rolname: String,
+        rolsuper: bool,
+        rolinherit: bool,
+        rolbypassrls: bool,
+    }
+
+    /// A role's membership of another.
+    PgAuthMembers = "pg_auth_members", oid 1261, key (member, roleid, grantor) {
+        member: Oid,
+        roleid: Oid,
+        grantor: Oid,
+        /// From 16. Before that, the member's `rolinherit` decides.
+        inherit_option: Option<bool>,
+    }
+
+    /// A database.
+    PgDatabase = "pg_database", oid 1262, key (oid) {
+        oid: Oid,
+        datdba: Oid,
+        dattablespace: Oid,
+    }
+}
+
+/// What tells a catalog row from all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowKey {
+    pub table: SystemTable,
+    /// The first is the oid of the object that the row belongs to. Those that are not needed are zero.
+    pub parts: [u32; 3],
+}
+
+impl RowKey {
+    pub(super) fn new(table: SystemTable, given: &[u32]) -> RowKey {
+        let mut parts = [0; 3];
+        parts[..given.len()].copy_from_slice(given);
+        RowKey { table, parts }
+    }
+}
+
+impl SystemTable {
+    /// Whether all databases share the catalog.
+    pub fn is_shared(self) -> bool {
+        matches!(self, SystemTable::PgAuthid | SystemTable::PgAuthMembers | SystemTable::PgDatabase)
+    }
+
+    /// Whether each of the catalog's rows belongs to a relation.
+    pub fn is_of_relations(self) -> bool {
+        use SystemTable::*;
+        matches!(
+            self,
+            PgClass
+                | PgAttribute
+                | PgAttrdef
+                | PgIndex
+                | PgConstraint
+                | PgInherits
+                | PgPartitionedTable
+                | PgPublicationRel
+        )
+    }
+}
+
+impl Row {
+    /// Whether the row can be of interest, as far as it tells by itself.
+    pub fn is_kept(&self) -> bool {
+        match self {
+            Row::PgNamespace(it) => !it.nspname.starts_with("pg_temp_") && !it.nspname.starts_with("pg_toast_temp_"),
+            Row::PgClass(it) => it.relpersistence != b't' && (it.relnamespace != PG_TOAST || it.relkind != b'i'),
+            Row::PgAttribute(it) => it.attnum > 0,
+            Row::PgConstraint(it) => matches!((it.contype, it.convalidated), (b'p' | b'u', _) | (b'n', false)),
+            Row::PgProc(it) => {
+                matches!(it.prolang, INTERNAL_LANGUAGE | C_LANGUAGE)
+                    && (it.prorettype == CSTRING || it.proname == "citextin")
+            }
+            Row::PgDepend(it) => it.classid == SystemTable::PgType.oid() && it.deptype == b'e',
+            _ => true,
+        }
+    }
+
+    /// The numbers by which [`View::mentioning`](super::View::mentioning) finds the row. Zero is none.
+    pub(super) fn mentions(&self) -> impl Iterator<Item = u32> + use<> {
+        let own = |oid| if oid >= FIRST_NORMAL_OID { oid } else { 0 };
+        let numbers = match self {
+            Row::PgNamespace(it) => [name_hash(&it.nspname), 0, 0, 0],
+            Row::PgClass(it) if it.relkind == b't' => [it.relfilenode, 0, 0, 0],
+            Row::PgClass(it) => [it.relfilenode, name_hash(&it.relname), it.reloftype, 0],
+            // An array is found by way of its element, and a relation by way of its row type.
+            Row::PgType(it) if it.is_array() => [0; 4],
+            Row::PgType(it) => [it.typnamespace, own(it.typbasetype), 0, 0],
+            Row::PgAttribute(it) => [own(it.atttypid), 0, 0, 0],
+            Row::PgIndex(it) => [it.indexrelid, 0, 0, 0],
+            Row::PgInherits(it) => [it.inhparent, 0, 0, 0],
+            Row::PgRange(it) => [own(it.rngsubtype), it.rngmultitypid, 0, 0],
+            _ => [0; 4],
+        };
+        numbers.into_iter().filter(|&number| number != 0)
+    }
+}
+
+pub(super) fn name_hash(name: &str) -> u32 {
+    xxh3_64(name.as_bytes()) as u32 | 1 << 31
+}
+
+impl PgClass {
+    /// Whether the relation is a table of any kind, a view or a composite type.
+    pub fn has_row_type(&self) -> bool {
+        b"rpfmvc".contains(&self.relkind)
+    }
+}
+
+impl PgType {
+    /// Whether the type is a true array. `name` and `point` have elements too.
+    pub fn is_array(&self) -> bool {
+        const ARRAY_IN: Oid = 750;
+        self.typinput.0 == ARRAY_IN
+    }
+}

@@ -1,0 +1,97 @@
+//! Looks up catalog rows, as committed or as one open transaction sees them.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::declare::unpack;
+use super::packed_map::Key;
+use super::rows::{PgClass, PgNamespace, Row, RowKey, SystemRow, SystemTable, name_hash};
+use super::{Overlay, SystemCatalog, keys};
+use crate::pgoutput::Oid;
+
+/// The source's catalog at one moment.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub(super) committed: &'a SystemCatalog,
+    pub(super) overlay: Option<&'a Overlay>,
+}
+
+impl View<'_> {
+    /// The row of the object with this oid, in a catalog that has one row for each.
+    pub fn get<R: SystemRow>(self, oid: Oid) -> Option<R> {
+        self.find(RowKey::new(R::TABLE, &[oid]), unpack)
+    }
+
+    /// The row with this key.
+    pub fn row(self, key: RowKey) -> Option<Row> {
+        self.find(key, |bytes| Row::unpack(key.table, bytes))
+    }
+
+    /// The rows that belong to one object, in the order of their keys.
+    pub fn of<R: SystemRow>(self, owner: Oid) -> Vec<R> {
+        let mut rows = Vec::new();
+        self.scan(keys::of_owners(R::TABLE, owner..=owner), |_, bytes| rows.push(unpack(bytes)));
+        rows
+    }
+
+    /// The keys of the rows that belong to these objects.
+    pub fn keys(self, table: SystemTable, owners: RangeInclusive<Oid>) -> Vec<RowKey> {
+        let mut found = Vec::new();
+        self.scan(keys::of_owners(table, owners), |key, _| found.push(keys::to_row_key(key)));
+        found
+    }
+
+    /// Calls `visit` for every row of a catalog, in the order of their keys.
+    pub fn for_each<R: SystemRow>(self, mut visit: impl FnMut(R)) {
+        self.scan(keys::of_owners(R::TABLE, 0..=Oid::MAX), |_, bytes| visit(unpack(bytes)));
+    }
+
+    /// The relations whose file has this number. Each tablespace may have one.
+    pub fn relations_in_file(self, file: u32) -> Vec<PgClass> {
+        self.mentioning(file, |class: &PgClass| class.relfilenode == file)
+    }
+
+    /// The relations of this name, in any schema, but for TOAST tables.
+    pub fn relations_named(self, name: &str) -> Vec<PgClass> {
+        self.mentioning(name_hash(name), |class: &PgClass| class.relname == name)
+    }
+
+    /// The schema of this name.
+    pub fn schema_named(self, name: &str) -> Option<PgNamespace> {
+        self.mentioning(name_hash(name), |schema: &PgNamespace| schema.nspname == name).pop()
+    }
+
+    /// The rows that [mention](Row::mentions) a number. `is_meant` must check the column, since one
+    /// index serves them all, and an overlay leaves stale entries in it.
+    pub(crate) fn mentioning<R: SystemRow>(self, number: u32, is_meant: impl Fn(&R) -> bool) -> Vec<R> {
+        let mut found = BTreeSet::new();
+        for map in [&self.committed.entries].into_iter().chain(self.overlay.map(|overlay| &overlay.entries)) {
+            map.scan(keys::of_mentions(R::TABLE, number), |key, _| _ = found.insert(keys::to_mentioner(key)));
+        }
+        found.into_iter().filter_map(|key| self.find(key, unpack)).filter(is_meant).collect()
+    }
+
+    fn find<T>(self, key: RowKey, read: impl Fn(&[u8]) -> T) -> Option<T> {
+        let (key, mut found) = (keys::of_row(key), None);
+        self.scan(key..=key, |_, bytes| found = Some(read(bytes)));
+        found
+    }
+
+    fn scan(self, keys: RangeInclusive<Key>, mut visit: impl FnMut(Key, &[u8])) {
+        let Some(overlay) = self.overlay else { return self.committed.entries.scan(keys, visit) };
+        let mut edits = Vec::new();
+        overlay.scan(keys.clone(), |key, row| edits.push((key, row)));
+        let mut edits = edits.into_iter().peekable();
+        self.committed.entries.scan(keys, |key, committed| {
+            let mut is_edited = false;
+            while let Some((edited, row)) = edits.next_if(|(edited, _)| *edited <= key) {
+                is_edited = edited == key;
+                row.iter().for_each(|row| visit(edited, row));
+            }
+            if !is_edited {
+                visit(key, committed);
+            }
+        });
+        edits.for_each(|(key, row)| row.iter().for_each(|row| visit(key, row)));
+    }
+}
