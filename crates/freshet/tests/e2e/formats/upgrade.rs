@@ -235,7 +235,9 @@ async fn upgrade_behind_postgres(front_end: &str) {
         let client = replica.connect().await;
         wait_for(question, async || (sql(&client, question).await == [answer]).then_some(())).await;
         let by_excluded = "SELECT 1 AS secret FROM people GROUP BY secret";
-        wait_for("the excluded column's name", async || client.simple_query(by_excluded).await.err()).await;
+        let refusal =
+            wait_for("the excluded column's name", async || client.simple_query(by_excluded).await.err()).await;
+        assert_eq!(refusal.code().map(|state| state.code()), Some("42703"));
     }
 
     site.assert_nothing_was_filled_again().await;
