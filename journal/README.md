@@ -271,6 +271,8 @@ The protocol that Raft replaced, whose code is gone:
 - [269](269-reading-the-first-speed-work.md) Reading the first work on speed after 0.1.0
 - [08](08-what-separate-machines-found.md) What separate machines found
 - [61](61-fuzzing.md) Fuzzing without a second build
+- [309](309-what-fills-a-small-replica.md) What fills a replica with the least budgets
+- [310](310-full-joins-and-a-second-reading.md) Full joins that differ from the servers, and a second reading of the last fixes
 - [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [248](248-printing-stored-values.md) Printing stored values of every type

@@ -369,7 +369,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Memory and delay
 
-- **Open:** [Reports after many jobs with random keys can take a replica over its least budget](bug-reports-over-many-jobs-can-pass-the-least-budget.md)
+- Fixed: [Reports after many jobs with random keys can take a replica over its least budget](bug-reports-over-many-jobs-can-pass-the-least-budget.md)
 - Fixed: [A decoder with the least budget passed it, as the program had grown](bug-decoder-outgrew-its-least-budget.md)
 - Fixed: [A job that updates one row many times is held whole in a replica's memory](bug-job-with-a-hot-row-exceeds-replica-memory.md)
 - Fixed: [After many concurrent jobs, plain reports take a replica over its budget](bug-overlapping-segments-exceed-replica-memory.md)

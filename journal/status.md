@@ -22,7 +22,7 @@ The aim is a better replica than PostgreSQL's physical standby, behind a real ap
 - A table that is only left out of `--tables` does not make its row type private.
 - A plain role's first read of a new table waits for the mirror: up to 5.5 s, or `55006` beside 3,000 migrating tables.
 - Seen, with no test yet: a streamed read with a costly filter overruns `statement_timeout`; a parameter that a subquery shares with another integer type gets `42P18`; a few rare forms get
-  `42601` where `0A000` is due; a few that PostgreSQL refuses are answered; four `FULL JOIN` queries of PostgreSQL's regression scripts differ from the servers, and were not traced.
+  `42601` where `0A000` is due; a few that PostgreSQL refuses are answered.
   Reviews 247 and 269 have the rest.
 
 ## 2. Groundwork
@@ -76,7 +76,6 @@ Not begun. Both idle timeouts that restarted a first copy are mended already.
 
 | Test | Why, and how |
 |---|---|
-| `follower_memory::reports_fit_a_replica_after_many_jobs…` | **Less strict.** It passed its budget once, for [a cause that is not known](bug-reports-over-many-jobs-can-pass-the-least-budget.md). The budget is an expected failure until that is mended |
 | `mistakes::a_mistake_in_a_config_file…` | It hung, since a keyword string is now valid. Three that are invalid took its place |
 | `cluster::status_and_inspect…` | A longer catalog row passed its threshold of 100 bytes. Its set-up is now two transactions |
 | `formats::behind_postgres::a_decoder_and_its_replica…` | Once it read the status of a replica that was still starting, or so we infer. It now waits until that has opened its stream |
@@ -129,4 +128,4 @@ A third run of the old build ended in a deadlock on the source. The load's own m
   24 s of 20, probably by starvation. Those loads have few joins, so they say little of the row executor.
 - **Installs, on `0754499f`:** the README's quick start ran behind PostgreSQL 19 from `cargo install --git`, and from the Debian package of that binary. `cargo deny` passed.
 - **Found by the first full runs, and mended:** [a quadratic reading of large catalogs](bug-analyzed-catalog-makes-reading-it-quadratic.md), and [a decoder over its least budget](bug-decoder-outgrew-its-least-budget.md).
-  The last fixes (`code_pages.rs`, the names of excluded columns after an upgrade, and four mutual imports) have had no second reader.
+  The fix of four mutual imports has had no second reader; [the other last fixes have](310-full-joins-and-a-second-reading.md).

@@ -66,8 +66,6 @@ fn main() -> ExitCode {
 fn run() -> anyhow::Result<ExitCode> {
     let (cli, piped_config) = settings::parse::<Cli>(std::env::args_os().collect())?;
     cli.logging.start()?;
-    if cli.command.is_cramped() {
-        node::process::free_all_blocks_at_once(piped_config.as_deref());
-    }
+    node::process::configure_allocator(cli.command.allocator_settings(), piped_config.as_deref());
     cli.command.run()
 }

@@ -11,6 +11,9 @@ use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, directory, peer_
 
 /// This much has room for the huge blocks that the allocator keeps, and which reports then use again.
 const ROOMY_MEMORY: ByteSize = ByteSize::mb(512);
+/// A smaller sum of both budgets has no room for the 35 MB of freed blocks that the allocator may
+/// keep while reports run.
+const ROOMY_TOTAL: ByteSize = ByteSize::mb(224);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -63,11 +66,22 @@ pub struct Args {
     limits: LimitArgs,
 }
 
+impl Args {
+    /// Whether the budgets are too small for the allocator's usual settings.
+    pub fn is_cramped(&self) -> bool {
+        self.memory + self.query_memory() < ROOMY_TOTAL
+    }
+
+    fn query_memory(&self) -> ByteSize {
+        self.query_memory.unwrap_or_else(|| machine::query_memory(1))
+    }
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.memory < ROOMY_MEMORY {
         process::free_huge_blocks_at_once();
     }
-    let query_memory = args.query_memory.unwrap_or_else(|| machine::query_memory(1));
+    let query_memory = args.query_memory();
     let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
     let sql = sql.with_source_silence_max(args.max_source_silence.into()).with_salvage(args.salvage);

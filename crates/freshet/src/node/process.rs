@@ -19,7 +19,6 @@ use crate::settings::CONFIG_COPY;
 const HUGE_BYTES: usize = 2 << 20;
 
 const ALLOCATOR_SETTINGS: &str = "MALLOC_CONF";
-const DECAY: &str = "dirty_decay_ms";
 
 /// A panic on one of these costs a client its connection or its query, and nothing more.
 const EXPENDABLE_THREADS: [&str; 2] = ["session", "report"];
@@ -35,16 +34,21 @@ pub fn free_huge_blocks_at_once() {
     }
 }
 
-/// The same for blocks of every size, which is slower. Safe code can tell the allocator so only as a process starts, so this
-/// starts the program again in its place. It returns if that has been done, or cannot be.
-pub fn free_all_blocks_at_once(piped_config: Option<&str>) {
+/// Gives the allocator these `settings`, each a `name:value`, but for those that the user has set.
+///
+/// Safe code can configure the allocator only as a process starts, so this starts the program again
+/// in its place. It returns if that has been done, or cannot be.
+pub fn configure_allocator(settings: &[&str], piped_config: Option<&str>) {
     let given = env::var(ALLOCATOR_SETTINGS).unwrap_or_default();
-    if given.contains(DECAY) {
+    let given = Vec::from_iter(given.split_terminator(','));
+    let is_given = |setting: &str| given.iter().any(|it| it.split(':').next() == setting.split(':').next());
+    let missing = Vec::from_iter(settings.iter().copied().filter(|setting| !is_given(setting)));
+    if missing.is_empty() {
         return;
     }
-    let settings = if given.is_empty() { format!("{DECAY}:0") } else { format!("{given},{DECAY}:0") };
-    let Err(cause) = start_again_with(&settings, piped_config);
-    tracing::warn!("freed memory will stay resident for a moment; set {ALLOCATOR_SETTINGS}={DECAY}:0: {cause}");
+    let all = [given, missing].concat().join(",");
+    let Err(cause) = start_again_with(&all, piped_config);
+    tracing::warn!("freed memory will stay resident for a moment; set {ALLOCATOR_SETTINGS}={all}: {cause}");
 }
 
 fn start_again_with(allocator_settings: &str, piped_config: Option<&str>) -> io::Result<Infallible> {

@@ -9,7 +9,7 @@ use freshet_net::status::Role;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{LEAST_REPLICA, Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 #[test]
 fn every_help_ends_with_examples() {
@@ -189,6 +189,20 @@ async fn a_small_decoder_starts_also_through_the_dynamic_loader() {
     let mut launcher = Command::new(maps.split_whitespace().find(|word| word.contains("/ld-")).unwrap());
     launcher.arg(freshet().get_program());
     assert!(run_small_decoder(launcher).await.contains("MALLOC_CONF=narenas:4,dirty_decay_ms:0\0"));
+}
+
+#[tokio::test]
+async fn a_small_replica_adds_to_the_allocator_settings_that_its_user_gave() {
+    let primary = Node::primary(&[]).await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let mut replica = Node::replica(&[&decoder], LEAST_REPLICA).await;
+    let environment = |node: &Node| fs::read_to_string(format!("/proc/{}/environ", node.pid().as_raw_nonzero()));
+    assert!(environment(&replica).unwrap().contains("MALLOC_CONF=narenas:1,dirty_decay_ms:100\0"));
+
+    replica.kill();
+    replica.variables.extend([("MALLOC_CONF", "narenas:4".to_owned())]);
+    replica.restart().await;
+    assert!(environment(&replica).unwrap().contains("MALLOC_CONF=narenas:4,dirty_decay_ms:100\0"));
 }
 
 #[tokio::test]

@@ -8,8 +8,7 @@ use futures::future::join_all;
 use futures::{SinkExt, StreamExt, stream};
 
 use crate::harness::{
-    Budgets, LEAST_REPLICA, Node, Pair, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
-    take_turn,
+    Budgets, LEAST_REPLICA, Node, Pair, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn,
 };
 
 const LEAST_DECODER: [&str; 2] = ["--memory", "64MB"];
@@ -78,8 +77,7 @@ async fn reports_fit_a_replica_after_many_jobs_with_random_keys() {
         let answer = rows_or_refusal(&pair.replica.connect().await, report).await;
         assert_right_or_refused(answer, &[&format!("{}|t|t|t|t", JOBS * 3 * ROWS)], &["53200"]);
     }));
-    watch.with_a_quarter_more().during(reports).await;
-    expect_failure("reports-over-many-jobs-can-pass-the-least-budget", Shows::Sometimes, watch.during(async {})).await;
+    watch.during(reports).await;
 }
 
 #[tokio::test]
