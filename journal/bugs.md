@@ -204,7 +204,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`sslmode=prefer` is accepted, and never tries TLS](bug-sslmode-prefer-never-tries-tls.md)
 - Fixed: [A decoder on a new disk sends what was kept off, if no replica tells it in time](bug-new-decoder-disk-with-no-replica-forgets-protections.md)
 - **Open:** [To plan a copy's query, PostgreSQL runs a function in the table's index, and not always with its owner's rights](bug-planning-a-copy-runs-a-users-function.md)
-- **Open:** [A job that adds a protected row type to a composite type sends its values to the spools](bug-job-that-widens-a-composite-spools-private-rows.md)
+- Fixed: [A job that adds a protected row type to a composite type sends its values to the spools](bug-job-that-widens-a-composite-spools-private-rows.md)
 - Fixed: [A superuser's decoder passed by the source's event triggers](bug-decoder-passes-by-event-triggers.md)
 - Fixed: [A decoder on a new disk sent an excluded column that had been renamed](bug-new-disk-sends-a-renamed-column.md)
 - Fixed: [A select list was computed for rows that a view hides, and its error quoted them](bug-projection-sees-dropped-rows.md)

@@ -20,6 +20,7 @@ mod interruption;
 mod jobs;
 mod layout;
 pub mod lineage;
+mod new_fields;
 mod overtaking;
 pub mod pgoutput;
 mod polling;
@@ -56,6 +57,8 @@ pub use interruption::{Interruption, Result};
 use layout::Caution;
 pub use layout::Layout;
 use lineage::Loss;
+use new_fields::FieldAnswers;
+pub use new_fields::{FieldCounts, Fields};
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
 pub use polling::readings::{Moment, Readings, SchemaChange, Seen, Sign, Stretch};
@@ -100,6 +103,9 @@ pub enum Question {
     /// What is this table like now? A job is writing it, and we know too little. If it is a new partition, its copy
     /// should begin first, so that the job's rows need not be read again.
     Table(Oid),
+    /// Have the composite types within this table, which `writer` has written, only the `known` fields?
+    /// For [`Translator::learn_fields`].
+    Fields { table: Oid, writer: SourceXid, known: FieldCounts },
 }
 
 pub struct Translator {
@@ -123,6 +129,7 @@ pub struct Translator {
     scales: Scales,
     races: Races,
     statuses: XactStatuses,
+    fields: FieldAnswers,
     /// The answer to the last [`Question::Outcome`].
     outcome: Option<(SourceXid, XactStatuses)>,
     /// A commit that we hold, and that must be the first to come, or the source's history is not ours.
@@ -155,6 +162,7 @@ impl Translator {
             budget,
             scales,
             statuses,
+            fields: FieldAnswers::default(),
             outcome,
             awaited,
             first_snapshot,
@@ -176,6 +184,12 @@ impl Translator {
     /// Call this whenever more messages have arrived: an answer holds only for those that came before it.
     pub fn forget_statuses(&mut self) {
         self.statuses = XactStatuses::default();
+        self.fields = FieldAnswers::default();
+    }
+
+    /// Takes the answer to a [`Question::Fields`].
+    pub fn learn_fields(&mut self, table: Oid, fields: Fields) {
+        self.fields.learn(table, fields);
     }
 
     pub fn learn_statuses(&mut self, statuses: XactStatuses) {
@@ -320,7 +334,7 @@ impl Translator {
 
     fn change(&mut self, subxid: Option<SourceXid>, lsn: Lsn, edit: &Edit) -> Result<Option<Question>> {
         let run_bytes = self.run_bytes();
-        let Translator { log, tables, readings, statuses, races, scratch, codecs, .. } = self;
+        let Translator { log, tables, readings, statuses, fields, races, scratch, codecs, .. } = self;
         log.put_away_columns();
         let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
         if transaction.fate == Fate::Aborted {
@@ -366,6 +380,16 @@ impl Translator {
             return Ok(None);
         };
         let Some(id) = transaction.destination(oid, id) else { return Ok(None) };
+        if *is_streamed && readings.may_have_private_rows {
+            match fields.are_known(oid, transaction.writer(), || readings.schemas(table)) {
+                Ok(true) => {}
+                Ok(false) => {
+                    transaction.note(TableEvent::Spoiled(oid, "a composite type within it was being altered".into()));
+                    return Ok(None);
+                }
+                Err(question) => return Ok(Some(question)),
+            }
+        }
         let described = transaction.relations.get(&oid).or(self.relations.get(&oid)).ok_or(OUT_OF_TURN)?;
         let reader = described.reader.clone().filter(|reader| reader.version == table.version).or_else(|| {
             let earlier = transaction.used().rfind(|used| used.oid == oid).cloned();

@@ -74,3 +74,13 @@ impl WrittenParts {
 fn label_part(label: Oid) -> String {
     format!("label {label}")
 }
+
+/// If the part with this name belongs to a composite type: that type's relation, and how many fields
+/// it has ever had.
+pub(super) fn composite_of_part(name: &str) -> Option<(Oid, u16)> {
+    if let Some(relation) = name.strip_prefix("no field ") {
+        return Some((relation.parse().ok()?, 0));
+    }
+    let mut words = name.strip_prefix("field ")?.split(' ');
+    Some((words.next()?.parse().ok()?, words.next_back()?.parse().ok()?))
+}

@@ -18,7 +18,7 @@ use crate::Result;
 use crate::catalog::mirror::Mirrored;
 use crate::catalog::poller::Mailbox;
 use crate::walsender::prober::Probe;
-use crate::walsender::xact_status;
+use crate::walsender::{new_fields, xact_status};
 
 /// What makes sense of the sender's messages.
 pub(super) enum Reader {
@@ -174,11 +174,16 @@ impl Streaming<'_> {
     /// One round trip also settles the subtransactions of the messages that are still `to_come`.
     async fn answer(&mut self, question: Question, to_come: &[Message<'_>]) -> Result<()> {
         let Streaming { translator, outlet, .. } = self;
+        let later_writers =
+            to_come.iter().filter_map(|it| if let Message::Change(subxid, ..) = it { *subxid } else { None });
         match question {
+            Question::Fields { table, writer, known } => {
+                let mut writers: Vec<_> = [writer].into_iter().chain(later_writers).collect();
+                writers.dedup();
+                translator.learn_fields(table, new_fields::ask(&mut outlet.sql, &known, &writers).await?);
+            }
             Question::Statuses(mut subxids) => {
-                subxids.extend(
-                    to_come.iter().filter_map(|it| if let Message::Change(subxid, ..) = it { *subxid } else { None }),
-                );
+                subxids.extend(later_writers);
                 subxids.dedup();
                 translator.learn_statuses(xact_status::so_far(&mut outlet.sql, &subxids).await?);
             }

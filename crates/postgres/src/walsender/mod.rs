@@ -8,6 +8,7 @@
 
 pub(crate) mod gatherer;
 pub(crate) mod long_defaults;
+pub(crate) mod new_fields;
 pub(crate) mod prober;
 pub(crate) mod sender_room;
 pub(crate) mod xact_status;

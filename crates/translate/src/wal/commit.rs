@@ -111,7 +111,9 @@ impl Commit {
             match question {
                 Question::Statuses(subxids) => translator.learn_statuses(none_aborted(subxids)),
                 Question::Outcome { xid, subxids } => translator.learn_outcome(xid, none_aborted(subxids)),
-                Question::Catalog | Question::Table(_) => unreachable!("the catalog has been read"),
+                Question::Catalog | Question::Table(_) | Question::Fields { .. } => {
+                    unreachable!("the catalog has been read")
+                }
             }
         }
         translator.forget_statuses();

@@ -3,7 +3,7 @@
 use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::{Trio, reads_wal};
-use crate::harness::{Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::harness::{assert_mentions, rows_or_refusal, sql, wait_for};
 
 const USERS: &str = "
     CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
@@ -83,20 +83,42 @@ async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
     assert_has_no_secret(&trio.decoder);
 }
 
-#[tokio::test]
-async fn nor_does_a_field_that_an_open_job_has_added_to_a_composite_type() {
+/// A source with a protected table, and a large one with a column of the composite type `entry`.
+async fn beside_a_log_of_entries(read: [&str; 2]) -> Trio {
     let schema = format!(
-        "{USERS} ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE TYPE entry AS (number int);
+        "{USERS} ALTER TABLE users ENABLE ROW LEVEL SECURITY;
+         CREATE TYPE detail AS (note text); CREATE TYPE entry AS (number int, details detail[]);
          CREATE TABLE log (id int PRIMARY KEY, was entry); INSERT INTO log SELECT generate_series(1, 20000)"
     );
-    let trio = Trio::start_with(&schema, &[PGOUTPUT[0], PGOUTPUT[1]]).await;
-    let migration = "ALTER TYPE entry ADD ATTRIBUTE who users; UPDATE log SET was = ROW(id, ROW(id, 'hunter-2'))";
-    trio.run(migration).await;
-    assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
-    expect_failure("job-that-widens-a-composite-spools-private-rows", Shows::Always, async {
-        assert_has_no_secret(&trio.decoder)
-    })
-    .await;
+    let trio = Trio::start_with(&schema, &read).await;
+    trio.assert_returns("log").await;
+    trio
+}
+
+#[tokio::test]
+async fn nor_does_a_field_that_an_open_job_has_added_to_a_composite_type() {
+    let user = "ROW(id, 'hunter-2')";
+    let added = format!("ALTER TYPE entry ADD ATTRIBUTE who users; UPDATE log SET was = ROW(id, NULL, {user})");
+    let exchanged_within = format!(
+        "ALTER TYPE detail DROP ATTRIBUTE note, ADD ATTRIBUTE who users;
+         UPDATE log SET was = ROW(id, ARRAY[ROW({user})::detail])"
+    );
+    for (read, migration) in [(PGOUTPUT, &added), (PGOUTPUT, &exchanged_within), (WAL, &exchanged_within)] {
+        let trio = beside_a_log_of_entries(read).await;
+        trio.run(migration).await;
+        assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
+        assert_has_no_secret(&trio.decoder);
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_only_writes_composite_values_costs_no_copy() {
+    let trio = beside_a_log_of_entries(PGOUTPUT).await;
+    trio.run("UPDATE log SET was = ROW(id, NULL)").await;
+    trio.run("BEGIN; ALTER TYPE entry ADD ATTRIBUTE who users; ROLLBACK").await;
+    trio.run("UPDATE log SET was = ROW(-id, ARRAY[ROW('(a)')::detail])").await;
+    trio.assert_returns("log").await;
+    assert_eq!(trio.copies_of("log"), 0);
 }
 
 #[tokio::test]
