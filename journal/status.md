@@ -16,7 +16,6 @@ The aim is a better replica than PostgreSQL's physical standby, behind a real ap
 
 **Missing.**
 - **A leak to disk is open:** [a job that widens a composite type](bug-job-that-widens-a-composite-spools-private-rows.md) spools protected rows. No query shows them.
-- **An older outage is open:** [a replica that starts never answers while its decoder lags steadily](bug-restarted-replica-waits-for-a-decoder-without-lag.md).
 - Two restores can still meet for a client that waits for a bare LSN. That is now a stated limit, and only `freshet_position()` is tested.
 - A dropped role cannot be recognised once every data directory and `roles.txt` are lost. The packaged unit cannot write that file under `/etc`.
 - A table that is only left out of `--tables` does not make its row type private.

@@ -28,7 +28,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use freshet_env::{Env, Listener, Priority};
-use freshet_net::peer::{self, Broken, Link, Message, RETRY_PAUSE, Request, STALE_AFTER, Service};
+use freshet_net::peer::{self, Broken, Link, Message, RETRY_PAUSE, Request, STALE_AFTER, Service, WhileBehind};
 use freshet_net::status::NodeStatus;
 use freshet_stream::{Stream, base_backup, lanes};
 use freshet_types::{DatabaseId, Fault, Lsn, Tip};
@@ -131,7 +131,8 @@ impl Node {
     }
 
     async fn ask_position(&self, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
-        peer::ask_position(&self.shell.env, self.voters.best_informed()?, database, tip, hops).await
+        peer::ask_position(&self.shell.env, self.voters.best_informed()?, database, tip, hops, WhileBehind::GiveUp)
+            .await
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use freshet_net::peer::{self, Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service};
+use freshet_net::peer::{
+    self, Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service, WhileBehind,
+};
 use freshet_store::Store;
 use freshet_stream::lanes::Consumer;
 use freshet_stream::{Stream, base_backup, lanes, role_names, verify};
@@ -47,7 +49,8 @@ impl Service for Node {
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
             }
             Request::Position { tip, hops } => {
-                let position = upstreams::ask_position(self, stream.database(), tip, hops).await?;
+                let relay = WhileBehind::Relay(&mut link.sender);
+                let position = upstreams::ask_position(self, stream.database(), tip, hops, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::Watch { .. } => {

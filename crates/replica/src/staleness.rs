@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use freshet_env::{Clock, Moment};
-use freshet_net::peer::Broken;
+use freshet_net::peer::{Broken, STALE_AFTER};
 use freshet_store::Store;
 use freshet_types::{Fault, Tip};
 use tokio::sync::{Notify, watch};
@@ -36,6 +36,8 @@ struct Samples {
     taken: VecDeque<Sample>,
     /// When a question last went unanswered, and why.
     failure: Option<(Instant, String)>,
+    /// The decoder is at least this far behind, by its words since the open question was asked.
+    decoders_lag: Duration,
     /// Nobody is asking: the replica is stopping, or filling itself again.
     have_ceased: bool,
 }
@@ -45,7 +47,7 @@ struct Asking<'a>(&'a Staleness);
 
 impl Asking<'_> {
     fn begin(staleness: &Staleness) -> Asking<'_> {
-        staleness.samples.send_modify(|samples| samples.have_ceased = false);
+        staleness.samples.send_modify(|samples| (samples.have_ceased, samples.decoders_lag) = (false, Duration::ZERO));
         Asking(staleness)
     }
 }
@@ -107,14 +109,22 @@ impl Staleness {
             self.wanted.notified().await;
             let asked = clock.moment();
             let answer = ask_position().await;
-            self.samples.send_modify(|samples| match answer {
-                Ok(position) => {
-                    samples.add(Sample { asked, answered: Instant::now(), position }, |tip| store.has_applied(tip))
+            self.samples.send_modify(|samples| {
+                samples.decoders_lag = Duration::ZERO;
+                match answer {
+                    Ok(position) => {
+                        samples.add(Sample { asked, answered: Instant::now(), position }, |tip| store.has_applied(tip))
+                    }
+                    Err(broken) => samples.failure = Some((Instant::now(), broken.to_string())),
                 }
-                Err(broken) => samples.failure = Some((Instant::now(), broken.to_string())),
             });
             sleep(QUESTION_GAP_MIN).await;
         }
+    }
+
+    /// Notes that the decoder has spent another [`STALE_AFTER`] without reaching the open question's moment.
+    pub fn note_lag(&self) {
+        self.samples.send_modify(|samples| samples.decoders_lag += STALE_AFTER);
     }
 }
 
@@ -140,6 +150,10 @@ impl Samples {
             (_, Some((at, why))) if *at >= began.instant => {
                 Freshness::Stale(format!("It cannot hear from the primary: {why}."))
             }
+            _ if self.decoders_lag > bound => Freshness::Stale(format!(
+                "It cannot hear from the primary: its decoder has not caught up with the source in {:.1?}.",
+                self.decoders_lag
+            )),
             _ if self.have_ceased => Freshness::Stale("It has stopped following the primary.".into()),
             _ => Freshness::Unknown,
         }

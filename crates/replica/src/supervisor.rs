@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_env::{Priority, Task, WorkerPool};
-use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE, WhileBehind};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream, role_names};
@@ -257,12 +257,14 @@ impl Attempt {
     }
 }
 
-async fn ask_position(node: &Node, stream: &Stream) -> Result<Tip, Broken> {
-    upstreams::ask_position(node, stream.database(), stream.tip(), HOPS_MAX).await
+/// Waits for a decoder that lags, and calls `note_lag` each time that it says so.
+async fn ask_position(node: &Node, stream: &Stream, note_lag: impl Fn() + Sync) -> Result<Tip, Broken> {
+    upstreams::ask_position(node, stream.database(), stream.tip(), HOPS_MAX, WhileBehind::Wait(&note_lag)).await
 }
 
 async fn sample_positions(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
-    node.staleness.sample(&*node.env.clock, &store, || ask_position(&node, &stream)).await
+    let ask = || ask_position(&node, &stream, || node.staleness.note_lag());
+    node.staleness.sample(&*node.env.clock, &store, ask).await
 }
 
 /// The replica answers from when it has caught up with the primary until it finds that on another history, or hears
@@ -294,7 +296,7 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
         }
     };
     let ask = async |tip| {
-        let answer = upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX).await;
+        let answer = upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX, WhileBehind::GiveUp).await;
         if let Err(overruled @ Broken::Overruled(_)) = &answer {
             stream.fail(Fault::Diverged(overruled.to_string()));
             std::future::pending::<()>().await;
@@ -321,7 +323,7 @@ async fn resume_once_disowned(node: &Node, store: &Store) -> Infallible {
 async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible {
     let (target, asked) = loop {
         let asked = node.env.clock.moment();
-        if let Ok(target) = ask_position(node, stream).await {
+        if let Ok(target) = ask_position(node, stream, || ()).await {
             let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
             if store.has_applied(target) && !node.source_history.is_withdrawn(target) {
                 break (target, asked);

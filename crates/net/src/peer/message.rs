@@ -28,7 +28,8 @@ pub enum Request {
         holdings: Holdings,
         tip: Tip,
     },
-    /// The primary's committed position, now, unless its log lacks the asker's tip.
+    /// The primary's committed position, now, unless its log lacks the asker's tip. A decoder of
+    /// PostgreSQL knows it only once it has read that far, and sends [`Message::Ping`] meanwhile.
     Position {
         tip: Tip,
         hops: u8,

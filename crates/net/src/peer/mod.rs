@@ -50,6 +50,11 @@ pub enum Broken {
 }
 
 impl Broken {
+    /// Why a decoder of PostgreSQL has given no position.
+    pub fn behind_the_source() -> Broken {
+        Broken::Peer("it has not caught up with the source".into())
+    }
+
     pub fn unexpected(message: &Message) -> Broken {
         Broken::Peer(format!(
             "the peer sent {} out of turn; check that both nodes run the same version",
@@ -106,13 +111,34 @@ async fn connect(env: &Env, address: &str) -> Result<Connection, Broken> {
     }
 }
 
+/// What to do each time a decoder says that it has yet to catch up with the moment of a question.
+pub enum WhileBehind<'a> {
+    GiveUp,
+    /// Call this, and go on waiting.
+    Wait(&'a (dyn Fn() + Sync)),
+    /// Tell the node whose question it is, and go on waiting for as long as that node does.
+    Relay(&'a mut Sender),
+}
+
 /// The primary's committed position, at some moment after this call began. Any node passes the
 /// question on towards the primary, at most `hops` times. [`Broken::Forked`] if its log lacks `tip`.
-pub async fn ask_position(env: &Env, address: &str, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
+pub async fn ask_position(
+    env: &Env,
+    address: &str,
+    database: DatabaseId,
+    tip: Tip,
+    hops: u8,
+    mut while_behind: WhileBehind<'_>,
+) -> Result<Tip, Broken> {
     let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no primary".into()))?;
     let (mut link, _) = dial(env, address, Some(database), Request::Position { tip, hops }).await?;
-    match link.receiver.receive(2 * STALE_AFTER).await? {
-        Message::Tip(position) => Ok(position),
-        other => Err(Broken::unexpected(&other)),
+    loop {
+        match (link.receiver.receive(2 * STALE_AFTER).await?, &mut while_behind) {
+            (Message::Tip(position), _) => return Ok(position),
+            (Message::Ping, WhileBehind::GiveUp) => return Err(Broken::behind_the_source()),
+            (Message::Ping, WhileBehind::Wait(note)) => note(),
+            (Message::Ping, WhileBehind::Relay(asker)) => asker.send(&Message::Ping).await?,
+            (other, _) => return Err(Broken::unexpected(&other)),
+        }
     }
 }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_net::peer;
-use freshet_net::peer::{Broken, Link, Message, ProgressReport, Request, SILENCE_MAX, STALE_AFTER, Service};
+use freshet_net::peer::{
+    Broken, Link, Message, ProgressReport, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
+};
 use freshet_stream::{Stream, base_backup, lanes, role_names};
 use freshet_types::{Comparison, DatabaseId, Tip};
 use tokio::time::{Instant, timeout};
@@ -53,7 +55,8 @@ impl Service for Node {
                 base_backup::relay(&self.shell.env, active, stream()?.database(), link).await
             }
             Request::Position { tip, hops } if let Some(active) = &followed => {
-                let position = peer::ask_position(&self.shell.env, active, stream()?.database(), tip, hops).await?;
+                let (database, relay) = (stream()?.database(), WhileBehind::Relay(&mut link.sender));
+                let position = peer::ask_position(&self.shell.env, active, database, tip, hops, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
@@ -62,13 +65,21 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
-            Request::Position { tip, .. } if self.has_gone_on_without(&stream()?, tip) => {
-                Err(Broken::Overruled(self.timeline().unwrap_or_default()))
-            }
-            Request::Position { .. } => {
+            Request::Position { tip, .. } => {
                 let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
-                let caught_up = timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok();
-                caught_up.then_some(()).ok_or_else(|| Broken::Peer("it has not caught up with the source".into()))?;
+                // A new question would have a later moment, which a steady lag would never reach either.
+                loop {
+                    if self.has_gone_on_without(&stream()?, tip) {
+                        return Err(Broken::Overruled(self.timeline().unwrap_or_default()));
+                    }
+                    if timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok() {
+                        break;
+                    }
+                    if self.status.proved_term.lock().is_none() {
+                        return Err(Broken::behind_the_source());
+                    }
+                    link.sender.send(&Message::Ping).await?;
+                }
                 let stream = stream()?;
                 let released = *stream.watch_released().borrow();
                 link.sender.send(&Message::Tip(stream.tip_at(released))).await

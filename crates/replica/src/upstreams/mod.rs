@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_net::peer;
-use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, RETRY_PAUSE, Request};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, ProgressReport, RETRY_PAUSE, Request, WhileBehind};
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_stream::base_backup::Incoming;
@@ -275,10 +275,16 @@ fn check_replaces(Incoming { manifest, timeline, .. }: &Incoming, ours: Tip) -> 
 
 /// Asks only the upstream that we are following, so a question takes one path however the nodes are
 /// linked.
-pub(crate) async fn ask_position(node: &Node, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
+pub(crate) async fn ask_position(
+    node: &Node,
+    database: DatabaseId,
+    tip: Tip,
+    hops: u8,
+    while_behind: WhileBehind<'_>,
+) -> Result<Tip, Broken> {
     let upstream = node.activity.lock().upstream.clone().unwrap_or_else(|| node.options.upstreams[0].clone());
     node.source_history.check_upstream(&upstream)?;
-    let answer = peer::ask_position(&node.env, &upstream, database, tip, hops).await;
+    let answer = peer::ask_position(&node.env, &upstream, database, tip, hops, while_behind).await;
     if let Err(Broken::Overruled(timeline)) = answer {
         node.parts.read().store.iter().for_each(|store| node.source_history.note_store(store));
         node.source_history.hear_of(timeline)?;

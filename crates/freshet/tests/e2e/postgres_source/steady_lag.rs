@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{decoder_at, source_with};
-use crate::harness::{Node, Shows, expect_failure, sql, wait_for, within};
+use crate::harness::{Node, sql, wait_for, within};
 
 const LAG: Duration = Duration::from_secs(3);
 
@@ -74,8 +74,22 @@ async fn a_replica_that_restarts_answers_once_it_has_the_commits_from_before_its
     let reader = replica.connect().await;
     wait_for("a late commit", async || sql(&reader, "SELECT id FROM ticks LIMIT 1").await.pop()).await;
 
-    expect_failure("restarted-replica-waits-for-a-decoder-without-lag", Shows::Sometimes, async {
-        within(20, "the replica to answer", replica.restart()).await
-    })
-    .await;
+    let source = postgres.connect().await;
+    let count = async |client| sql(client, "SELECT count(*) FROM ticks").await[0].parse::<u64>().unwrap();
+    let before = count(&source).await;
+    within(20, "the replica to answer", replica.restart()).await;
+    let reader = replica.connect().await;
+    assert!(count(&reader).await >= before);
+
+    // The question of a replica further down is passed on, and so is the wait.
+    let before = count(&source).await;
+    let further = Node::replica(&[&replica], &[]).await;
+    let further_reader = further.connect().await;
+    assert!(count(&further_reader).await >= before);
+
+    sql(&further_reader, "SET max_staleness = '60s'").await;
+    assert!(count(&further_reader).await >= before);
+    sql(&reader, "SET max_staleness = '1s'").await;
+    let refusal = reader.simple_query("SELECT count(*) FROM ticks").await.unwrap_err();
+    assert!(format!("{refusal:?}").contains("has not caught up with the source"), "{refusal:?}");
 }
