@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow, bail};
 use bytesize::ByteSize;
-use freshet_postgres::{ColumnName, FrontEnd, Obstacle, Selection, Source};
+use freshet_postgres::{Choice, ColumnName, FrontEnd, Interruption, Obstacle, Selection, Source};
 use freshet_types::TableName;
 
 const SLOT_BYTES_MAX: usize = 63;
@@ -53,13 +53,22 @@ pub struct PostgresArgs {
 
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 enum Read {
-    /// For now, always pgoutput
-    #[default]
+    /// What the directory has. For a new one, wal if the server allows it, the link is local or verified, and no column is lost
     Auto,
     /// The source decodes its changes, for a logical slot
+    #[default]
     Pgoutput,
     /// The decoder reads the source's physical WAL, which is faster and costs the source less
     Wal,
+}
+
+/// A source that can be followed.
+pub struct Checked {
+    /// At the host that a decoder would follow now.
+    pub source: Source,
+    pub choice: Choice,
+    /// The chosen tables, each with what would have it set aside.
+    pub tables: Vec<(String, Option<Obstacle>)>,
 }
 
 impl PostgresArgs {
@@ -81,7 +90,11 @@ impl PostgresArgs {
         Ok(Source {
             server,
             slot: self.slot.clone(),
-            front_end: if self.read == Read::Wal { FrontEnd::Wal } else { FrontEnd::Pgoutput },
+            read: match self.read {
+                Read::Auto => None,
+                Read::Pgoutput => Some(FrontEnd::Pgoutput),
+                Read::Wal => Some(FrontEnd::Wal),
+            },
             wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
             selection,
             excluded,
@@ -99,10 +112,14 @@ impl PostgresArgs {
         Ok(freshet_postgres::choose_host(&self.source(url)?).await?)
     }
 
-    /// The chosen tables, each with what would have it set aside, or an error that says what to change.
-    pub async fn check(&self, url: &str) -> anyhow::Result<Vec<(String, Option<Obstacle>)>> {
+    /// What a new decoder would do, or an error that says what to change.
+    pub async fn check(&self, url: &str) -> anyhow::Result<Checked> {
         let source = self.chosen_source(url).await?;
-        freshet_postgres::check(&source).await.map_err(|problems| {
+        let checked = async {
+            let choice = freshet_postgres::choose_front_end(&source).await?;
+            Ok(Checked { tables: freshet_postgres::check(&source).await?, choice, source: source.clone() })
+        };
+        checked.await.map_err(|problems: Interruption| {
             let listed = problems.to_string().replace('\n', "\n  - ");
             anyhow!("Freshet cannot follow {} as it is:\n  - {listed}", source.server)
         })
@@ -133,7 +150,7 @@ impl PostgresArgs {
     pub fn config(&self, url: &str) -> String {
         let mut settings = toml::toml! { source = url };
         settings.insert("slot".into(), self.slot.clone().into());
-        let read = clap::ValueEnum::to_possible_value(&self.read).filter(|_| self.read != Read::Auto);
+        let read = clap::ValueEnum::to_possible_value(&self.read).filter(|_| self.read != Read::default());
         settings.extend(read.map(|read| ("read".into(), read.get_name().into())));
         settings.extend(self.publication.clone().map(|name| ("publication".into(), name.into())));
         settings.extend((!self.tables.is_empty()).then(|| ("tables".into(), self.tables.clone().into())));

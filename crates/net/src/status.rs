@@ -89,6 +89,9 @@ pub struct NodeStatus {
     /// In plain words, what the active decoder's mirror of the source's catalog lacks, and why.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub mirror: Vec<String>,
+    /// On a decoder with `--read auto`: the front end that it has chosen, and why, in plain words.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reads: Option<String>,
     /// The directories in which a replica keeps commits that its PostgreSQL source may have lost.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub kept_copies: Vec<String>,

@@ -34,6 +34,7 @@ mod slot;
 mod walsender;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
@@ -46,6 +47,7 @@ pub use freshet_translate::{Interruption, Result};
 use freshet_types::TableName;
 pub use node::start_decoder;
 pub use preflight::failover::failover_risks;
+pub use preflight::front_end::{choose_front_end, wal_obstacle};
 pub use preflight::{check, may_fail_migrations, opaque_columns, refused_columns, roles_to_trust, wal_advice};
 pub use slot::claim::check_is_free;
 pub use slot::remove;
@@ -56,7 +58,8 @@ pub struct Source {
     pub server: Server,
     /// Also begins the name of the publication that the decoder makes, if it makes one.
     pub slot: String,
-    pub front_end: FrontEnd,
+    /// `None` leaves the front end to be [chosen](choose_front_end).
+    pub read: Option<FrontEnd>,
     /// The most WAL that the slot may hold.
     pub wal_bytes_max: u64,
     pub selection: Selection,
@@ -99,6 +102,28 @@ pub struct Seen {
         parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, history::last_commit::Sighting)>>,
     /// A session could not look for it.
     lacks_a_second_sender: AtomicBool,
+    front_end: parking_lot::Mutex<KnownFrontEnd>,
+}
+
+/// What [`choose_front_end`] goes by, and what it has come to.
+#[derive(Default)]
+struct KnownFrontEnd {
+    /// That of the decoder's stream, once that has had a copy.
+    of_stream: Option<FrontEnd>,
+    /// That of the stream which the decoder's directory had before it was emptied.
+    of_emptied_stream: Option<FrontEnd>,
+    choice: Option<Choice>,
+    /// When `choice` was made by a look at the source, with no precedent.
+    looked_at: Option<tokio::time::Instant>,
+}
+
+impl KnownFrontEnd {
+    /// Takes up a precedent. If that comes of our own choice, the first reason says more, and stays.
+    fn follow(&mut self, precedent: Choice) -> Choice {
+        self.looked_at = None;
+        self.choice.take_if(|choice| choice.front_end != precedent.front_end);
+        self.choice.get_or_insert(precedent).clone()
+    }
 }
 
 impl Seen {
@@ -116,6 +141,42 @@ pub enum FrontEnd {
     Pgoutput,
     /// It sends its WAL as it is, for a physical slot.
     Wal,
+}
+
+impl FrontEnd {
+    /// The front end of a stream that has been copied with these choices.
+    fn of(choices: &Choices) -> FrontEnd {
+        if choices.reads_wal { FrontEnd::Wal } else { FrontEnd::Pgoutput }
+    }
+}
+
+impl fmt::Display for FrontEnd {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            FrontEnd::Pgoutput => "pgoutput",
+            FrontEnd::Wal => "the physical WAL",
+        })
+    }
+}
+
+/// A front end, and why it is the one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Choice {
+    pub front_end: FrontEnd,
+    /// In plain words, to follow "because".
+    pub reason: String,
+}
+
+impl Choice {
+    fn kept(front_end: FrontEnd) -> Choice {
+        Choice { front_end, reason: "its directory has been filled that way, and only --read changes that".into() }
+    }
+}
+
+impl fmt::Display for Choice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, because {}", self.front_end, self.reason)
+    }
 }
 
 #[derive(Clone)]
@@ -151,7 +212,17 @@ impl Source {
     }
 
     fn reads_wal(&self) -> bool {
-        self.front_end == FrontEnd::Wal
+        self.front_end() == FrontEnd::Wal
+    }
+
+    /// Until one has been chosen there is no slot, so it does not matter which is assumed.
+    fn front_end(&self) -> FrontEnd {
+        let chosen = || self.seen.front_end.lock().choice.as_ref().map(|choice| choice.front_end);
+        self.read.or_else(chosen).unwrap_or(FrontEnd::Pgoutput)
+    }
+
+    fn reading(&self, front_end: FrontEnd) -> Source {
+        Source { read: Some(front_end), ..self.clone() }
     }
 
     fn publication(&self) -> String {

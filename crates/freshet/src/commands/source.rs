@@ -6,12 +6,12 @@ use anyhow::{Context, anyhow, bail};
 use freshet_monitor::overview::Observation;
 use freshet_net::peer::{Broken, Message, Request};
 use freshet_net::status::{Duty, Role};
-use freshet_postgres::{FrontEnd, Source};
+use freshet_postgres::{Choice, FrontEnd, Source};
 use freshet_types::{RefusedColumn, TableState};
 
 use super::status::Nodes;
 use crate::credentials::{self, CredentialArgs};
-use crate::postgres::PostgresArgs;
+use crate::postgres::{Checked, PostgresArgs};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -90,9 +90,8 @@ pub struct RecopyArgs {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Check(CheckArgs { running, args: Args { source, postgres } }) => {
-            let tables = postgres.check(&source).await?;
+            let Checked { source, choice, tables } = postgres.check(&source).await?;
             let (ready, set_aside): (Vec<_>, Vec<_>) = tables.iter().partition(|(_, obstacle)| obstacle.is_none());
-            let source = postgres.chosen_source(&source).await?;
             let free = if running { Ok(()) } else { freshet_postgres::check_is_free(&source).await };
             let verdict = match (&free, set_aside.is_empty()) {
                 (Err(_), _) => "The slot is taken",
@@ -107,7 +106,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             for (table, obstacle) in set_aside.iter().filter_map(|(table, it)| Some((table, it.as_ref()?))) {
                 println!("  {table}, because {}: {}", obstacle.reason, obstacle.remedy);
             }
-            println!("{}", front_end_advice(&source, ready.len()).await);
+            println!("{}", front_end_advice(&source, &choice).await);
             if freshet_postgres::may_fail_migrations(&source).await? {
                 println!(
                     "PostgreSQL refuses SET UNLOGGED on a published table, and updates of one from when it loses its key \
@@ -164,22 +163,15 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 }
 
 /// Which front end a decoder would use, and whether the faster one would do as well.
-async fn front_end_advice(source: &Source, tables_ready: usize) -> String {
-    if source.front_end == FrontEnd::Wal {
-        return "It would read the physical WAL, as --read says.".into();
+async fn front_end_advice(source: &Source, choice: &Choice) -> String {
+    if source.read != Some(FrontEnd::Pgoutput) {
+        return format!("It would read {choice}.");
     }
-    let wal = Source { front_end: FrontEnd::Wal, ..source.clone() };
-    let other = match freshet_postgres::check(&wal).await {
-        Err(problems) => format!("would not do: {}", problems.to_string().lines().next().unwrap_or_default()),
-        Ok(tables) if tables.iter().filter(|(_, obstacle)| obstacle.is_none()).count() < tables_ready => {
-            "would set more tables aside; check with it to see which".into()
-        }
-        Ok(_) if freshet_postgres::refused_columns(&wal).await.is_ok_and(|columns| !columns.is_empty()) => {
-            "would refuse some columns; check with it to see which".into()
-        }
-        Ok(_) => "is faster, and should do if the server allows physical replication".into(),
-    };
-    format!("It would read pgoutput, as it does unless it is given --read wal. That {other}.")
+    match freshet_postgres::wal_obstacle(source).await {
+        Ok(None) => format!("It would read {choice}. --read wal is faster, and would do."),
+        Ok(Some(reason)) => format!("It would read {choice}. So would --read auto, because {reason}."),
+        Err(_) => format!("It would read {choice}."),
+    }
 }
 
 async fn recopy(RecopyArgs { table, nodes, credentials }: RecopyArgs) -> anyhow::Result<()> {

@@ -33,6 +33,9 @@ impl Overview {
             for problem in status.collations.iter().chain(&status.mirror).filter(|problem| told.insert(*problem)) {
                 write!(f, "\n{}: {problem}", node.name)?;
             }
+            if let Some(reads) = status.reads.as_ref().filter(|reads| told.insert(*reads)) {
+                write!(f, "\n{}: reads {reads}", node.name)?;
+            }
             for dir in &status.kept_copies {
                 write!(f, "\n{}: {}", node.name, freshet_net::status::describe_kept_copy(dir))?;
             }

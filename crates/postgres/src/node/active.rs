@@ -131,6 +131,7 @@ impl Node {
         kept_off: KeptOff,
         resume: oneshot::Sender<Resumption>,
     ) -> Result<(), Fault> {
+        self.announce_front_end();
         let (received, catalog) = (files.stream.received(), (*files.catalog.1).clone());
         let durable = watch::Sender::new(files.source_position.unwrap_or_default());
         self.released.send_replace(Released::new(catalog.clone(), durable.borrow().passed, received));

@@ -15,6 +15,7 @@
 mod active;
 mod files;
 mod following;
+mod front_end;
 mod full_disk;
 mod partner;
 mod protections;
@@ -113,6 +114,8 @@ struct Node {
     unmet: Mutex<Option<serving::UnmetRequests>>,
     copies: AtomicU64,
     withdrawals: withdrawals::Withdrawals,
+    /// The front end that the log last told of.
+    announced: Mutex<Option<crate::Choice>>,
 }
 
 /// `options.sources` only names the source to people. `decoders` has the peer address of a partner that is given the
@@ -153,6 +156,7 @@ pub fn start_decoder(
         unmet: Mutex::default(),
         copies: AtomicU64::default(),
         withdrawals: Default::default(),
+        announced: Mutex::default(),
     };
     Decoder::start_with(node, peers)
 }
@@ -169,6 +173,9 @@ impl FrontEnd for Node {
                 Ok(files) => files,
                 Err(fault) => return fault.into(),
             };
+            if let Err(fault) = self.recall_front_end(&files) {
+                return fault.into();
+            }
             self.note_synced(&files);
             self.is_opening.store(false, Relaxed);
             let stream = files.stream.clone();
@@ -232,6 +239,7 @@ impl FrontEnd for Node {
             status.mirror = self.status.mirror.lines();
             status.tables = troubled.map(|table| (table.schema.name(), table.state())).collect();
         }
+        status.reads = self.chosen_front_end().map(|choice| choice.to_string());
         status.source_silence_seconds = self.vouch.age(&*self.shell.env.clock).map(|age| age.as_secs_f64());
         status.upstream = followed.or_else(|| Some(self.source_name()));
         status.totals.base_backups = self.copies.load(Relaxed);
@@ -380,6 +388,7 @@ impl Node {
         *self.usable.lock() = files.is_usable().then(|| (end, files.catalog.1.clone()));
         *self.shown.lock() = files.is_usable().then(|| files.shown());
         self.source.seen.streams_publication.store(files.catalog.1.publication, Relaxed);
+        self.note_front_end(files);
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
         self.synced.send_replace(end);
     }

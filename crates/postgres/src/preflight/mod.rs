@@ -2,6 +2,7 @@
 //! itself: the DDL that it tries is rolled back. What is wrong with one table is no such thing: that table is set aside, and the others go ahead.
 
 pub(crate) mod failover;
+pub(crate) mod front_end;
 mod privileges;
 
 use std::collections::BTreeMap;
@@ -167,13 +168,19 @@ async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<St
         .replace("$IS_OURS", &source.owns_publication().to_string());
     let mut problems: Vec<String> = sql.ask(&query).await?;
     if source.reads_wal() {
-        problems.extend(sql.ask::<Vec<String>>(include_str!("wal-problems.sql")).await?);
-        match wal::format(sql).await {
-            Err(Interruption::Setup(problem)) => problems.push(problem),
-            format => drop(format?),
-        }
+        problems.extend(wal_problems(sql).await?);
     } else {
         problems.extend(ownership::other_reader(sql, source).await?);
+    }
+    Ok(problems)
+}
+
+/// What keeps the physical WAL from being read, beyond what keeps any decoder.
+async fn wal_problems(sql: &mut Connection) -> Result<Vec<String>> {
+    let mut problems: Vec<String> = sql.ask(include_str!("wal-problems.sql")).await?;
+    match wal::format(sql).await {
+        Err(Interruption::Setup(problem)) => problems.push(problem),
+        format => drop(format?),
     }
     Ok(problems)
 }

@@ -15,5 +15,9 @@ SELECT to_json(ARRAY(SELECT advice FROM (VALUES
         current_setting('block_size') <> '8192' OR current_setting('wal_block_size') <> '8192'
             OR version() NOT LIKE '%64-bit%',
         'it was not built for 64 bits with pages of 8 kB: use --read pgoutput'
+    ), (
+        -- Its tables claim to be heaps, but a resource manager of its own logs their rows, which would be passed over.
+        current_setting('neon.timeline_id', true) IS NOT NULL,
+        'it is Neon, which logs rows in a form of its own: use --read pgoutput'
     )
 ) AS checks (has_failed, advice) WHERE has_failed))

@@ -48,6 +48,7 @@ use crate::catalog::settings::SettingsWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
 use crate::history::{self, Verdict, last_commit};
+use crate::preflight::front_end;
 use crate::slot::former_databases::FormerDatabases;
 use crate::slot::former_servers::FormerServers;
 use crate::slot::leftovers::Leftovers;
@@ -188,6 +189,7 @@ fn check_is_same(database: DatabaseId, followed: DatabaseId) -> Result<()> {
 /// All further connections of the source that it returns go to the same server, or fail.
 async fn connect(source: Source) -> Result<(Connection, Source)> {
     let mut sql = Connection::for_sql(&source.server).await?;
+    let source = front_end::settle(&mut sql, &source).await?;
     preflight::check_server(&mut sql, &source).await?;
     let source = hosts::pin(source, &mut sql).await?;
     Ok((sql, source))
@@ -251,7 +253,7 @@ pub(crate) async fn run<F: Future<Output = Option<Resumption>>>(
 /// `unjudged` has what replicas may show, for as long as there is no verdict on that.
 async fn run_at<F: Future<Output = Option<Resumption>>>(
     env: Env,
-    (mut sql, source): (Connection, &Source),
+    (mut sql, unsettled): (Connection, &Source),
     status: &Arc<SessionStatus>,
     mut shown: Shown,
     unjudged: &mut Option<Shown>,
@@ -259,8 +261,9 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     wait_for_node: impl FnOnce(Traces) -> F,
 ) -> Result<Infallible> {
     *unjudged = Some(shown.clone());
-    preflight::check_server(&mut sql, source).await?;
-    let source = hosts::pin(source.clone(), &mut sql).await?;
+    let source = front_end::settle(&mut sql, unsettled).await?;
+    preflight::check_server(&mut sql, &source).await?;
+    let source = hosts::pin(source, &mut sql).await?;
     if shown.lineage.as_ref().is_some_and(|lineage| Some(&*lineage.server_start) != source.server.pin()) {
         last_commit::look_beforehand(&mut sql, &source, shown.position.last_commit).await?;
     }
@@ -300,6 +303,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let Resumption { shown, catalog, durable, must_copy, witness, kept_off, term, deliveries } = resumption;
     *unjudged = Some(shown.clone());
     slot.check_is_not_replaced(shown.position.timeline)?;
+    front_end::check_stands(&mut sql, unsettled, source.front_end()).await?;
     traces::rename_slot(&mut sql, &source).await?;
     let mut whereabouts = catalog.whereabouts.clone();
     let passed = catalog.is_whole.then_some(shown.position.passed);

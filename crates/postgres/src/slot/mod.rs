@@ -81,7 +81,7 @@ impl<'a> Slot<'a> {
 
     /// `None` if there is no slot yet.
     pub async fn confirmed(&mut self) -> Result<Option<Lsn>> {
-        let is_named = slot_names::is_named_in_sql(self.source, self.source.front_end);
+        let is_named = slot_names::is_named_in_sql(self.source, self.source.front_end());
         let query = format!("SELECT to_json({CONFIRMED}) FROM pg_replication_slots WHERE {is_named}");
         Ok(self.connection.ask::<Option<String>>(&query).await?.map(|lsn| lsn.parse()).transpose()?)
     }
@@ -127,7 +127,7 @@ impl<'a> Slot<'a> {
                      THEN 'the slot has gone past what this decoder holds'
                  ELSE '' END)
              FROM pg_replication_slots AS slot WHERE slot_name = {}",
-            name_in_sql(self.source, self.source.front_end)
+            name_in_sql(self.source, self.source.front_end())
         );
         match self.connection.ask::<Option<(Option<String>, String)>>(&query).await? {
             Some((Some(confirmed), problem)) if problem.is_empty() => Ok(confirmed.parse()?),
@@ -273,7 +273,7 @@ pub(crate) async fn keep_in_use(sql: &mut Connection, source: &Source, holder: u
          WHERE slot_name = {} AND NOT active AND invalidation_reason IS NULL
              AND inactive_since < now() - nullif(current_setting('idle_replication_slot_timeout'), '0')::interval / 3
              AND EXISTS (SELECT FROM pg_stat_get_activity({holder}))",
-        name_in_sql(source, source.front_end)
+        name_in_sql(source, source.front_end())
     );
     let outcome = in_time(sql.attempt(&advance, |_, _| Ok(()))).await;
     sql.settle(outcome).await.map(drop)

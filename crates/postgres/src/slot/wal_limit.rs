@@ -37,7 +37,7 @@ pub(crate) async fn enforce(
         "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots
          WHERE {} AND coalesce(database = current_database(), true)",
         wal::FLUSHED,
-        slot_names::is_named_in_sql(&source, source.front_end)
+        slot_names::is_named_in_sql(&source, source.front_end())
     );
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
     if retained_bytes > source.wal_bytes_max

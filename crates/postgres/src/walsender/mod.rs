@@ -69,6 +69,17 @@ impl Sender {
         }
     }
 
+    /// Returns once the server's process is ending, so that the next connection finds its place free.
+    pub(crate) async fn close(mut self) {
+        let goodbye = |out: &mut _| {
+            frontend::terminate(out);
+            Ok(())
+        };
+        if self.connection.send(goodbye).await.is_ok() {
+            while self.connection.receive().await.is_ok() {}
+        }
+    }
+
     async fn go_on(&mut self) -> Result<()> {
         let command = self.to_come.pop_front().ok_or_else(|| Interruption::Reconnect("it is shutting down".into()))?;
         self.connection

@@ -96,7 +96,7 @@ pub(crate) async fn run(
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
         holder = holder.unwrap_or(0),
-        name = slot::name_in_sql(source, source.front_end),
+        name = slot::name_in_sql(source, source.front_end()),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let mut sender_seen_at = Instant::now();

@@ -54,7 +54,8 @@ pub fn freshet_at(program: &std::path::Path) -> Command {
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
         command.env_remove(name);
     }
-    command.stdin(Stdio::null());
+    // A test that names no front end tests this one, whatever the default is.
+    command.env("FRESHET_READ", "pgoutput").stdin(Stdio::null());
     command
 }
 

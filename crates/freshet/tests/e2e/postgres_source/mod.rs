@@ -3,6 +3,7 @@
 mod access_paths;
 mod answers;
 mod application;
+mod auto;
 mod between_readings;
 mod budgets;
 mod busy_copies;
