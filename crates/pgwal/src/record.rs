@@ -62,6 +62,9 @@ pub struct Record<'a> {
     pub(crate) info: u8,
     /// Of block 0, which in a heap record is the page that gets the new row, or loses the old.
     pub(crate) file: Option<File>,
+    /// The numbers of the pages of block 0, and of block 1 if that is a page of a main fork.
+    pub(crate) page: u32,
+    pub(crate) second_page: Option<u32>,
     pub(crate) block_data: &'a [u8],
     pub(crate) main_data: &'a [u8],
     /// It was too large to keep, and its main data lacks a part.
@@ -80,6 +83,7 @@ impl<'a> Record<'a> {
         }
 
         let (mut top_xid, mut file, mut block_data, mut blocks_bytes, mut main_bytes) = (None, None, 0..0, 0, 0);
+        let (mut page, mut second_page) = (0, None);
         while main_bytes == 0 && fields.0.len() + lost_bytes > blocks_bytes {
             match fields.u8()? {
                 tag::SHORT_MAIN_DATA => main_bytes = fields.u8()?.into(),
@@ -91,6 +95,9 @@ impl<'a> Record<'a> {
                     blocks_bytes += block.image_bytes + block.data_bytes;
                     if id == 0 {
                         (file, block_data) = (block.file, blocks_bytes - block.data_bytes..blocks_bytes);
+                        page = block.page;
+                    } else if id == 1 && block.is_of_main_fork {
+                        second_page = Some(block.page);
                     }
                 }
                 _ => return Err(Error::Unknown("a record has a part of an unknown kind")),
@@ -111,6 +118,8 @@ impl<'a> Record<'a> {
             manager,
             info,
             file,
+            page,
+            second_page,
             block_data,
             main_data,
             is_cut_short,
@@ -154,12 +163,15 @@ impl RunningChecksum {
 struct BlockHeader {
     /// `None` if it is that of the block before.
     file: Option<File>,
+    page: u32,
+    is_of_main_fork: bool,
     image_bytes: usize,
     data_bytes: usize,
 }
 
 impl BlockHeader {
     fn read(version: Version, fields: &mut Fields) -> Result<BlockHeader, Malformed> {
+        const FORK: u8 = 0x0f;
         const HAS_IMAGE: u8 = 0x10;
         const SAME_FILE: u8 = 0x80;
         const IMAGE_HAS_HOLE: u8 = 1;
@@ -174,7 +186,6 @@ impl BlockHeader {
             }
         }
         let file = (flags & SAME_FILE == 0).then(|| File::read(fields)).transpose()?;
-        let _block_number = fields.u32()?;
-        Ok(BlockHeader { file, image_bytes, data_bytes })
+        Ok(BlockHeader { file, page: fields.u32()?, is_of_main_fork: flags & FORK == 0, image_bytes, data_bytes })
     }
 }

@@ -8,10 +8,14 @@
 //! | an update | `Update`, or `Partial` if it lacks a TOASTed value | `Decrement`, `Increment` |
 //! | an update of the key | `Insert`, or `Moved` if it lacks one; then `Delete`, which names the new key | |
 //!
+//! With the physical WAL, a table that has no replica identity has each row's place for a hidden key. Each update
+//! is then one of the key. A place is used again only after its row's deleter has committed, so positions keep their order.
+//!
 //! A `Decrement` carries the old row, since a digest would not tell a subscriber which row to delete.
 //!
 //! Nothing is written to the output unless all of it can be. Every error is about this one table.
 
+use freshet_pgwal::event::{Tid, Tids};
 use freshet_pgwal::print::Printer;
 use freshet_types::change::{KEY_BYTES_MAX, OLD_ROW_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::partial::PartialRow;
@@ -121,16 +125,63 @@ impl Codec {
             return Ok(());
         }
         let old_key = (old.is_some() && old_key != key).then_some(&old_key[..]);
-        if unchanged.is_empty() {
-            Change { op: if old_key.is_some() { Op::Insert } else { Op::Update }, table, key, row }.encode(out);
-        } else {
-            partial_row.clear();
-            let op = PartialRow { old_key, unchanged, row }.encode(partial_row);
-            Change { op, table, key, row: partial_row }.encode(out);
-        }
-        // After the new row, which takes its unchanged values from what lies beneath its own position.
-        old_key.inspect(|old_key| Change { op: Op::Delete, table, key: old_key, row: key }.encode(out));
+        write_update(table, key, PartialRow { old_key, unchanged, row }, partial_row, out);
         Ok(())
+    }
+
+    /// As [`Codec::copied`], for a table whose rows are known by their places.
+    pub fn copied_at(
+        &self,
+        table: TableId,
+        at: Tid,
+        row: &Row,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        scratch.uses.clear();
+        Change { op: Op::Copied, table, key: &place_key(at), row: self.encode_whole(row, scratch)? }.encode(out);
+        Ok(())
+    }
+
+    /// As [`Codec::insert`], for a table whose rows are known by their places.
+    pub fn insert_at(
+        &self,
+        table: TableId,
+        at: Tid,
+        new: &Row,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        Change { op: Op::Insert, table, key: &place_key(at), row: self.encode_whole(new, scratch)? }.encode(out);
+        Ok(())
+    }
+
+    /// As [`Codec::update`], for a table whose rows are known by their places.
+    pub fn update_at(
+        &self,
+        table: TableId,
+        at: Tids,
+        new: &Row,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let Scratch { row, partial_row, uses, .. } = scratch;
+        let EncodedRow { unchanged, .. } = self.encode_row(new, row, uses)?;
+        let old_key = Some(&place_key(at.old)[..]);
+        write_update(table, &place_key(at.new), PartialRow { old_key, unchanged, row }, partial_row, out);
+        Ok(())
+    }
+
+    /// As [`Codec::delete`], for a table whose rows are known by their places.
+    pub fn delete_at(table: TableId, at: Tid, out: &mut Vec<u8>) {
+        Change { op: Op::Delete, table, key: &place_key(at), row: &[] }.encode(out);
+    }
+
+    fn encode_whole<'s>(&self, values: &Row, Scratch { row, uses, .. }: &'s mut Scratch) -> Result<&'s [u8]> {
+        match self.encode_row(values, row, uses)?.unchanged.is_empty() {
+            true => Ok(row),
+            false => Err(unfit("a new row came without one of its values".into())),
+        }
     }
 
     fn encode_old_key(&self, old: &Row, Scratch { old_key, old_row, row, uses, .. }: &mut Scratch) -> Result<()> {
@@ -153,6 +204,19 @@ impl Codec {
         row: &mut Vec<u8>,
         uses: &mut Vec<TypeUse>,
     ) -> Result<Vec<usize>> {
+        let EncodedRow { unchanged, significant_bytes } = self.encode_row(values, row, uses)?;
+        if !self.key.is_empty() {
+            self.encode_key(values, key, uses)?;
+        } else if unchanged.is_empty() {
+            // Without the NULLs at the end, so that a row keeps its digest when its table gains a column.
+            blake3::hash(&row[..significant_bytes]).as_bytes()[..DIGEST_BYTES].clone_into(key);
+        } else {
+            return Err(unfit("a row came without one of its values".into()));
+        }
+        Ok(unchanged)
+    }
+
+    fn encode_row(&self, values: &Row, row: &mut Vec<u8>, uses: &mut Vec<TypeUse>) -> Result<EncodedRow> {
         self.check_width(values)?;
         row.clear();
         let (mut place, mut unchanged, mut significant_bytes) = (0, Vec::new(), 0);
@@ -179,15 +243,7 @@ impl Codec {
             significant_bytes = row.len();
         }
         check_size("row", row, ROW_BYTES_MAX)?;
-        if !self.key.is_empty() {
-            self.encode_key(values, key, uses)?;
-        } else if unchanged.is_empty() {
-            // Without the NULLs at the end, so that a row keeps its digest when its table gains a column.
-            blake3::hash(&row[..significant_bytes]).as_bytes()[..DIGEST_BYTES].clone_into(key);
-        } else {
-            return Err(unfit("a row came without one of its values".into()));
-        }
-        Ok(unchanged)
+        Ok(EncodedRow { unchanged, significant_bytes })
     }
 
     fn encode_key(&self, values: &Row, key: &mut Vec<u8>, uses: &mut Vec<TypeUse>) -> Result<()> {
@@ -219,6 +275,33 @@ impl Codec {
     fn check_width(&self, values: &Row) -> Result<()> {
         if values.len() == self.columns.len() { Ok(()) } else { Err(unfit("a row came with other columns".into())) }
     }
+}
+
+/// What is known of a row once it has been encoded.
+struct EncodedRow {
+    /// The places of the columns that are as before.
+    unchanged: Vec<usize>,
+    /// Its length without the NULLs at its end.
+    significant_bytes: usize,
+}
+
+/// The hidden key of the row at this place. Keys sort as places do.
+fn place_key(Tid { page, offset }: Tid) -> [u8; 8] {
+    (u64::from(page) << u16::BITS | u64::from(offset)).to_be_bytes()
+}
+
+/// Writes the new version of the row that now has `key`. `scratch` is overwritten.
+fn write_update(table: TableId, key: &[u8], new: PartialRow, scratch: &mut Vec<u8>, out: &mut Vec<u8>) {
+    let old_key = new.old_key;
+    if new.unchanged.is_empty() {
+        Change { op: if old_key.is_some() { Op::Insert } else { Op::Update }, table, key, row: new.row }.encode(out);
+    } else {
+        scratch.clear();
+        let op = new.encode(scratch);
+        Change { op, table, key, row: scratch }.encode(out);
+    }
+    // After the new row, which takes its unchanged values from what lies beneath its own position.
+    old_key.inspect(|old_key| Change { op: Op::Delete, table, key: old_key, row: key }.encode(out));
 }
 
 #[inline]

@@ -43,7 +43,7 @@ pub struct TableSchema {
     pub computed: Vec<(Attribute, Option<String>)>,
     /// How many it has ever had.
     pub columns_numbered: ColumnNumber,
-    /// Empty if its rows are known only by all their values.
+    /// Empty if its rows are known only by all their values, or [by their places](TableSchema::is_keyed_by_place).
     pub key: Vec<ColumnNumber>,
     /// The constraint or index that keeps the key unique.
     pub key_oid: Oid,
@@ -88,6 +88,12 @@ impl TableSchema {
     /// Its file's tablespace and number, if its rows are read from the physical WAL.
     pub fn place(&self) -> Option<(Oid, u32)> {
         self.storage.as_ref().map(|storage| storage.tablespace).zip(self.file)
+    }
+
+    /// Whether its rows are known by their places in its file, because it has no replica identity. Only the physical
+    /// WAL tells those. Whatever moves the rows, such as `VACUUM FULL`, then changes every key.
+    pub fn is_keyed_by_place(&self) -> bool {
+        self.storage.is_some() && self.key.is_empty() && !self.logs_whole_rows
     }
 
     pub fn column(&self, number: ColumnNumber) -> Option<&Attribute> {

@@ -41,6 +41,47 @@ pub struct Old<'a> {
     pub is_whole: bool,
 }
 
+/// The place of one version of a row in its table's file, which SQL calls `ctid`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tid {
+    pub page: u32,
+    /// Of its line pointer, counted from 1.
+    pub offset: u16,
+}
+
+impl Tid {
+    /// Reads the form in which PostgreSQL prints one, such as `(12,3)`.
+    pub fn parse(text: &[u8]) -> Option<Tid> {
+        let (page, offset) = str::from_utf8(text).ok()?.strip_prefix('(')?.strip_suffix(')')?.split_once(',')?;
+        Some(Tid { page: page.parse().ok()?, offset: offset.parse().ok()? })
+    }
+}
+
+/// Where an [`Edit`] takes place. The two differ only for an update. For [`Edit::InsertMany`] they give
+/// the page, and [`PackedRows::offsets`] the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tids {
+    pub old: Tid,
+    pub new: Tid,
+}
+
+impl Tids {
+    /// By the `xl_heap_*` structs of PostgreSQL's `heapam_xlog.h`.
+    pub(super) fn of(record: &Record) -> Result<Tids, Malformed> {
+        let at =
+            |page, skipped| Ok::<_, Malformed>(Tid { page, offset: Fields(record.main_data).skip(skipped)?.u16()? });
+        let only = match (record.manager, record.info & 0x70) {
+            (manager::HEAP, 0x00 | 0x50) => at(record.page, 0)?,
+            (manager::HEAP, 0x10) => at(record.page, 4)?,
+            (manager::HEAP, 0x20 | 0x40) => {
+                return Ok(Tids { old: at(record.second_page.unwrap_or(record.page), 4)?, new: at(record.page, 12)? });
+            }
+            _ => Tid { page: record.page, offset: 0 },
+        };
+        Ok(Tids { old: only, new: only })
+    }
+}
+
 const UNKNOWN_FLAG: Error = Error::Unknown("a change of a row has an unknown flag");
 
 impl<'a> Edit<'a> {
@@ -82,9 +123,11 @@ fn insert<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
 
 fn insert_many<'a>(record: &Record<'a>) -> Result<Edit<'a>, Error> {
     use inserting::*;
+    const BEGINS_PAGE: u8 = 0x80;
     let mut fields = Fields(record.main_data);
     let (flags, count) = (fields.u8()?, fields.skip(1)?.u16()?);
-    let rows = PackedRows { data: record.block_data, offset: 0, count };
+    let listed_offsets = if record.info & BEGINS_PAGE == 0 { fields.take(2 * usize::from(count))? } else { &[] };
+    let rows = PackedRows { data: record.block_data, offset: 0, count, listed_offsets };
     Ok(match flags {
         _ if flags & !KNOWN != 0 => return Err(UNKNOWN_FLAG),
         _ if flags & HAS_ROW == 0 => Edit::Unreadable,
@@ -128,6 +171,16 @@ pub struct PackedRows<'a> {
     data: &'a [u8],
     offset: usize,
     count: u16,
+    /// Empty if the rows are the first of their page.
+    listed_offsets: &'a [u8],
+}
+
+impl<'a> PackedRows<'a> {
+    /// The [`Tid::offset`] of each row in turn, from the first. It may go on past the last.
+    pub fn offsets(&self) -> impl Iterator<Item = u16> + use<'a> {
+        let listed = self.listed_offsets.as_chunks().0.iter().copied().map(u16::from_le_bytes);
+        listed.chain(1..=u16::MAX)
+    }
 }
 
 impl<'a> Iterator for PackedRows<'a> {

@@ -4,14 +4,14 @@ mod ending;
 mod heap;
 
 pub use ending::Ending;
-pub use heap::{Edit, Old, PackedRows};
+pub use heap::{Edit, Old, PackedRows, Tid, Tids};
 
 use crate::fields::Fields;
 use crate::record::{File, Record, manager};
 use crate::{Error, Oid};
 
 pub enum Event<'a> {
-    Edit(File, Edit<'a>),
+    Edit(File, Edit<'a>, Tids),
     FileCreated(File),
     /// As images, as when a table is clustered or moved, or an index is built.
     PagesWritten(File),
@@ -56,7 +56,10 @@ impl<'a> Event<'a> {
                 let (file, is_main_fork) = (File::read(&mut fields)?, fields.u32()? == 0);
                 is_main_fork.then_some(Event::FileCreated(file))
             }
-            (manager::HEAP | manager::HEAP2, _) => Edit::of(record)?.map(|(file, edit)| Event::Edit(file, edit)),
+            (manager::HEAP | manager::HEAP2, _) => match Edit::of(record)? {
+                Some((file, edit)) => Some(Event::Edit(file, edit, Tids::of(record)?)),
+                None => None,
+            },
             (manager::TRANSACTION, _) => transaction_event(record)?,
             (manager::XLOG, SHUTDOWN_CHECKPOINT | END_OF_RECOVERY) => Some(Event::Restart),
             (manager::XLOG, PAGE_IMAGES) => record.file.map(Event::PagesWritten),

@@ -22,16 +22,15 @@ LEFT JOIN publication ON true, LATERAL (VALUES (
     'it is unlogged',
     format('run ALTER TABLE %s SET LOGGED', name)
 ), (
-    5, relkind = 'r' AND key IS NULL AND relreplident <> 'f' AND EXISTS (
+    5, relkind = 'r' AND key IS NULL AND relreplident <> 'f' AND NOT $READS_WAL AND EXISTS (
         SELECT FROM pg_index WHERE indrelid = candidate.oid AND indisprimary AND indimmediate
             AND indkey::int2[] <@ numbers
     ),
     'it does not log its primary key',
     format('run ALTER TABLE %s REPLICA IDENTITY DEFAULT', name)
 ), (
-    6, relkind = 'r' AND key IS NULL AND relreplident <> 'f',
-    CASE WHEN $READS_WAL THEN 'it has no replica identity, so the WAL does not say which rows are deleted'
-         ELSE 'it has no replica identity, and publishing it would make its updates fail' END,
+    6, relkind = 'r' AND key IS NULL AND relreplident <> 'f' AND NOT $READS_WAL,
+    'it has no replica identity, and publishing it would make its updates fail',
     coalesce(
         (SELECT format('run ALTER TABLE %s REPLICA IDENTITY USING INDEX %I', name, index.relname)
          FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid
@@ -106,7 +105,7 @@ LEFT JOIN publication ON true, LATERAL (VALUES (
     '--exclude-columns names a table that does not exist, and this one has such a column',
     'correct --exclude-columns, and restart the decoder with --lift exclude-columns=THE_OLD_ENTRY'
 ), (
-    19, relkind = 'r' AND coalesce(key, numbers) && naming_numbers,
+    19, relkind = 'r' AND coalesce(key, CASE WHEN relreplident = 'f' THEN numbers END) && naming_numbers,
     'its rows are known by a column such as a regclass, whose text changes when another object is renamed',
     'give it a primary key without that column, or exclude the table'
 ), (

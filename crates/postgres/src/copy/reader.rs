@@ -16,6 +16,7 @@
 
 use std::collections::BTreeMap;
 
+use freshet_pgwal::event::Tid;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
 use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
@@ -370,7 +371,13 @@ impl Answer {
         }
         let changes = self.changes.last_mut().expect("there is one now");
         let codec = self.codec.get_or_insert_with(|| Codec::new(&Layout::of(&target.schema)));
-        if let Err(why) = codec.copied(target.id, &row, scratch, changes) {
+        let copied = if target.schema.is_keyed_by_place() {
+            let place = Tid::parse(place).ok_or(Malformed("a row has no ctid"))?;
+            codec.copied_at(target.id, place, &row, scratch, changes)
+        } else {
+            codec.copied(target.id, &row, scratch, changes)
+        };
+        if let Err(why) = copied {
             self.fail(unfit(why.to_string()));
         }
         Ok(())

@@ -18,14 +18,16 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     } else if before.place() != after.place() {
         // The WAL names files, and there may have been others between these two.
         "it has been truncated or rewritten"
-    } else if after.storage.is_some() && before.key_oid != after.key_oid {
+    } else if after.storage.is_some() && before.key_oid != after.key_oid
+        || before.is_keyed_by_place() != after.is_keyed_by_place()
+    {
         "its key has changed"
     } else if is_rewritten && !(before.is_listed && after.is_listed) {
         // SET UNLOGGED and SET LOGGED around a load leave the same trace as VACUUM FULL.
         "it has been rewritten, and may have been unlogged meanwhile"
     } else if before.key != after.key || before.key_oid != after.key_oid && before.logs_whole_rows {
         "its key has changed"
-    } else if after.key.is_empty() && has_other_whole_rows(before, after) {
+    } else if after.key.is_empty() && !after.is_keyed_by_place() && has_other_whole_rows(before, after) {
         "it has no key, and its columns have changed"
     } else if before.money_locale().zip(after.money_locale()).is_some_and(|(old, new)| old != new) {
         "the source's lc_monetary has changed"

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use freshet_pgwal::event::Old;
+use freshet_pgwal::event::{Old, Tids};
 use freshet_pgwal::record::File;
 use freshet_pgwal::tuple::Tuple;
 
@@ -40,6 +40,7 @@ pub(super) struct Buffered<'a> {
     pub xid: SourceXid,
     pub file: File,
     pub kind: Kind,
+    pub tids: Tids,
     pub old: Option<Old<'a>>,
     /// Empty unless its kind has one.
     pub new: Tuple<'a>,
@@ -49,6 +50,7 @@ struct Entry {
     xid: SourceXid,
     file: File,
     kind: Kind,
+    tids: Tids,
     /// `None` if there is no old row. That lies before the new.
     is_old_whole: Option<bool>,
     new: Range<usize>,
@@ -63,12 +65,12 @@ impl Buffer {
         self.tuples.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
-    pub fn push(&mut self, Buffered { xid, file, kind, old, new }: Buffered) {
+    pub fn push(&mut self, Buffered { xid, file, kind, tids, old, new }: Buffered) {
         old.inspect(|old| self.tuples.extend_from_slice(old.tuple.0));
         let start = self.tuples.len();
         self.tuples.extend_from_slice(new.0);
         let is_old_whole = old.map(|old| old.is_whole);
-        self.entries.push(Entry { xid, file, kind, is_old_whole, new: start..self.tuples.len() });
+        self.entries.push(Entry { xid, file, kind, tids, is_old_whole, new: start..self.tuples.len() });
     }
 
     /// Drops the latest changes, for as long as `is_void` holds for those who made them.
@@ -79,10 +81,10 @@ impl Buffer {
 
     pub fn iter(&self) -> impl Iterator<Item = Buffered<'_>> {
         let mut start = 0;
-        self.entries.iter().map(move |&Entry { xid, file, kind, is_old_whole, ref new }| {
+        self.entries.iter().map(move |&Entry { xid, file, kind, tids, is_old_whole, ref new }| {
             let tuple = Tuple(&self.tuples[std::mem::replace(&mut start, new.end)..new.start]);
             let old = is_old_whole.map(|is_whole| Old { tuple, is_whole });
-            Buffered { xid, file, kind, old, new: Tuple(&self.tuples[new.clone()]) }
+            Buffered { xid, file, kind, tids, old, new: Tuple(&self.tuples[new.clone()]) }
         })
     }
 }

@@ -213,7 +213,7 @@ impl Cursor {
             listed.extend(ending.subxids(), &translator.budget.spill);
         }
         match event {
-            Event::Edit(file, _) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
+            Event::Edit(file, ..) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
             Event::Truncated(database, _) if database != self.database => {}
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
                 let top = self.open.top_of(record.xid)?;

@@ -36,8 +36,11 @@ pub(super) fn spare_copies(xid: SourceXid, transaction: &mut Open, altered: &[Oi
             continue;
         };
         // The schema may be from later. It reads any row of the file, but its key must have held for them too.
-        let has_kept_key = (transition.from.as_ref())
-            .is_some_and(|from| from.can_stream() && (&from.key, from.key_oid) == (&schema.key, schema.key_oid));
+        let has_kept_key = (transition.from.as_ref()).is_some_and(|from| {
+            from.can_stream()
+                && from.is_keyed_by_place() == schema.is_keyed_by_place()
+                && (&from.key, from.key_oid) == (&schema.key, schema.key_oid)
+        });
         let key_altered_by = schema.storage.iter().map(|it| it.key_altered_by).filter(|_| !schema.key.is_empty());
         let has_made_key = transition.from.is_none() && key_altered_by.chain([schema.altered_by]).all(is_its);
         let is_whole = match schema.place().and_then(|place| created.get(&place)) {

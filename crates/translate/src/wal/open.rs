@@ -6,7 +6,7 @@
 //! A transaction that began before the place where this session did is known only in part, and its subtransactions may
 //! be taken for transactions. It ends before any commit that is new, and the record of its end lists them all.
 
-use freshet_pgwal::event::{Edit, Event};
+use freshet_pgwal::event::{Edit, Event, Tid, Tids};
 use freshet_pgwal::record::File;
 use freshet_pgwal::tuple::Tuple;
 use freshet_types::{Lsn, Malformed, Restart};
@@ -62,19 +62,20 @@ impl Open {
         self.is_streamed || self.buffer.bytes() > 0
     }
 
-    fn add_edit(&mut self, xid: SourceXid, file: File, edit: Edit) -> Result<(), Malformed> {
+    fn add_edit(&mut self, xid: SourceXid, file: File, edit: Edit, tids: Tids) -> Result<(), Malformed> {
         let Open { buffer, tentative, .. } = self;
-        let mut push = |kind, old, new| buffer.push(Buffered { xid, file, kind, old, new });
+        let mut push = |kind, old, new| buffer.push(Buffered { xid, file, kind, tids, old, new });
         let nothing = Tuple(&[]);
         let confirmed;
         match edit {
             Edit::Insert(new) => push(Kind::Insert, None, new),
             Edit::InsertMany { rows, ends_batch } => {
-                for row in rows {
-                    push(Kind::InsertOfBatch, None, row?);
+                for (offset, row) in rows.offsets().zip(rows) {
+                    let tids = Tids { new: Tid { offset, ..tids.new }, ..tids };
+                    buffer.push(Buffered { xid, file, kind: Kind::InsertOfBatch, tids, old: None, new: row? });
                 }
                 if ends_batch {
-                    push(Kind::Withdrawal, None, nothing);
+                    buffer.push(Buffered { xid, file, kind: Kind::Withdrawal, tids, old: None, new: nothing });
                 }
             }
             Edit::InsertChunk(chunk) => push(Kind::Chunk, None, chunk),
@@ -181,12 +182,14 @@ impl OpenTransactions {
         let limit = (budget.share_bytes / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
         let open = self.begin(top, lsn);
         let before_bytes = open.buffer.memory_bytes();
-        let mut push = |file, kind, bytes| open.buffer.push(Buffered { xid, file, kind, old: None, new: Tuple(bytes) });
+        let mut push = |file, kind, bytes| {
+            open.buffer.push(Buffered { xid, file, kind, tids: Tids::default(), old: None, new: Tuple(bytes) })
+        };
         match event {
             Event::FileCreated(file) => push(file, Kind::Creation, &[]),
             Event::PagesWritten(file) => push(file, Kind::Pages, &[]),
             Event::Truncated(_, oids) => push(NO_FILE, Kind::Truncation, oids),
-            Event::Edit(file, edit) => open.add_edit(xid, file, edit)?,
+            Event::Edit(file, edit, tids) => open.add_edit(xid, file, edit, tids)?,
             _ => unreachable!("no other event is buffered"),
         }
         if open.buffer.bytes() >= limit {
@@ -286,7 +289,7 @@ impl OpenTransactions {
         open.buffer.roll_back(is_void);
         if open.has_edits() {
             let (kind, new) = (Kind::Withdrawal, Tuple(&[]));
-            open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, old: None, new });
+            open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, tids: Tids::default(), old: None, new });
         }
         if open.is_streamed {
             translator.roll_back(top, is_void)?;

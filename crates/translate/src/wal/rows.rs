@@ -35,6 +35,7 @@ struct RowReader {
     /// For each column that is sent, what a row holds that ends before it.
     missing: Vec<Option<String>>,
     has_key: bool,
+    is_keyed_by_place: bool,
     codec: Codec,
 }
 
@@ -84,7 +85,7 @@ impl RowReaders {
                 named.filter(|_| !matches!(change.kind, Kind::Withdrawal | Kind::Creation | Kind::Pages))
             {
                 translator.change_stored(change.xid, *oid, |schema, id, scratch, out| {
-                    if change.kind == Kind::Update && change.old.is_none() {
+                    if change.kind == Kind::Update && change.old.is_none() && !schema.is_keyed_by_place() {
                         updated_without_key.insert(schema.oid);
                     }
                     let reader = reader.get_or_insert_with(|| {
@@ -135,6 +136,7 @@ impl RowReader {
             columns: shapes.copied().zip((1..).map(treatment)).collect(),
             missing: schema.columns.iter().map(|it| it.missing.clone().filter(|_| !it.is_excluded)).collect(),
             has_key: !schema.key.is_empty(),
+            is_keyed_by_place: schema.is_keyed_by_place(),
             codec: Codec::with_printers(&Layout::of(schema), schema.columns.iter().map(printer).collect()),
         }
     }
@@ -148,10 +150,20 @@ impl RowReader {
         out: &mut Vec<u8>,
     ) -> Result<()> {
         let (mut old_values, mut new_values) = (Expanded::new(), Expanded::new());
-        let old = change.old.filter(|old| old.is_whole || self.has_key);
+        let old = change.old.filter(|old| !self.is_keyed_by_place && (old.is_whole || self.has_key));
         let old = old.map(|old| self.row(old.tuple, None, &mut old_values)).transpose()?;
         let new = |values| self.row(change.new, Some(chunks), values);
         match (change.kind, old) {
+            (Kind::Insert | Kind::InsertOfBatch, _) if self.is_keyed_by_place => {
+                self.codec.insert_at(table, change.tids.new, &new(&mut new_values)?, scratch, out)
+            }
+            (Kind::Update | Kind::HeapOnlyUpdate, _) if self.is_keyed_by_place => {
+                self.codec.update_at(table, change.tids, &new(&mut new_values)?, scratch, out)
+            }
+            (Kind::Delete, _) if self.is_keyed_by_place => {
+                Codec::delete_at(table, change.tids.old, out);
+                Ok(())
+            }
             (Kind::Insert | Kind::InsertOfBatch, _) => self.codec.insert(table, &new(&mut new_values)?, scratch, out),
             (Kind::Update | Kind::HeapOnlyUpdate, old) => {
                 self.codec.update(table, (old, new(&mut new_values)?), scratch, out)

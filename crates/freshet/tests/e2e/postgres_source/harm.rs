@@ -2,6 +2,7 @@
 
 use freshet_types::Lsn;
 
+use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::{Node, Tap, assert_mentions, freshet, output_of, sql, wait_for};
 
@@ -49,7 +50,7 @@ async fn a_migration_that_locks_tables_in_its_own_order_meets_no_deadlock_and_ho
 async fn a_table_that_loses_its_key_is_withdrawn_so_that_it_can_be_updated() {
     let parts =
         "CREATE TABLE days (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE day PARTITION OF days DEFAULT";
-    let trio = Trio::start(&format!("{ORDERS} {parts}")).await;
+    let trio = Trio::start_with(&format!("{ORDERS} {parts}"), &PGOUTPUT).await;
     trio.run("ALTER TABLE orders DROP CONSTRAINT orders_pkey; ALTER TABLE day REPLICA IDENTITY NOTHING").await;
     trio.wait_on_source("NOT EXISTS (SELECT FROM pg_publication_rel)").await;
     trio.run("INSERT INTO orders VALUES (1), (1); UPDATE orders SET note = 'twice'; DELETE FROM days").await;

@@ -98,10 +98,14 @@ async fn tables_come_and_go_and_one_without_a_key_stops_nothing() {
     trio.run("CREATE TABLE scratch (n int); CREATE TABLE lines (id int PRIMARY KEY); INSERT INTO lines VALUES (1)")
         .await;
     trio.assert_returns("lines").await;
-    assert_mentions(
-        &trio.wait_until_set_aside("scratch").await,
-        &["no replica identity", "ALTER TABLE public.scratch"],
-    );
+    if reads_wal() {
+        trio.assert_returns("scratch").await;
+    } else {
+        assert_mentions(
+            &trio.wait_until_set_aside("scratch").await,
+            &["no replica identity", "ALTER TABLE public.scratch"],
+        );
+    }
     trio.run("INSERT INTO scratch VALUES (1); UPDATE scratch SET n = 2; DROP TABLE orders").await;
     assert!(trio.catch_up(&trio.replica).await.simple_query("SELECT * FROM orders").await.is_err());
     trio.run("ALTER TABLE scratch ADD PRIMARY KEY (n)").await;

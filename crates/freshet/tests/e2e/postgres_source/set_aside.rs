@@ -1,5 +1,6 @@
 //! One table that cannot be followed: the others go on, the operator is told, and it returns once it is mended.
 
+use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
@@ -28,8 +29,11 @@ impl Trio {
 
 #[tokio::test]
 async fn a_table_with_no_identity_is_not_published_and_every_view_gives_the_statement_that_mends_it() {
-    let trio =
-        Trio::start(&format!("{ORDERS} CREATE TABLE visits (page int); INSERT INTO visits VALUES (1), (1)")).await;
+    let trio = Trio::start_with(
+        &format!("{ORDERS} CREATE TABLE visits (page int); INSERT INTO visits VALUES (1), (1)"),
+        &PGOUTPUT,
+    )
+    .await;
     trio.run("UPDATE visits SET page = 2").await;
     trio.assert_others_go_on().await;
 

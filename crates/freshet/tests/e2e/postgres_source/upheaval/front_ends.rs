@@ -59,7 +59,7 @@ impl Stage {
     async fn start() -> Stage {
         let settings = ["wal_level=logical", "max_wal_size=128MB", "max_prepared_transactions=8", "wal_compression=on"];
         let postgres = Postgres::start_with(&settings).await;
-        let kinds = Identity::ALL[..5].iter().cycle();
+        let kinds = Identity::ALL.iter().cycle();
         let tables = TABLES.iter().zip(kinds).map(|(name, kind)| statements::create(name, *kind));
         sql(&postgres.connect().await, &[statements::types()].into_iter().chain(tables).collect::<String>()).await;
         let [mut decoder, mut logical_decoder] = ["wal", "pgoutput"]
@@ -172,7 +172,10 @@ impl Stage {
         for (read, replica) in [("wal", &self.trio.replica), ("pgoutput", &self.logical_replica)] {
             let replica = self.trio.catch_up(replica).await;
             for table in TABLES {
-                if statements::describe(&source, table).await.is_some_and(|it| it.identity != Identity::None) {
+                if statements::describe(&source, table)
+                    .await
+                    .is_some_and(|it| it.identity != Identity::None || read == "wal")
+                {
                     wait_for(&format!("{table} through {read}"), async || {
                         compare(&source, &replica, table, read).await
                     })

@@ -103,13 +103,13 @@ async fn play(decoders: u64) {
     }
 }
 
-/// A table with no replica identity must be set aside, and every other must answer.
+/// With `pgoutput`, a table with no replica identity must be set aside. Every other must answer.
 async fn await_every_table(run: &Run, trio: &Trio, replica: &Node) {
     let (source, client) = (trio.postgres.connect().await, trio.catch_up(replica).await);
     wait_for("archive to answer", async || Rows::of(&client, archive::TOTALS).await.ok()).await;
     for table in TABLES {
         let is_identified = statements::describe(&source, table).await.is_none_or(|it| it.identity != Identity::None);
-        if !is_identified {
+        if !is_identified && !super::reads_wal() {
             let state = format!("SELECT state FROM freshet_tables WHERE table_name = '{table}'");
             wait_for(&state, async || (sql(&client, &state).await == ["set aside"]).then_some(())).await;
             continue;

@@ -1,7 +1,7 @@
 //! The WAL names files, and the catalog is read only now and then. What that leaves unproved has one table copied.
 
 use super::super::{ORDERS, Trio, many_orders};
-use crate::harness::{assert_mentions, sql};
+use crate::harness::sql;
 
 const BYSTANDER: &str = "CREATE TABLE bystander (id int PRIMARY KEY);";
 
@@ -111,7 +111,7 @@ async fn a_key_that_changes_while_it_is_not_logged_leaves_no_old_row() {
         trio.assert_returns("items").await;
     }
     trio.run_each(&["ALTER TABLE items DROP CONSTRAINT items_pkey, REPLICA IDENTITY DEFAULT", rekey]).await;
-    assert_mentions(&trio.wait_until_set_aside("items").await, &["no replica identity"]);
+    trio.assert_returns("items").await;
 }
 
 #[tokio::test]

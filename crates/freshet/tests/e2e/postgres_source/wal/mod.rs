@@ -2,6 +2,7 @@
 
 mod catalog;
 mod going_on;
+mod no_identity;
 mod opaque;
 mod records;
 mod setup;
