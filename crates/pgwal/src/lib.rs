@@ -15,6 +15,7 @@ mod fields;
 pub mod pages;
 pub mod print;
 pub mod record;
+pub mod redo;
 pub mod toast;
 pub mod tuple;
 pub mod value;

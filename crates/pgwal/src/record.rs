@@ -6,11 +6,14 @@
 
 use crc_fast::{CrcAlgorithm, Digest};
 use freshet_types::{Lsn, Malformed, crc32c};
+use smallvec::SmallVec;
 
 use crate::fields::Fields;
 use crate::{Error, Oid, Version, Xid};
 
 pub const HEADER_BYTES: usize = 24;
+/// The size of a relation's pages.
+pub(crate) const BLOCK_BYTES: usize = 8192;
 const CHECKSUM_OFFSET: usize = 20;
 const BAD_CHECKSUM: Malformed = Malformed("a record of the WAL fails its checksum");
 
@@ -20,6 +23,7 @@ pub mod manager {
     pub const TRANSACTION: u8 = 1;
     pub const STORAGE: u8 = 2;
     pub const DATABASE: u8 = 4;
+    pub const RELATION_MAP: u8 = 7;
     pub const STANDBY: u8 = 8;
     pub const HEAP2: u8 = 9;
     pub const HEAP: u8 = 10;
@@ -66,6 +70,9 @@ pub struct Record<'a> {
     pub(crate) page: u32,
     pub(crate) second_page: Option<u32>,
     pub(crate) block_data: &'a [u8],
+    /// All that follows its header, and the part of that which has its blocks' images and data.
+    body: &'a [u8],
+    payloads: &'a [u8],
     pub(crate) main_data: &'a [u8],
     /// It was too large to keep, and its main data lacks a part.
     pub(crate) is_cut_short: bool,
@@ -83,7 +90,7 @@ impl<'a> Record<'a> {
         }
 
         let (mut top_xid, mut file, mut block_data, mut blocks_bytes, mut main_bytes) = (None, None, 0..0, 0, 0);
-        let (mut page, mut second_page) = (0, None);
+        let (mut page, mut second_page, body) = (0, None, fields.0);
         while main_bytes == 0 && fields.0.len() + lost_bytes > blocks_bytes {
             match fields.u8()? {
                 tag::SHORT_MAIN_DATA => main_bytes = fields.u8()?.into(),
@@ -106,7 +113,8 @@ impl<'a> Record<'a> {
         if fields.0.len() + lost_bytes != blocks_bytes + main_bytes {
             return Err(Malformed("the parts of a record of the WAL do not add up to its length").into());
         }
-        let block_data = &fields.take(blocks_bytes)?[block_data];
+        let payloads = fields.take(blocks_bytes)?;
+        let block_data = &payloads[block_data];
         let (end, main_data, is_cut_short) = (start, fields.0, lost_bytes > 0);
         Ok(Record {
             start,
@@ -121,9 +129,28 @@ impl<'a> Record<'a> {
             page,
             second_page,
             block_data,
+            body,
+            payloads,
             main_data,
             is_cut_short,
         })
+    }
+
+    /// All the pages that it changes. Few records are asked, so their headers are read again for this.
+    pub fn blocks(&self) -> Result<SmallVec<[Block<'a>; 2]>, Malformed> {
+        let (mut headers, mut payloads) = (Fields(self.body), Fields(self.payloads));
+        let mut blocks = SmallVec::<[Block; 2]>::new();
+        // Blocks' headers come before all others.
+        while headers.0.len() > self.payloads.len() + self.main_data.len() && headers.0[0] <= tag::LAST_BLOCK {
+            let (id, header) = (headers.u8()?, BlockHeader::read(self.version, &mut headers)?);
+            let BlockHeader { page, is_of_main_fork, starts_page, .. } = header;
+            let file = header.file.or(blocks.last().map(|last| last.file));
+            let file = file.ok_or(Malformed("a record's first block names no file"))?;
+            let (image, data) =
+                (header.image.zip(Some(payloads.take(header.image_bytes)?)), payloads.take(header.data_bytes)?);
+            blocks.push(Block { id, file, page, is_of_main_fork, starts_page, image, data });
+        }
+        Ok(blocks)
     }
 
     /// The snapshot of a new logical slot is always as of the end of such a record.
@@ -160,32 +187,74 @@ impl RunningChecksum {
     }
 }
 
+/// A page that a record changes.
+pub struct Block<'a> {
+    pub(crate) id: u8,
+    pub file: File,
+    pub page: u32,
+    pub is_of_main_fork: bool,
+    /// The page is made anew, whatever it held.
+    pub starts_page: bool,
+    pub(crate) image: Option<(ImageHeader, &'a [u8])>,
+    pub(crate) data: &'a [u8],
+}
+
+/// An image leaves out its page's free space.
+#[derive(Clone, Copy)]
+pub(crate) struct ImageHeader {
+    pub hole_offset: usize,
+    pub hole_bytes: usize,
+    pub compression: Compression,
+}
+
+/// By `wal_compression`.
+#[derive(Clone, Copy)]
+pub(crate) enum Compression {
+    None,
+    Pglz,
+    Lz4,
+    Zstd,
+}
+
 struct BlockHeader {
     /// `None` if it is that of the block before.
     file: Option<File>,
     page: u32,
     is_of_main_fork: bool,
+    starts_page: bool,
+    image: Option<ImageHeader>,
     image_bytes: usize,
     data_bytes: usize,
 }
 
 impl BlockHeader {
+    #[inline]
     fn read(version: Version, fields: &mut Fields) -> Result<BlockHeader, Malformed> {
         const FORK: u8 = 0x0f;
         const HAS_IMAGE: u8 = 0x10;
+        const STARTS_PAGE: u8 = 0x40;
         const SAME_FILE: u8 = 0x80;
         const IMAGE_HAS_HOLE: u8 = 1;
-        let image_is_compressed = if version.is_at_least(15) { 0x1c } else { 0x02 };
 
-        let (flags, data_bytes, mut image_bytes) = (fields.u8()?, fields.u16()?.into(), 0);
+        let (flags, data_bytes, mut image_bytes, mut image) = (fields.u8()?, fields.u16()?.into(), 0, None);
         if flags & HAS_IMAGE != 0 {
             image_bytes = fields.u16()?.into();
-            let image_flags = fields.skip(2)?.u8()?;
-            if image_flags & IMAGE_HAS_HOLE != 0 && image_flags & image_is_compressed != 0 {
-                let _hole_bytes = fields.u16()?;
-            }
+            let (hole_offset, image_flags) = (fields.u16()?.into(), fields.u8()?);
+            let compression = match image_flags & if version.is_at_least(15) { 0x1c } else { 0x02 } {
+                0 => Compression::None,
+                0x02 | 0x04 => Compression::Pglz,
+                0x08 => Compression::Lz4,
+                _ => Compression::Zstd,
+            };
+            let hole_bytes = match compression {
+                _ if image_flags & IMAGE_HAS_HOLE == 0 => 0,
+                Compression::None => BLOCK_BYTES.saturating_sub(image_bytes),
+                _ => fields.u16()?.into(),
+            };
+            image = Some(ImageHeader { hole_offset, hole_bytes, compression });
         }
         let file = (flags & SAME_FILE == 0).then(|| File::read(fields)).transpose()?;
-        Ok(BlockHeader { file, page: fields.u32()?, is_of_main_fork: flags & FORK == 0, image_bytes, data_bytes })
+        let (is_of_main_fork, starts_page) = (flags & FORK == 0, flags & STARTS_PAGE != 0);
+        Ok(BlockHeader { file, page: fields.u32()?, is_of_main_fork, starts_page, image, image_bytes, data_bytes })
     }
 }

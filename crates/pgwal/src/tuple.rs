@@ -54,6 +54,11 @@ pub struct Values<'a> {
 }
 
 impl<'a> Tuple<'a> {
+    /// The row's header with its bitmap of NULLs, and its values.
+    pub fn split(self) -> Result<(&'a [u8], &'a [u8]), Malformed> {
+        Ok(self.0.split_at(self.0.len() - self.values()?.data.len()))
+    }
+
     #[inline]
     pub fn values(self) -> Result<Values<'a>, Malformed> {
         const COUNT: u16 = 0x07ff;

@@ -16,6 +16,7 @@ pub mod choices;
 mod codec;
 mod columns;
 pub mod failover;
+pub mod following;
 mod interruption;
 mod jobs;
 mod layout;

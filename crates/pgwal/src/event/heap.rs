@@ -67,7 +67,7 @@ pub struct Tids {
 
 impl Tids {
     /// By the `xl_heap_*` structs of PostgreSQL's `heapam_xlog.h`.
-    pub(super) fn of(record: &Record) -> Result<Tids, Malformed> {
+    pub(crate) fn of(record: &Record) -> Result<Tids, Malformed> {
         let at =
             |page, skipped| Ok::<_, Malformed>(Tid { page, offset: Fields(record.main_data).skip(skipped)?.u16()? });
         let only = match (record.manager, record.info & 0x70) {

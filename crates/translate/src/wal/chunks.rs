@@ -12,7 +12,7 @@ use crate::spill::{Spill, Spilled};
 const NOT_KEPT: Malformed = Malformed("a long value could not be kept until its row came");
 
 #[derive(Default)]
-pub(super) struct Chunks {
+pub(crate) struct Chunks {
     values: FxHashMap<Oid, Value>,
     memory_bytes: usize,
     /// Some made no sense, so a value that has none here may yet be new.

@@ -28,7 +28,7 @@
 //! ```
 
 mod buffer;
-mod chunks;
+pub(crate) mod chunks;
 mod commit;
 mod cursor;
 mod identity;

@@ -1,6 +1,7 @@
 //! What only `--read wal` must get right. With `READ=wal`, the other tests of this folder read that way too.
 
 mod catalog;
+mod catalog_rows;
 mod going_on;
 mod no_identity;
 mod opaque;
