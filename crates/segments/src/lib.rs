@@ -12,6 +12,7 @@
 //! | `cache`, `segment` | Open files, shared pages and rows, and a handle on one file |
 //! | `cursor`, `columns`, `recall` | Reading version by version; column by column; and what scans need not work out again |
 //! | `excerpt` | Reading version by version in next to no memory |
+//! | [`index_runs`] | The sorted entries of secondary indexes, in files of their own |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -25,6 +26,7 @@ mod encode;
 mod excerpt;
 mod file;
 mod index;
+pub mod index_runs;
 mod recall;
 mod segment;
 mod strings;

@@ -1,4 +1,4 @@
-//! The store's two tasks, and how they let go of it.
+//! The store's tasks, and how they let go of it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::engine::Engine;
 use crate::shared::{Shared, TaskAccess};
-use crate::vacuum;
+use crate::{indexer, vacuum};
 
 /// How often the flusher looks at what the engine has flushed by itself.
 const FLUSH_POLL: Duration = Duration::from_millis(100);
@@ -27,7 +27,8 @@ impl Background {
     pub fn start(env: &Env, shared: Arc<Shared>) -> Background {
         let access = TaskAccess::new(shared);
         let vacuum_permit = Arc::new(tokio::sync::Semaphore::new(1));
-        let flusher = env.spawn("store-flush", Priority::Normal, until_damage(keep_flushing(access.clone())));
+        let flusher =
+            env.spawn("store-flush", Priority::Normal, until_damage(keep_flushing(env.clone(), access.clone())));
         let vacuum = env.spawn(
             "store-vacuum",
             Priority::Bulk,
@@ -48,10 +49,20 @@ async fn until_damage(work: impl Future<Output = Result<(), Fault>>) -> Result<(
     work.await.or_else(|fault| if matches!(fault, Fault::DamagedStore(_)) { Ok(()) } else { Err(fault) })
 }
 
-async fn keep_flushing(access: TaskAccess) -> Result<(), Fault> {
+/// Also starts the indexer, once the store has an index or a source of them.
+async fn keep_flushing(env: Env, access: TaskAccess) -> Result<(), Fault> {
+    let (first_use, mut indexer) = (access.with(|shared| Ok(shared.indexes.first_use.clone()))?, None);
     let mut last = (access.with(|shared| Ok(shared.visibility.flushed()))?, Instant::now());
     loop {
-        sleep(FLUSH_POLL).await;
+        if indexer.is_some() {
+            sleep(FLUSH_POLL).await;
+        } else if timeout(FLUSH_POLL, first_use.notified()).await.is_ok() {
+            indexer = Some(env.spawn(
+                "store-indexes",
+                Priority::Staging,
+                indexer::keep_indexing(env.clone(), access.clone()),
+            ));
+        }
         access.with(|shared| {
             let (now, is_due) = (Instant::now(), last.1.elapsed() >= FLUSH_AGE_MAX);
             if is_due && shared.engine.usage().has_unflushed {

@@ -94,6 +94,11 @@ impl Target {
         self.0.extend((!Lsn::MAX.0).to_be_bytes());
     }
 
+    pub fn move_to_key(&mut self, table: TableId, key: &[u8]) {
+        self.0.clear();
+        [&table.0.to_be_bytes(), key, &(!Lsn::MAX.0).to_be_bytes()].iter().for_each(|it| self.0.extend_from_slice(it));
+    }
+
     pub fn move_to_position(&mut self, position: Lsn) {
         self.0.truncate(self.prefix().len());
         self.0.extend((!position.0).to_be_bytes());

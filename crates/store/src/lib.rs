@@ -33,6 +33,8 @@ mod flush_boundary;
 mod garbage;
 mod history;
 mod horizon_pin;
+mod indexer;
+mod indexes;
 mod latest;
 mod layout;
 mod maintenance;

@@ -25,6 +25,8 @@ pub struct StoreStatus {
     pub segments: u64,
     /// Part of `disk_bytes`.
     pub segment_disk_bytes: u64,
+    /// Another part of `disk_bytes`.
+    pub index_disk_bytes: u64,
     /// Since the store was opened.
     pub sealed_segments: u64,
     pub folds: u64,
@@ -105,16 +107,17 @@ impl Store {
     }
 
     pub fn status(&self) -> StoreStatus {
-        let Shared { engine, visibility, .. } = &*self.0.shared;
+        let Shared { engine, visibility, indexes, .. } = &*self.0.shared;
         let usage = engine.usage();
         StoreStatus {
-            disk_bytes: usage.disk_bytes,
-            memory_bytes: usage.memory_bytes,
+            disk_bytes: usage.disk_bytes + indexes.files.disk_bytes(),
+            memory_bytes: usage.memory_bytes + indexes.memory_bytes(),
             memtable_bytes: usage.memtable_bytes,
             throttled: self.0.admission.available_permits() == 0,
             transactions: visibility.transactions.load().entries.len() as u64,
             segments: engine.manifest.set().totals().pieces,
             segment_disk_bytes: engine.manifest.disk_and_memory_bytes().0,
+            index_disk_bytes: indexes.files.disk_bytes(),
             sealed_segments: engine.sealed.load(Ordering::Relaxed),
             folds: engine.folds.load(Ordering::Relaxed),
         }

@@ -59,12 +59,13 @@ impl Store {
             let named = vec![manifest.write(table, None, &versions)?];
             manifest.edit(&*shared.engine.rows, table, Edit { named, ..Edit::default() })?;
             shared.engine.sealed.fetch_add(1, Ordering::Relaxed);
+            shared.indexes.note_sealed(table);
         }
         writer.finish()
     }
 }
 
-fn put(writer: &mut VersionWriter, table: TableId, &Version { head, row }: &Version) -> Result<(), Fault> {
+fn put<'a>(writer: &mut VersionWriter<'a>, table: TableId, &Version { head, row }: &Version<'a>) -> Result<(), Fault> {
     writer.put(head.position, head.origin, &Change { op: head.op, table, key: head.key, row })
 }
 

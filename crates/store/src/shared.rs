@@ -6,6 +6,7 @@ use freshet_types::{Fault, Lsn, TableId, Xid};
 use parking_lot::{Mutex, RwLock};
 
 use crate::engine::{Access, Cursor, Engine};
+use crate::indexes::Indexes;
 use crate::metadata::{Metadata, MetadataWriter};
 use crate::segments::{Layers, Shown};
 use crate::system::{self, Key};
@@ -18,7 +19,7 @@ pub struct Shared {
     pub metadata: Mutex<Metadata>,
     /// Held while a range of wide rows is split, which reads some of them.
     pub splitting: Mutex<()>,
-    pub index_source: std::sync::OnceLock<Arc<dyn freshet_types::database::IndexSource>>,
+    pub indexes: Indexes,
 }
 
 /// A cursor, and a transaction table that is no newer than it.
@@ -102,6 +103,11 @@ impl TaskAccess {
     }
 
     pub fn with<T>(&self, step: impl FnOnce(&Shared) -> Result<T, Fault>) -> Result<T, Fault> {
-        step(self.0.read().as_deref().ok_or(Fault::Stopping)?)
+        self.with_handle(|shared| step(shared))
+    }
+
+    /// The same, for a step that takes a snapshot. It must keep no clone of the handle.
+    pub fn with_handle<T>(&self, step: impl FnOnce(&Arc<Shared>) -> Result<T, Fault>) -> Result<T, Fault> {
+        step(self.0.read().as_ref().ok_or(Fault::Stopping)?)
     }
 }

@@ -19,6 +19,7 @@ use crate::damage::Damage;
 use crate::engine::{self, Access, Engine, EngineKind, Filters, Setup};
 use crate::estimate::add_to_estimate;
 use crate::garbage::VersionsSeen;
+use crate::indexes::Indexes;
 use crate::layout::{self, Origin, Stored};
 use crate::metadata::{ENDED_BYTES_MAX, Metadata};
 use crate::segments::{self, Layers, Manifest};
@@ -133,13 +134,8 @@ impl Store {
             left_over,
             ..Metadata::default()
         });
-        let shared = Arc::new(Shared {
-            engine,
-            visibility,
-            metadata,
-            splitting: Mutex::default(),
-            index_source: Default::default(),
-        });
+        let indexes = Indexes::open(env, dir, options.memory_bytes)?;
+        let shared = Arc::new(Shared { engine, visibility, metadata, splitting: Mutex::default(), indexes });
         shared.note_flushes()?;
         Ok(Store(Arc::new(Inner {
             env: env.clone(),
@@ -183,7 +179,8 @@ impl Store {
 
     /// Says which indexes to build ahead of the queries that use them. Only the first call counts.
     pub fn set_index_source(&self, source: Arc<dyn IndexSource>) {
-        _ = self.0.shared.index_source.set(source);
+        _ = self.0.shared.indexes.source.set(source);
+        self.0.shared.indexes.first_use.notify_one();
     }
 
     /// Does nothing if `xid` is known, or is before [`Store::applied`] and so has been retired.

@@ -118,6 +118,15 @@ impl TransactionTable {
         (xid.0 < self.retired.through).then(|| self.retired.committed_by.min(next_reader.copied().unwrap_or(Lsn::MAX)))
     }
 
+    /// A commit at which the transaction shows. `None` while it has not committed.
+    pub fn commit_of(&self, xid: Xid) -> Option<Lsn> {
+        match self.get(xid).map(|transaction| transaction.status) {
+            Some(TransactionStatus::Committed(at)) => Some(at),
+            Some(TransactionStatus::Open | TransactionStatus::Aborted(_)) => None,
+            None => self.retired_commit(xid),
+        }
+    }
+
     pub fn summaries_for(&self, xid: Xid) -> bool {
         xid.0 < self.retired.through || self.get(xid).is_some()
     }

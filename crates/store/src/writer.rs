@@ -21,19 +21,22 @@ pub struct VersionWriter<'a> {
     /// The rows that tell the vacuum of the moves in `batch`. They are written after it.
     moves: Batch,
     highest: Lsn,
+    /// The versions in `batch`, for the indexes' logs.
+    versions: Vec<(Lsn, Origin, Change<'a>)>,
 }
 
-impl VersionWriter<'_> {
-    pub fn new(shared: &Shared, change_bytes: usize) -> VersionWriter<'_> {
+impl<'a> VersionWriter<'a> {
+    pub fn new(shared: &'a Shared, change_bytes: usize) -> VersionWriter<'a> {
         VersionWriter {
             shared,
             batch: Batch::with_capacity(2 * change_bytes.min(BATCH_BYTES)),
             moves: Batch::default(),
             highest: Lsn::ZERO,
+            versions: Vec::new(),
         }
     }
 
-    pub fn put(&mut self, position: Lsn, origin: Origin, change: &Change) -> Result<(), Fault> {
+    pub fn put(&mut self, position: Lsn, origin: Origin, change: &Change<'a>) -> Result<(), Fault> {
         if change.table == SYSTEM {
             return Err(Malformed("a change names a reserved table").into());
         }
@@ -51,6 +54,7 @@ impl VersionWriter<'_> {
         let position = if change.op == Op::Copied { COPIED_POSITION } else { position };
         self.highest = self.highest.max(position);
         Stored::encode(position, origin, change, |key, value| self.batch.put(key, value));
+        self.versions.push((position, origin, *change));
         Ok(())
     }
 
@@ -67,7 +71,9 @@ impl VersionWriter<'_> {
     pub fn finish(self) -> Result<(), Fault> {
         self.shared.visibility.flush_boundary.before_write(self.highest);
         let mut batches = [self.batch, self.moves].into_iter().filter(|batch| !batch.is_empty());
-        batches.try_for_each(|batch| self.shared.engine.write(batch))
+        batches.try_for_each(|batch| self.shared.engine.write(batch))?;
+        self.shared.indexes.note_written(&self.versions);
+        Ok(())
     }
 }
 

@@ -155,8 +155,8 @@ pub enum Found<'a> {
     },
     /// The probe has no more rows.
     End,
-    /// The index is not ready, the probe has wasted all that it may, or a row's order cannot be
-    /// told. The rows so far are not all, so the reader must start again in another way.
+    /// The index is not ready, the probe has wasted all that it may, a row's order cannot be told, or
+    /// the next row may be [wide](crate::wide). The reader must start again in another way.
     GaveUp,
 }
 

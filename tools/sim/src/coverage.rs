@@ -32,6 +32,8 @@ events! {
     DoubtfulCommitLost,
     Read,
     OldSnapshotRead,
+    /// A table was read through an index that was all built.
+    IndexedRead,
     BoundedStalenessRead,
     NotReady,
     /// A read was held to the promise of freshness, with a commit to be late for.

@@ -90,7 +90,15 @@ impl Manifest {
         let next_number = names.last_key_value().map_or(0, |(number, _)| number + 1);
         for (number, SegmentName { table, run, from, is_final, summary }) in names {
             let segment = Arc::new(Segment::new(env, dir.join(file_name(number)), summary, &cache));
-            set.insert(Arc::new(Piece { number, table, run: Run(run), segment, from, is_final }));
+            set.insert(Arc::new(Piece {
+                number,
+                table,
+                run: Run(run),
+                segment,
+                from,
+                is_final,
+                stale_hits: Arc::default(),
+            }));
         }
         let latest = Latest::default();
         let may_have_segments = segment_bytes > 0 || !set.is_empty();
@@ -129,7 +137,15 @@ impl Manifest {
         disk.sync_dir(&self.dir).map_err(Fault::disk(&self.dir))?;
         let from = summary.first_key().to_vec();
         let segment = Arc::new(Segment::new(&self.env, path, summary, &self.cache));
-        Ok(Piece { number, table, run: run.unwrap_or(Run(number)), segment, from, is_final: false })
+        Ok(Piece {
+            number,
+            table,
+            run: run.unwrap_or(Run(number)),
+            segment,
+            from,
+            is_final: false,
+            stale_hits: Arc::default(),
+        })
     }
 
     /// For pieces that were written, and will never be named. What cannot be removed now goes at the next start.

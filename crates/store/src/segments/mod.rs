@@ -45,7 +45,7 @@ pub use self::manifest::{Edit, Manifest, reserved_bytes};
 pub use self::merge::{Merge, rank};
 pub use self::piece::{Piece, Run};
 pub use self::set::SegmentSet;
-pub use self::tree::PieceTree;
+pub use self::tree::{PieceTree, TreeId};
 use crate::engine::{Access, Batch, Cursor, Engine, Usage};
 use crate::layout::{self, FIRST_TABLE, Span};
 

@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use freshet_segments::{Segment, Summary};
 use freshet_types::{KeyRange, Lsn, TableId};
 
-use crate::transactions::{TransactionStatus, TransactionTable};
+use crate::transactions::TransactionTable;
 
 /// What a version takes beyond its key and row.
 const VERSION_BYTES: u64 = 24;
@@ -31,6 +32,8 @@ pub struct Piece {
     /// Folding it by itself would drop nothing: it was folded when no reader could tell its versions' commits apart, or it
     /// is plain, and its transaction has committed and cut none of it.
     pub is_final: bool,
+    /// How many of its versions probes of indexes have looked at in vain. That pays for a fold.
+    pub stale_hits: Arc<AtomicU64>,
 }
 
 impl Piece {
@@ -73,12 +76,7 @@ impl Piece {
 
     /// A commit at which all of its versions show, unless they are cut. `None` while their transaction has not committed.
     pub fn committed_by(&self, transactions: &TransactionTable) -> Option<Lsn> {
-        let Some(xid) = self.summary().staged_by else { return Some(self.summary().committed_by) };
-        match transactions.get(xid).map(|transaction| transaction.status) {
-            Some(TransactionStatus::Committed(at)) => Some(at),
-            Some(TransactionStatus::Open | TransactionStatus::Aborted(_)) => None,
-            None => transactions.retired_commit(xid),
-        }
+        self.summary().staged_by.map_or(Some(self.summary().committed_by), |xid| transactions.commit_of(xid))
     }
 
     /// False only if a snapshot at `lsn` sees none of its versions.

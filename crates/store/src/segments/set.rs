@@ -35,6 +35,12 @@ impl SegmentSet {
         self.tables.get(&table).unwrap_or(&self.empty)
     }
 
+    /// The piece with this number.
+    #[inline]
+    pub fn get(&self, number: u64) -> Option<&Arc<Piece>> {
+        self.by_number.get(&number)
+    }
+
     /// Every table's pieces, in the order of their numbers.
     pub fn all(&self) -> impl Iterator<Item = &Arc<Piece>> {
         self.by_number.values()

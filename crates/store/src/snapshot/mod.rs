@@ -14,6 +14,7 @@ use freshet_types::{
 };
 
 use self::columns::SnapshotColumns;
+use self::probe::{Prober, Sources};
 use self::scan::RowScan;
 use crate::combine::{self, Count};
 use crate::engine::{Access, Engine};
@@ -290,11 +291,11 @@ impl View for Snapshot {
     }
 
     fn scan_index(&self, table: TableId, read: IndexRead) -> Option<Box<dyn IndexScan>> {
-        Some(Box::new(probe::Prober::new(self.clone(), table, read)))
+        self.own.is_none().then(|| Box::new(Prober::new(self.clone(), table, read)) as _)
     }
 
     fn estimate_index(&self, table: TableId, index: &Arc<dyn Index>, ranges: &[EntryRange]) -> Option<IndexEstimate> {
-        probe::estimate(self, table, index, ranges).ok()
+        self.own.is_none().then(|| Sources::capture(self, table, index).estimate(ranges))
     }
 
     fn wide_rows(&self) -> Option<Arc<WideRows>> {

@@ -27,6 +27,7 @@ use freshet_types::{Fault, KeyRange, Lsn, Op, TableId, Xid};
 
 use crate::engine::{Access, Batch};
 use crate::garbage::{Collector, Disposition, VersionsSeen};
+use crate::indexer::index_ahead;
 use crate::layout::{self, Origin, Stored};
 use crate::readers::Bounds;
 use crate::segments::{Allowance, Edit, Manifest, Merge, Piece, PieceTree, Run, fits_in_segment, rank};
@@ -149,7 +150,7 @@ impl Rewrite {
             row: Row::default(),
         };
         let next = manifest.damage.note(reading.read(shared, self));
-        let next = next.and_then(|next| reading.write_out(manifest, self).map(|()| next));
+        let next = next.and_then(|next| reading.write_out(shared, self).map(|()| next));
         let next = next.inspect_err(|_| manifest.discard(&reading.written))?;
         self.move_to(next.clone());
         Ok(Step { written: reading.written, deletions: reading.deletions, next })
@@ -167,7 +168,10 @@ impl Rewrite {
         let delete = |batch: Batch| if batch.is_empty() { Ok(()) } else { rows.write(batch) };
         delete(beneath_markers)?;
         manifest.edit(rows, self.table, edit)?;
-        [garbage, versions, markers].into_iter().try_for_each(delete).map(|()| deleted)
+        let moved = versions.len();
+        [garbage, versions, markers].into_iter().try_for_each(delete)?;
+        shared.indexes.note_folded(self.table, moved as u64);
+        Ok(deleted)
     }
 
     /// Takes the keys before `next` off the inputs and off the rest. With no `next`, nothing is left.
@@ -278,15 +282,17 @@ impl Reading {
         let bytes = |first: &Kept| self.output.bytes.len() - first.key.start + of_row.len() * OVERHEAD_BYTES;
         if of_row.len() >= DIVIDED_VERSIONS_MIN && bytes(&of_row[0]) >= bytes_min {
             shared.engine.manifest.env.room.check()?;
-            self.write_out(&shared.engine.manifest, rewrite)?;
+            self.write_out(shared, rewrite)?;
             (self.row.first, self.row.is_split) = (0, true);
         }
         Ok(())
     }
 
-    fn write_out(&mut self, manifest: &Manifest, rewrite: &Rewrite) -> Result<(), Fault> {
+    fn write_out(&mut self, shared: &Shared, rewrite: &Rewrite) -> Result<(), Fault> {
         if !self.output.versions.is_empty() {
-            let piece = manifest.write(rewrite.table, Some(rewrite.run), &self.output.versions())?;
+            let versions = self.output.versions();
+            let piece = shared.engine.manifest.write(rewrite.table, Some(rewrite.run), &versions)?;
+            index_ahead(shared, &piece, &versions);
             self.written
                 .push(Piece { is_final: rewrite.is_fold && piece.summary().committed_by <= self.oldest, ..piece });
             self.output.truncate(0);

@@ -3,8 +3,11 @@
 mod folders;
 mod garbage;
 mod history;
+mod index_costs;
+mod indexes;
 mod memory;
 mod model;
+mod probes;
 mod races;
 mod reading;
 mod recovery;

@@ -1,4 +1,4 @@
-//! One check for each promise, and four for what goes without saying.
+//! One check for each promise, and five for what goes without saying.
 //!
 //! | Check | Holds that |
 //! |---|---|
@@ -9,6 +9,7 @@
 //! | [`budgets`] | 5. memory and disk stay within bounds |
 //! | [`monotonic`] | 6. no node goes back in time |
 //! | [`halts`] | no node halts, panics or fails a query, unless its disk has failed |
+//! | [`indexes`] | an index gives the rows that a scan does |
 //! | [`refetch`] | no node throws away what it could have gone on from |
 //! | [`elections`] | no term has two leaders, and a healthy group keeps its leader |
 //! | [`preference`] | once all is calm, each replica follows the upstream that it prefers |
@@ -21,6 +22,7 @@ pub mod durability;
 pub mod elections;
 pub mod freshness;
 pub mod halts;
+pub mod indexes;
 pub mod monotonic;
 pub mod preference;
 pub mod prefix;

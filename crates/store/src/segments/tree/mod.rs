@@ -18,7 +18,7 @@ mod walk;
 mod tests;
 
 use std::cmp::Ordering;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use freshet_types::{KeyRange, Lsn, Xid};
 
@@ -33,6 +33,9 @@ const INNER_WEIGHT_RATIO: u64 = 2;
 /// Pieces in the order of their [first ranks](Piece::first_rank), and then of their numbers.
 #[derive(Clone, Default)]
 pub struct PieceTree(Option<Arc<Node>>);
+
+/// Names one state of a tree, and keeps none of its pieces alive.
+pub struct TreeId(Option<Weak<Node>>);
 
 struct Node {
     piece: Arc<Piece>,
@@ -92,6 +95,16 @@ impl PieceTree {
     /// Whether the tree has no piece.
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
+    }
+
+    /// The name of the tree as it is now.
+    pub fn id(&self) -> TreeId {
+        TreeId(self.0.as_ref().map(Arc::downgrade))
+    }
+
+    /// Whether the tree has the same pieces as when `id` was taken. Any edit makes it false.
+    pub fn is(&self, id: &TreeId) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == id.0.as_ref().map(Weak::as_ptr)
     }
 
     /// The sums over all pieces, in constant time.

@@ -46,7 +46,15 @@ fn piece(number: u64, first: u32, width: u32, position: u64, staged_by: Option<u
         is_plain: true,
     };
     let segment = Arc::new(ENV.with(|env| Segment::new(env, "never opened".into(), summary, &Cache::new(0))));
-    Arc::new(Piece { number, table: TableId(1), run: Run(number), segment, from: key(first), is_final: false })
+    Arc::new(Piece {
+        number,
+        table: TableId(1),
+        run: Run(number),
+        segment,
+        from: key(first),
+        is_final: false,
+        stale_hits: Arc::default(),
+    })
 }
 
 fn edits() -> impl Strategy<Value = Vec<Edit>> {

@@ -5,7 +5,9 @@
 //! and crashing. Meanwhile readers come and go, and garbage is collected in every way there is.
 //!
 //! A store that makes segments is also [struck](strikes) in the middle of sealing and folding.
+//! Some histories are read through [indexes] too.
 
+mod indexes;
 mod postgres;
 mod strikes;
 
@@ -19,6 +21,7 @@ use freshet_types::database::{View, ZoneVersion};
 use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Numeric, Op, Progress, TableId, Value, Xid, row};
 use rand::prelude::*;
 
+use self::indexes::{IndexChecks, SlowProbe};
 use self::strikes::Tally;
 use crate::rig::{self, Rig, key};
 
@@ -191,6 +194,8 @@ struct Follower<'a> {
     tally: Tally,
     readers: Vec<(Snapshot, Rows)>,
     zone_versions: Vec<(ZoneVersion, Scanned)>,
+    indexes: Option<&'a IndexChecks>,
+    slow_probe: Option<SlowProbe>,
 }
 
 impl Follower<'_> {
@@ -351,6 +356,7 @@ impl Follower<'_> {
                     let expected: Vec<_> = within.map(|((_, key), row)| (key[..8].to_vec(), row.clone())).collect();
                     assert_eq!(rig::scan(snapshot, table, &range), expected, "at {}", snapshot.lsn());
                 }
+                self.indexes.inspect(|indexes| indexes.check(&mut self.random, snapshot, table, rows));
                 for zone in snapshot.zones(table, &KeyRange::default()) {
                     let Some(version) = zone.version else { continue };
                     let found = rig::scan(snapshot, table, &zone.range);
@@ -368,7 +374,7 @@ impl Follower<'_> {
 
     fn restart(mut self, reopen: impl FnOnce(Store) -> Store) -> Self {
         self.readers.clear();
-        self.vacuum = None;
+        (self.vacuum, self.slow_probe) = (None, None);
         self.tally.add_work(&self.store);
         let flushed = self.store.flushed();
         self.store = reopen(self.store);
@@ -423,6 +429,10 @@ enum Source {
 }
 
 async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
+    follow_and_probe(rig, seed, source, None).await
+}
+
+async fn follow_and_probe(rig: &Rig, seed: u64, source: Source, indexes: Option<&IndexChecks>) -> Tally {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
     let seals = rig.makes_segments();
@@ -448,9 +458,12 @@ async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
         tally: Tally::default(),
         readers: vec![],
         zone_versions: vec![],
+        indexes,
+        slow_probe: None,
     };
     while follower.written < log.len() {
         follower.act(rig).await.unwrap();
+        follower.stir_indexes(rig).await;
         if follower.random.random_ratio(1, 100) {
             follower = follower.restart(|store| rig.crash(store));
         } else if seals && rig.machine.is_some() && follower.random.random_ratio(1, 40) {
@@ -462,6 +475,7 @@ async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
     }
     follower.check_readers();
     follower.readers.clear();
+    follower.slow_probe = None;
 
     // With no reader left, nothing remains but one version of each row.
     let (store, last) = (follower.store.clone(), log.last().unwrap());

@@ -1,0 +1,71 @@
+//! Makes the runs of one segment, from that segment alone.
+//!
+//! A sealed segment is named first and indexed afterwards, since a commit may be waiting for it. A
+//! fold's is indexed first, since nobody waits for that, and probes would otherwise have to scan it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_segments::Version;
+use freshet_types::{Fault, TableId};
+
+use crate::indexes::{IndexList, Inputs, KeptIndex};
+use crate::segments::Piece;
+use crate::shared::Shared;
+use crate::transactions::TransactionStatus;
+
+/// Indexes one of the table's segments that lack a run. Returns whether there was one.
+pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
+    let Shared { indexes, engine, visibility, .. } = shared;
+    let Some(of_table) = indexes.table(table) else { return Ok(false) };
+    // Under this lock, a segment that another thread has just finished is no longer lacking.
+    let mut building = of_table.building.lock();
+    let (set, transactions) = (engine.manifest.set(), visibility.transactions.load());
+    let mut lacking = BTreeMap::<u64, Vec<Arc<KeptIndex>>>::new();
+    for kept in of_table.kept() {
+        for &number in kept.coverage(table, &set).lacking.iter().filter(|number| !building.contains(number)) {
+            lacking.entry(number).or_default().push(kept.clone());
+        }
+    }
+    let status = |piece: &Piece| piece.summary().staged_by.and_then(|xid| transactions.get(xid)).map(|it| it.status);
+    let pieces = lacking.keys().filter_map(|&number| set.get(number));
+    let wanted = pieces.filter(|piece| !matches!(status(piece), Some(TransactionStatus::Aborted(_))));
+    // Segments that show already go first.
+    let Some(piece) = wanted.min_by_key(|piece| status(piece) == Some(TransactionStatus::Open)).cloned() else {
+        return Ok(false);
+    };
+    building.insert(piece.number);
+    drop((building, set));
+    if lacking.len() > 1 {
+        indexes.for_runs.push(table);
+    }
+    let outcome = index_from_file(shared, &piece, &lacking[&piece.number]);
+    of_table.building.lock().remove(&piece.number);
+    indexes.for_merges.push(table);
+    engine.manifest.damage.note(outcome).map(|()| true)
+}
+
+fn index_from_file(shared: &Shared, piece: &Piece, kept: &[Arc<KeptIndex>]) -> Result<(), Fault> {
+    shared.engine.manifest.env.room.check()?;
+    let (list, mut inputs, mut cursor) = (list_of(kept), Inputs::default(), piece.segment.cursor());
+    // Even the versions before `piece.from` are indexed: after a crash they may count again.
+    cursor.seek(&[])?;
+    while let Some((number, op)) = cursor.number().zip(cursor.head().map(|head| head.op)) {
+        inputs.push(&list, number, op, cursor.row()?);
+        cursor.step()?;
+    }
+    shared.indexes.write_runs(piece, kept, &inputs)
+}
+
+/// Indexes a segment that has been written from `versions`, and is yet to be named. If that fails,
+/// the segment is indexed later, as a sealed one is.
+pub fn index_ahead(shared: &Shared, piece: &Piece, versions: &[Version]) {
+    let Some(kept) = shared.indexes.table(piece.table).map(|table| table.kept()) else { return };
+    let (list, mut inputs) = (list_of(&kept), Inputs::default());
+    versions.iter().zip(0..).for_each(|(version, number)| inputs.push(&list, number, version.head.op, version.row));
+    _ = shared.indexes.write_runs(piece, &kept, &inputs);
+}
+
+fn list_of(kept: &[Arc<KeptIndex>]) -> IndexList {
+    IndexList::new(kept.iter().map(|kept| kept.index.clone()).collect())
+}

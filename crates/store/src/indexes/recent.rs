@@ -1,0 +1,46 @@
+//! What finds the rows of one table that are in the engine. It is an immutable value, replaced at each change.
+//!
+//! Invariant: if a snapshot shows a version that no segment has, then for each `covered` index, a
+//! sheet or a log here has the row's key: with each of its entries, or as untold.
+//!
+//! A *rescan* establishes that. It opens a log, and then reads the engine into sheets. Writers append
+//! after they have written, so each version is seen by the rescan, or is logged, or both.
+
+use std::sync::Arc;
+
+use super::inputs::IndexList;
+use super::log::Log;
+use super::sheet::Sheet;
+
+#[derive(Clone, Default)]
+pub struct Recent {
+    /// Every sheet and log has at least these indexes.
+    pub covered: Arc<IndexList>,
+    pub sheets: Vec<Arc<Sheet>>,
+    /// Writers append to the last. With none, the table's writes are not followed.
+    pub logs: Vec<Arc<Log>>,
+    pub rescan: Option<Rescan>,
+    /// How many keys the last rescan found.
+    pub rescanned_keys: u64,
+}
+
+/// A rescan that is under way.
+#[derive(Clone)]
+pub struct Rescan {
+    /// The key at which it goes on.
+    pub next: Vec<u8>,
+    /// The sheets from before it began, which serve until it ends.
+    pub superseded: Vec<Arc<Sheet>>,
+}
+
+impl Recent {
+    /// The sheets that a probe must look into.
+    pub fn all_sheets(&self) -> impl Iterator<Item = &Arc<Sheet>> {
+        self.sheets.iter().chain(self.rescan.iter().flat_map(|rescan| &rescan.superseded))
+    }
+
+    /// The keys in the sheets that are to stay. One that is in several counts for each.
+    pub fn keys(&self) -> u64 {
+        self.sheets.iter().map(|sheet| sheet.keys.entry_count()).sum()
+    }
+}

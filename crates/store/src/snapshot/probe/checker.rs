@@ -1,0 +1,196 @@
+//! Decides whether a candidate stands for a row of the snapshot, and fetches that row.
+//!
+//! A segment's version is fetched by its number. It is then enough to know that nothing newer shows,
+//! which takes one seek in the engine, and one in each other segment that has such positions and keys.
+//! That needs the engine as it was beside those segments. If a fold has come between, the row is
+//! looked up as any other read would, and the probe's own segments only say who its owner is.
+
+use std::sync::Arc;
+
+use freshet_segments::{Cursor, Head, is_whole_row};
+use freshet_types::{Fault, Lsn, Op, WideRows};
+
+use super::candidates::Place;
+use super::sources::Sources;
+use crate::combine::is_committed_by;
+use crate::engine::Access;
+use crate::layout::{Stored, Target};
+use crate::segments::Piece;
+use crate::shared::VersionCursor;
+use crate::transactions::{StatusLookup, VersionStatus};
+
+/// So many segments' cursors are kept from one candidate to the next, with the pages that they hold.
+const CURSORS_MAX: usize = 3;
+
+/// What a candidate turns out to be.
+pub enum Verdict {
+    /// Its row occurs so many times, and is now the checker's.
+    Shown { times: u64 },
+    /// It has been replaced, cut or folded, and rewriting its holder would be rid of it.
+    Stale,
+    /// It does not count, and nothing is to be done about that.
+    Hidden,
+    /// Its row may be wide, so nobody may read it without first waiting for memory.
+    Wide,
+}
+
+pub struct Checker {
+    sources: Arc<Sources>,
+    /// For the versions of the probe's own segments.
+    statuses: StatusLookup,
+    wide_rows: Option<Arc<WideRows>>,
+    present: Option<Present>,
+    /// By their segments' numbers, with the last to be used last.
+    cursors: Vec<(u64, Box<Cursor>)>,
+    target: Target,
+    pub key: Vec<u8>,
+    pub row: Vec<u8>,
+}
+
+/// The store as it is now, which may be later than the probe's start.
+struct Present {
+    versions: VersionCursor,
+    /// If so, the table's segments are still the probe's, and `versions` leaves them out.
+    is_engine_alone: bool,
+}
+
+impl Checker {
+    pub fn new(sources: Arc<Sources>) -> Checker {
+        let (statuses, (cursors, target, key, row)) =
+            (StatusLookup::new(sources.transactions.clone()), Default::default());
+        Checker {
+            wide_rows: sources.snapshot.shared.visibility.wide_rows(),
+            sources,
+            statuses,
+            present: None,
+            cursors,
+            target,
+            key,
+            row,
+        }
+    }
+
+    /// Lets go of the engine's memtables and files, and of segments' pages.
+    pub fn rest(&mut self) {
+        self.present = None;
+        self.cursors.clear();
+    }
+
+    /// Checks a segment's version if there is a `place`, and else the engine's row at `key`.
+    pub fn check(&mut self, key: &[u8], place: Option<Place>) -> Result<Verdict, Fault> {
+        let sources = self.sources.clone();
+        match place {
+            Some(Place { segment, number }) => {
+                self.check_version(&sources, sources.set.get(segment).expect("it is one of the probe's"), number)
+            }
+            None => self.check_key(&sources, key),
+        }
+    }
+
+    fn check_version(&mut self, sources: &Sources, piece: &Piece, number: u32) -> Result<Verdict, Fault> {
+        let cursor = cursor_of(&mut self.cursors, piece);
+        // A seek has the next moves share their pages.
+        cursor.count_below(&[])?;
+        cursor.go_to(number)?;
+        let head @ Head { key, position, op, .. } = cursor.head().expect("a run has only its segments' numbers");
+        match status_of(&mut self.statuses, head) {
+            _ if *key < piece.from[..] => return Ok(Verdict::Hidden),
+            VersionStatus::Void => return Ok(Verdict::Stale),
+            status if !is_committed_by(status, sources.snapshot.pin.lsn) => return Ok(Verdict::Hidden),
+            _ if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) => {
+                return Ok(Verdict::Wide);
+            }
+            _ => key.clone_into(&mut self.key),
+        }
+        let (newest, is_engine_alone) = self.find(sources)?;
+        let is_replaced = if is_engine_alone { newest > Some(position) } else { newest != Some(position) };
+        if is_replaced || self.is_outranked(sources, position, piece.number)? {
+            return Ok(Verdict::Stale);
+        } else if !is_whole_row(op) {
+            return self.combine(sources);
+        }
+        let cursor = cursor_of(&mut self.cursors, piece);
+        if cursor.number() != Some(number) {
+            cursor.count_below(&[])?;
+            cursor.go_to(number)?;
+        }
+        cursor.row()?.clone_into(&mut self.row);
+        Ok(Verdict::Shown { times: 1 })
+    }
+
+    fn check_key(&mut self, sources: &Sources, key: &[u8]) -> Result<Verdict, Fault> {
+        if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) {
+            return Ok(Verdict::Wide);
+        }
+        key.clone_into(&mut self.key);
+        let (Some(position), _) = self.find(sources)? else { return Ok(Verdict::Stale) };
+        if self.is_outranked(sources, position, u64::MAX)? {
+            return Ok(Verdict::Stale);
+        }
+        let entry = self.present.as_ref().expect("it has just been read").versions.cursor.entry()?;
+        let version = Stored::decode(entry.expect("the cursor is at a version"))?;
+        if !is_whole_row(version.op) {
+            return if version.op == Op::Delete { Ok(Verdict::Stale) } else { self.combine(sources) };
+        }
+        version.row.clone_into(&mut self.row);
+        Ok(Verdict::Shown { times: 1 })
+    }
+
+    /// The position of the key's newest version that shows, and whether only the engine was asked.
+    fn find(&mut self, sources: &Sources) -> Result<(Option<Lsn>, bool), Fault> {
+        let Sources { snapshot, table, .. } = sources;
+        let present = self.present.get_or_insert_with(|| match sources.engine_beside_segments(Access::Row) {
+            Some(versions) => Present { versions, is_engine_alone: true },
+            None => Present { versions: snapshot.read(Access::Row), is_engine_alone: false },
+        });
+        self.target.move_to_key(*table, &self.key);
+        Ok((snapshot.find(&mut present.versions, &mut self.target)?, present.is_engine_alone))
+    }
+
+    /// Whether one of the probe's segments shows a version of the key above `position`, or has that
+    /// very version and a number below `owner`.
+    fn is_outranked(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<bool, Fault> {
+        let tree = sources.set.of(sources.table);
+        if tree.totals().highest_position < position {
+            return Ok(false);
+        }
+        for piece in tree.holding(&self.key) {
+            let (summary, lowest) = (piece.summary(), if piece.number < owner { position } else { position + 1 });
+            let is_only_version = piece.number == owner && summary.is_plain;
+            if is_only_version || *summary.positions.end() < lowest || !sources.may_show(summary.staged_by) {
+                continue;
+            }
+            let cursor = cursor_of(&mut self.cursors, &piece);
+            cursor.seek(&self.key)?;
+            while let Some(head) = cursor.head().filter(|head| head.key == self.key && head.position >= lowest) {
+                if is_committed_by(status_of(&mut self.statuses, head), sources.snapshot.pin.lsn) {
+                    return Ok(true);
+                }
+                cursor.step()?;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fetches a row that is made of several versions, which may lie anywhere.
+    fn combine(&mut self, Sources { snapshot, .. }: &Sources) -> Result<Verdict, Fault> {
+        let versions = &mut snapshot.read(Access::Row);
+        let found = snapshot.find(versions, &mut self.target)?.map(|_| snapshot.combine(versions)).transpose()?;
+        let Some((row, times @ 1..)) = found else { return Ok(Verdict::Stale) };
+        self.row = row;
+        Ok(Verdict::Shown { times })
+    }
+}
+
+fn cursor_of<'a>(cursors: &'a mut Vec<(u64, Box<Cursor>)>, piece: &Piece) -> &'a mut Cursor {
+    let known = cursors.iter().position(|(number, _)| *number == piece.number).map(|index| cursors.remove(index));
+    if cursors.len() == CURSORS_MAX {
+        cursors.remove(0);
+    }
+    cursors.push(known.unwrap_or_else(|| (piece.number, Box::new(piece.segment.sharing_cursor()))));
+    &mut cursors.last_mut().expect("it has just been pushed").1
+}
+
+fn status_of(statuses: &mut StatusLookup, Head { position, origin, op, .. }: Head) -> VersionStatus {
+    statuses.of(&Stored { prefix: &[], position, origin, op, row: &[] })
+}

@@ -1,0 +1,164 @@
+//! Everything in which a probe looks for candidates, taken at its start.
+
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_segments::index_runs::{IndexRun, PrefixHash};
+use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexId};
+use freshet_types::{KeyRange, TableId, Xid};
+
+use crate::Snapshot;
+use crate::engine::Access;
+use crate::indexes::{Coverage, Covering, KeyedEntry, Log, Recent, Sheet};
+use crate::layout;
+use crate::segments::{Piece, SegmentSet};
+use crate::shared::{Shared, VersionCursor};
+use crate::transactions::{StatusLookup, TransactionTable};
+
+/// About what a version takes in the engine.
+const ENGINE_BYTES_FOR_A_VERSION: u64 = 64;
+/// An estimate counts so many of a log's entries in a range at most.
+const COUNTED_ENTRIES_MAX: usize = 1024;
+
+/// Every version that the snapshot shows is in `set`, or is found through `recent`.
+pub struct Sources {
+    pub(super) snapshot: Snapshot,
+    pub(super) table: TableId,
+    index: IndexId,
+    pub(super) transactions: Arc<TransactionTable>,
+    /// `None` if the engine's rows are not indexed.
+    pub(super) recent: Option<Arc<Recent>>,
+    /// If not, memory was short, and the logs' last versions have to be read one by one.
+    pub(super) are_logs_sorted: bool,
+    pub(super) set: Arc<SegmentSet>,
+    pub(super) coverage: Arc<Coverage>,
+}
+
+impl Sources {
+    /// Also has the store keep the index, and sorts its part of the logs.
+    pub fn capture(snapshot: &Snapshot, table: TableId, index: &Arc<dyn Index>) -> Sources {
+        let Shared { indexes, engine, visibility, .. } = &*snapshot.shared;
+        let mut of_table = indexes.table(table);
+        let (kept, of_table) = loop {
+            match of_table.and_then(|of_table| Some((of_table.index(index.id())?, of_table))) {
+                Some(found) => break found,
+                None => of_table = Some(indexes.keep(&engine.manifest, table, std::slice::from_ref(index))),
+            }
+        };
+        let tick = indexes.tick.load(Relaxed);
+        if kept.probed_at.load(Relaxed) != tick {
+            [&kept.probed_at, &kept.wanted_at].iter().for_each(|at| at.store(tick, Relaxed));
+        }
+        // In this order. A void version leaves the segments before its transaction is retired, and a
+        // version that is folded reaches them before it leaves the sheets.
+        let (transactions, recent, set) = (visibility.transactions.load(), of_table.recent(), engine.manifest.set());
+        let recent = Some(recent).filter(|recent| recent.covered.position(kept.id).is_some());
+        let sort =
+            |log: &Arc<Log>| log.sort(log.list.position(kept.id).expect("it is covered"), indexes.budget.logs_bytes);
+        let are_logs_sorted = recent.iter().flat_map(|recent| &recent.logs).all(sort);
+        if !are_logs_sorted {
+            indexes.for_sheets.push(table);
+        }
+        let (snapshot, coverage) = (snapshot.clone(), kept.coverage(table, &set));
+        Sources { snapshot, table, index: kept.id, transactions, recent, are_logs_sorted, set, coverage }
+    }
+
+    /// What a probe of `ranges` would find. A run that cannot be read counts as not indexed.
+    pub fn estimate(&self, ranges: &[EntryRange]) -> IndexEstimate {
+        let lacking: u64 = self.lacking().map(|piece| piece.summary().versions).sum();
+        let in_engine =
+            self.recent.as_ref().map_or_else(|| 1 + self.unindexed_engine_bytes() / ENGINE_BYTES_FOR_A_VERSION, |_| 0);
+        let mut estimate = IndexEstimate { candidates: 0, unindexed: lacking + in_engine };
+        let of_segments = self.runs().map(|(_, it)| (&it.run.run, it.live_versions as f64 / it.versions() as f64));
+        for (run, live_share) in of_segments.chain(self.sheets().map(|(_, run)| (run, 1.0))) {
+            match count_entries(run, ranges) {
+                Ok(count) => estimate.candidates += (count as f64 * live_share).ceil() as u64,
+                Err(_) => estimate.unindexed += run.entry_count(),
+            }
+        }
+        for sorted in self.logs().map(|(log, position)| log.sorted(position).read()) {
+            let within = ranges.iter().filter(|range| !range.entries.is_empty());
+            let within = within.flat_map(|range| sorted.entries.range(log_bounds(&range.entries)));
+            estimate.candidates += (sorted.untold.len() + within.take(COUNTED_ENTRIES_MAX).count()) as u64;
+        }
+        estimate
+    }
+
+    /// Whether every version that may show is indexed.
+    pub(super) fn is_complete(&self) -> bool {
+        self.recent.is_some() && self.are_logs_sorted && self.lacking().next().is_none()
+    }
+
+    /// The segments that may show, and have no run.
+    pub(super) fn lacking(&self) -> impl Iterator<Item = &Arc<Piece>> {
+        let pieces = self.coverage.lacking.iter().filter_map(|&number| self.set.get(number));
+        pieces.filter(|piece| self.may_show(piece.summary().staged_by))
+    }
+
+    /// A cursor over the engine alone, unless the table's segments are no longer those of `set`. Versions
+    /// may then have left the engine for segments that the probe does not know.
+    pub(super) fn engine_beside_segments(&self, access: Access) -> Option<VersionCursor> {
+        let statuses = StatusLookup::new(self.snapshot.shared.visibility.transactions.load());
+        let (cursor, now) = self.snapshot.shared.engine.capture(access);
+        (Arc::ptr_eq(&now, &self.set) || now.of(self.table).is(&self.set.of(self.table).id()))
+            .then_some(VersionCursor { statuses, cursor })
+    }
+
+    pub(super) fn unindexed_engine_bytes(&self) -> u64 {
+        self.snapshot.shared.engine.rows.span_bytes(&layout::table_span(self.table))
+    }
+
+    /// The runs of segments that may show, each with its place in the coverage.
+    pub(super) fn runs(&self) -> impl Iterator<Item = (usize, &Covering)> {
+        self.coverage.runs.iter().enumerate().filter(|(_, it)| it.writers.iter().any(|&writer| self.may_show(writer)))
+    }
+
+    /// Each sheet, with its run for this index.
+    pub(super) fn sheets(&self) -> impl Iterator<Item = (&Arc<Sheet>, &IndexRun)> {
+        (0..self.recent.as_ref().map_or(0, |recent| recent.all_sheets().count())).map(|index| self.sheet(index))
+    }
+
+    /// One of the [sheets](Sources::sheets).
+    #[inline]
+    pub(super) fn sheet(&self, index: usize) -> (&Arc<Sheet>, &IndexRun) {
+        let sheet =
+            self.recent.as_ref().and_then(|recent| recent.all_sheets().nth(index)).expect("there is such a sheet");
+        (sheet, &sheet.runs[sheet.list.position(self.index).expect("the index is covered")])
+    }
+
+    /// Each log, with this index's position in its list.
+    pub(super) fn logs(&self) -> impl Iterator<Item = (&Arc<Log>, usize)> {
+        let logs = self.recent.iter().flat_map(|recent| &recent.logs);
+        logs.map(|log| (log, log.list.position(self.index).expect("the index is covered")))
+    }
+
+    /// False only if the snapshot sees nothing that this transaction staged.
+    #[inline]
+    pub(super) fn may_show(&self, staged_by: Option<Xid>) -> bool {
+        staged_by.is_none_or(|xid| self.transactions.commit_of(xid).is_some_and(|at| at <= self.snapshot.pin.lsn))
+    }
+}
+
+/// The hash by which filters know a range, if it fixes any columns.
+pub fn prefix_hash(range: &EntryRange) -> Option<PrefixHash> {
+    (range.equal_bytes > 0).then(|| PrefixHash::of(&range.entries.start[..range.equal_bytes]))
+}
+
+/// A range of entries, as one of a log's.
+pub fn log_bounds(range: &KeyRange) -> (Bound<KeyedEntry>, Bound<KeyedEntry>) {
+    let end = range.end.as_ref().map_or(Bound::Unbounded, |end| Bound::Excluded(KeyedEntry::new(end, &[])));
+    (Bound::Included(KeyedEntry::new(&range.start, &[])), end)
+}
+
+fn count_entries(run: &IndexRun, ranges: &[EntryRange]) -> io::Result<u64> {
+    let (mut reader, mut count) = (run.entries(), run.untold_count());
+    for range in ranges.iter().filter(|range| run.overlaps(&range.entries)) {
+        if prefix_hash(range).map_or(Ok(true), |hash| run.may_hold(hash))? {
+            let ranks = reader.ranks(&range.entries)?;
+            count += ranks.end - ranks.start;
+        }
+    }
+    Ok(count)
+}
