@@ -13,6 +13,7 @@
 pub mod access;
 pub mod activity;
 pub mod error;
+pub mod hierarchy;
 pub mod interrupt;
 pub mod lookup;
 pub mod memory;

@@ -46,6 +46,16 @@ impl Reference<'_> {
         self.check_independent_of_path(context).map(|()| None)
     }
 
+    /// What it means in the query of the view `within`, or else to the session's user.
+    pub fn find_within(
+        &self,
+        within: Option<&ViewQuery>,
+        context: &Context,
+        view: &dyn View,
+    ) -> SqlResult<Option<Allowed>> {
+        within.map_or_else(|| self.find(context, view), |within| self.find_for_view(within, context, view))
+    }
+
     /// Fails if the name has no schema, and the search path is hidden.
     pub(crate) fn check_independent_of_path(&self, context: &Context) -> SqlResult<()> {
         if self.schema.is_none() { context.search_path.check_known() } else { Ok(()) }

@@ -185,7 +185,7 @@ impl Context {
 /// Where a statement's rows go.
 #[async_trait]
 pub trait RowSink: Send {
-    /// Announces the columns of a statement that was not prepared, before its first row.
+    /// Announces the columns, before the first row. A sink that knows them already ignores this.
     fn describe(&mut self, _columns: &[OutputColumn]) {}
 
     /// Waits while the client is slow. The rows leave only once `rests_on` is durable.

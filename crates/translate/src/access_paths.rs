@@ -111,7 +111,12 @@ impl AccessPaths {
                     let read = |bound: &DescribedBound| Some((bound.partition, bound.read(&types)?));
                     paths.bounds = described.bounds.iter().filter_map(read).collect();
                     let keys = parts.into_iter().zip(types.iter().map(|it| it.ty)).collect();
-                    paths.partitioning = Some(Partitioning { strategy: *strategy, keys, bounds: Vec::new() });
+                    paths.partitioning = Some(Partitioning {
+                        strategy: *strategy,
+                        keys,
+                        bounds: Vec::new(),
+                        sorted_bounds: Default::default(),
+                    });
                 }
             }
         }

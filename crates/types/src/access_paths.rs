@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::sorted_bounds::SortedBounds;
 use crate::{Type, Value};
 
 /// One of the source's valid indexes. It covers only the table's own rows, and not those of tables
@@ -56,6 +57,8 @@ pub struct Partitioning {
     /// One for each of the table's [children](crate::Table::children). A partition whose bound is
     /// `None` may hold any key that no other bound has.
     pub bounds: Vec<Option<Bound>>,
+    #[serde(skip)]
+    pub sorted_bounds: SortedBounds,
 }
 
 /// What follows `PARTITION BY`.

@@ -134,6 +134,22 @@ impl Table {
         }
     }
 
+    /// The table's name, columns and key, without what grows with the number of its partitions.
+    pub fn outline(&self) -> Table {
+        Table {
+            columns: self.columns.clone(),
+            primary_key: self.primary_key.clone(),
+            excluded_columns: self.excluded_columns.clone(),
+            ..Table::new(self.id, &self.name)
+        }
+    }
+
+    /// Whether this table's [outline](Table::outline) is `outline`.
+    pub fn has_outline(&self, outline: &Table) -> bool {
+        (self.id, &self.name, &self.columns) == (outline.id, &outline.name, &outline.columns)
+            && (&self.primary_key, &self.excluded_columns) == (&outline.primary_key, &outline.excluded_columns)
+    }
+
     /// The key of the named table's row in [`TableId::CATALOG`].
     pub fn catalog_key(name: &str) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(name.len() + 2);

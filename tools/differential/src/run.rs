@@ -48,7 +48,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
     let (writer, tally) = (Pair::open(&options.source, &options.replica).await?, RefCell::new(Tally::default()));
     let version =
         writer.source.query_one("SELECT current_setting('server_version_num')::int / 10000", &[]).await?.get(0);
-    let (began, is_keyed) = (Instant::now(), options.schedule == Schedule::Keyed);
+    let (began, is_keyed) = (Instant::now(), matches!(options.schedule, Schedule::Keyed | Schedule::Nested));
     for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
@@ -63,6 +63,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
         for (round, zone) in ZONES.into_iter().enumerate() {
             writer.write(&values.changes(dice)).await?;
             let draw = |_| match is_keyed {
+                true if options.schedule == Schedule::Nested => generate::nested_query(&values, version, dice),
                 true => generate::keyed_query(&values, version, dice),
                 false => generate::query(&values, version, long_table, dice),
             };

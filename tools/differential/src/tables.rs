@@ -25,6 +25,8 @@ pub enum Schedule {
     Rough,
     /// Joins and subqueries by key, each run by row and as a report, and again from its kept plan after a migration
     Keyed,
+    /// The same, with views, subqueries, unions, WITH, VALUES and LATERAL in FROM
+    Nested,
 }
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
@@ -73,6 +75,11 @@ pub struct Table {
 }
 
 impl Table {
+    /// The columns of its primary key, as SQL lists them.
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+
     pub fn is_keyed_by_id(&self) -> bool {
         self.key == "id"
     }

@@ -105,8 +105,11 @@ impl Binder<'_> {
 
     fn stored(&mut self, table: Arc<Table>, is_only: bool) -> SqlResult<Relation> {
         let stored = StoredTable { view: self.view.clone(), table: table.clone() };
-        let provider: Arc<dyn TableProvider> =
-            if is_only || table.children.is_empty() { Arc::new(stored) } else { Arc::new(Hierarchy::of(stored)?) };
+        let provider: Arc<dyn TableProvider> = if is_only || table.children.is_empty() {
+            Arc::new(stored)
+        } else {
+            Arc::new(Hierarchy::of(stored, &self.context.locale)?)
+        };
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
         self.unlisted_tables += usize::from(!self.context.user.may_read(&name));

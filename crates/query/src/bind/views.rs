@@ -19,10 +19,7 @@ const DEPTH_MAX: usize = 32;
 
 impl Binder<'_> {
     pub fn find(&self, table: &Reference<'_>) -> SqlResult<Allowed> {
-        let found = match self.views.last() {
-            Some(within) => table.find_for_view(within, self.context, &*self.view)?,
-            None => table.find(self.context, &*self.view)?,
-        };
+        let found = table.find_within(self.views.last().map(|within| &**within), self.context, &*self.view)?;
         found.ok_or_else(|| table.missing(self.context))
     }
 

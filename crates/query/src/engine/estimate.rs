@@ -32,7 +32,7 @@ impl Estimate {
                     let source = source_as_provider(&scan.source)?;
                     match (source.downcast_ref::<StoredTable>(), source.downcast_ref::<Hierarchy>()) {
                         (Some(stored), _) => estimate.add_scan(std::slice::from_ref(stored), scan),
-                        (_, Some(hierarchy)) => estimate.add_scan(&hierarchy.members, scan),
+                        (_, Some(hierarchy)) => estimate.add_scan(&hierarchy.tables(&scan.filters), scan),
                         _ => estimate.multiplies = true,
                     }
                 }

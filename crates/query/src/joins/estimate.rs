@@ -104,7 +104,7 @@ impl Estimate {
         let Ok(source) = source_as_provider(&scan.source) else { return Estimate::default() };
         let tables = match (source.downcast_ref::<StoredTable>(), source.downcast_ref::<Hierarchy>()) {
             (Some(stored), _) => std::slice::from_ref(stored),
-            (_, Some(hierarchy)) => &hierarchy.members,
+            (_, Some(hierarchy)) => &hierarchy.tables(&scan.filters),
             _ => return source.downcast_ref().and_then(series_rows).map_or_else(Estimate::default, Estimate::of_rows),
         };
         if let [stored] = tables

@@ -1,10 +1,12 @@
 //! A table together with its partitions, or with the tables that inherit from it.
 //!
 //! They are one leaf of the plan, and are read one after another. So a thousand partitions take no longer to optimise than one
-//! table does, and have no more batches in flight. Each is narrowed by its own key.
+//! table does, and have no more batches in flight. Filters prune the partitions, and narrow each by its own key.
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::iter::from_fn;
+use std::mem::take;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -19,59 +21,80 @@ use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, Sched
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use freshet_types::{Column, SqlError, SqlResult, SqlState, Table};
+use freshet_sql::hierarchy::{column_places, descendant, keyed_by_partition};
+use freshet_types::partitions::Chosen;
+use freshet_types::{SqlResult, Table};
+use freshet_value::locale::Locale;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::StoredTable;
+use super::ranges::key_ranges;
 use super::table::{TableScan, guess_statistics};
 use crate::columns::under_schema;
 
 #[derive(Debug)]
 pub struct Hierarchy {
     /// The parent first, and each descendant once.
-    pub members: Vec<StoredTable>,
-    /// For each member, where it has the parent's columns.
-    places: Vec<Vec<usize>>,
+    members: Vec<Member>,
+}
+
+#[derive(Debug)]
+struct Member {
+    stored: StoredTable,
+    /// Where it has the parent's columns.
+    places: Vec<usize>,
+    /// For each of its children, the index of that member, unless another parent has that one.
+    children: Vec<Option<usize>>,
+    /// Its [stand-in](keyed_by_partition), if its partitions can be pruned.
+    keyed: Option<Table>,
 }
 
 impl Hierarchy {
     /// Fails unless the view has the rows of every descendant.
-    pub fn of(parent: StoredTable) -> SqlResult<Hierarchy> {
+    pub fn of(parent: StoredTable, locale: &Locale) -> SqlResult<Hierarchy> {
         let StoredTable { view, table: parent } = parent;
-        let (mut members, mut places, mut seen) = (Vec::new(), Vec::new(), BTreeSet::from([parent.name.clone()]));
-        let mut unvisited = vec![parent.clone()];
-        while let Some(table) = unvisited.pop() {
-            view.check_available(&table)?;
-            for name in table.children.iter().rev().filter(|&name| seen.insert(name.clone())) {
-                unvisited.push(view.table(name)?.ok_or_else(|| incomplete(&parent, name, "is not replicated"))?);
+        let (mut members, mut seen) = (Vec::new(), BTreeSet::from([parent.name.clone()]));
+        let mut tables = vec![parent.clone()];
+        while let Some(table) = tables.get(members.len()).cloned() {
+            let mut children = vec![None; table.children.len()];
+            for (child, name) in
+                children.iter_mut().zip(&table.children).filter(|(_, name)| seen.insert((*name).clone()))
+            {
+                *child = Some(tables.len());
+                tables.push(descendant(&parent, name, &*view)?);
             }
-            let place = |column: &Column| {
-                // A generated column is computed once for all, by the parent's expression.
-                let is_alike = |own: &Column| {
-                    own.ty == column.ty && column.computed.as_ref().is_none_or(|_| own.computed == column.computed)
-                };
-                let index = table.column_index(&column.name).filter(|&index| is_alike(&table.columns[index]));
-                index
-                    .ok_or_else(|| incomplete(&parent, &table.name, &format!("has no column like its {}", column.name)))
-            };
-            places.push(parent.columns.iter().map(place).collect::<SqlResult<_>>()?);
-            members.push(StoredTable { view: view.clone(), table });
+            let (places, keyed) = (column_places(&parent, &table)?, keyed_by_partition(&table, locale));
+            members.push(Member { stored: StoredTable { view: view.clone(), table }, places, children, keyed });
         }
-        Ok(Hierarchy { members, places })
+        Ok(Hierarchy { members })
     }
-}
 
-fn incomplete(parent: &Table, child: &str, trouble: &str) -> SqlError {
-    let message = format!("table {} includes the rows of {child}, which {trouble}", parent.name);
-    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-        .with_hint("Replicate all of that table too, or name the tables that you want, each after ONLY.")
+    /// The parent, and then the descendants that may have rows which pass `filters`.
+    pub fn tables(&self, filters: &[Expr]) -> Vec<StoredTable> {
+        self.pruned(filters).into_iter().map(|member| member.stored.clone()).collect()
+    }
+
+    fn pruned(&self, filters: &[Expr]) -> Vec<&Member> {
+        let (mut kept, mut unvisited) = (Vec::new(), vec![&self.members[0]]);
+        while let Some(member) = unvisited.pop() {
+            let partitioning = member.stored.table.partitioning.as_ref();
+            let mut chosen = match partitioning.zip(member.keyed.as_ref()) {
+                Some((partitioning, keyed)) => partitioning.choose(&key_ranges(keyed, filters)),
+                None => Chosen::all(member.children.len()),
+            };
+            let children = take(&mut chosen.defaults).into_iter().chain(from_fn(|| chosen.next(partitioning, true)));
+            unvisited.extend(children.filter_map(|child| Some(&self.members[member.children[child]?])));
+            kept.push(member);
+        }
+        kept
+    }
 }
 
 #[async_trait]
 impl TableProvider for Hierarchy {
     /// A child need not inherit NOT NULL.
     fn schema(&self) -> SchemaRef {
-        let parent = self.members[0].schema();
+        let parent = self.members[0].stored.schema();
         let fields = parent.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
         Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
@@ -91,11 +114,11 @@ impl TableProvider for Hierarchy {
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        let projection = projection.map_or_else(|| self.places[0].clone(), <[_]>::to_vec);
+        let projection = projection.map_or_else(|| self.members[0].places.clone(), <[_]>::to_vec);
         let mut scans = Vec::new();
-        for (member, places) in self.members.iter().zip(&self.places) {
+        for Member { stored, places, .. } in self.pruned(filters) {
             let projection = projection.iter().map(|&index| places[index]).collect();
-            scans.push(Arc::new(member.plan_scan(session, projection, filters, limit)?));
+            scans.push(Arc::new(stored.plan_scan(session, projection, filters, limit)?));
         }
         let parts_of = |scan: &Arc<TableScan>| {
             let scan = scan.clone();
@@ -109,7 +132,7 @@ impl TableProvider for Hierarchy {
             Boundedness::Bounded,
         );
         Ok(Arc::new(HierarchyScan {
-            parent: self.members[0].table.name.clone(),
+            parent: self.members[0].stored.table.name.clone(),
             tables: scans.len(),
             rows: scans.iter().map(|scan| scan.rows).sum(),
             parts,

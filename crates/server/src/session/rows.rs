@@ -121,7 +121,7 @@ impl<'a> RowWriter<'a> {
 #[async_trait]
 impl RowSink for RowWriter<'_> {
     fn describe(&mut self, columns: &[OutputColumn]) {
-        if self.announces {
+        if std::mem::take(&mut self.announces) {
             self.replies.withhold();
             self.replies.send(description(columns, self.formats));
             self.columns = columns.to_vec().into();

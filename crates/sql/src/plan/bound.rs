@@ -11,7 +11,7 @@ use super::execution::Execution;
 use super::insert::Insert;
 use super::modify::Modify;
 use super::read::Read;
-use super::reads::TableRead;
+use super::reads::{Meaning, TableRead};
 use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
@@ -148,10 +148,24 @@ impl Bound {
 
     /// The definitions that it holds.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.table.iter().chain(self.reads().iter().map(|read| &read.table))
+        self.table.iter().chain(self.reads().iter().filter_map(TableRead::table))
     }
 
-    fn reads(&self) -> &[TableRead] {
+    /// Whether a table that it reads may be found unavailable only once it runs: a partition, or an heir.
+    pub fn reads_descendants(&self) -> bool {
+        self.reads().iter().any(|read| matches!(read.meaning, Meaning::Parent(_)))
+    }
+
+    /// Tells `sink` the columns of a statement that was not prepared. A query of tables does that
+    /// itself, once it knows that it need not wait for one and start again.
+    pub fn announce(&self, sink: &mut dyn RowSink) {
+        if let Some(columns) = self.columns.as_ref().filter(|_| self.reads().is_empty()) {
+            sink.describe(columns);
+        }
+    }
+
+    /// The tables and views that a query names, if it is run by row.
+    pub fn reads(&self) -> &[TableRead] {
         if let Action::Read(read) = &self.action { &read.tables } else { &[] }
     }
 
@@ -227,11 +241,10 @@ impl Bound {
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
         let mut answer = execution.start_query(statement).await?;
-        match &self.columns {
-            Some(promised) if promised != answer.columns() => return Err(result_type_changed()),
-            Some(_) => {}
-            None => sink.describe(answer.columns()),
+        if self.columns.as_ref().is_some_and(|promised| promised != answer.columns()) {
+            return Err(result_type_changed());
         }
+        sink.describe(answer.columns());
         let mut count = 0;
         answer.keep_place(true);
         while let Some(rows) = answer.next().await? {

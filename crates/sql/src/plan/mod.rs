@@ -37,6 +37,7 @@ mod output;
 mod outset;
 mod read;
 mod reads;
+mod rewrite;
 mod rows;
 mod select;
 mod shared;
@@ -171,10 +172,16 @@ impl Plan {
             let mut execution = Execution::new(txn, context);
             let bound = async {
                 let table = self.subject.look_up(&mut execution).await?;
+                let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
+                let mut reads_descendants = self.first.reads_descendants();
                 if !(self.first.is_shareable() && self.first.is_current(&table, &execution)) {
-                    let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
                     let mut bound = Bound::new(&self.statement, table, &declared, &mut execution).await?;
                     bound.describe(&self.statement, &mut execution).await?;
+                    reads_descendants = bound.reads_descendants();
+                }
+                if reads_descendants {
+                    // Which partitions it will read is not known yet. The reports' binder asks for all.
+                    context.query_engine.describe(&self.statement, &declared, execution.view().await?, context)?;
                 }
                 Ok(())
             };
@@ -287,9 +294,7 @@ async fn bind(statement: &Statement, execution: &mut Execution<'_>, sink: &mut d
     if let count @ 1.. = bound.parameters.len() {
         return Err(no_parameter(format_args!("${count}")));
     }
-    if let Some(columns) = &bound.columns {
-        sink.describe(columns);
-    }
+    bound.announce(sink);
     Ok(bound)
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_types::database::KeyedRow;
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Table};
-use freshet_value::compare::compare;
+use freshet_value::compare::{Comparison, compare};
 use sqlparser::ast::{self, OrderBySort};
 
 use super::access::Access;
@@ -25,6 +25,7 @@ use crate::scalar::{
 /// For the keys and values that SELECT FOR UPDATE chooses before it locks any row.
 const CHOSEN_BYTES_MAX: usize = 64 << 20;
 
+#[derive(Clone)]
 pub struct SortKey {
     /// In the form in which it is compared.
     pub value: Expr,
@@ -66,6 +67,16 @@ impl SortKey {
         let nulls_first = key.options.nulls_first.unwrap_or(descending);
         let collation = binder.collation_for(Purpose::Order, ty, [&value])?;
         Ok(SortKey { value: binder.comparable(value, ty, collation)?, descending, nulls_first })
+    }
+
+    /// Puts first the value that `beats` all others, and NULLs last. `value` is in the form in which it is compared.
+    pub fn best_first(value: Expr, beats: Comparison) -> SortKey {
+        SortKey { value, descending: beats == Comparison::Greater, nulls_first: false }
+    }
+
+    /// Whether the greatest value comes first.
+    pub fn is_descending(&self) -> bool {
+        self.descending
     }
 
     /// Orders two of its values.

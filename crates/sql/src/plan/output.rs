@@ -16,6 +16,7 @@ const OUTPUT_ROW_BYTES_MAX: usize = 256 << 20;
 const KEPT_BYTES_MAX: usize = 16 << 10;
 
 /// An output column whose type may still be open.
+#[derive(Clone)]
 pub struct Item {
     pub name: String,
     pub value: Typed,

@@ -72,6 +72,7 @@ impl Read {
     async fn run(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
         let outcome = match &self.plan {
             RowPlan::Streamed(select) => {
+                sink.describe(&self.columns);
                 let sets = subquery::sets(&self.sets, execution).await?;
                 select.execute(execution.scope(&sets), execution, sink).await
             }
@@ -81,6 +82,7 @@ impl Read {
                 let Ok(rows) = sets.and_then(|sets| plan.run(&view, execution.scope(&sets))) else {
                     return execution.context.interrupt.check().map(|()| None);
                 };
+                sink.describe(&self.columns);
                 let sent = if rows.is_empty() { Ok(()) } else { execution.send(&rows, None, sink).await };
                 sent.map(|()| Tag::counted("SELECT", rows.len() as u64))
             }
@@ -100,6 +102,7 @@ impl Read {
             lines.push(format!("Rows: {}", tag.rows()));
         }
         let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::Text(line)]).collect();
+        sink.describe(&self.columns);
         sink.rows(&rows, execution.txn.rests_on()).await.map(|()| Some(Tag::plain("EXPLAIN")))
     }
 }

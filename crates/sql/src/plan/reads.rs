@@ -1,34 +1,71 @@
-//! What a query's plan assumes of the tables that it reads.
+//! What a query's plan assumes of the tables and views that it reads.
 //!
 //! Nothing tells a kept plan of a migration, a revoked grant or another search path. Instead each
 //! execution looks every name up again, as its own user and in its own snapshot.
 
 use std::sync::Arc;
 
-use freshet_types::Table;
 use freshet_types::database::View;
+use freshet_types::{Table, TableName, ViewQuery};
 
 use crate::lookup::{Allowed, Found};
 use crate::namespace::Reference;
 use crate::statement::Context;
 
-/// One mention of a table in a query.
+/// One mention of a table or a view in a query.
 pub struct TableRead {
     pub name: Reference<'static>,
-    pub table: Arc<Table>,
+    /// The view in whose query the name stands, if it does. Its owner's rights may then count.
+    pub within: Option<Arc<ViewQuery>>,
+    pub meaning: Meaning,
     /// For each column, whether the query names it.
     pub is_used: Vec<bool>,
 }
 
+/// What a name meant when the plan was made.
+pub enum Meaning {
+    Table(Arc<Table>),
+    /// The [outline](Table::outline) of a table that is read with its descendants. Those may come and go.
+    Parent(Arc<Table>),
+    View {
+        name: TableName<'static>,
+        query: Arc<ViewQuery>,
+        /// Its row in the catalog, if it is our own primary's.
+        entry: Option<Arc<Table>>,
+        /// Whether the plan treats it as a security barrier.
+        is_barrier: bool,
+    },
+}
+
 impl TableRead {
+    /// The definition of the table, unless it is a view.
+    pub fn table(&self) -> Option<&Arc<Table>> {
+        match &self.meaning {
+            Meaning::Table(table) | Meaning::Parent(table) => Some(table),
+            Meaning::View { .. } => None,
+        }
+    }
+
     /// Whether the name still means this definition, and the session may read the columns that are used.
     /// If not, binding the statement again finds a new plan, or the error.
     pub fn holds(&self, context: &Context, view: &dyn View) -> bool {
-        let Ok(Some(Allowed { found: Found::Stored(table), readable })) = self.name.find(context, view) else {
+        let Ok(Some(Allowed { found, readable })) = self.name.find_within(self.within.as_deref(), context, view) else {
             return false;
         };
-        let mut columns = table.column_numbers().zip(&self.is_used);
-        (Arc::ptr_eq(&table, &self.table) || table == self.table)
-            && columns.all(|(number, &is_used)| !is_used || readable.denial_of(number).is_none())
+        let is_granted = |(number, &is_used): (i16, &bool)| !is_used || readable.denial_of(number).is_none();
+        let are_granted = |table: &Table| table.column_numbers().zip(&self.is_used).all(is_granted);
+        match (&self.meaning, found) {
+            (Meaning::Table(then), Found::Stored(now)) => {
+                (Arc::ptr_eq(then, &now) || *then == now) && are_granted(&now)
+            }
+            (Meaning::Parent(then), Found::Stored(now)) => now.has_outline(then) && are_granted(&now),
+            (Meaning::View { name, query, entry, is_barrier }, Found::View(name_now, query_now)) => {
+                (name, &**query) == (&name_now, &query_now)
+                    && (*is_barrier || context.user.tables.is_none())
+                    && entry.as_ref().is_none_or(|then| view.table(&then.name).is_ok_and(|now| now == *entry))
+                    && (1..).zip(&self.is_used).all(is_granted)
+            }
+            _ => false,
+        }
     }
 }

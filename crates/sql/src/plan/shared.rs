@@ -15,6 +15,8 @@ use quick_cache::sync::Cache;
 use rustc_hash::FxBuildHasher;
 
 use super::Plan;
+use super::reads::Meaning;
+use super::short::MEMBERS_KEPT_MAX;
 use crate::namespace::SearchPath;
 use crate::syntax::{Wording, tokens_at_once};
 
@@ -79,5 +81,11 @@ impl Plans {
 fn weight(Wording { text, declared }: &Wording, plan: &Plan) -> u64 {
     let columns = || plan.first.tables().map(|table| table.columns.len());
     let stars = text.matches('*').count() + plan.first.table.as_ref().map_or(0, |_| text.matches('(').count());
-    (2 * tokens_at_once(text) + text.len() / 16 + declared.len() + columns().sum::<usize>() * (1 + stars)) as u64
+    let of_text = |text: &str| 2 * tokens_at_once(text) + text.len() / 16;
+    let beneath = plan.first.reads().iter().map(|read| match &read.meaning {
+        Meaning::Table(_) => 0,
+        Meaning::Parent(_) => 4 * MEMBERS_KEPT_MAX,
+        Meaning::View { query, .. } => of_text(&query.sql),
+    });
+    (of_text(text) + beneath.sum::<usize>() + declared.len() + columns().sum::<usize>() * (1 + stars)) as u64
 }

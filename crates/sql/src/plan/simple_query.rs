@@ -7,9 +7,12 @@ use sqlparser::ast::{
 
 use super::refuse;
 
-/// One SELECT, with no WITH and no windows.
+/// One SELECT, apart from its WITH. It has no windows.
+#[derive(Default)]
 pub struct Clauses<'a> {
     pub is_distinct: bool,
+    /// The expressions of DISTINCT ON.
+    pub distinct_on: &'a [ast::Expr],
     pub items: &'a [ast::SelectItem],
     pub from: &'a [TableWithJoins],
     pub filter: Option<&'a ast::Expr>,
@@ -88,8 +91,11 @@ impl<'a> Named<'a> {
 impl<'a> SimpleQuery<'a> {
     /// Any other query is `0A000`.
     pub fn of(query: &'a ast::Query) -> SqlResult<SimpleQuery<'a>> {
-        let Clauses { is_distinct, items, from, filter, groups, having, order, limit, offset, locking } =
-            Clauses::of(query)?;
+        let Clauses { is_distinct, items, from, filter, groups, having, order, limit, offset, locking, .. } =
+            match body(query)? {
+                SetExpr::Select(select) => Clauses::after_body(query)?.with_select(select)?,
+                _ => return Err(SqlError::unsupported("a compound query here")),
+            };
         refuse(&[
             (is_distinct || having.is_some(), "DISTINCT or HAVING here"),
             (from.len() > 1, "a join here"),
@@ -105,9 +111,9 @@ impl<'a> SimpleQuery<'a> {
 }
 
 impl<'a> Clauses<'a> {
-    /// Any other query is `0A000`.
-    pub fn of(query: &'a ast::Query) -> SqlResult<Clauses<'a>> {
-        let SetExpr::Select(select) = body(query)? else { return Err(SqlError::unsupported("a compound query here")) };
+    /// Only ORDER BY, LIMIT and FOR UPDATE, which may follow any body.
+    pub fn after_body(query: &'a ast::Query) -> SqlResult<Clauses<'a>> {
+        refuse_foreign_clauses(query)?;
         let locking = match query.locks.as_slice() {
             [] => false,
             [LockClause { lock_type: LockType::Update, of: None, nonblock: None }] => true,
@@ -132,17 +138,20 @@ impl<'a> Clauses<'a> {
             }
             Some(_) => return Err(SqlError::unsupported("this form of FETCH here")),
         };
+        Ok(Clauses { order, limit, offset, locking, ..Clauses::default() })
+    }
+
+    /// Adds the clauses of the body.
+    pub fn with_select(self, select: &'a ast::Select) -> SqlResult<Clauses<'a>> {
         Ok(Clauses {
             groups: groups(select)?,
             is_distinct: select.distinct.is_some(),
+            distinct_on: if let Some(ast::Distinct::On(keys)) = &select.distinct { keys } else { &[] },
             items: &select.projection,
             from: &select.from,
             filter: select.selection.as_ref(),
             having: select.having.as_ref(),
-            order,
-            limit,
-            offset,
-            locking,
+            ..self
         })
     }
 }
@@ -159,9 +168,14 @@ pub fn values(query: &ast::Query) -> Option<&[ast::Parens<Vec<ast::Expr>>]> {
 
 /// Leaves ORDER BY, LIMIT, FETCH and FOR UPDATE to the caller.
 fn body(query: &ast::Query) -> SqlResult<&SetExpr> {
+    refuse(&[(query.with.is_some(), "WITH here")])?;
+    refuse_foreign_clauses(query).map(|()| &*query.body)
+}
+
+fn refuse_foreign_clauses(query: &ast::Query) -> SqlResult<()> {
     let ast::Query {
-        with: None,
-        body,
+        with: _,
+        body: _,
         order_by: _,
         limit_clause: _,
         fetch: _,
@@ -172,10 +186,9 @@ fn body(query: &ast::Query) -> SqlResult<&SetExpr> {
         pipe_operators,
     } = query
     else {
-        return Err(SqlError::unsupported("WITH here"));
+        return Err(SqlError::unsupported("a clause that PostgreSQL does not have"));
     };
-    refuse(&[(!pipe_operators.is_empty(), "a pipe operator")])?;
-    Ok(body)
+    refuse(&[(!pipe_operators.is_empty(), "a pipe operator")])
 }
 
 /// The keys of GROUP BY, if the SELECT has no clause that [`Clauses`] lacks.
@@ -183,7 +196,7 @@ fn groups(select: &ast::Select) -> SqlResult<&[ast::Expr]> {
     let ast::Select {
         select_token: _,
         optimizer_hints: _,
-        distinct: None | Some(ast::Distinct::Distinct),
+        distinct: None | Some(ast::Distinct::Distinct | ast::Distinct::On(_)),
         select_modifiers: None,
         top: None,
         top_before_distinct: _,
@@ -207,7 +220,7 @@ fn groups(select: &ast::Select) -> SqlResult<&[ast::Expr]> {
         flavor: ast::SelectFlavor::Standard,
     } = select
     else {
-        return Err(SqlError::unsupported("DISTINCT ON or INTO here"));
+        return Err(SqlError::unsupported("INTO here"));
     };
     let foreign = lateral_views.len() + connect_by.len() + cluster_by.len() + distribute_by.len() + sort_by.len();
     refuse(&[

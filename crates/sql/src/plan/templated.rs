@@ -58,11 +58,15 @@ impl<'t> Templated<'t> {
         if let Some(plan) = plan
             && let Some(parameters) = template.into_parameters(&plan.signature.parameters, &context.locale)
         {
-            plan.signature.columns.iter().for_each(|columns| sink.describe(columns));
+            plan.first.announce(sink);
             let mut execution = execution.with_parameters(&plan.signature.parameters, &parameters);
-            return plan.first.execute(&plan.statement, &mut execution, sink).await;
+            match plan.first.execute(&plan.statement, &mut execution, sink).await {
+                Err(error) if plan.first.reads_descendants() && TableWait::may_help(&error) => {}
+                outcome => return outcome,
+            }
+        } else {
+            drop(execution);
         }
-        drop(execution);
         Box::pin(super::run(&*tree(text)?, txn, context, sink)).await
     }
 }

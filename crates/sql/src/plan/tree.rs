@@ -1,5 +1,6 @@
 //! The typed tree of a query: what it means, with every name and type resolved, and nothing yet
-//! said about how to run it. [`bind`](super::bind) makes it, and [`short`](super::short) plans it.
+//! said about how to run it. [`bind`](super::bind) makes it, [`rewrite`](super::rewrite)
+//! simplifies it, and [`short`](super::short) plans it.
 //!
 //! Every value that an expression can name has a *slot*, numbered through the whole statement, and
 //! [`Expr::Column`] is that number. So a subquery names an outer column as it names its own, and
@@ -28,6 +29,7 @@ use crate::scalar::Expr;
 pub const NODES_MAX: usize = 4000;
 
 /// A whole statement's query.
+#[derive(Clone)]
 pub struct Tree {
     pub query: Query,
     /// The subqueries of every level. Each comes after those within it.
@@ -42,7 +44,7 @@ pub struct Tree {
 /// What fills a slot.
 #[derive(Clone, Copy)]
 pub enum Slot {
-    /// A column of a table, and whether the statement names it.
+    /// A column of something in FROM, and whether the statement names it.
     Column { is_used: bool },
     /// The result of an aggregate.
     Aggregate,
@@ -53,30 +55,68 @@ pub enum Slot {
 }
 
 /// One SELECT. Its fields are in the order in which they apply.
+#[derive(Clone, Default)]
 pub struct Query {
     /// Each table is joined to the result of all before it.
     pub tables: Vec<Joined>,
+    /// WHERE, and the ON of each inner join.
     pub filter: Vec<Condition>,
     pub grouping: Option<Grouping>,
     /// The subqueries that `outputs` and `order` use.
     pub output_subqueries: Vec<usize>,
     pub outputs: Vec<Expr>,
-    /// For DISTINCT, the outputs in the form in which they are compared.
-    pub distinct: Option<Vec<Expr>>,
     pub order: Vec<SortKey>,
+    /// The keys of DISTINCT or DISTINCT ON, in the form in which they are compared. Of the rows
+    /// that share them, the first in `order` is kept.
+    pub distinct: Option<Vec<Expr>>,
     pub offset: Option<Expr>,
     pub limit: Option<Expr>,
 }
 
-/// A table in FROM.
+/// A table in FROM, or anything that stands for one.
+#[derive(Clone)]
 pub struct Joined {
-    pub table: Arc<Table>,
+    pub source: Source,
     pub alias: Option<String>,
     /// The slots of its columns, in their order.
     pub slots: Range<usize>,
     /// Whether a row of NULLs stands in where no row meets `on`.
     pub is_left_joined: bool,
+    /// Only a left join has any.
     pub on: Vec<Condition>,
+    /// What `source` reads from outside itself, as a LATERAL one does.
+    pub needs: Needs,
+}
+
+/// Where the rows of something in FROM come from.
+#[derive(Clone)]
+pub enum Source {
+    Table(Arc<Table>),
+    /// A table with its partitions, or with the tables that inherit from it. Each execution finds
+    /// out which those are, so `parent` lists none. `sample` stands for them all in planning.
+    Hierarchy {
+        parent: Arc<Table>,
+        sample: Arc<Table>,
+    },
+    /// The rows of each query in turn: a subquery, a view, a WITH query or a UNION ALL.
+    Queries {
+        arms: Vec<Query>,
+        admits: Admits,
+    },
+    /// VALUES.
+    Values(Vec<Vec<Expr>>),
+    /// A set-returning function. Each array holds a column, and any further one counts the rows.
+    Arrays(Vec<Expr>),
+}
+
+/// Which conditions may move into a query from the one that has it in FROM.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Admits {
+    Any,
+    /// A security barrier: only those that can reveal nothing of the rows that it leaves out.
+    Leakproof,
+    /// A WITH query that PostgreSQL materializes.
+    Nothing,
 }
 
 /// One of the conditions that an AND connects.
@@ -95,24 +135,31 @@ pub struct Needs {
     pub subqueries: Vec<usize>,
 }
 
+#[derive(Clone)]
 pub struct Grouping {
+    /// The subqueries that `keys` and `aggregates` use.
+    pub subqueries: Vec<usize>,
     /// In the form in which they are compared. With none, all rows are one group.
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
     pub having: Vec<Condition>,
 }
 
+#[derive(Clone)]
 pub struct Aggregate {
     pub fold: Fold,
-    /// Rows for which this is NULL are passed over.
+    /// Rows for which this is NULL are passed over, except by [`Fold::Collect`].
     pub argument: Expr,
     /// For DISTINCT, the argument in the form in which it is compared.
     pub distinct: Option<Expr>,
     pub filter: Option<Expr>,
+    /// Only [`Fold::Collect`] has one.
+    pub order: Vec<SortKey>,
     pub slot: usize,
 }
 
 /// What an aggregate makes of its values.
+#[derive(Clone)]
 pub enum Fold {
     Count,
     /// The argument has been converted to this type, which is the result's.
@@ -124,9 +171,13 @@ pub enum Fold {
         beats: Comparison,
         key: Expr,
     },
+    /// An array of all the values, or NULL if there are none. `array_agg`, `string_agg` and the
+    /// JSON aggregates are scalar functions of that.
+    Collect,
 }
 
 /// A query within an expression.
+#[derive(Clone)]
 pub struct Subquery {
     pub query: Query,
     pub usage: Usage,
@@ -134,11 +185,16 @@ pub struct Subquery {
     pub slot: usize,
     /// The slots of the queries around it that `query` reads. With none, its rows never change.
     pub outer_slots: Vec<usize>,
+    /// How many expressions read its result. None does if it stood in a column that is not used.
+    pub uses: usize,
 }
 
+#[derive(Clone)]
 pub enum Usage {
     Exists,
     Scalar,
+    /// `ARRAY(SELECT …)`, whose values are [collected](Fold::Collect).
+    Array,
     /// `IN`: whether `test` holds for any of its values, each of which is put in the slot `member`.
     Any {
         member: usize,
@@ -170,6 +226,106 @@ impl Needs {
     /// Whether any of the slots is a column of `table`.
     pub fn reads(&self, table: &Joined) -> bool {
         self.slots.iter().any(|slot| table.slots.contains(slot))
+    }
+}
+
+impl Condition {
+    /// `expr` as a condition, given the statement's slots and subqueries so far.
+    pub fn new(expr: Expr, slots: &[Slot], subqueries: &[Subquery]) -> Condition {
+        Condition { needs: Needs::of([&expr], slots, subqueries), expr }
+    }
+}
+
+impl Joined {
+    /// An inner join with `source`, whose columns have these slots.
+    pub fn new(source: Source, slots: Range<usize>) -> Joined {
+        Joined { source, alias: None, slots, is_left_joined: false, on: Vec::new(), needs: Needs::default() }
+    }
+}
+
+impl Source {
+    /// The definition of a stored table, with or without its descendants.
+    pub fn table(&self) -> Option<&Arc<Table>> {
+        match self {
+            Source::Table(table) | Source::Hierarchy { parent: table, .. } => Some(table),
+            _ => None,
+        }
+    }
+
+    /// The queries whose rows these are, if any.
+    pub fn arms_mut(&mut self) -> &mut [Query] {
+        if let Source::Queries { arms, .. } = self { arms } else { &mut [] }
+    }
+
+    fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Source::Values(rows) => rows.iter_mut().flatten().collect(),
+            Source::Arrays(arrays) => arrays.iter_mut().collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Aggregate {
+    fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let key = if let Fold::Extreme { key, .. } = &mut self.fold { Some(key) } else { None };
+        let order = self.order.iter_mut().map(|key| &mut key.value);
+        [Some(&mut self.argument), key, self.distinct.as_mut(), self.filter.as_mut()].into_iter().flatten().chain(order)
+    }
+}
+
+impl Query {
+    /// Every expression of this query that may read a slot, but not those of the queries within it.
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        let (mut exprs, mut conditions) = (Vec::from_iter(&mut self.outputs), Vec::from_iter(&mut self.filter));
+        exprs.extend(self.order.iter_mut().map(|key| &mut key.value).chain(self.distinct.iter_mut().flatten()));
+        for joined in &mut self.tables {
+            exprs.extend(joined.source.exprs_mut());
+            conditions.extend(&mut joined.on);
+        }
+        if let Some(Grouping { keys, aggregates, having, .. }) = &mut self.grouping {
+            exprs.extend(keys.iter_mut().chain(aggregates.iter_mut().flat_map(Aggregate::exprs_mut)));
+            conditions.extend(having);
+        }
+        exprs.extend(conditions.into_iter().map(|condition| &mut condition.expr));
+        exprs
+    }
+
+    /// Works out afresh what each part of the query needs, and returns the slots that it reads of
+    /// the queries around it. That must have been done for the subqueries that it uses.
+    pub fn find_needs(&mut self, slots: &[Slot], subqueries: &[Subquery]) -> Vec<usize> {
+        let needs = |exprs: Vec<&mut Expr>| Needs::of(exprs.into_iter().map(|expr| &*expr), slots, subqueries);
+        let renew = |condition: &mut Condition| condition.needs = needs(vec![&mut condition.expr]);
+        let mut read = needs(self.exprs_mut()).slots;
+        self.filter.iter_mut().for_each(renew);
+        for joined in &mut self.tables {
+            joined.on.iter_mut().for_each(renew);
+            joined.needs = needs(joined.source.exprs_mut());
+            for arm in joined.source.arms_mut() {
+                joined.needs.slots.extend(arm.find_needs(slots, subqueries));
+            }
+            read.extend(&joined.needs.slots);
+        }
+        if let Some(Grouping { subqueries, keys, aggregates, having }) = &mut self.grouping {
+            having.iter_mut().for_each(renew);
+            read.retain(|&slot| aggregates.iter().all(|aggregate| aggregate.slot != slot));
+            let inputs = keys.iter_mut().chain(aggregates.iter_mut().flat_map(Aggregate::exprs_mut));
+            *subqueries = needs(inputs.collect()).subqueries;
+        }
+        let keys = self.order.iter().map(|key| &key.value).chain(self.distinct.iter().flatten());
+        self.output_subqueries = Needs::of(self.outputs.iter().chain(keys), slots, subqueries).subqueries;
+        read.retain(|slot| !self.tables.iter().any(|joined| joined.slots.contains(slot)));
+        read
+    }
+
+    /// Whether it has a LIMIT or an OFFSET.
+    pub fn is_cut(&self) -> bool {
+        self.limit.is_some() || self.offset.is_some()
+    }
+
+    /// Whether it only joins, filters and computes outputs.
+    pub fn is_plain(&self) -> bool {
+        self.grouping.is_none() && self.distinct.is_none() && self.order.is_empty() && !self.is_cut()
     }
 }
 

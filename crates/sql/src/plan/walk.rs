@@ -58,6 +58,23 @@ pub fn renumber_sets(expr: &mut Expr, offset: usize) {
     operands.into_iter().for_each(|operand| renumber_sets(operand, offset));
 }
 
+/// Replaces each column for which `replacement` has an expression. That is not looked into.
+pub fn substitute(expr: &mut Expr, replacement: &mut impl FnMut(usize) -> Option<Expr>) {
+    if let Expr::Column(slot) = *expr {
+        if let Some(value) = replacement(slot) {
+            *expr = value;
+        }
+        return;
+    }
+    let operands: Vec<&mut Expr> = operands!(expr, iter_mut, mut);
+    operands.into_iter().for_each(|operand| substitute(operand, replacement));
+}
+
+/// How many nodes the expression has.
+pub fn size(expr: &Expr) -> usize {
+    1 + operands(expr).into_iter().map(size).sum::<usize>()
+}
+
 /// Splits a condition at its ANDs.
 pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
     match condition {

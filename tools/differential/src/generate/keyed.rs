@@ -15,7 +15,7 @@ impl Generator<'_> {
             Some(_) => self.table_with(wanted),
             None => self.table_keyed_within(outer),
         };
-        let (mut from, mut rows) = self.scope_of(table);
+        let (mut from, mut rows) = self.table_or_disguise(table);
         let mut keys = key_of(table, &rows);
         let mut conditions = vec![self.key_test(&keys[0], outer)];
         for percent in [55, 40, 30] {
@@ -23,7 +23,7 @@ impl Generator<'_> {
                 break;
             }
             let table = self.table_keyed_within(&rows);
-            let (name, joined) = self.scope_of(table);
+            let (name, joined) = self.table_or_disguise(table);
             let key = key_of(table, &joined);
             let mut on = self.key_test(&key[0], &rows);
             if key.len() > 1 && self.chance(40) {
@@ -43,6 +43,7 @@ impl Generator<'_> {
                 }
             };
         }
+        from += &self.lateral_join(&mut rows, outer.subqueries);
         (rows.unique, rows.subqueries) = (None, outer.subqueries);
         if self.chance(35) {
             let columns = [&rows.columns[..], &outer.columns].concat();

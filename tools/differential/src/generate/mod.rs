@@ -7,6 +7,7 @@
 mod expressions;
 mod groups;
 mod keyed;
+mod nested;
 mod selects;
 mod traps;
 
@@ -70,6 +71,8 @@ struct Generator<'a> {
     is_long: bool,
     /// Every table is then reached by its key.
     is_keyed: bool,
+    /// A keyed query may then have more than tables in FROM, and be a union.
+    is_nested: bool,
 }
 
 /// `source_version` is the major version of PostgreSQL, some of whose own faults are stepped around.
@@ -101,10 +104,28 @@ pub fn keyed_query(values: &Values, source_version: i32, dice: &mut StdRng) -> Q
     generator.select(&Scope { subqueries, ..Scope::default() }, None).into_query()
 }
 
+/// A query of the nested schedule.
+pub fn nested_query(values: &Values, source_version: i32, dice: &mut StdRng) -> Query {
+    let mut generator = Generator { is_keyed: true, is_nested: true, ..Generator::new(values, source_version, dice) };
+    let subqueries = generator.pick(&[0, 0, 0, 1, 1, 2]);
+    generator.select(&Scope { subqueries, ..Scope::default() }, None).into_query()
+}
+
 impl<'a> Generator<'a> {
     fn new(values: &'a Values, source_version: i32, dice: &'a mut StdRng) -> Generator<'a> {
         let (aliases, common_tables, is_rough, long_table, is_long, is_keyed) = Default::default();
-        Generator { dice, values, source_version, aliases, common_tables, is_rough, long_table, is_long, is_keyed }
+        Generator {
+            dice,
+            values,
+            source_version,
+            aliases,
+            common_tables,
+            is_rough,
+            long_table,
+            is_long,
+            is_keyed,
+            is_nested: false,
+        }
     }
 
     fn chance(&mut self, percent: u32) -> bool {

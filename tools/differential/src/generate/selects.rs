@@ -46,14 +46,15 @@ impl Generator<'_> {
         if select.is_unsortable {
             return select;
         }
-        if !self.is_keyed && self.chance(4) && !select.sql.starts_with("SELECT DISTINCT") {
+        if (!self.is_keyed || self.is_nested) && self.chance(4) && !select.sql.starts_with("SELECT DISTINCT") {
             select.sql = select.sql.replacen("SELECT", "SELECT DISTINCT ON (1)", 1);
             select.columns = select.columns.into_iter().map(Expr::chosen).collect();
             return self.ordered(select, "");
         }
-        if !self.is_keyed && self.chance(14) {
+        if (!self.is_keyed || self.is_nested) && self.chance(14) {
             let families: Vec<_> = select.columns.iter().map(|column| column.family).collect();
-            let operator = self.expand("«UNION|INTERSECT|EXCEPT»«| ALL»");
+            let operator =
+                self.expand(if self.is_nested { "UNION«| ALL»" } else { "«UNION|INTERSECT|EXCEPT»«| ALL»" });
             let right = self.block(&Scope { subqueries: 0, ..outer.clone() }, Some(&families));
             select.sql = format!("{} {operator} {}", select.sql, right.sql);
             for (ours, theirs) in select.columns.iter_mut().zip(right.columns) {
@@ -143,7 +144,7 @@ impl Generator<'_> {
     }
 
     /// A comparison of a column of each.
-    fn link(&mut self, left: &Scope, right: &Scope) -> Option<String> {
+    pub(super) fn link(&mut self, left: &Scope, right: &Scope) -> Option<String> {
         let pairs = left.columns.iter().flat_map(|ours| right.columns.iter().map(move |theirs| (ours, theirs)));
         let pairs: Vec<_> = pairs.filter(|(ours, theirs)| ours.family == theirs.family).collect();
         let (ours, theirs) = pairs.choose_weighted(self.dice, |(ours, _)| ours.family.weight.min(10)).ok()?;
@@ -202,7 +203,7 @@ impl Generator<'_> {
         }
     }
 
-    fn derived(&mut self, outer: &Scope) -> (String, Scope) {
+    pub(super) fn derived(&mut self, outer: &Scope) -> (String, Scope) {
         let select = self.select(outer, None);
         self.named(&format!("({})", select.sql), &select)
     }

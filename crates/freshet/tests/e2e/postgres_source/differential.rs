@@ -92,6 +92,16 @@ async fn random_queries_by_key_on_both_executors_and_from_plans_kept_across_migr
 }
 
 #[tokio::test]
+async fn random_queries_of_views_subqueries_and_unions_on_both_executors() {
+    for (locale, zone) in [("C", "UTC"), ("en_US.UTF-8", "Europe/Berlin")] {
+        let mut followed = follow(locale, zone, &schema(Schedule::Nested)).await;
+        followed.options.schedule = Schedule::Nested;
+        let tally = ask_random_queries(&followed.options).await;
+        assert!(tally.by_row > (seeds().count() * QUERIES_PER_SEED / 4) as u64, "too few queries were run by row");
+    }
+}
+
+#[tokio::test]
 async fn every_type_orders_compares_and_groups_as_on_the_source_or_is_refused() {
     let followed = follow("en_US.UTF-8", "America/New_York", EVERY_TYPE_SCHEMA).await;
     let walk = walk_every_type(&followed.options.source, &followed.options.replica).await.unwrap();

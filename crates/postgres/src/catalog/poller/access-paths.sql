@@ -18,6 +18,8 @@ WITH keyed (relation, owner, numbers, classes, collations, options, expressions,
            json_build_object('Table', CASE partstrat WHEN 'r' THEN 'Range' WHEN 'l' THEN 'List' ELSE 'Hash' END),
            partattrs::int2[], partclass::oid[], partcollation::oid[], '{}', partexprs, NULL
     FROM pg_partitioned_table WHERE partrelid = ANY ($TABLES::oid[]) AND partstrat IN ('r', 'l', 'h')
+        -- Replicas hash keys as a little-endian server does.
+        AND (partstrat <> 'h' OR hashtext('abcde') = -445659580)
 ), certain AS MATERIALIZED (
     SELECT keyed.*, trees FROM keyed, concat(expressions, predicate) AS trees
     WHERE trees = '' OR (

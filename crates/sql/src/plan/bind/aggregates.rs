@@ -1,7 +1,7 @@
 //! Aggregates and GROUP BY.
 //!
-//! Only aggregates whose result does not depend on the order of their rows are taken, apart from
-//! the choice between values that are equal. So there is no sum of floats, and no `array_agg`.
+//! A sum of floats is not taken, since its digits depend on the order of the rows, and a report's
+//! would differ. The aggregates that keep every value are [collected](super::collected).
 
 use std::mem::{replace, take};
 
@@ -14,6 +14,7 @@ use freshet_value::typing::unbounded;
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::QueryBinder;
+use super::collected::COLLECTING;
 use crate::namespace::PG_CATALOG;
 use crate::plan::order::named_output;
 use crate::plan::output::Item;
@@ -27,7 +28,7 @@ const AGGREGATES: [&str; 8] = ["count", "sum", "avg", "min", "max", "bool_and", 
 /// The function's name, if it is one of the aggregates that are taken.
 pub(super) fn name_of(call: &ast::Function) -> Option<&'static str> {
     let name = name_in_schema(&call.name, PG_CATALOG)?;
-    AGGREGATES.into_iter().find(|known| *known == name)
+    AGGREGATES.into_iter().chain(COLLECTING).find(|known| *known == name)
 }
 
 impl QueryBinder<'_> {
@@ -43,9 +44,12 @@ impl QueryBinder<'_> {
         let refusal = || SqlError::unsupported(format_args!("this call of {name} here"));
         let FunctionArguments::List(list) = &call.args else { return Err(refusal()) };
         let is_plain = call.over.is_none() && call.within_group.is_empty() && call.null_treatment.is_none();
-        let is_plain = is_plain && call.parameters == FunctionArguments::None && list.clauses.is_empty();
+        let is_plain = is_plain && call.parameters == FunctionArguments::None;
         if !is_plain || !replace(&mut self.level().takes_aggregates, false) {
             return Err(refusal());
+        }
+        if COLLECTING.contains(&name) {
+            return self.collecting(name, call, list);
         }
         let value = match &list.args[..] {
             [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]
@@ -57,12 +61,7 @@ impl QueryBinder<'_> {
             _ => return Err(refusal()),
         };
         let filter = call.filter.as_deref().map(|filter| self.boolean(filter)).transpose()?;
-        self.level().takes_aggregates = true;
-
-        // An aggregate that names only an outer query's columns is over that query's rows.
-        let needs = self.needs([&value.expr].into_iter().chain(&filter));
-        let is_own = needs.slots.is_empty() || self.level().tables.iter().any(|table| needs.reads(table));
-        if !is_own || !needs.subqueries.is_empty() || value.ty.is_none() {
+        if value.ty.is_none() || !list.clauses.is_empty() {
             return Err(refusal());
         }
         check_overloads(&call.name, [value.ty].into_iter(), &self.context.locale)?;
@@ -71,9 +70,21 @@ impl QueryBinder<'_> {
         let collation = Derivation::of_all([&value.collation])?;
         let (fold, argument, ty) = self.fold(name, value)?;
         let slot = self.new_slot(Slot::Aggregate);
-        self.level().aggregates.push(Aggregate { fold, argument, distinct, filter, slot });
+        self.add_aggregate(Aggregate { fold, argument, distinct, filter, order: Vec::new(), slot })?;
         let collation = if ty == Type::Text { collation } else { Derivation::Default };
         Ok(Typed { collation, ..Typed::new(Expr::Column(slot), ty) })
+    }
+
+    /// Ends the binding of an aggregate's call.
+    pub(super) fn add_aggregate(&mut self, aggregate: Aggregate) -> SqlResult<()> {
+        let order = aggregate.order.iter().map(|key| &key.value);
+        let needs = self.needs([&aggregate.argument].into_iter().chain(&aggregate.filter).chain(order));
+        let level = self.level();
+        // An aggregate that names only an outer query's columns is over that query's rows.
+        let is_own = needs.slots.is_empty() || level.tables.iter().any(|table| needs.reads(table));
+        level.takes_aggregates = true;
+        level.aggregates.push(aggregate);
+        refuse(&[(!is_own, "an outer query's aggregate here")])
     }
 
     /// What the aggregate `name` does, the argument as it takes it, and the type of its result.
@@ -114,15 +125,13 @@ impl QueryBinder<'_> {
         let mut asked = shown.iter().copied().chain(having.iter().map(|condition| &condition.expr));
         refuse(&[(!asked.all(|expr| self.is_grouped(expr, &values)), "a column that is not grouped")])?;
         let keys = values.into_iter().map(|value| self.key(value, Purpose::Equality)).collect::<SqlResult<_>>()?;
-        Ok(Some(Grouping { keys, aggregates: take(&mut self.level().aggregates), having }))
+        Ok(Some(Grouping { subqueries: Vec::new(), keys, aggregates: take(&mut self.level().aggregates), having }))
     }
 
     /// In GROUP BY a bare name is a column's before it is an output's.
     fn group_key(&mut self, group: &ast::Expr, items: &[Item]) -> SqlResult<Typed> {
         let is_column = matches!(unparenthesized(group), ast::Expr::Identifier(name)
-        if self.level().tables.iter().any(|joined| {
-            joined.table.column_index(&identifier(name)).is_some() || joined.table.has_excluded(&identifier(name))
-        }));
+            if self.may_be_own_column(&identifier(name)));
         let output = if is_column { None } else { named_output(group, items)? };
         let value = output.map_or_else(|| self.expr(group), |item| Ok(item.value.clone()))?;
         let needs = self.needs([&value.expr]);
@@ -136,8 +145,9 @@ impl QueryBinder<'_> {
     /// Whether `expr` has one value for a whole group, as `check_ungrouped_columns` in PostgreSQL decides it.
     fn is_grouped(&self, expr: &Expr, keys: &[Typed]) -> bool {
         let is_key = |slot: usize| keys.iter().any(|key| matches!(key.expr, Expr::Column(it) if it == slot));
-        let is_determined = |Joined { table, slots, .. }: &Joined| {
-            !table.primary_key.is_empty() && table.primary_key.iter().all(|column| is_key(slots.start + column))
+        let is_determined = |Joined { source, slots, .. }: &Joined| {
+            let key = source.table().map_or(&[][..], |table| &table.primary_key);
+            !key.is_empty() && key.iter().all(|column| is_key(slots.start + column))
         };
         let tables = self.levels.last().map_or(&[][..], |level| &level.tables);
         match expr {

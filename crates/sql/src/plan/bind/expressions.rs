@@ -19,7 +19,7 @@ use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, Volatility, compari
 /// only the nodes of one expression.
 const DEPTH_MAX: usize = 64;
 /// What a level of queries counts for, in nodes.
-const QUERY_DEPTH: usize = 8;
+const QUERY_DEPTH: usize = 4;
 
 impl<'a> QueryBinder<'a> {
     /// Binds an expression, whose type may be left open.
@@ -88,8 +88,8 @@ impl<'a> QueryBinder<'a> {
         Ok(conjuncts(&whole).into_iter().map(|expr| self.condition(expr.clone())).collect())
     }
 
-    fn condition(&self, expr: Expr) -> Condition {
-        Condition { needs: self.needs([&expr]), expr }
+    pub(super) fn condition(&self, expr: Expr) -> Condition {
+        Condition::new(expr, &self.slots, &self.subqueries)
     }
 
     /// `None` leaves the node to the scalar binder.
@@ -102,9 +102,20 @@ impl<'a> QueryBinder<'a> {
             Function(call) if let Some(name) = super::aggregates::name_of(call) => {
                 self.deeper(depth, |binder| binder.aggregate(name, call)).map(Some)
             }
+            Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. })
+                if name.to_string().eq_ignore_ascii_case("array") =>
+            {
+                self.deeper(depth, |binder| binder.array_subquery(query)).map(Some)
+            }
+            Function(call) if self.makes_json_of_rows(call) => {
+                self.deeper(depth, |binder| binder.json_of_rows(call)).map(Some)
+            }
+            AnyOp { left, compare_op: ast::BinaryOperator::Eq, right, .. } if let Subquery(query) = &**right => {
+                self.deeper(depth, |binder| Ok(Some(truth(binder.in_subquery(left, query)?, false))))
+            }
             Subquery(query) => self.deeper(depth, |binder| binder.scalar_subquery(query)).map(Some),
             Exists { subquery, negated } => self.deeper(depth, |binder| {
-                let block = binder.block(subquery)?;
+                let block = binder.settled_query(subquery)?;
                 Ok(Some(truth(binder.add_subquery(block, Usage::Exists), *negated)))
             }),
             InSubquery { expr, subquery, negated } => {
@@ -114,7 +125,8 @@ impl<'a> QueryBinder<'a> {
         }
     }
 
-    fn deeper<T>(&mut self, nodes: usize, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+    /// Binds something that lies within `nodes` nodes of an expression, unless it is too deep.
+    pub(super) fn deeper<T>(&mut self, nodes: usize, bind: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
         let outer = self.depth;
         self.depth += nodes + QUERY_DEPTH;
         refuse(&[(self.depth > DEPTH_MAX, "so deep a subquery here")])?;
@@ -127,40 +139,58 @@ impl<'a> QueryBinder<'a> {
         // An output that is this subquery would take its name from what the star stands for.
         let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
         refuse(&[(query.body.as_select().is_some_and(|it| it.projection.iter().any(is_star)), "a star here")])?;
-        let block = self.block(query)?;
+        let block = self.settled_query(query)?;
         let value = only_column(&block)?;
         Ok(Typed { expr: self.add_subquery(block, Usage::Scalar), ..value })
     }
 
     fn in_subquery(&mut self, value: &ast::Expr, query: &ast::Query) -> SqlResult<Expr> {
-        let (block, slot) = (self.block(query)?, self.new_slot(Slot::Member));
+        let (block, slot) = (self.settled_query(query)?, self.new_slot(Slot::Member));
         let (value, member) = (self.expr(value)?, Typed { expr: Expr::Column(slot), ..only_column(&block)? });
         refuse(&[(member.collation == Derivation::Name, "IN of names here")])?;
-        let operands = self.convert(|scalar| {
-            let value = scalar.vector_as_array(value)?;
-            let ty = comparison_type([&value, &member])?;
-            let collation = scalar.collation_for(Purpose::Equality, ty, [&value, &member])?;
-            Ok([scalar.comparable(value, ty, collation)?, scalar.comparable(member, ty, collation)?])
-        })?;
-        let test = self.condition(Expr::Compare { comparison: Comparison::Equal, operands: Box::new(operands) });
+        let test = self.equality(value, member)?;
         Ok(self.add_subquery(block, Usage::Any { member: slot, test }))
     }
 
+    /// The condition `left = right`.
+    pub(super) fn equality(&mut self, left: Typed, right: Typed) -> SqlResult<Condition> {
+        let operands = self.convert(|scalar| {
+            let left = scalar.vector_as_array(left)?;
+            let ty = comparison_type([&left, &right])?;
+            let collation = scalar.collation_for(Purpose::Equality, ty, [&left, &right])?;
+            Ok([scalar.comparable(left, ty, collation)?, scalar.comparable(right, ty, collation)?])
+        })?;
+        Ok(self.condition(Expr::Compare { comparison: Comparison::Equal, operands: Box::new(operands) }))
+    }
+
+    fn array_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {
+        let block = self.settled_query(query)?;
+        let element = only_column(&block)?;
+        let collected = self.add_subquery(block, Usage::Array);
+        let array = self.array_of(collected, &element)?;
+        Ok(Typed { expr: self.call("array or empty", vec![array.clone()])?.expr, ..array })
+    }
+
+    /// Calls a scalar function by its name.
+    pub(super) fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        self.convert(|scalar| scalar.call(name, arguments))
+    }
+
     /// Returns the expression that stands for the subquery's result.
-    fn add_subquery(&mut self, Block { query, outer_slots, .. }: Block, usage: Usage) -> Expr {
+    fn add_subquery(&mut self, Block { mut query, .. }: Block, usage: Usage) -> Expr {
+        let outer_slots = query.find_needs(&self.slots, &self.subqueries);
         let slot = self.new_slot(Slot::Subquery(self.subqueries.len()));
-        self.subqueries.push(Subquery { query, usage, slot, outer_slots });
+        self.subqueries.push(Subquery { query, usage, slot, outer_slots, uses: 1 });
         Expr::Column(slot)
     }
 }
 
 /// The type and collation of a subquery's one column, as the query around it sees them.
 fn only_column(block: &Block) -> SqlResult<Typed> {
-    let ([column], Some(first)) = (&block.columns[..], &block.first) else {
+    let [only] = &block.items[..] else {
         return Err(SqlError::unsupported("a subquery of other than one column here"));
     };
-    let value = Typed::new(first.expr.clone(), column.ty);
-    Ok(Typed { collation: first.collation.weakened(), declared: first.declared, ..value })
+    Ok(Typed { collation: only.value.collation.weakened(), ..only.value.clone() })
 }
 
 fn truth(test: Expr, is_negated: bool) -> Typed {

@@ -15,7 +15,9 @@ pub struct Budget {
     pub lookups: Allowance,
     /// Rows that are looked at.
     pub rows: Allowance,
-    /// Comparisons with the rows of an `IN (SELECT …)`.
+    /// Tables of a hierarchy that are opened.
+    partitions: Allowance,
+    /// Visits to rows that are in memory already, such as those of an `IN (SELECT …)`.
     pub comparisons: Allowance,
     /// The memory of a run. No pool counts it, as each thread has only one run at a time.
     pub bytes: Allowance,
@@ -28,10 +30,24 @@ impl Default for Budget {
         Budget {
             lookups: Allowance(512),
             rows: Allowance(4096),
+            partitions: Allowance(2048),
             comparisons: Allowance(1 << 16),
             bytes: Allowance(2 << 20),
             answer_bytes: Allowance(BATCH_BYTES_MAX),
         }
+    }
+}
+
+impl Budget {
+    /// Pays for a partition and for one lookup in it. A key that cannot prune is sought in each, and
+    /// a miss costs far less than the row that a lookup is priced for.
+    pub fn open_partition(&mut self) -> SqlResult<()> {
+        self.partitions.spend(1).map(|()| self.lookups.0 += 1)
+    }
+
+    /// Fails if a merge may not keep so many readers, each of which holds pages that no pool counts.
+    pub fn check_open_readers(&self, readers: usize) -> SqlResult<()> {
+        Allowance(128).check(readers)
     }
 }
 

@@ -8,19 +8,22 @@
 //! ```
 
 use super::ShortPlan;
-use super::loops::{Loops, Step};
-use crate::plan::tree::{Query, Usage};
+use super::loops::{Feed, Loops, Step};
+use crate::plan::tree::{Query, Source, Usage};
+use crate::quote::quote_name;
 
 impl ShortPlan {
     /// The lines of EXPLAIN.
     pub fn explain(&self) -> Vec<String> {
         let mut lines = Vec::new();
         describe(&self.tree.query, &self.loops, 0, &mut lines);
-        for (number, (subquery, loops)) in (1..).zip(self.tree.subqueries.iter().zip(&self.subqueries)) {
+        let subqueries = self.tree.subqueries.iter().zip(&self.subqueries).filter(|(subquery, _)| subquery.uses > 0);
+        for (number, (subquery, loops)) in (1..).zip(subqueries) {
             let kind = if subquery.outer_slots.is_empty() { "InitPlan" } else { "SubPlan" };
             let usage = match subquery.usage {
                 Usage::Exists => "EXISTS",
                 Usage::Scalar => "one value",
+                Usage::Array => "ARRAY",
                 Usage::Any { .. } => "IN",
             };
             lines.push(format!("{kind} {number} ({usage})"));
@@ -32,9 +35,9 @@ impl ShortPlan {
 
 fn describe(query: &Query, loops: &Loops, mut depth: usize, lines: &mut Vec<String>) {
     let stages = [
-        (query.limit.is_some() || query.offset.is_some(), "Limit"),
-        (loops.sorts, "Sort"),
+        (query.is_cut(), "Limit"),
         (query.distinct.is_some(), "Unique"),
+        (loops.sorts, "Sort"),
         (query.grouping.is_some(), if loops.needs_one_row { "Aggregate of First Row" } else { "Aggregate" }),
         (loops.steps.len() > 1, "Nested Loop"),
         (loops.steps.is_empty(), "Result"),
@@ -43,11 +46,27 @@ fn describe(query: &Query, loops: &Loops, mut depth: usize, lines: &mut Vec<Stri
         lines.push("  ".repeat(depth) + stage);
         depth += 1;
     }
-    lines.extend(loops.steps.iter().map(|step| "  ".repeat(depth) + &describe_step(query, step)));
+    loops.steps.iter().for_each(|step| describe_step(query, step, depth, lines));
 }
 
-fn describe_step(query: &Query, Step { table, way, .. }: &Step) -> String {
+fn describe_step(query: &Query, Step { table, feed, .. }: &Step, depth: usize, lines: &mut Vec<String>) {
     let joined = &query.tables[*table];
-    let side = if joined.is_left_joined { "Left " } else { "" };
-    format!("{side}{}", way.describe(joined.alias.as_deref()))
+    let start = "  ".repeat(depth) + if joined.is_left_joined { "Left " } else { "" };
+    let alias =
+        |before: &str| joined.alias.as_deref().map_or(String::new(), |it| format!("{before}{}", quote_name(it)));
+    match feed {
+        Feed::Table(way) => lines.push(start + &way.describe(joined.alias.as_deref())),
+        Feed::Partitions(partitions) => {
+            lines.push(format!("{start}Partitions of {}{}", quote_name(&partitions.parent.names().table), alias(" ")));
+            lines.push(format!("{}Each like {}", "  ".repeat(depth + 1), partitions.sample.describe(None)));
+        }
+        Feed::Queries(arms) => {
+            lines.push(start + if arms.len() == 1 { "Subquery Scan" } else { "Append" } + &alias(" on "));
+            arms.iter().for_each(|arm| describe(&arm.query, &arm.loops, depth + 1, lines));
+        }
+        Feed::Computed { .. } => {
+            let name = if let Source::Values(_) = joined.source { "Values Scan" } else { "Function Scan" };
+            lines.push(start + name + &alias(" on "));
+        }
+    }
 }

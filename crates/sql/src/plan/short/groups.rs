@@ -14,7 +14,7 @@ use freshet_value::compare::compare;
 use freshet_value::locale::Locale;
 use freshet_value::numeric::NUMERIC;
 
-use super::run::{Fields, Key, Nest, Run, Visit};
+use super::run::{Fields, Key, Nest, Run, Visit, compare_rows};
 use crate::plan::tree::{Aggregate, Fold, Grouping};
 
 struct Group<'a> {
@@ -33,6 +33,8 @@ struct State<'a> {
     best_key: Field<'a>,
     /// The values of an aggregate with DISTINCT.
     seen: BTreeSet<Key<'a>>,
+    /// Each value that is collected, after its sort keys.
+    collected: Vec<(Fields<'a>, Field<'a>)>,
 }
 
 impl<'a> Run<'a> {
@@ -45,6 +47,7 @@ impl<'a> Run<'a> {
             groups.insert(Key(&[]), self.new_group(&[], grouping)?);
         }
         self.each_row(nest, &mut |run| {
+            run.answer_subqueries(&grouping.subqueries)?;
             let group = match groups.entry(Key(run.fields(grouping.keys.iter())?)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
@@ -61,7 +64,7 @@ impl<'a> Run<'a> {
         for Group { first_row, states } in groups.into_values() {
             slots().zip(first_row).for_each(|(slot, field)| self.row[slot] = *field);
             for (state, aggregate) in states.into_iter().zip(&grouping.aggregates) {
-                self.row[aggregate.slot] = self.result(&aggregate.fold, state)?;
+                self.row[aggregate.slot] = self.result(aggregate, state)?;
             }
             if self.all_hold(&grouping.having)? && !visit(self)? {
                 break;
@@ -72,8 +75,14 @@ impl<'a> Run<'a> {
 
     fn new_group(&mut self, first_row: Fields<'a>, grouping: &Grouping) -> SqlResult<Group<'a>> {
         self.budget.bytes.spend(size_of::<Group>() + grouping.aggregates.len() * size_of::<State>())?;
-        let new =
-            |_| State { count: 0, sum: Value::Null, best: Field::Null, best_key: Field::Null, seen: BTreeSet::new() };
+        let new = |_| State {
+            count: 0,
+            sum: Value::Null,
+            best: Field::Null,
+            best_key: Field::Null,
+            seen: BTreeSet::new(),
+            collected: Vec::new(),
+        };
         Ok(Group { first_row, states: grouping.aggregates.iter().map(new).collect() })
     }
 
@@ -85,7 +94,7 @@ impl<'a> Run<'a> {
             return Ok(());
         }
         let value = self.field(&aggregate.argument)?;
-        if matches!(value, Field::Null) {
+        if matches!(value, Field::Null) && !matches!(aggregate.fold, Fold::Collect) {
             return Ok(());
         }
         if let Some(key) = &aggregate.distinct
@@ -96,6 +105,11 @@ impl<'a> Run<'a> {
         state.count += 1;
         match &aggregate.fold {
             Fold::Count => {}
+            Fold::Collect => {
+                let entry = (self.fields(aggregate.order.iter().map(|key| &key.value))?, value);
+                self.budget.bytes.spend(size_of_val(&entry))?;
+                state.collected.push(entry);
+            }
             Fold::Sum(_) | Fold::Mean if state.count == 1 => state.sum = value.to_value()?,
             Fold::Sum(ty) => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, *ty)?,
             Fold::Mean => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, NUMERIC)?,
@@ -110,8 +124,8 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    fn result(&mut self, fold: &Fold, state: State<'a>) -> SqlResult<Field<'a>> {
-        match fold {
+    fn result(&mut self, aggregate: &Aggregate, mut state: State<'a>) -> SqlResult<Field<'a>> {
+        match aggregate.fold {
             Fold::Count => Ok(Field::Int(state.count)),
             Fold::Sum(_) => self.keep(&state.sum),
             Fold::Mean => {
@@ -119,6 +133,10 @@ impl<'a> Run<'a> {
                 self.keep(&Arithmetic::Divide.apply(&state.sum, &count, NUMERIC)?)
             }
             Fold::Extreme { .. } => Ok(state.best),
+            Fold::Collect => {
+                state.collected.sort_by(|(left, _), (right, _)| compare_rows(&aggregate.order, left, right));
+                self.collected(state.collected.into_iter().map(|(_, value)| value))
+            }
         }
     }
 }

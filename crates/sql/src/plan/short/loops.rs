@@ -1,19 +1,31 @@
-//! Plans one SELECT as nested loops: the order of its tables, the way into each, and the loop in
+//! Plans one SELECT as nested loops: the order of its tables, what feeds each loop, and the loop in
 //! which each condition is asked.
 //!
-//! An inner join's ON is as good as a part of WHERE, because whatever is joined later keeps or
-//! drops that join's rows whole. A left join's ON stays with its table, which can come as soon as
-//! the tables that the ON names have. Only the ON may narrow that table: WHERE sees its NULLs too.
+//! The next table is always the one that should give the fewest rows, given those before it. A left
+//! join's ON stays with its table, which can come as soon as the tables that the ON names have. Only
+//! the ON may narrow that table: WHERE sees its NULLs too.
 
+use std::cell::Cell;
 use std::ops::Range;
 
-use freshet_types::{SqlError, SqlResult};
+use freshet_types::{SqlError, SqlResult, Value};
 
+use super::partitions::Partitions;
 use super::way::{Planning, Target, Way};
+use crate::plan::order::SortKey;
 use crate::plan::refuse;
-use crate::plan::tree::{Aggregate, Condition, Fold, Needs, Query, Slot, Tree};
+use crate::plan::tree::{Aggregate, Condition, Fold, Joined, Needs, Query, Slot, Source, Tree};
 use crate::plan::walk::each_part;
 use crate::scalar::{Expr, Volatility};
+
+/// How many feeds may be considered for one statement. A subquery in FROM is planned afresh for
+/// each place that it could have, so nested ones multiply.
+const FEEDS_MAX: usize = 2000;
+/// For a LIMIT that is a parameter.
+const LIMIT_GUESS: f64 = 25.0;
+const ELEMENTS_GUESS: f64 = 10.0;
+/// How many rows a loop is taken to read, in the query's order, until enough have passed a filter.
+const ROWS_UNTIL_LIMIT_GUESS: f64 = 250.0;
 
 pub struct Loops {
     /// The conditions that name none of the query's tables.
@@ -24,84 +36,240 @@ pub struct Loops {
     pub sorts: bool,
     /// Whether the query's one aggregate is a `min` or `max` that the first row settles.
     pub needs_one_row: bool,
+    /// About how many rows the innermost loop gives.
+    pub rows: f64,
+    /// About how many rows all the loops read.
+    pub cost: f64,
 }
 
 /// One loop.
 pub struct Step {
     /// An index into the query's tables.
     pub table: usize,
-    pub way: Way,
-    /// The subqueries whose results `way` looks for.
-    pub key_subqueries: Vec<usize>,
+    pub feed: Feed,
+    /// The subqueries whose results `feed` needs.
+    pub feed_subqueries: Vec<usize>,
     /// The table's slots, up to the last that the statement names.
     pub slots: Range<usize>,
     /// Asked of each row, and of a left join's row of NULLs.
     pub conditions: Vec<Condition>,
 }
 
-impl Loops {
-    /// `may_scan` says that the caller can do with a whole table in key order, even with no LIMIT.
-    pub fn plan(query: &Query, may_scan: bool, tree: &Tree, planning: Planning<'_>) -> SqlResult<Loops> {
-        let inner = query.tables.iter().filter(|joined| !joined.is_left_joined);
-        let mut pending: Vec<_> = inner.flat_map(|joined| &joined.on).chain(&query.filter).cloned().collect();
-        let mut unplaced: Vec<_> = (0..query.tables.len()).collect();
-        let take_ready = |pending: &mut Vec<Condition>, unplaced: &[usize]| -> Vec<Condition> {
-            pending.extract_if(.., |it| !unplaced.iter().any(|&table| it.needs.reads(&query.tables[table]))).collect()
-        };
-        let first_conditions = take_ready(&mut pending, &unplaced);
-        let mut steps = Vec::new();
-        while !unplaced.is_empty() {
-            let ways = unplaced
-                .iter()
-                .filter_map(|&table| Some((table, way_into(table, query, &unplaced, &pending, tree, planning)?)));
-            let (table, mut way) = ways
-                .min_by(|(_, left), (_, right)| left.rows().total_cmp(&right.rows()))
-                .filter(|(_, way)| !way.is_full_scan() || steps.is_empty() && query.filter.is_empty())
-                .ok_or_else(|| SqlError::unsupported("a search here"))?;
-            unplaced.retain(|&other| other != table);
-            let slots = query.tables[table].slots.clone();
-            let last_used = slots.clone().rfind(|&slot| matches!(tree.slots[slot], Slot::Column { is_used: true }));
-            way.use_columns(|column| matches!(tree.slots[slots.start + column], Slot::Column { is_used: true }));
-            steps.push(Step {
-                table,
-                key_subqueries: Needs::of(way.values(), &tree.slots, &tree.subqueries).subqueries,
-                way,
-                slots: slots.start..last_used.map_or(slots.start, |slot| slot + 1),
-                conditions: take_ready(&mut pending, &unplaced),
-            });
+/// How a loop gets its rows.
+pub enum Feed {
+    Table(Box<Way>),
+    Partitions(Box<Partitions>),
+    Queries(Vec<Arm>),
+    /// From the expressions of VALUES, or of a function.
+    Computed {
+        rows: f64,
+    },
+}
+
+/// A query in FROM, with the conditions and the order that have moved into it.
+pub struct Arm {
+    pub query: Query,
+    pub loops: Loops,
+    pub wanted: Wanted,
+    /// Whether it reads no slot from outside, and so always has the same rows.
+    pub is_constant: bool,
+}
+
+/// How many of a query's rows its reader takes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Wanted {
+    All,
+    /// All, which the reader sends on as they come.
+    Streamed,
+    /// No more than the reader's own LIMIT needs.
+    UpToLimit,
+    One,
+}
+
+/// Plans the queries of one statement.
+pub struct Planner<'a> {
+    pub tree: &'a Tree,
+    planning: Planning<'a>,
+    feeds_left: Cell<usize>,
+}
+
+/// A query whose outer loops have been chosen.
+pub struct Partial<'a> {
+    pub query: &'a Query,
+    /// The tables that have no loop yet.
+    unplaced: Vec<usize>,
+    /// The conditions that name some of those.
+    pending: Vec<Condition>,
+    /// Whether a LIMIT ends the loops, if their rows come in the query's order.
+    pub is_limited: bool,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(tree: &'a Tree, planning: Planning<'a>) -> Planner<'a> {
+        Planner { tree, planning, feeds_left: Cell::new(FEEDS_MAX) }
+    }
+
+    /// Fails if some table could only be searched.
+    pub fn loops(&self, query: &Query, wanted: Wanted) -> SqlResult<Loops> {
+        let is_limited = query.grouping.is_none() && (query.limit.is_some() || wanted == Wanted::UpToLimit);
+        let mut partial =
+            Partial { query, unplaced: (0..query.tables.len()).collect(), pending: query.filter.clone(), is_limited };
+        let (first_conditions, mut steps) = (partial.take_ready(), Vec::new());
+        while !partial.unplaced.is_empty() {
+            steps.push(self.next_step(&mut partial)?);
         }
         let needs_one_row = direct_to_extreme(query, &mut steps);
-        let sorts = !query.order.is_empty() && (query.grouping.is_some() || !direct_to_order(query, &mut steps));
-        let is_in_order = !sorts && query.grouping.is_none() && query.distinct.is_none();
-        let may_scan = needs_one_row || is_in_order && (may_scan || query.limit.is_some());
-        refuse(&[(!may_scan && steps.iter().any(|step| step.way.is_full_scan()), "a whole table here")])?;
-        Ok(Loops { first_conditions, steps, sorts, needs_one_row })
+        let sorts = !query.order.is_empty() && (query.grouping.is_some() || !direct_to_order(&partial, &mut steps));
+
+        // Only the outermost loop may go through a whole table, and only if it can hope to end early.
+        let is_in_order = !sorts && query.grouping.is_none();
+        let takes_first = needs_one_row || is_in_order && wanted == Wanted::One;
+        let may_scan = is_in_order && is_limited
+            || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed);
+        refuse(&[(steps.iter().skip(may_scan.into()).any(|step| step.feed.is_full_scan()), "a search here")])?;
+
+        let (mut rows, mut cost) = (1.0, 0.0);
+        for (depth, step) in steps.iter().enumerate() {
+            rows *= match depth {
+                0 if takes_first => 1.0,
+                0 if is_in_order && is_limited => step.feed.rows().min(rows_until_limit(query)),
+                _ => step.feed.rows().max(1.0),
+            };
+            cost += rows;
+        }
+        Ok(Loops { first_conditions, steps, sorts, needs_one_row, rows, cost })
+    }
+
+    fn next_step(&self, partial: &mut Partial<'_>) -> SqlResult<Step> {
+        let query = partial.query;
+        let may_stop_early =
+            partial.is_limited && query.tables.len() > 1 && partial.unplaced.len() == query.tables.len();
+        let candidate = |&table: &usize| {
+            let feed = self.feed(table, partial)?;
+            let gives_order =
+                || self.feed(table, partial).is_some_and(|mut it| it.direct(&query.order, true).is_some());
+            let rows_max = if may_stop_early && gives_order() { ROWS_UNTIL_LIMIT_GUESS } else { f64::MAX };
+            // Of two that may both stop early, the narrower is the safer.
+            Some(([feed.rows().min(rows_max), feed.rows()], table, feed))
+        };
+        let by_rows =
+            |left: &[f64; 2], right: &[f64; 2]| left[0].total_cmp(&right[0]).then(left[1].total_cmp(&right[1]));
+        let best = partial.unplaced.iter().filter_map(candidate).min_by(|left, right| by_rows(&left.0, &right.0));
+        let (_, table, mut feed) = best.ok_or_else(|| SqlError::unsupported("a search here"))?;
+        partial.unplaced.retain(|&other| other != table);
+
+        let Joined { slots, needs, .. } = &query.tables[table];
+        let is_used = |column: usize| matches!(self.tree.slots[slots.start + column], Slot::Column { is_used: true });
+        let feed_subqueries = match &mut feed {
+            Feed::Table(way) => {
+                way.use_columns(is_used);
+                self.needs(way.values()).subqueries
+            }
+            Feed::Partitions(partitions) => {
+                partitions.use_columns(is_used);
+                self.needs(partitions.values()).subqueries
+            }
+            Feed::Queries(_) | Feed::Computed { .. } => needs.subqueries.clone(),
+        };
+        let width = (0..slots.len()).rfind(|&column| is_used(column)).map_or(0, |last| last + 1);
+        Ok(Step {
+            table,
+            feed,
+            feed_subqueries,
+            slots: slots.start..slots.start + width,
+            conditions: partial.take_ready(),
+        })
+    }
+
+    /// The best feed of `table` for a loop within those that have been placed. `None` if it cannot come yet.
+    fn feed(&self, table: usize, partial: &Partial<'_>) -> Option<Feed> {
+        let joined = &partial.query.tables[table];
+        let awaits_another = |needs: &Needs| partial.awaits(needs, Some(table));
+        if awaits_another(&joined.needs) || joined.on.iter().any(|condition| awaits_another(&condition.needs)) {
+            return None;
+        }
+        self.feeds_left.set(self.feeds_left.get().checked_sub(1)?);
+        let conditions = if joined.is_left_joined { &joined.on } else { &partial.pending };
+        let conditions: Vec<_> = conditions.iter().filter(|condition| condition.needs.reads(joined)).collect();
+        let exprs: Vec<_> = conditions.iter().map(|condition| &condition.expr).collect();
+        let is_known = |value: &Expr| !is_volatile(value) && !partial.awaits(&self.needs([value]), None);
+        let (first, planning) = (joined.slots.start, self.planning);
+        let target = |table| Target { table, first, conditions: &exprs, is_known: &is_known, planning };
+        Some(match &joined.source {
+            Source::Table(table) => Feed::Table(Box::new(Way::choose(&target(table)))),
+            Source::Hierarchy { parent, sample } => {
+                Feed::Partitions(Box::new(Partitions::new(&target(parent), sample, self.tree.slots.len()).ok()?))
+            }
+            Source::Queries { arms, admits } => {
+                let ready: Vec<_> = conditions.into_iter().filter(|it| !awaits_another(&it.needs)).collect();
+                let arms = arms.iter().map(|arm| self.arm(arm, *admits, joined, &ready, partial).ok());
+                Feed::Queries(arms.collect::<Option<_>>()?)
+            }
+            Source::Values(rows) => Feed::Computed { rows: rows.len() as f64 },
+            Source::Arrays(_) => Feed::Computed { rows: ELEMENTS_GUESS },
+        })
+    }
+
+    /// What `exprs` need.
+    pub fn needs<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Needs {
+        Needs::of(exprs, &self.tree.slots, &self.tree.subqueries)
     }
 }
 
-/// The best way into `table` for a loop within those of all that are not `unplaced`. `None` if it
-/// cannot come yet.
-fn way_into(
-    table: usize,
-    query: &Query,
-    unplaced: &[usize],
-    pending: &[Condition],
-    tree: &Tree,
-    planning: Planning<'_>,
-) -> Option<Way> {
-    let joined = &query.tables[table];
-    let awaits = |needs: &Needs, except: Option<usize>| {
-        unplaced.iter().any(|&other| Some(other) != except && needs.reads(&query.tables[other]))
-    };
-    if joined.is_left_joined && joined.on.iter().any(|condition| awaits(&condition.needs, Some(table))) {
-        return None;
+impl Partial<'_> {
+    /// Whether `needs` has a column of a table that has no loop yet, other than `except`.
+    fn awaits(&self, needs: &Needs, except: Option<usize>) -> bool {
+        self.unplaced.iter().any(|&table| Some(table) != except && needs.reads(&self.query.tables[table]))
     }
-    let conditions = if joined.is_left_joined { &joined.on[..] } else { pending };
-    let conditions: Vec<_> = conditions.iter().filter(|it| it.needs.reads(joined)).map(|it| &it.expr).collect();
-    let is_known =
-        |value: &Expr| !is_volatile(value) && !awaits(&Needs::of([value], &tree.slots, &tree.subqueries), None);
-    let (table, first) = (&joined.table, joined.slots.start);
-    Some(Way::choose(&Target { table, first, conditions: &conditions, is_known: &is_known, planning }))
+
+    /// Takes the conditions that can be asked by now. Those that run a subquery come last.
+    fn take_ready(&mut self) -> Vec<Condition> {
+        let (pending, mut ready): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut self.pending).into_iter().partition(|condition| self.awaits(&condition.needs, None));
+        self.pending = pending;
+        ready.sort_by_key(|condition| !condition.needs.subqueries.is_empty());
+        ready
+    }
+}
+
+impl Feed {
+    /// About how many rows are read each time its loop begins.
+    fn rows(&self) -> f64 {
+        match self {
+            Feed::Table(way) => way.rows(),
+            Feed::Partitions(partitions) => partitions.sample.rows(),
+            Feed::Queries(arms) => arms.iter().map(|arm| arm.loops.rows).sum(),
+            Feed::Computed { rows } => *rows,
+        }
+    }
+
+    /// Whether it goes through a whole table.
+    pub fn is_full_scan(&self) -> bool {
+        match self {
+            Feed::Table(way) => way.is_full_scan(),
+            Feed::Partitions(partitions) => partitions.sample.is_full_scan(),
+            Feed::Queries(_) | Feed::Computed { .. } => false,
+        }
+    }
+
+    /// See [`Way::direct`].
+    fn direct<'o>(&mut self, order: &'o [SortKey], stops_early: bool) -> Option<&'o [SortKey]> {
+        match self {
+            _ if order.is_empty() => Some(order),
+            Feed::Table(way) => way.direct(order, stops_early),
+            Feed::Partitions(partitions) => (stops_early && partitions.direct(order)).then_some(&[]),
+            Feed::Queries(_) | Feed::Computed { .. } => None,
+        }
+    }
+}
+
+/// About how many rows the outermost loop reads before the query's LIMIT ends it.
+fn rows_until_limit(query: &Query) -> f64 {
+    match query.limit {
+        _ if !query.filter.is_empty() => ROWS_UNTIL_LIMIT_GUESS,
+        Some(Expr::Constant(Value::Int(limit))) => limit as f64,
+        _ => LIMIT_GUESS,
+    }
 }
 
 fn is_volatile(expr: &Expr) -> bool {
@@ -116,10 +284,10 @@ fn is_volatile(expr: &Expr) -> bool {
 ///
 /// A loop's order counts only among rows that the loops around it have left tied. So ORDER BY must
 /// have named the whole key of one table before it goes on to the next.
-fn direct_to_order(query: &Query, steps: &mut [Step]) -> bool {
+fn direct_to_order(&Partial { query, is_limited, .. }: &Partial<'_>, steps: &mut [Step]) -> bool {
     let (mut order, mut settled) = (&query.order[..], Vec::new());
     for step in steps {
-        let Some(rest) = step.way.direct(order, query.limit.is_some()) else { return false };
+        let Some(rest) = step.feed.direct(order, is_limited) else { return false };
         settled.push(&query.tables[step.table].slots);
         let is_settled =
             |value: &Expr| matches!(value, Expr::Column(slot) if settled.iter().any(|it| it.contains(slot)));
@@ -137,5 +305,9 @@ fn direct_to_extreme(query: &Query, steps: &mut [Step]) -> bool {
     else {
         return false;
     };
-    step.way.direct_to_extreme(key, *beats)
+    match &mut step.feed {
+        Feed::Table(way) => way.direct_to_extreme(key, *beats),
+        Feed::Partitions(partitions) => partitions.direct_to_extreme(key, *beats),
+        Feed::Queries(_) | Feed::Computed { .. } => false,
+    }
 }

@@ -13,10 +13,14 @@
 //!
 //! Nothing volatile is taken, since it could then be evaluated twice.
 
+mod arms;
 mod budget;
 mod explain;
 mod groups;
+mod join;
 mod loops;
+mod partition_rows;
+mod partitions;
 mod reader;
 mod run;
 mod way;
@@ -26,11 +30,12 @@ use std::sync::Arc;
 use freshet_types::database::View;
 use freshet_types::{SqlResult, Value};
 
-use self::loops::Loops;
+use self::loops::{Feed, Loops, Planner, Step, Wanted};
+pub use self::partitions::MEMBERS_KEPT_MAX;
 pub use self::way::Planning;
 use super::refuse;
 use super::select::Select;
-use super::tree::{NODES_MAX, Query, Tree, Usage};
+use super::tree::{Joined, NODES_MAX, Query, Source, Subquery, Tree, Usage};
 use super::walk::operands;
 use crate::scalar::{Expr, Scope};
 
@@ -39,6 +44,8 @@ pub struct ShortPlan {
     loops: Loops,
     /// The loops of each of the tree's subqueries.
     subqueries: Vec<Loops>,
+    /// Whether the query, as it was written, reads one stored table and nothing else.
+    is_one_table: bool,
 }
 
 /// How a query is run by row.
@@ -50,29 +57,53 @@ pub enum RowPlan {
 
 impl ShortPlan {
     /// Fails if some table could only be searched.
-    pub fn new(tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
-        let loops = Loops::plan(&tree.query, is_one_table(&tree) && tree.query.grouping.is_none(), &tree, planning)?;
+    pub fn new(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+        let is_one_table = matches!(tree.query.tables[..], [Joined { source: Source::Table(_), .. }]);
+        if is_one_table && tree.subqueries.is_empty() && tree.query.distinct.is_none() {
+            return ShortPlan::of(tree, true, planning);
+        }
+        check_can_start_again(&tree)?;
+        tree.simplify()?;
+        let joined = tree.with_semi_joins().and_then(|tree| ShortPlan::of(tree, false, planning).ok());
+        match (ShortPlan::of(tree, false, planning), joined) {
+            // The estimates are rough, and a subquery that stays one needs no DISTINCT.
+            (Ok(plain), Some(joined)) if plain.cost() <= 2.0 * joined.cost() => Ok(plain),
+            (plain, joined) => joined.map_or(plain, Ok),
+        }
+    }
+
+    fn of(tree: Tree, is_one_table: bool, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+        let planner = Planner::new(&tree, planning);
+        let loops = planner.loops(&tree.query, if is_one_table { Wanted::Streamed } else { Wanted::All })?;
+        let wanted = |subquery: &Subquery| if let Usage::Exists = subquery.usage { Wanted::One } else { Wanted::All };
         let subqueries =
-            tree.subqueries.iter().map(|it| Loops::plan(&it.query, matches!(it.usage, Usage::Exists), &tree, planning));
-        let subqueries = subqueries.collect::<SqlResult<_>>()?;
-        Ok(ShortPlan { tree, loops, subqueries })
+            tree.subqueries.iter().map(|it| planner.loops(&it.query, wanted(it))).collect::<SqlResult<_>>()?;
+        Ok(ShortPlan { tree, loops, subqueries, is_one_table })
+    }
+
+    /// About how many rows a run reads.
+    fn cost(&self) -> f64 {
+        let runs = |subquery: &Subquery| if subquery.outer_slots.is_empty() { 1.0 } else { self.loops.rows };
+        let subqueries = self.tree.subqueries.iter().zip(&self.subqueries).map(|(it, loops)| runs(it) * loops.cost);
+        self.loops.cost + subqueries.sum::<f64>()
     }
 
     /// Chooses between streaming the rows and gathering them.
     pub fn into_row_plan(self) -> SqlResult<RowPlan> {
-        let access = self.loops.steps.first().and_then(|step| step.way.key_access());
-        let Some((items, access)) = self.streamed_outputs().zip(access) else {
-            refuse(&[
-                (self.tree.is_volatile, "a volatile function here"),
-                (self.tree.nodes > NODES_MAX, "so large a query here"),
-            ])?;
-            let all_can =
-                can_be_report(&self.tree.query) && self.tree.subqueries.iter().all(|it| can_be_report(&it.query));
-            refuse(&[(!all_can, "what could not start again as a report")])?;
+        let keys = match &self.loops.steps[..] {
+            // A search of a whole table may find nothing for long, and must then become a report.
+            [Step { feed: Feed::Table(way), .. }] if !way.is_full_scan() || self.tree.query.filter.is_empty() => {
+                way.key_access().map(|access| (way.table.clone(), access))
+            }
+            _ => None,
+        };
+        let Some((items, (table, access))) = self.streamed_outputs().zip(keys) else {
+            if self.is_one_table {
+                check_can_start_again(&self.tree)?;
+            }
             return Ok(RowPlan::Short(Box::new(self)));
         };
-        let Query { mut tables, filter, offset, limit, .. } = self.tree.query;
-        let table = tables.remove(0).table;
+        let Query { filter, offset, limit, .. } = self.tree.query;
         let filter = (!filter.is_empty()).then(|| Expr::And(filter.into_iter().map(|it| it.expr).collect()));
         let select = Select::of_table(table, access, filter, items);
         Ok(RowPlan::Streamed(Box::new(match self.loops.needs_one_row {
@@ -85,7 +116,7 @@ impl ShortPlan {
     /// The only table's slots are the first, and so are the numbers of its columns.
     fn streamed_outputs(&self) -> Option<Vec<Expr>> {
         let query = &self.tree.query;
-        if !is_one_table(&self.tree) || self.loops.sorts {
+        if !self.is_one_table || self.loops.sorts {
             return None;
         }
         let Some(grouping) = &query.grouping else { return Some(query.outputs.clone()) };
@@ -104,17 +135,25 @@ impl ShortPlan {
     }
 }
 
+/// Fails unless a run of `tree` is quick for each row, and can be given up for a report.
+fn check_can_start_again(tree: &Tree) -> SqlResult<()> {
+    let all_can = can_be_report(&tree.query) && tree.subqueries.iter().all(|it| can_be_report(&it.query));
+    refuse(&[
+        (tree.is_volatile, "a volatile function here"),
+        (tree.nodes > NODES_MAX, "so large a query here"),
+        (!all_can, "what could not start again as a report"),
+    ])
+}
+
 /// Rules out the forms that reports are known to refuse. Such a query would work only until its rows were too many.
 fn can_be_report(query: &Query) -> bool {
     fn is_plain(count: &Expr) -> bool {
         matches!(count, Expr::Constant(_) | Expr::Parameter(_) | Expr::Cast { .. } | Expr::Arithmetic { .. })
             && operands(count).into_iter().all(is_plain)
     }
-    let mut outer_conditions = query.tables.iter().filter(|joined| joined.is_left_joined).flat_map(|joined| &joined.on);
-    outer_conditions.all(|condition| condition.needs.subqueries.is_empty())
-        && query.limit.iter().chain(&query.offset).all(is_plain)
-}
-
-fn is_one_table(tree: &Tree) -> bool {
-    tree.query.tables.len() == 1 && tree.subqueries.is_empty() && tree.query.distinct.is_none()
+    let can_join = |joined: &Joined| {
+        joined.on.iter().all(|condition| condition.needs.subqueries.is_empty())
+            && !matches!(&joined.source, Source::Queries { arms, .. } if !arms.iter().all(can_be_report))
+    };
+    query.tables.iter().all(can_join) && query.limit.iter().chain(&query.offset).all(is_plain)
 }

@@ -13,16 +13,21 @@ use freshet_types::database::View;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{SqlResult, Value};
+use freshet_value::array::stored_list;
 use freshet_value::compare::compare;
+use typed_arena::Arena;
 
 use super::ShortPlan;
 use super::budget::Budget;
-use super::loops::{Loops, Step};
+use super::loops::Loops;
+use super::partitions::Member;
 use super::reader::{Reader, Store};
+use super::way::{Planning, Way};
 use crate::error::too_many_rows;
 use crate::memory::footprint;
+use crate::plan::order::SortKey;
 use crate::plan::select::row_bounds;
-use crate::plan::tree::{Condition, Query, Subquery, Usage};
+use crate::plan::tree::{Condition, Query, Usage};
 use crate::scalar::{Expr, Scope};
 
 pub type Fields<'a> = &'a [Field<'a>];
@@ -37,8 +42,12 @@ pub struct Run<'a> {
     scope: Scope<'a>,
     arena: &'a Bump,
     pub row: Vec<Field<'a>>,
-    /// For each subquery that reads no outer slot, its rows once they are known.
-    kept: Vec<Option<&'a [Fields<'a>]>>,
+    /// The rows of each query so far that reads no outer slot.
+    kept: Vec<(&'a Query, &'a [Fields<'a>])>,
+    /// For the partitions, which are planned as the run comes to them.
+    pub planning: Planning<'a>,
+    /// Keeps those plans for as long as they may be read by.
+    pub members: &'a Arena<Arc<Member>>,
     scratch: Vec<u8>,
     pub budget: Budget,
 }
@@ -49,7 +58,16 @@ pub struct Nest<'a> {
     pub query: &'a Query,
     pub loops: &'a Loops,
     /// Whether the visitor may have had enough before the last row.
-    stops_early: bool,
+    pub stops_early: bool,
+    /// How many rows the query gives at most, with those that OFFSET skips.
+    pub rows_max: usize,
+}
+
+/// A row of a query's answer, before it is sorted.
+struct Gathered<'a> {
+    keys: Fields<'a>,
+    distinct: Fields<'a>,
+    outputs: Fields<'a>,
 }
 
 /// Values in the form in which they are compared. NULLs are equal, as for GROUP BY and DISTINCT.
@@ -57,14 +75,16 @@ pub struct Key<'a>(pub Fields<'a>);
 
 /// The whole answer of `plan`.
 pub fn all_rows(plan: &ShortPlan, view: &Arc<dyn View>, scope: Scope<'_>) -> SqlResult<Vec<Vec<Value>>> {
-    let arena = Bump::with_capacity(4 << 10);
+    let (arena, members) = (Bump::with_capacity(4 << 10), Arena::with_capacity(0));
     let mut run = Run {
         plan,
         store: Store::new(view, scope, &arena),
         scope,
         arena: &arena,
         row: vec![Field::Null; plan.tree.slots.len()],
-        kept: vec![None; plan.subqueries.len()],
+        kept: Vec::new(),
+        planning: Planning { context: scope.context, view: &**view },
+        members: &members,
         scratch: Vec::new(),
         budget: Budget::default(),
     };
@@ -92,74 +112,37 @@ impl<'a> Run<'a> {
         let end = skip.saturating_add(take.min(wanted));
         let order = if loops.sorts { &query.order[..] } else { &[] };
         let (mut rows, mut seen) = (Vec::new(), BTreeSet::new());
+        let mut is_first = |key| query.distinct.is_none() || seen.insert(Key(key));
         let mut output = |run: &mut Run<'a>| {
             run.answer_subqueries(&query.output_subqueries)?;
-            if let Some(keys) = &query.distinct
-                && !seen.insert(Key(run.fields(keys.iter())?))
-            {
-                return Ok(true);
+            let distinct = run.fields(query.distinct.as_deref().unwrap_or_default().iter())?;
+            if loops.sorts || is_first(distinct) {
+                let keys = run.fields(order.iter().map(|key| &key.value))?;
+                rows.push(Gathered { keys, distinct, outputs: run.fields(query.outputs.iter())? });
             }
-            rows.push((run.fields(order.iter().map(|key| &key.value))?, run.fields(query.outputs.iter())?));
             Ok(loops.sorts || rows.len() < end)
         };
         let stops_early = loops.needs_one_row || end < usize::MAX && !loops.sorts && query.grouping.is_none();
-        let nest = Nest { query, loops, stops_early };
+        let nest = Nest { query, loops, stops_early, rows_max: end };
         match &query.grouping {
             Some(grouping) => self.each_group(nest, grouping, &mut output)?,
             None => self.each_row(nest, &mut output)?,
         }
         if loops.sorts {
-            rows.sort_by(|(left, _), (right, _)| {
-                let mut orders = order.iter().zip(left.iter().zip(*right)).map(|(key, (a, b))| key.compare(*a, *b));
-                orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
-            });
+            rows.sort_by(|left, right| compare_rows(order, left.keys, right.keys));
+            rows.retain(|row| is_first(row.distinct));
         }
-        Ok(rows.into_iter().take(end).skip(skip).map(|(_, outputs)| outputs).collect())
+        Ok(rows.into_iter().take(end).skip(skip).map(|row| row.outputs).collect())
     }
 
-    /// Visits each row of the query's FROM that passes its WHERE.
-    pub fn each_row(&mut self, nest: Nest<'a>, visit: Visit<'_, 'a>) -> SqlResult<()> {
-        if self.all_hold(&nest.loops.first_conditions)? {
-            self.join(nest, &nest.loops.steps, visit)?;
-        }
-        Ok(())
+    /// Begins to read one table, by the values that the slots have now.
+    pub fn open_reader(&mut self, way: &'a Way) -> SqlResult<Reader<'a>> {
+        Reader::open(way, &self.row, &mut self.store, &mut self.budget)
     }
 
-    /// Runs the first of `steps`, with the others within it. Returns whether more rows are wanted.
-    fn join(&mut self, nest: Nest<'a>, steps: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
-        let [step, inner @ ..] = steps else { return visit(self) };
-        let joined = &nest.query.tables[step.table];
-        self.answer_subqueries(&step.key_subqueries)?;
-        let mut reader = Reader::open(&step.way, &self.row, &mut self.store, &mut self.budget)?;
-        let mut ahead = Vec::new();
-        if !nest.stops_early && !inner.is_empty() {
-            // Counting the rows is far cheaper than finding out by a lookup for each that they are too many.
-            while let Some(row) = reader.next(&mut self.store, &mut self.budget)? {
-                ahead.push(row);
-                self.budget.lookups.check(ahead.len())?;
-            }
-        }
-        let (mut ahead, mut has_match) = (ahead.into_iter(), false);
-        while let Some(row) =
-            ahead.next().map_or_else(|| reader.next(&mut self.store, &mut self.budget), |row| Ok(Some(row)))?
-        {
-            let mut cursor = Cursor(row);
-            for (field, column) in self.row[step.slots.clone()].iter_mut().zip(&joined.table.columns) {
-                *field = column.read(&mut cursor)?;
-            }
-            if joined.is_left_joined && !self.all_hold(&joined.on)? {
-                continue;
-            }
-            has_match = true;
-            if self.all_hold(&step.conditions)? && !self.join(nest, inner, visit)? {
-                return Ok(false);
-            }
-        }
-        if has_match || !joined.is_left_joined {
-            return Ok(true);
-        }
-        self.row[step.slots.clone()].fill(Field::Null);
-        Ok(!self.all_hold(&step.conditions)? || self.join(nest, inner, visit)?)
+    /// The next encoded row of `reader`.
+    pub fn next_of(&mut self, reader: &mut Reader<'a>) -> SqlResult<Option<&'a [u8]>> {
+        reader.next(&mut self.store, &mut self.budget)
     }
 
     /// Whether every condition is true of the row. A subquery is run only once those before its own have held.
@@ -174,36 +157,55 @@ impl<'a> Run<'a> {
     }
 
     /// Puts the result of each of these subqueries in its slot.
-    fn answer_subqueries(&mut self, subqueries: &[usize]) -> SqlResult<()> {
+    pub fn answer_subqueries(&mut self, subqueries: &[usize]) -> SqlResult<()> {
         for &index in subqueries {
             let subquery = &self.plan.tree.subqueries[index];
-            let rows = self.rows_of(index, subquery)?;
+            let wanted = match subquery.usage {
+                Usage::Exists => 1,
+                // A second row is an error.
+                Usage::Scalar => 2,
+                Usage::Array | Usage::Any { .. } => usize::MAX,
+            };
+            let (loops, is_constant) = (&self.plan.subqueries[index], subquery.outer_slots.is_empty());
+            let rows = self.rows_of(&subquery.query, loops, wanted, is_constant)?;
             self.row[subquery.slot] = match (&subquery.usage, rows) {
                 (Usage::Exists, _) => Field::Bool(!rows.is_empty()),
                 (Usage::Scalar, []) => Field::Null,
                 (Usage::Scalar, [only]) => only[0],
                 (Usage::Scalar, _) => return Err(too_many_rows()),
+                (Usage::Array, _) => self.collected(rows.iter().map(|row| row[0]))?,
                 (Usage::Any { member, test }, _) => self.any(rows, *member, test)?,
             };
         }
         Ok(())
     }
 
-    fn rows_of(&mut self, index: usize, subquery: &'a Subquery) -> SqlResult<&'a [Fields<'a>]> {
-        if let Some(rows) = self.kept[index] {
+    /// The first `wanted` rows of a query within another. One that `is_constant` is run only once.
+    pub fn rows_of(
+        &mut self,
+        query: &'a Query,
+        loops: &'a Loops,
+        wanted: usize,
+        is_constant: bool,
+    ) -> SqlResult<&'a [Fields<'a>]> {
+        if let Some((_, rows)) = self.kept.iter().find(|(kept, _)| std::ptr::eq(*kept, query)) {
             return Ok(rows);
         }
-        let wanted = match subquery.usage {
-            Usage::Exists => 1,
-            // A second row is an error.
-            Usage::Scalar => 2,
-            Usage::Any { .. } => usize::MAX,
-        };
-        let rows = self.select(&subquery.query, &self.plan.subqueries[index], wanted)?;
+        let rows = self.select(query, loops, wanted)?;
         self.budget.bytes.spend(size_of_val(&rows[..]))?;
         let rows = &*self.arena.alloc_slice_copy(&rows);
-        self.kept[index] = subquery.outer_slots.is_empty().then_some(rows);
+        self.kept.extend(is_constant.then_some((query, rows)));
         Ok(rows)
+    }
+
+    /// An array of `values`, or NULL if there are none.
+    pub fn collected(&mut self, values: impl ExactSizeIterator<Item = Field<'a>>) -> SqlResult<Field<'a>> {
+        let (count, mut stored) = (values.len(), Vec::new());
+        for value in values {
+            value.encode(&mut stored);
+            self.budget.bytes.check(stored.len())?;
+        }
+        if count == 0 { Ok(Field::Null) } else { self.keep(&Value::Bytes(stored_list(count, &stored))) }
     }
 
     /// IN: true if the test is for some row, or else NULL if it is for some row, or else false.
@@ -257,6 +259,12 @@ impl<'a> Run<'a> {
         self.budget.bytes.spend(self.scratch.len())?;
         Ok(Field::decode(&mut Cursor(self.arena.alloc_slice_copy(&self.scratch)))?)
     }
+}
+
+/// Orders two rows by their values of the sort keys `order`.
+pub fn compare_rows(order: &[SortKey], left: Fields<'_>, right: Fields<'_>) -> Ordering {
+    let mut orders = order.iter().zip(left.iter().zip(right)).map(|(key, (left, right))| key.compare(*left, *right));
+    orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
 }
 
 impl Ord for Key<'_> {

@@ -16,7 +16,6 @@ use crate::statement::Context;
 
 /// The session and the snapshot for which a plan is made.
 #[derive(Clone, Copy)]
-#[expect(dead_code, reason = "indexes are not chosen yet")]
 pub struct Planning<'a> {
     pub context: &'a Context,
     pub view: &'a dyn View,
@@ -30,7 +29,6 @@ pub struct Target<'a> {
     /// Every row that is wanted meets all of these.
     pub conditions: &'a [&'a Expr],
     pub is_known: IsKnown<'a>,
-    #[expect(dead_code, reason = "indexes are not chosen yet")]
     pub planning: Planning<'a>,
 }
 

@@ -173,7 +173,7 @@ impl Binder<'_> {
     }
 
     /// A function whose first argument is an array of the type `ty`.
-    pub(super) fn array_function(&mut self, name: &str, ty: Type, arguments: Vec<Typed>) -> SqlResult<Typed> {
+    pub fn array_function(&mut self, name: &str, ty: Type, arguments: Vec<Typed>) -> SqlResult<Typed> {
         let (function, second, returns) = match (name, arguments.len()) {
             ("cardinality", 1) => (Generic::Cardinality, None, Type::Int4),
             ("array_ndims", 1) => (Generic::ArrayDimensions, None, Type::Int4),

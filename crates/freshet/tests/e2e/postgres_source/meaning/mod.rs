@@ -4,6 +4,7 @@
 //! replica must give the same rows in the same order. A line that begins with `?` may be refused instead. `PG_BIN` chooses
 //! the older of the two sources, so any version can be tried.
 
+mod partitions;
 mod short_plans;
 
 use freshet_net::status::Role;
@@ -34,10 +35,18 @@ impl Pair {
     }
 
     async fn on(postgres: Postgres, encoding: &str) -> Pair {
+        Pair::having(postgres, encoding, [SCHEMA.to_owned()]).await
+    }
+
+    /// A source that has run each of `transactions` before it is followed.
+    async fn having(postgres: Postgres, encoding: &str, transactions: impl IntoIterator<Item = String>) -> Pair {
         let create = format!("CREATE DATABASE shop TEMPLATE template0 ENCODING '{encoding}'");
         sql(&postgres.connect().await, &create).await;
         let source_url = format!("postgres://freshet@{}/shop", postgres.address);
-        sql(&connect(&source_url).await.unwrap(), SCHEMA).await;
+        let source = connect(&source_url).await.unwrap();
+        for statements in transactions {
+            sql(&source, &statements).await;
+        }
         let decoder = Node::new(Role::Decoder, &[&["--source", &source_url][..], &PGOUTPUT].concat());
         Pair { trio: follow(postgres, decoder).await, source_url }
     }

@@ -14,6 +14,11 @@ const SHOP: &str = "
     INSERT INTO purchases SELECT id, nullif(id % 7, 0), id * 1.5 FROM generate_series(1, 6000) id;
     INSERT INTO lines SELECT id, n, 1 + (id + n) % 5, id % 3 * n FROM purchases, generate_series(1, id % 4) n;
 ";
+const VIEWS: &str = "
+    CREATE VIEW gifts AS SELECT p.id, upper(i.name) AS name, total FROM purchases p JOIN goods i ON i.id = p.gift_id;
+    CREATE VIEW sizes AS SELECT purchase_id, count(*), sum(quantity) FROM lines GROUP BY 1;
+    CREATE VIEW cheap WITH (security_barrier) AS SELECT p.* FROM purchases p JOIN goods i ON i.id = gift_id AND cost < 2;
+";
 const GIFT: &str = "SELECT i.name FROM purchases p JOIN goods i ON i.id = p.gift_id WHERE p.id = ";
 
 async fn shop() -> Pair {
@@ -24,12 +29,12 @@ async fn shop() -> Pair {
 
 impl Pair {
     /// Returns once the replica shows what the statements did on the source.
-    async fn change(&self, statements: &str) {
+    pub(super) async fn change(&self, statements: &str) {
         sql(&connect(&self.source_url).await.unwrap(), statements).await;
         self.trio.catch_up(&self.trio.replica).await;
     }
 
-    async fn ends_by_row(&self, query: &str) -> bool {
+    pub(super) async fn ends_by_row(&self, query: &str) -> bool {
         self.plan(&format!("ANALYZE {query}")).await.contains("\nRows: ")
     }
 }
@@ -136,4 +141,57 @@ async fn a_kept_plan_is_held_to_the_grants_of_whoever_runs_it() {
     pair.change("REVOKE SELECT (name) ON goods FROM clerk").await;
     wait_for("the clerk to be refused", async || (gifts(&clerk, &prepared).await == ["42501"; 2]).then_some(())).await;
     assert_eq!(gifts(&owner, &of_owner).await, ["item 2"; 2]);
+}
+
+#[tokio::test]
+async fn views_subqueries_unions_and_nested_aggregates_are_run_by_row() {
+    let (pair, script) = (shop().await, include_str!("nested.sql"));
+    pair.change(VIEWS).await;
+    pair.compare(script).await;
+    let (source, reports) = (connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await);
+    sql(&reports, "SET enable_nestloop = off").await;
+    for query in script.lines() {
+        assert!(pair.ends_by_row(query).await, "{query}");
+        assert_eq!(try_sql(&reports, query).await.expect(query), try_sql(&source, query).await.unwrap(), "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_kept_plan_follows_a_views_definition_its_owners_rights_and_its_barrier() {
+    let postgres = Postgres::start_with(&SETTINGS).await;
+    sql(&postgres.connect().await, "CREATE ROLE clerk LOGIN; CREATE ROLE keeper").await;
+    let pair = Pair::on(postgres, "UTF8").await;
+    pair.change(&format!(
+        "{SHOP} {VIEWS} ALTER VIEW gifts OWNER TO keeper; GRANT SELECT ON purchases, goods TO keeper;
+         GRANT SELECT (id, name) ON gifts TO clerk; GRANT SELECT ON cheap TO clerk"
+    ))
+    .await;
+    let clerk = connect(&pair.trio.replica.url().replacen("freshet@", "clerk@", 1)).await.unwrap();
+    let prepared = clerk.prepare("SELECT name FROM gifts WHERE id = 2").await.unwrap();
+    let comes_to = async |expected: &str| {
+        let answer = async || match clerk.query_one(&prepared, &[]).await {
+            Ok(row) => row.get(0),
+            Err(error) => error.code().unwrap().code().to_owned(),
+        };
+        wait_for(expected, async || (answer().await == expected).then_some(())).await;
+    };
+    comes_to("ITEM 2").await;
+    let withheld = "SELECT id FROM (SELECT * FROM gifts) g WHERE id = 2";
+    sql(&pair.trio.replica.connect().await, withheld).await;
+    assert_eq!(clerk.simple_query(withheld).await.unwrap_err().code().unwrap().code(), "42501");
+
+    // Were the condition asked of the hidden row, its error would make a report of the query, and that would show.
+    let probe = "EXPLAIN ANALYZE SELECT id FROM cheap WHERE id = 2 AND 1 / (total - 3) > 0";
+    assert_eq!(try_sql(&clerk, probe).await.unwrap().last().unwrap(), "Rows: 0");
+
+    pair.change("CREATE OR REPLACE VIEW gifts AS SELECT id::int8, name, 0::numeric(8, 2) AS total FROM goods").await;
+    assert_eq!(clerk.query_one(&prepared, &[]).await.unwrap().get::<_, &str>(0), "item 2");
+    for (change, expected) in [
+        ("REVOKE SELECT ON goods FROM keeper", "42501"),
+        ("GRANT SELECT (id, name) ON goods TO keeper", "item 2"),
+        ("ALTER VIEW gifts OWNER TO clerk", "42501"),
+    ] {
+        pair.change(change).await;
+        comes_to(expected).await;
+    }
 }

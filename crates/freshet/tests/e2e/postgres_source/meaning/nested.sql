@@ -1,0 +1,27 @@
+SELECT * FROM gifts WHERE id = 9
+SELECT * FROM gifts ORDER BY id DESC LIMIT 3
+SELECT p.id, s.* FROM purchases p LEFT JOIN sizes s ON s.purchase_id = p.id WHERE p.id < 6 ORDER BY 1
+SELECT * FROM cheap WHERE id IN (1, 2, 900) ORDER BY 1
+SELECT count(*) FROM (SELECT 1 AS one FROM purchases WHERE total > 30 LIMIT 101) subquery_for_count
+SELECT * FROM purchases WHERE gift_id = 3 ORDER BY id DESC LIMIT 4
+SELECT * FROM goods JOIN (SELECT id, total FROM purchases) p USING (id) WHERE id = 2
+SELECT * FROM goods RIGHT JOIN purchases USING (id) WHERE purchases.id IN (5, 6) ORDER BY 1
+SELECT p.id, l.n, i.name FROM purchases p LEFT JOIN (lines l JOIN goods i ON i.id = l.item_id AND i.cost > 3) ON l.purchase_id = p.id WHERE p.id < 5 ORDER BY 1, 2
+SELECT p.id, s.one FROM purchases p LEFT JOIN (SELECT id, 1 AS one FROM goods) s ON s.id = p.id WHERE p.id IN (5, 6) ORDER BY 1
+SELECT p.id, l.n FROM purchases p, LATERAL (SELECT n FROM lines WHERE purchase_id = p.id ORDER BY n DESC LIMIT 2) l WHERE p.id < 5 ORDER BY 1, 2
+WITH few (k) AS (SELECT id FROM purchases WHERE id < 4) SELECT * FROM few a JOIN few b ON b.k > a.k ORDER BY 1, 2
+WITH goods AS (SELECT id + 1 AS id FROM goods WHERE id = 1) SELECT * FROM goods, public.goods g WHERE g.id = goods.id
+SELECT v.*, name FROM (VALUES (2, 'b'), (7, NULL), (1.0, 'a')) v (k, label) LEFT JOIN goods ON id = k ORDER BY k
+SELECT name FROM unnest(ARRAY[3, 1, 3]) WITH ORDINALITY u (k, place) JOIN goods ON id = k ORDER BY place
+SELECT key, name FROM jsonb_each_text('{"a": 2, "b": 1}'::jsonb) JOIN goods ON id = value::int ORDER BY 1
+SELECT id, NULL FROM goods WHERE id < 3 UNION SELECT gift_id, total FROM purchases WHERE id = 1 UNION ALL SELECT 1, NULL ORDER BY 1, 2
+SELECT id FROM (SELECT id FROM purchases UNION ALL SELECT purchase_id FROM lines) u ORDER BY id DESC LIMIT 5 OFFSET 1
+SELECT DISTINCT ON (purchase_id) purchase_id, n FROM lines WHERE purchase_id < 8 ORDER BY purchase_id, item_id DESC
+SELECT name FROM goods WHERE id IN (SELECT item_id FROM lines WHERE purchase_id IN (3, 7)) ORDER BY 1
+SELECT name FROM goods i WHERE EXISTS (SELECT 1 FROM lines WHERE purchase_id IN (3, 7) AND item_id = i.id LIMIT 1) ORDER BY 1
+SELECT array_agg(gift_id ORDER BY id DESC), array_agg(DISTINCT gift_id), array_agg(id) FILTER (WHERE false) FROM purchases WHERE id < 10
+SELECT string_agg(nullif(name, 'item 2'), ', ' ORDER BY cost DESC), json_object_agg(name, cost), jsonb_agg(cost) FROM goods WHERE id < 4
+SELECT row_to_json(p), (SELECT coalesce(json_agg(l), '[]') FROM (SELECT n, item_id FROM lines WHERE purchase_id = p.id ORDER BY n DESC) l) FROM purchases p WHERE id IN (3, 4) ORDER BY id
+SELECT json_agg(json_build_object('n', n, 'item', (SELECT to_jsonb(i.*) FROM goods i WHERE id = item_id)) ORDER BY n) FROM lines WHERE purchase_id = 3
+SELECT ARRAY(SELECT n FROM lines WHERE purchase_id = p.id ORDER BY n DESC) FROM purchases p WHERE id IN (3, 4) ORDER BY id
+SELECT id FROM (SELECT id, 1 / (id - 2), (SELECT count(*) FROM lines) FROM goods OFFSET 0 LIMIT 3) s WHERE id = 2

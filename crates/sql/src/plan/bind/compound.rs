@@ -1,0 +1,199 @@
+//! A query's outer layer: WITH, UNION and VALUES.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use freshet_types::{Declared, SqlError, SqlResult};
+use freshet_value::cast::Coercion;
+use freshet_value::locale::Derivation;
+use freshet_value::typing::{common_type, unbounded};
+use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, SetQuantifier};
+
+use super::{Block, Level, QueryBinder};
+use crate::plan::order::named_output;
+use crate::plan::output::Item;
+use crate::plan::refuse;
+use crate::plan::simple_query::Clauses;
+use crate::plan::tree::{Admits, NODES_MAX, Query, Source};
+use crate::scalar::{Typed, identifier};
+use crate::statement::check_width;
+
+/// In one WITH. The mentions of each are counted by a walk over the whole query.
+const COMMON_TABLES_MAX: usize = 16;
+
+/// A WITH query. Each mention gets a tree of its own, which has the same rows, since nothing in a
+/// short plan is volatile.
+pub(super) struct CommonTable {
+    definition: Arc<ast::Cte>,
+    admits: Admits,
+    /// How many queries enclose its WITH.
+    levels: usize,
+    /// As it was bound where it stands, until its first mention takes that.
+    first: Option<Block>,
+}
+
+impl QueryBinder<'_> {
+    /// Binds a query whose outputs get their types from nothing around it.
+    pub(super) fn settled_query(&mut self, query: &ast::Query) -> SqlResult<Block> {
+        let block = self.query(query)?;
+        self.settle(block)
+    }
+
+    fn query(&mut self, query: &ast::Query) -> SqlResult<Block> {
+        let (clauses, outer_tables) = (Clauses::after_body(query)?, self.common_tables.len());
+        refuse(&[(clauses.locking, "FOR UPDATE here")])?;
+        if let Some(with) = &query.with {
+            self.with(with, query)?;
+        }
+        let block = match &*query.body {
+            SetExpr::Select(select) => self.select(&clauses.with_select(select)?)?,
+            body if clauses.order.is_empty() && clauses.limit.or(clauses.offset).is_none() => self.body(body)?,
+            // PostgreSQL adds them to the clauses within the parentheses.
+            SetExpr::Query(_) => return Err(SqlError::unsupported("clauses after parentheses here")),
+            body => {
+                let Block { query, items } = self.body(body)?;
+                let output = |key: &ast::OrderByExpr| {
+                    let item = named_output(&key.expr, &items)?;
+                    item.map(|item| item.value.clone()).ok_or_else(|| SqlError::unsupported("this order here"))
+                };
+                let sorted = clauses.order.iter().map(output).collect::<SqlResult<_>>()?;
+                Block { query: self.ordered_and_cut(query, &clauses, sorted)?, items }
+            }
+        };
+        self.common_tables.truncate(outer_tables);
+        Ok(block)
+    }
+
+    fn body(&mut self, body: &SetExpr) -> SqlResult<Block> {
+        self.deeper(0, |binder| match body {
+            SetExpr::Select(select) => binder.select(&Clauses::default().with_select(select)?),
+            SetExpr::Query(query) => binder.query(query),
+            SetExpr::Values(values) => binder.values(values),
+            SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, left, right } => {
+                let arms = [binder.body(left)?, binder.body(right)?];
+                binder.union(arms, *set_quantifier)
+            }
+            _ => Err(SqlError::unsupported("this query here")),
+        })
+    }
+
+    fn union(&mut self, [mut left, mut right]: [Block; 2], quantifier: SetQuantifier) -> SqlResult<Block> {
+        refuse(&[(left.items.len() != right.items.len(), "a UNION of different widths")])?;
+        for (ours, theirs) in left.items.iter_mut().zip(&mut right.items) {
+            self.unify(&mut [&mut ours.value, &mut theirs.value], "UNION")?;
+        }
+        let (left, right) = (self.settle(left)?, self.settle(right)?);
+        let source = Source::Queries { arms: vec![left.query, right.query], admits: Admits::Any };
+        let mut block = self.all_of(source, left.items)?;
+        block.query.distinct = match quantifier {
+            SetQuantifier::All => None,
+            SetQuantifier::Distinct | SetQuantifier::None => Some(self.distinct(&block.items, Vec::new(), &[])?),
+            _ => return Err(SqlError::unsupported("this UNION")),
+        };
+        Ok(block)
+    }
+
+    fn values(&mut self, values: &ast::Values) -> SqlResult<Block> {
+        let width = values.rows.first().map_or(0, |row| row.len());
+        check_width(width)?;
+        refuse(&[
+            (width == 0 || values.rows.iter().any(|row| row.len() != width), "VALUES of different widths"),
+            (self.nodes + width * values.rows.len() > NODES_MAX, "so many VALUES here"),
+        ])?;
+        self.levels.push(Level::default());
+        let rows = values.rows.iter().map(|row| row.iter().map(|cell| self.expr(cell)).collect());
+        let mut rows: Vec<Vec<Typed>> = rows.collect::<SqlResult<_>>()?;
+        self.levels.pop();
+        for column in 0..width {
+            self.unify(&mut Vec::from_iter(rows.iter_mut().map(|row| &mut row[column])), "VALUES")?;
+        }
+        let item = |(value, number): (&Typed, usize)| Item { name: format!("column{number}"), value: value.clone() };
+        let items = rows[0].iter().zip(1..).map(item).collect();
+        let rows = rows.into_iter().map(|row| row.into_iter().map(|cell| cell.expr).collect());
+        self.all_of(Source::Values(rows.collect()), items)
+    }
+
+    /// Converts the values of one column to the type and the collation that they have in common.
+    fn unify(&mut self, values: &mut [&mut Typed], construct: &str) -> SqlResult<()> {
+        let has_literal = values.iter().any(|value| value.ty.is_none());
+        let ty = common_type(values.iter().filter_map(|value| value.ty), construct)?;
+        let ty = if has_literal { unbounded(ty) } else { ty };
+        let collation = Derivation::of_all(values.iter().map(|value| &value.collation))?;
+        let declared = Declared::common(values.iter().map(|value| value.declared));
+        refuse(&[
+            (values.iter().any(|value| value.collation == Derivation::Name), "names here"),
+            (matches!(collation, Derivation::Conflict(..)), "two collations here"),
+            (has_literal && declared == Declared::Unknown, "a literal beside a domain here"),
+        ])?;
+        for value in values {
+            let expr = self.convert(|scalar| scalar.coerce(value.clone(), ty, Coercion::Implicit))?;
+            **value = Typed { collation: collation.clone(), declared, ..Typed::new(expr, ty) };
+        }
+        Ok(())
+    }
+
+    /// `SELECT * FROM source`, whose columns are like `items`.
+    fn all_of(&mut self, source: Source, mut items: Vec<Item>) -> SqlResult<Block> {
+        let tables = vec![self.joined(source, &mut items)?];
+        Ok(Block { query: Query { tables, ..Query::default() }, items })
+    }
+
+    fn with(&mut self, with: &ast::With, query: &ast::Query) -> SqlResult<()> {
+        refuse(&[(with.recursive || with.cte_tables.len() > COMMON_TABLES_MAX, "this WITH here")])?;
+        let outer_tables = self.common_tables.len();
+        for definition in &with.cte_tables {
+            let name = identifier(&definition.alias.name);
+            let is_repeated = self.common_tables[outer_tables..].iter().any(|table| table.is_named(&name));
+            refuse(&[(is_repeated || definition.from.is_some(), "this WITH query")])?;
+            let is_materialized = match definition.materialized {
+                Some(choice) => choice == CteAsMaterialized::Materialized,
+                None => mentions(query, &name) > 1,
+            };
+            let first = Some(self.deeper(0, |binder| binder.settled_query(&definition.query))?);
+            self.common_tables.push(CommonTable {
+                definition: Arc::new(definition.clone()),
+                admits: if is_materialized { Admits::Nothing } else { Admits::Any },
+                levels: self.levels.len(),
+                first,
+            });
+        }
+        Ok(())
+    }
+
+    /// The rows and the columns of the WITH query that has this name, if one has.
+    pub(super) fn common_table(&mut self, name: &str) -> SqlResult<Option<(Source, Vec<Item>)>> {
+        let Some(index) = self.common_tables.iter().rposition(|table| table.is_named(name)) else { return Ok(None) };
+        let table = &mut self.common_tables[index];
+        let (definition, admits, levels) = (table.definition.clone(), table.admits, table.levels);
+        let Block { query, mut items } = match table.first.take() {
+            Some(block) => block,
+            None => {
+                // It sees only the names that were in sight where it stands.
+                let (inner_levels, later_tables) = (self.levels.split_off(levels), self.common_tables.split_off(index));
+                let block = self.deeper(0, |binder| binder.settled_query(&definition.query))?;
+                self.levels.extend(inner_levels);
+                self.common_tables.extend(later_tables);
+                block
+            }
+        };
+        super::names::rename(&mut items, &definition.alias)?;
+        Ok(Some((Source::Queries { arms: vec![query], admits }, items)))
+    }
+}
+
+impl CommonTable {
+    fn is_named(&self, name: &str) -> bool {
+        identifier(&self.definition.alias.name) == name
+    }
+}
+
+/// How often `name` stands for a table in `query`, or more, if an inner WITH has it too.
+fn mentions(query: &ast::Query, name: &str) -> usize {
+    let mut count = 0;
+    let ControlFlow::<std::convert::Infallible>::Continue(()) = ast::visit_relations(query, |relation| {
+        count +=
+            usize::from(matches!(&relation.0[..], [only] if only.as_ident().is_some_and(|it| identifier(it) == name)));
+        ControlFlow::Continue(())
+    });
+    count
+}

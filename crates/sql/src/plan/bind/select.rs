@@ -1,0 +1,122 @@
+//! One SELECT, clause by clause.
+
+use freshet_types::{SqlError, SqlResult, Type};
+use freshet_value::format::oid::named_kind;
+use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions};
+
+use super::{Block, Level, QueryBinder};
+use crate::namespace::Reference;
+use crate::plan::order::{SortKey, named_output};
+use crate::plan::output::Item;
+use crate::plan::refuse;
+use crate::plan::simple_query::Clauses;
+use crate::plan::tree::{NODES_MAX, Query};
+use crate::plan::walk::is_same;
+use crate::scalar::{Expr, Purpose, Typed, alias_name, output_name};
+use crate::statement::check_width;
+
+impl QueryBinder<'_> {
+    /// Binds the clauses in the order of PostgreSQL's `transformSelectStmt`, which decides the
+    /// type of a parameter that is used twice.
+    pub(super) fn select(&mut self, clauses: &Clauses<'_>) -> SqlResult<Block> {
+        self.levels.push(Level::default());
+        self.tables(clauses.from)?;
+        let items = self.with_aggregates(|binder| binder.items(clauses.items))?;
+        let conditions = self.conditions(clauses.filter)?;
+        let having = self.with_aggregates(|binder| binder.conditions(clauses.having))?;
+        let sorted = self.outputs_or_exprs(clauses.order.iter().map(|key| &key.expr), &items)?;
+        let distinct_on = self.outputs_or_exprs(clauses.distinct_on.iter(), &items)?;
+        let shown = items.iter().map(|item| &item.value).chain(&sorted).chain(&distinct_on);
+        let shown: Vec<_> = shown.map(|value| &value.expr).collect();
+        check_width(shown.len())?;
+        check_width(clauses.groups.len())?;
+        let may_stream = self.sources <= 1 && clauses.groups.is_empty() && !clauses.is_distinct;
+        refuse(&[(self.nodes > NODES_MAX && !may_stream, "so large a query here")])?;
+        let grouping = self.grouping(clauses.groups, clauses.having.map(|_| having), &items, &shown)?;
+        let distinct = clauses.is_distinct.then(|| self.distinct(&items, distinct_on, &sorted)).transpose()?;
+        let Level { tables, mut filter, .. } = self.levels.pop().expect("it was pushed above");
+        filter.extend(conditions);
+        let query = Query { tables, filter, grouping, distinct, ..Query::default() };
+        let block = Block { query: self.ordered_and_cut(query, clauses, sorted)?, items };
+        // DISTINCT has compared each literal as text.
+        if clauses.is_distinct { self.settle(block) } else { Ok(block) }
+    }
+
+    /// Gives a query its ORDER BY, whose values are `sorted`, and its OFFSET and LIMIT.
+    pub(super) fn ordered_and_cut(
+        &mut self,
+        query: Query,
+        clauses: &Clauses<'_>,
+        sorted: Vec<Typed>,
+    ) -> SqlResult<Query> {
+        let keys = clauses.order.iter().zip(sorted);
+        let order = self.convert(|scalar| keys.map(|(key, value)| SortKey::new(key, value, scalar)).collect())?;
+        let (offset, limit) = (self.row_count(clauses.offset, "OFFSET")?, self.row_count(clauses.limit, "LIMIT")?);
+        Ok(Query { order, offset, limit, ..query })
+    }
+
+    /// Gives the query its outputs. One whose type is still open is text.
+    pub(super) fn settle(&mut self, Block { mut query, mut items }: Block) -> SqlResult<Block> {
+        for Item { value, .. } in &mut items {
+            let (expr, ty) = self.convert(|scalar| scalar.settle(value.clone()))?;
+            refuse(&[(named_kind(ty).is_some(), "an oid that is shown as a name here")])?;
+            (value.expr, value.ty, value.number) = (expr, Some(ty), None);
+        }
+        query.outputs = items.iter().map(|item| item.value.expr.clone()).collect();
+        Ok(Block { query, items })
+    }
+
+    fn items(&mut self, items: &[SelectItem]) -> SqlResult<Vec<Item>> {
+        let is_plain = |options: &WildcardAdditionalOptions| *options == WildcardAdditionalOptions::default();
+        let mut bound = Vec::with_capacity(items.len());
+        for item in items {
+            match item {
+                SelectItem::UnnamedExpr(expr) => bound.push(Item { name: output_name(expr), value: self.expr(expr)? }),
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    bound.push(Item { name: alias_name(alias)?, value: self.expr(expr)? });
+                }
+                SelectItem::Wildcard(options) if is_plain(options) => bound.extend(self.star(None)?),
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
+                    if is_plain(options) =>
+                {
+                    bound.extend(self.star(Some(&Reference::of(name)?))?);
+                }
+                other => return Err(SqlError::unsupported(other)),
+            }
+            check_width(bound.len())?;
+        }
+        Ok(bound)
+    }
+
+    /// Binds the items of ORDER BY or DISTINCT ON, where a bare name or a number means an output.
+    fn outputs_or_exprs<'e>(
+        &mut self,
+        exprs: impl Iterator<Item = &'e ast::Expr>,
+        items: &[Item],
+    ) -> SqlResult<Vec<Typed>> {
+        let bind = |expr| match named_output(expr, items)? {
+            Some(item) => Ok(item.value.clone()),
+            None => self.with_aggregates(|binder| binder.expr(expr)),
+        };
+        exprs.map(bind).collect()
+    }
+
+    /// The keys of a DISTINCT, or of a DISTINCT ON if `on` has any, under an ORDER BY of `sorted`.
+    pub(super) fn distinct(&mut self, items: &[Item], on: Vec<Typed>, sorted: &[Typed]) -> SqlResult<Vec<Expr>> {
+        let is_among = |value: &Typed, all: &[Typed]| {
+            all.iter().any(|other| is_same(&other.expr, &value.expr) && other.collation == value.collation)
+        };
+        let has_on = !on.is_empty();
+        let keys = if has_on { on } else { items.iter().map(|item| item.value.clone()).collect() };
+        let (leading, rest) = sorted.split_at(sorted.iter().take_while(|value| is_among(value, &keys)).count());
+        let fits_order = rest.is_empty() || has_on && keys.iter().all(|key| is_among(key, leading));
+        refuse(&[(keys.is_empty(), "DISTINCT of nothing"), (!fits_order, "DISTINCT with an order by other values")])?;
+        keys.into_iter().map(|key| self.key(key, Purpose::Equality)).collect()
+    }
+
+    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &str) -> SqlResult<Option<Expr>> {
+        let count = count.map(|count| self.convert(|scalar| scalar.argument(count, Type::Int8, clause))).transpose()?;
+        self.is_volatile |= count.as_ref().is_some_and(|count| !count.is_fixed());
+        Ok(count)
+    }
+}

@@ -1,0 +1,220 @@
+//! The things that FROM joins: tables, views, subqueries and set-returning functions.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use freshet_types::{Column, Declared, SqlError, SqlResult, Table, TableName, Type, Value, ViewQuery};
+use freshet_value::locale::Derivation;
+use freshet_value::typing::{element_type, is_collatable};
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
+
+use super::names::{Mark, NamedColumn, Relation, rename};
+use super::{Block, QueryBinder};
+use crate::lookup::Found;
+use crate::namespace::{PG_CATALOG, Reference, is_only, is_reserved};
+use crate::plan::output::Item;
+use crate::plan::reads::{Meaning, TableRead};
+use crate::plan::refuse;
+use crate::plan::simple_query::Named;
+use crate::plan::tree::{Admits, Joined, Slot, Source};
+use crate::scalar::{Expr, Typed, identifier, name_in_schema, set_columns};
+use crate::syntax::parse_query;
+
+/// In a whole statement. Choosing their order takes time by the square of this.
+const SOURCES_MAX: usize = 48;
+
+impl QueryBinder<'_> {
+    /// Adds anything but a join to the current level.
+    pub(super) fn source(&mut self, factor: &TableFactor) -> SqlResult<()> {
+        match factor {
+            TableFactor::Derived { lateral, subquery, alias, sample: None, .. } => {
+                let first = if *lateral { Mark::default() } else { self.level().names.mark() };
+                let Block { query, items } =
+                    self.seeing_from(first, |binder| binder.deeper(0, |binder| binder.settled_query(subquery)))?;
+                let source = Source::Queries { arms: vec![query], admits: Admits::Any };
+                self.add(source, items, relation(None, ""), alias.as_ref())
+            }
+            TableFactor::UNNEST { array_exprs, with_ordinality, alias, with_offset: false, .. } => {
+                self.function("unnest", &Vec::from_iter(array_exprs), *with_ordinality, alias.as_ref())
+            }
+            TableFactor::Table {
+                name,
+                args: Some(ast::TableFunctionArgs { args, .. }),
+                with_ordinality,
+                alias,
+                ..
+            }
+            | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                let positional = args.iter().map(|argument| match argument {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument),
+                    _ => None,
+                });
+                let call = name_in_schema(name, PG_CATALOG).zip(positional.collect::<Option<Vec<_>>>());
+                let (name, arguments) = call.ok_or_else(|| SqlError::unsupported("this function in FROM here"))?;
+                self.function(&name, &arguments, *with_ordinality, alias.as_ref())
+            }
+            _ => self.named(Named::of_factor(factor)?),
+        }
+    }
+
+    fn named(&mut self, Named { name: written, alias, .. }: Named<'_>) -> SqlResult<()> {
+        let name = Reference::within(written, self.context.database_name())?;
+        if name.schema.is_none()
+            && let Some((source, items)) = self.common_table(&name.table)?
+        {
+            return self.add(source, items, relation(None, &name.table), alias);
+        }
+        let meaning = match name.find_within(self.within.as_deref(), self.context, self.view)?.map(|it| it.found) {
+            Some(Found::Stored(table)) => self.stored(table, is_only(written), alias)?,
+            Some(Found::View(name, query)) if !is_reserved(&name.schema) => self.view(name, query, alias)?,
+            _ => return Err(SqlError::unsupported("this table here")),
+        };
+        let slots = self.level().tables.last().expect("it was just added").slots.clone();
+        let read = TableRead { name: name.into_owned(), within: self.within.clone(), meaning, is_used: Vec::new() };
+        self.reads.push((read, slots));
+        Ok(())
+    }
+
+    fn stored(&mut self, table: Arc<Table>, is_only: bool, alias: Option<&TableAlias>) -> SqlResult<Meaning> {
+        refuse(&[(table.has_computed_columns(), "a table with computed columns here")])?;
+        self.check_no_later_columns(&table.name, table.columns.len())?;
+        let (source, meaning) = if is_only || table.children.is_empty() {
+            (Source::Table(table.clone()), Meaning::Table(table.clone()))
+        } else {
+            let parent = Arc::new(table.outline());
+            (Source::Hierarchy { parent: parent.clone(), sample: self.last_leaf(&table)? }, Meaning::Parent(parent))
+        };
+        let (first, name) = (self.level().names.columns.len(), table.names());
+        self.add(
+            source,
+            table.columns.iter().map(item_of).collect(),
+            relation(Some(&name.schema), &name.table),
+            alias,
+        )?;
+        for (named, column) in self.level().names.columns[first..].iter_mut().zip(&table.columns) {
+            named.is_refused = column.unreadable_type.is_some();
+        }
+        Ok(meaning)
+    }
+
+    /// A descendant that has none itself.
+    fn last_leaf(&mut self, table: &Arc<Table>) -> SqlResult<Arc<Table>> {
+        let Some(name) = table.children.last() else { return Ok(table.clone()) };
+        let child = self.view.table(name)?.ok_or_else(|| SqlError::unsupported("a table that lacks a child here"))?;
+        self.deeper(0, |binder| binder.last_leaf(&child))
+    }
+
+    /// A view is its query, which sees none of the names around it.
+    fn view(&mut self, name: TableName<'static>, query: ViewQuery, alias: Option<&TableAlias>) -> SqlResult<Meaning> {
+        let (text, query) = (parse_query(&query.sql)?, Arc::new(query));
+        let outer = (take(&mut self.levels), take(&mut self.common_tables), self.within.replace(query.clone()));
+        let Block { query: arm, mut items } = self.deeper(0, |binder| binder.settled_query(&text))?;
+        (self.levels, self.common_tables, self.within) = outer;
+        // Our own primary's may have been given other names.
+        let entry = self.view.table(&name.spelled())?;
+        for (item, column) in items.iter_mut().zip(entry.iter().flat_map(|entry| &entry.columns)) {
+            item.name.clone_from(&column.name);
+        }
+        self.check_no_later_columns(&name.spelled(), items.len())?;
+        // To a login that is held to a list of tables, any view may be all that hides a row.
+        let is_barrier = query.is_security_barrier || self.context.user.tables.is_some();
+        let source =
+            Source::Queries { arms: vec![arm], admits: if is_barrier { Admits::Leakproof } else { Admits::Any } };
+        self.add(source, items, relation(Some(&name.schema), &name.table), alias)?;
+        Ok(Meaning::View { name, query, entry, is_barrier })
+    }
+
+    /// A `*` in a view of our own primary's must not stand for a column that has been added since.
+    fn check_no_later_columns(&self, table: &str, columns: usize) -> SqlResult<()> {
+        let mut reads = self.within.iter().flat_map(|view| &view.reads);
+        refuse(&[(
+            reads.any(|(read, width)| read == table && *width != columns),
+            "a view of a table that has grown here",
+        )])
+    }
+
+    fn function(
+        &mut self,
+        name: &str,
+        arguments: &[&ast::Expr],
+        has_ordinality: bool,
+        alias: Option<&TableAlias>,
+    ) -> SqlResult<()> {
+        let refusal = || SqlError::unsupported(format_args!("{name} in FROM here"));
+        self.context.locale.overrides.check_call(name, &vec![None; arguments.len()])?;
+        let arguments: Vec<_> = arguments.iter().map(|argument| self.expr(argument)).collect::<SqlResult<_>>()?;
+        // Each of these has no more rows than its argument has bytes.
+        let is_taken = |argument: &Typed| match argument.ty {
+            Some(Type::Array(_)) => name == "unnest" && argument.collation != Derivation::Name,
+            Some(Type::Json) => name.starts_with("json_") && arguments.len() == 1,
+            Some(Type::Jsonb) => name.starts_with("jsonb_") && arguments.len() == 1,
+            _ => false,
+        };
+        let is_plain =
+            !arguments.is_empty() && arguments.iter().all(|it| is_taken(it) && it.declared == Declared::Base);
+        let columns = set_columns(name).filter(|_| is_plain).ok_or_else(refusal)?;
+        let own_name = alias.filter(|_| arguments.len() == 1).map_or(name.into(), |alias| identifier(&alias.name));
+        let (mut arrays, mut items) = (Vec::new(), Vec::new());
+        for argument in &arguments {
+            for column in &columns {
+                let array = self.call(column.function, vec![argument.clone()])?;
+                let ty = array.ty.and_then(element_type).ok_or_else(refusal)?;
+                let mut item = item_of(&Column::new(column.name.unwrap_or(&own_name), ty));
+                item.value.collation = argument.collation.clone();
+                items.push(item);
+                arrays.push(array.expr);
+            }
+        }
+        items.extend(has_ordinality.then(|| item_of(&Column::new("ordinality", Type::Int8))));
+        self.add(Source::Arrays(arrays), items, Relation { has_plain_row: false, ..relation(None, name) }, alias)
+    }
+
+    /// Joins `source` to the current level, where it goes by `alias`, or else as `relation`.
+    fn add(
+        &mut self,
+        source: Source,
+        mut items: Vec<Item>,
+        mut relation: Relation,
+        alias: Option<&TableAlias>,
+    ) -> SqlResult<()> {
+        let mut joined = self.joined(source, &mut items)?;
+        if let Some(alias) = alias {
+            rename(&mut items, alias)?;
+            (relation.schema, relation.name) = (None, identifier(&alias.name).into_owned());
+        }
+        let is_named = !relation.name.is_empty();
+        joined.alias = (alias.is_some() || is_named && joined.source.table().is_none()).then(|| relation.name.clone());
+        let level = self.level();
+        let is_repeated = is_named && level.names.relations.iter().any(|other| other.name == relation.name);
+        refuse(&[(is_repeated, "two tables of one name here")])?;
+        let index = Some(level.names.relations.len());
+        let named = |(item, origin)| NamedColumn { item, relation: index, origin, is_merged: false, is_refused: false };
+        level.names.columns.extend(items.into_iter().zip(joined.slots.clone()).map(named));
+        level.names.relations.push(relation);
+        level.tables.push(joined);
+        Ok(())
+    }
+
+    /// Gives `source` a slot for each of its columns, and makes `items` stand for those.
+    pub(super) fn joined(&mut self, source: Source, items: &mut [Item]) -> SqlResult<Joined> {
+        refuse(&[(self.sources == SOURCES_MAX, "so many tables here")])?;
+        self.sources += 1;
+        let first = self.slots.len();
+        for Item { value, .. } in items {
+            value.expr = Expr::Column(self.new_slot(Slot::Column { is_used: false }));
+            value.collation = value.collation.weakened();
+        }
+        Ok(Joined::new(source, first..self.slots.len()))
+    }
+}
+
+fn relation(schema: Option<&str>, name: &str) -> Relation {
+    Relation { schema: schema.map(str::to_owned), name: name.to_owned(), has_plain_row: true }
+}
+
+/// A column's name and type. It has no value until it is [given a slot](QueryBinder::joined).
+fn item_of(column: &Column) -> Item {
+    let collation = if is_collatable(column.ty) { Derivation::of_column(column) } else { Derivation::Default };
+    let value = Typed { collation, declared: column.declared, ..Typed::new(Expr::Constant(Value::Null), column.ty) };
+    Item { name: column.name.clone(), value }
+}

@@ -1,0 +1,137 @@
+//! Runs the nested loops of one SELECT.
+
+use std::vec;
+
+use freshet_types::row::Field;
+use freshet_types::wire::Cursor;
+use freshet_types::{SqlResult, Table};
+use freshet_value::array::Array;
+
+use super::loops::{Arm, Feed, Step, Wanted};
+use super::partition_rows::{MemberRow, PartitionRows};
+use super::reader::Reader;
+use super::run::{Fields, Nest, Run, Visit};
+use crate::plan::tree::Source;
+use crate::scalar::Expr;
+
+/// One pass over what feeds a loop.
+enum Rows<'a> {
+    Table(Reader<'a>, &'a Table),
+    Partitions(PartitionRows<'a>),
+    Listed(vec::IntoIter<Fields<'a>>),
+}
+
+#[derive(Clone, Copy)]
+enum Row<'a> {
+    Encoded(&'a [u8], &'a Table),
+    OfMember(MemberRow<'a>),
+    Decoded(Fields<'a>),
+}
+
+impl<'a> Run<'a> {
+    /// Visits each row of the query's FROM that passes its WHERE.
+    pub fn each_row(&mut self, nest: Nest<'a>, visit: Visit<'_, 'a>) -> SqlResult<()> {
+        if self.all_hold(&nest.loops.first_conditions)? {
+            self.join(nest, &nest.loops.steps, visit)?;
+        }
+        Ok(())
+    }
+
+    /// Runs the first of `steps`, with the others within it. Returns whether more rows are wanted.
+    fn join(&mut self, nest: Nest<'a>, steps: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
+        let [step, inner @ ..] = steps else { return visit(self) };
+        let joined = &nest.query.tables[step.table];
+        let (mut rows, mut ahead) = (self.open(nest, step)?, Vec::new());
+        if !nest.stops_early && !inner.is_empty() {
+            // Counting the rows is far cheaper than finding out by a lookup for each that they are too many.
+            while let Some(row) = self.next_row(&mut rows)? {
+                ahead.push(row);
+                self.budget.lookups.check(ahead.len())?;
+            }
+        }
+        let (mut ahead, mut has_match) = (ahead.into_iter(), false);
+        while let Some(row) = ahead.next().map_or_else(|| self.next_row(&mut rows), |row| Ok(Some(row)))? {
+            self.fill_slots(step, row)?;
+            if !self.all_hold(&joined.on)? {
+                continue;
+            }
+            has_match = true;
+            if self.all_hold(&step.conditions)? && !self.join(nest, inner, visit)? {
+                return Ok(false);
+            }
+        }
+        if has_match || !joined.is_left_joined {
+            return Ok(true);
+        }
+        self.row[step.slots.clone()].fill(Field::Null);
+        Ok(!self.all_hold(&step.conditions)? || self.join(nest, inner, visit)?)
+    }
+
+    fn open(&mut self, nest: Nest<'a>, step: &'a Step) -> SqlResult<Rows<'a>> {
+        self.answer_subqueries(&step.feed_subqueries)?;
+        let listed = match (&step.feed, &nest.query.tables[step.table].source) {
+            (Feed::Table(way), _) => return Ok(Rows::Table(self.open_reader(way)?, &way.table)),
+            (Feed::Partitions(plan), _) => return PartitionRows::open(plan, self).map(Rows::Partitions),
+            (Feed::Queries(arms), _) => self.rows_of_arms(arms, nest.rows_max)?,
+            (_, Source::Values(rows)) => rows.iter().map(|row| self.fields(row.iter())).collect::<SqlResult<_>>()?,
+            (_, Source::Arrays(arrays)) => self.rows_of_arrays(arrays)?,
+            _ => unreachable!("nothing else is computed"),
+        };
+        Ok(Rows::Listed(listed.into_iter()))
+    }
+
+    /// `rows_max` is how many rows the query that reads them may need.
+    fn rows_of_arms(&mut self, arms: &'a [Arm], rows_max: usize) -> SqlResult<Vec<Fields<'a>>> {
+        let mut rows = Vec::new();
+        for Arm { query, loops, wanted, is_constant } in arms {
+            let wanted = match wanted {
+                Wanted::All | Wanted::Streamed => usize::MAX,
+                Wanted::UpToLimit => rows_max,
+                Wanted::One => 1,
+            };
+            rows.extend(self.rows_of(query, loops, wanted, *is_constant)?);
+        }
+        Ok(rows)
+    }
+
+    /// The elements of `arrays` side by side, and then their number. A shorter array goes on with NULLs.
+    fn rows_of_arrays(&mut self, arrays: &'a [Expr]) -> SqlResult<Vec<Fields<'a>>> {
+        let elements =
+            |&array| if let Field::Null = array { Ok(Vec::new()) } else { Ok(Array::decode(array)?.elements) };
+        let columns: Vec<_> = self.fields(arrays.iter())?.iter().map(elements).collect::<SqlResult<_>>()?;
+        let row = |place: usize| {
+            let fields = self.new_fields(columns.len() + 1)?;
+            let cells = columns.iter().map(|column| column.get(place).copied().unwrap_or(Field::Null));
+            fields.iter_mut().zip(cells.chain([Field::Int(place as i64 + 1)])).for_each(|(field, cell)| *field = cell);
+            Ok(&*fields)
+        };
+        (0..columns.iter().map(Vec::len).max().unwrap_or(0)).map(row).collect()
+    }
+
+    fn next_row(&mut self, rows: &mut Rows<'a>) -> SqlResult<Option<Row<'a>>> {
+        Ok(match rows {
+            Rows::Table(reader, table) => self.next_of(reader)?.map(|row| Row::Encoded(row, table)),
+            Rows::Partitions(rows) => rows.next(self)?.map(Row::OfMember),
+            Rows::Listed(rows) => {
+                self.planning.context.interrupt.check()?;
+                self.budget.comparisons.spend(1)?;
+                rows.next().map(Row::Decoded)
+            }
+        })
+    }
+
+    fn fill_slots(&mut self, step: &Step, row: Row<'a>) -> SqlResult<()> {
+        let slots = &mut self.row[step.slots.clone()];
+        match row {
+            Row::Encoded(row, table) => {
+                let mut cursor = Cursor(row);
+                for (field, column) in slots.iter_mut().zip(&table.columns) {
+                    *field = column.read(&mut cursor)?;
+                }
+            }
+            Row::OfMember(row) => row.fill_slots(self)?,
+            Row::Decoded(fields) => slots.copy_from_slice(&fields[..slots.len()]),
+        }
+        Ok(())
+    }
+}
