@@ -9,11 +9,13 @@
 //! ```
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use freshet_env::Env;
 use freshet_log::control;
 use freshet_store::{Store, StoreOptions};
 use freshet_stream::{Stream, StreamOptions};
+use freshet_types::database::IndexSource;
 use freshet_types::{DatabaseId, Fault, RecoveryPoint};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,7 @@ pub(crate) struct DataDirectory {
     data: PathBuf,
     store: StoreOptions,
     stream: StreamOptions,
+    indexes: Option<Arc<dyn IndexSource>>,
 }
 
 impl DataDirectory {
@@ -51,6 +54,7 @@ impl DataDirectory {
         DataDirectory {
             env: env.clone(),
             data: options.data.clone(),
+            indexes: options.indexes.clone(),
             store: StoreOptions { memory_bytes, segment_bytes, engine: options.engine },
             stream: StreamOptions {
                 retain_bytes: options.retain_bytes,
@@ -78,17 +82,20 @@ impl DataDirectory {
 
     pub fn open_store(&self, current: &CurrentStore) -> Result<Store, Fault> {
         self.remove(&self.base_backups())?;
-        Store::open(&self.env, &self.store(current), self.store).map(|store| self.limited(store))
+        Store::open(&self.env, &self.store(current), self.store).map(|store| self.configured(store))
     }
 
     pub fn create_store(&self, current: &CurrentStore, at: &RecoveryPoint) -> Result<Store, Fault> {
         let store = Store::create(&self.env, &self.store(current), at.applied, self.store)?;
         at.history.terms().iter().try_for_each(|&term| store.begin_term(term))?;
-        store.flush().map(|()| self.limited(store))
+        store.flush().map(|()| self.configured(store))
     }
 
-    fn limited(&self, store: Store) -> Store {
+    fn configured(&self, store: Store) -> Store {
         store.limit_waiting_transactions(self.store.memory_bytes / WAITING_TRANSACTIONS_SHARE);
+        if let Some(indexes) = &self.indexes {
+            store.set_index_source(indexes.clone());
+        }
         store
     }
 

@@ -46,7 +46,7 @@ use freshet_net::peer;
 use freshet_net::status::NodeStatus;
 use freshet_store::EngineKind;
 use freshet_types::Fault;
-use freshet_types::database::Database;
+use freshet_types::database::{Database, IndexSource};
 
 use crate::node::Node;
 use crate::reads::Reads;
@@ -75,6 +75,8 @@ pub struct ReplicaOptions {
     pub is_salvage: bool,
     /// The names that the source's roles have had, which the replica shares with its peers.
     pub role_names: Arc<KeptNames>,
+    /// Says which indexes the store builds ahead of the queries that use them.
+    pub indexes: Option<Arc<dyn IndexSource>>,
     pub engine: EngineKind,
     pub log: LogOptions,
     /// Answers [`peer::Request::StatusReports`].
@@ -94,6 +96,7 @@ impl ReplicaOptions {
             inherited_files: &[],
             is_salvage: false,
             role_names: Arc::default(),
+            indexes: None,
             engine: EngineKind::Rocks,
             log: LogOptions::default(),
             gossip: None,

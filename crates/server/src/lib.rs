@@ -33,13 +33,13 @@ use freshet_log::names::KeptNames;
 use freshet_net::credentials::Logins;
 use freshet_query::Reports;
 use freshet_sql::activity::Activity;
+use freshet_sql::indexes::Indexes;
 use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::rights::Rights;
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::{Database, Sessions};
-use freshet_types::{Fault, Lsn, SqlError, SqlResult, SqlState, Timestamp};
-use freshet_value::locale::Locale;
+use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -71,6 +71,8 @@ pub struct SqlOptions {
     /// The database is a kept copy of lost commits, which no source will add to.
     pub is_salvage: bool,
     pub cluster: Cluster,
+    /// `None` on a node that keeps no indexes.
+    pub indexes: Option<Arc<Indexes>>,
     pub limits: Limits,
     /// Without them there is no TLS, and anyone may log in and write.
     pub logins: Option<Logins>,
@@ -90,7 +92,7 @@ pub fn serve(
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
     let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
-    let SqlOptions { cluster, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
+    let SqlOptions { cluster, indexes, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
     let binding = match (is_salvage, &logins) {
         (false, _) => Binding::ToSource,
         (true, Some(_)) => Binding::AsKept,
@@ -103,6 +105,7 @@ pub fn serve(
         backlogs: Backlogs::new(env, spill_dir, "input"),
         sessions,
         cluster,
+        indexes,
         reports,
         helpers,
         plans,
@@ -129,6 +132,7 @@ struct Server {
     backlogs: Arc<Backlogs>,
     sessions: Arc<dyn Sessions>,
     cluster: Cluster,
+    indexes: Option<Arc<Indexes>>,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
@@ -189,41 +193,16 @@ impl Server {
     }
 
     fn context(&self, user: User, database: Arc<dyn Database>, activity: Arc<Activity>) -> Context {
+        let (random, helpers, plans) = (self.env.random.clone(), self.helpers.clone(), self.plans.clone());
         Context {
-            transaction_time: Timestamp::default(),
-            statement_time: Timestamp::default(),
-            random: self.env.random.clone(),
-            database,
             cluster: self.cluster.clone(),
             user,
             logins: self.logins.clone(),
             interrupt: activity.interrupt.clone(),
-            query_engine: self.reports.clone(),
-            helpers: self.helpers.clone(),
-            plans: self.plans.clone(),
-            memory: self.memory.clone(),
-            read_only: false,
-            in_transaction: false,
-            has_cursors: false,
-            first_rows: None,
-            allows_nested_loops: true,
-            after: Lsn::ZERO,
-            max_staleness: None,
-            max_source_silence: Default::default(),
-            search_path: Arc::default(),
-            locale: Locale::default(),
-            unfollowed_setting: None,
-            isolation: "",
-            settings: None,
-            setting_changes: Arc::default(),
-            labels: None,
-            stored_literals: None,
-            outer_columns: Vec::new(),
-            catalog: None,
-            source: None,
-            awaited_mark: Arc::default(),
+            indexes: self.indexes.clone(),
             activities: self.registry.activities(),
             activity,
+            ..Context::new(random, database, self.reports.clone(), helpers, plans, self.memory.clone())
         }
     }
 }

@@ -8,12 +8,14 @@
 //! statement   what a running statement is given   memory   what sessions may hold
 //! lookup      finding it, and who may read it     activity what each session is doing
 //! rights      the source's roles and grants       access   holding a statement to those
+//! indexes     what a replica's indexes mean
 //! ```
 
 pub mod access;
 pub mod activity;
 pub mod error;
 pub mod hierarchy;
+pub mod indexes;
 pub mod interrupt;
 pub mod lookup;
 pub mod memory;

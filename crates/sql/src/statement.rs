@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use sqlparser::ast::Statement;
 
 use crate::activity::{Activities, Activity};
+use crate::indexes::Indexes;
 use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
@@ -102,6 +103,10 @@ pub struct Context {
     pub max_source_silence: Duration,
     /// The setting `enable_nestloop`. Without it, what would be a short plan is run as a report.
     pub allows_nested_loops: bool,
+    /// The setting `enable_indexscan`.
+    pub allows_index_scans: bool,
+    /// `None` on a node that keeps no indexes.
+    pub indexes: Option<Arc<Indexes>>,
     pub search_path: Arc<SearchPath>,
     pub isolation: &'static str,
     /// `None` outside a session.
@@ -127,6 +132,55 @@ pub struct Context {
 }
 
 impl Context {
+    /// A context with these services of a node, no user, and every setting at its default.
+    pub fn new(
+        random: Arc<dyn Random>,
+        database: Arc<dyn Database>,
+        query_engine: Arc<dyn QueryEngine>,
+        helpers: Arc<Helpers>,
+        plans: Arc<Plans>,
+        memory: Arc<Memory>,
+    ) -> Context {
+        Context {
+            random,
+            database,
+            query_engine,
+            helpers,
+            plans,
+            memory,
+            transaction_time: Timestamp::default(),
+            statement_time: Timestamp::default(),
+            cluster: Arc::new(Vec::new),
+            user: User::default(),
+            logins: None,
+            interrupt: Interrupt::default(),
+            read_only: false,
+            in_transaction: false,
+            has_cursors: false,
+            first_rows: None,
+            allows_nested_loops: true,
+            allows_index_scans: true,
+            indexes: None,
+            after: Lsn::ZERO,
+            max_staleness: None,
+            max_source_silence: Duration::ZERO,
+            search_path: Arc::default(),
+            locale: Locale::default(),
+            unfollowed_setting: None,
+            isolation: "",
+            settings: None,
+            setting_changes: Arc::default(),
+            labels: None,
+            stored_literals: None,
+            outer_columns: Vec::new(),
+            catalog: None,
+            source: None,
+            awaited_mark: Arc::default(),
+            activity: Arc::default(),
+            activities: Arc::new(Vec::new),
+        }
+    }
+
     pub fn with_catalog(&self, view: Arc<dyn View>) -> Context {
         Context { catalog: Some(Arc::new(Catalog::new(view))), ..self.clone() }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytesize::ByteSize;
 use freshet_net::status::Role;
 use freshet_replica::{Apply, Replica, ReplicaOptions, SOURCE_SILENCE_MAX};
+use freshet_sql::indexes::{AddedIndex, IndexChoices, IndexPattern, Indexes};
 
 use crate::machine;
 use crate::node::{LimitArgs, Node, NodeArgs, SqlPort, at_least, directory, peer_address, process};
@@ -58,6 +59,15 @@ pub struct Args {
     #[arg(long, value_name = "TIME", default_value_t = SOURCE_SILENCE_MAX.into())]
     max_source_silence: humantime::Duration,
 
+    /// The source's indexes that this replica does not keep, as name or schema.name. * stands for any text
+    #[arg(long, value_name = "NAME,NAME", value_delimiter = ',')]
+    skip_indexes: Vec<IndexPattern>,
+
+    /// An index that only this replica keeps, as after CREATE INDEX: 'by_mail ON customers (lower(email))'.
+    /// May be given many times
+    #[arg(long, value_name = "DEFINITION")]
+    add_index: Vec<AddedIndex>,
+
     /// Follow nobody, and answer from a kept copy of commits that PostgreSQL may have lost, which --data names
     #[arg(long)]
     salvage: bool,
@@ -85,6 +95,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
     let sql = sql.with_source_silence_max(args.max_source_silence.into()).with_salvage(args.salvage);
+    let choices = IndexChoices { skipped: args.skip_indexes, added: args.add_index };
+    let indexes = Arc::new(Indexes::new(&node.env, choices));
+    let sql = sql.with_indexes(indexes.clone());
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = ReplicaOptions {
         memory_bytes: args.memory.as_u64(),
@@ -95,6 +108,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         inherited_files: directory::INHERITED_FILES,
         is_salvage: args.salvage,
         role_names: sql.role_names(),
+        indexes: Some(indexes),
         log: args.node.log_options(),
         gossip: Some(node.monitor.clone()),
         ..ReplicaOptions::new(args.node.data.clone(), args.upstream)

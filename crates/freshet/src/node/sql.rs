@@ -8,6 +8,7 @@ use freshet_env::{Env, Listener, Task};
 use freshet_log::names::KeptNames;
 use freshet_net::credentials::Credentials;
 use freshet_server::SqlOptions;
+use freshet_sql::indexes::Indexes;
 use freshet_stream::role_names;
 use freshet_types::database::Sessions;
 
@@ -34,6 +35,7 @@ impl SqlPort {
             spill_dir: args.data.join("spill"),
             role_names: KeptNames::open(&node.env, args.data.join(role_names::FILE)).into(),
             is_salvage: false,
+            indexes: None,
             cluster: node.monitor.for_sql(),
             limits: limits.limits(),
             logins: node.credentials.as_ref().map(Credentials::logins).transpose()?,
@@ -50,6 +52,12 @@ impl SqlPort {
     /// Says whether the database is a kept copy of lost commits.
     pub fn with_salvage(mut self, is_salvage: bool) -> SqlPort {
         self.options.is_salvage = is_salvage;
+        self
+    }
+
+    /// Lets queries use these indexes.
+    pub fn with_indexes(mut self, indexes: Arc<Indexes>) -> SqlPort {
+        self.options.indexes = Some(indexes);
         self
     }
 

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use freshet_env::Env;
-use freshet_sql::interrupt::Interrupt;
 use freshet_sql::memory::{Backlogs, Memory, RowReservation};
 use freshet_sql::plan::Helpers;
 use freshet_sql::statement::{Context, QueryRows};
@@ -45,41 +44,14 @@ impl Fixture {
         let store = Store::create(&env, &directory.path().join("store"), Lsn::FIRST, options).unwrap();
         let reports = Arc::new(Reports::new(query_memory_bytes, 4, &directory.path().join("spill")).unwrap());
         let answers = Backlogs::new(&env, directory.path().join("spill"), "answer");
+        let memory = Memory::new(query_memory_bytes as usize, reports.reservation("sessions"), answers);
+        let (database, helpers) = (Arc::new(Standby), Arc::new(Helpers::new(1)));
         let context = Context {
-            cluster: Arc::new(Vec::new),
             transaction_time: Timestamp(1_700_000_000_000_000),
             statement_time: Timestamp(1_700_000_001_000_000),
-            random: env.random.clone(),
-            database: Arc::new(Standby),
-            interrupt: Interrupt::default(),
-            memory: Memory::new(query_memory_bytes as usize, reports.reservation("sessions"), answers),
-            query_engine: reports.clone(),
-            helpers: Arc::new(Helpers::new(1)),
-            plans: Arc::default(),
-            user: Default::default(),
-            logins: None,
             read_only: true,
-            in_transaction: false,
-            has_cursors: false,
-            first_rows: None,
-            allows_nested_loops: true,
             after: Lsn::FIRST,
-            max_staleness: None,
-            max_source_silence: Default::default(),
-            search_path: Arc::default(),
-            locale: Locale::default(),
-            unfollowed_setting: None,
-            isolation: "",
-            settings: None,
-            setting_changes: Arc::default(),
-            labels: None,
-            stored_literals: None,
-            outer_columns: Vec::new(),
-            catalog: None,
-            source: None,
-            awaited_mark: Default::default(),
-            activity: Default::default(),
-            activities: Arc::new(Vec::new),
+            ..Context::new(env.random.clone(), database, reports.clone(), helpers, Arc::default(), memory)
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
     }

@@ -274,6 +274,7 @@ impl<'a> Session<'a> {
         self.context.in_transaction = self.has_queried();
         self.context.has_cursors = !self.context.in_transaction && self.has_held_cursors();
         self.context.allows_nested_loops = self.settings.now().allows_nested_loops();
+        self.context.allows_index_scans = self.settings.now().allows_index_scans();
         self.context.max_staleness = self.settings.now().max_staleness();
         self.context.max_source_silence = self.settings.now().max_source_silence();
         let timeout = self.settings.now().statement_timeout().into_iter().chain(self.transaction_time_left()).min();

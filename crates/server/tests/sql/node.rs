@@ -70,6 +70,7 @@ impl Front {
             query_threads: 2,
             role_names: Arc::default(),
             is_salvage: false,
+            indexes: None,
             spill_dir,
             cluster: Arc::new(Vec::new),
             limits,

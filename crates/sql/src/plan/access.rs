@@ -100,6 +100,11 @@ impl Access {
         self.leading.is_empty() && self.bounds.is_empty()
     }
 
+    /// Whether it asks for one whole key.
+    pub fn is_one_key(&self) -> bool {
+        self.covers_key && self.constant_columns() == self.leading.len()
+    }
+
     /// A guess at how many rows it finds in a table of `table_rows`.
     pub fn guessed_rows(&self, table_rows: f64) -> f64 {
         let keys = 4f64.powi((self.leading.len() - self.constant_columns()) as i32);

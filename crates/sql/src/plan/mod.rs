@@ -39,6 +39,7 @@ mod read;
 mod reads;
 mod rewrite;
 mod rows;
+mod search;
 mod select;
 mod shared;
 mod short;
@@ -49,7 +50,7 @@ mod subquery;
 mod target;
 mod templated;
 mod tree;
-mod walk;
+pub(crate) mod walk;
 
 use std::fmt;
 use std::sync::Arc;

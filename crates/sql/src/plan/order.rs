@@ -29,8 +29,8 @@ const CHOSEN_BYTES_MAX: usize = 64 << 20;
 pub struct SortKey {
     /// In the form in which it is compared.
     pub value: Expr,
-    descending: bool,
-    nulls_first: bool,
+    pub descending: bool,
+    pub nulls_first: bool,
 }
 
 /// The output that an item of ORDER BY or GROUP BY means, if it is a position or an output's bare name.

@@ -2,6 +2,8 @@
 
 use std::mem::discriminant;
 
+use freshet_value::typing::unbounded;
+
 use crate::scalar::Expr;
 
 /// The operands of `$expr`, as shared or as mutable references.
@@ -49,6 +51,15 @@ pub fn each_part(expr: &Expr, visit: &mut impl FnMut(&Expr)) {
     operands(expr).into_iter().for_each(|operand| each_part(operand, visit));
 }
 
+/// Shows `visit` the number of each column that the expression reads.
+pub fn each_column(expr: &Expr, mut visit: impl FnMut(usize)) {
+    each_part(expr, &mut |node| {
+        if let Expr::Column(number) = node {
+            visit(*number);
+        }
+    });
+}
+
 /// Adds `offset` to the number of each set that the expression looks values up in.
 pub fn renumber_sets(expr: &mut Expr, offset: usize) {
     if let Expr::In { set, .. } = expr {
@@ -85,22 +96,30 @@ pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
 
 /// Whether two expressions are the same computation. In doubt they are not.
 pub fn is_same(left: &Expr, right: &Expr) -> bool {
+    is_same_node(left, right) && {
+        let (left, right) = (operands(left), operands(right));
+        left.len() == right.len() && left.into_iter().zip(right).all(|(left, right)| is_same(left, right))
+    }
+}
+
+/// Whether two expressions do the same with their operands.
+pub fn is_same_node(left: &Expr, right: &Expr) -> bool {
     use Expr::*;
-    let is_same_node = match (left, right) {
+    match (left, right) {
         (Constant(a), Constant(b)) => a == b,
         (Parameter(a), Parameter(b)) | (Column(a), Column(b)) | (In { set: a, .. }, In { set: b, .. }) => a == b,
-        (Cast { to: a, .. }, Cast { to: b, .. }) | (Output(_, a), Output(_, b)) => a == b,
-        (Arithmetic { operator: a, .. }, Arithmetic { operator: b, .. }) => a == b,
+        // A `real` becomes a `double precision` with no node of its own, and then gives other results.
+        (Cast { from: a, to: c, .. }, Cast { from: b, to: d, .. }) => unbounded(*a) == unbounded(*b) && c == d,
+        (Output(_, a), Output(_, b)) => a == b,
+        (Arithmetic { operator: a, ty: c, .. }, Arithmetic { operator: b, ty: d, .. }) => a == b && c == d,
         (Compare { comparison: a, .. }, Compare { comparison: b, .. }) => a == b,
         (Extreme { beats: a, .. }, Extreme { beats: b, .. }) => a == b,
         (Call(a, _), Call(b, _)) => a.name == b.name && a.arguments == b.arguments,
-        (Generic(a, _), Generic(b, _)) => a.function == b.function && a.collation == b.collation,
-        (Polymorphic(a, _), Polymorphic(b, _)) => a.function.name == b.function.name && a.collation == b.collation,
+        (Generic(a, _), Generic(b, _)) => a.function == b.function && a.types == b.types && a.collation == b.collation,
+        (Polymorphic(a, _), Polymorphic(b, _)) => {
+            a.function.name == b.function.name && a.types == b.types && a.collation == b.collation
+        }
         (Subquery(_) | Exists(_), _) => false,
         _ => discriminant(left) == discriminant(right),
-    };
-    is_same_node && {
-        let (left, right) = (operands(left), operands(right));
-        left.len() == right.len() && left.into_iter().zip(right).all(|(left, right)| is_same(left, right))
     }
 }

@@ -202,7 +202,7 @@ impl Expr {
 
     /// Shows `look` the value, without copying one that already exists.
     #[inline]
-    fn inspect<T>(&self, scope: &Scope<'_>, look: impl FnOnce(Field<'_>) -> T) -> SqlResult<T> {
+    pub fn inspect<T>(&self, scope: &Scope<'_>, look: impl FnOnce(Field<'_>) -> T) -> SqlResult<T> {
         Ok(match self {
             Expr::Constant(value) => look(value.into()),
             Expr::Parameter(index) => look((&scope.parameters[*index]).into()),

@@ -6,11 +6,12 @@ use freshet_types::{SqlResult, Table, Type, Value};
 use freshet_value::format::write_text;
 use freshet_value::locale::Locale;
 
-use super::{Kind, Relation, Relations, SystemTable};
+use super::{Kind, Relation, SystemTable};
+use crate::indexes::IndexState;
 use crate::statement::Context;
 
 pub const TABLES: &[SystemTable] = &[
-    table!(pg_catalog.freshet_indexes, |all| for IndexKey { table, index, position, part } in index_keys(all) => {
+    table!(pg_catalog.freshet_indexes with indexed_tables, |all| for IndexKey { table, index, position, part, state } in index_keys(&all) => {
         schema_name: Text = table.schema(),
         table_name: Text = table.name(),
         index_name: Text = index.name.as_str(),
@@ -23,6 +24,8 @@ pub const TABLES: &[SystemTable] = &[
         has_nulls_first: Bool = part.has_nulls_first,
         collation_name: Text = part.collation.as_deref(),
         operator_class: Text = part.operator_class.as_str(),
+        state: Text = state.name(),
+        reason: Text = state.reason(),
     }),
     table!(pg_catalog.freshet_partitions with partitions, |all| for it in all => {
         schema_name: Text = it.parent.schema(),
@@ -39,7 +42,11 @@ struct IndexKey<'a> {
     index: &'a SourceIndex,
     position: i64,
     part: &'a KeyPart,
+    state: &'a IndexState,
 }
+
+/// A table, and each of its indexes with what this node has made of it.
+type IndexedTable<'a> = (&'a Relation, Vec<(SourceIndex, IndexState)>);
 
 struct Partition<'a> {
     parent: &'a Relation,
@@ -49,11 +56,18 @@ struct Partition<'a> {
     bound: Option<String>,
 }
 
-fn index_keys(all: &Relations) -> Vec<IndexKey<'_>> {
+fn indexed_tables(context: &Context) -> SqlResult<Vec<IndexedTable<'_>>> {
+    let Some(indexes) = &context.indexes else { return Ok(Vec::new()) };
+    let (view, tables) = (context.catalog()?.view(), context.relations()?.of_kind(Kind::Table));
+    Ok(tables.map(|table| (table, indexes.states(&table.definition, view, &context.locale))).collect())
+}
+
+fn index_keys<'a>(tables: &'a [IndexedTable<'a>]) -> Vec<IndexKey<'a>> {
     let mut keys = Vec::new();
-    for table in all.of_kind(Kind::Table) {
-        for index in &table.definition.indexes {
-            keys.extend(index.keys.iter().zip(1..).map(|(part, position)| IndexKey { table, index, position, part }));
+    for (table, indexes) in tables {
+        for (index, state) in indexes {
+            let parts = index.keys.iter().zip(1..);
+            keys.extend(parts.map(|(part, position)| IndexKey { table, index, position, part, state }));
         }
     }
     keys

@@ -55,6 +55,7 @@ struct Values {
     default_isolation: &'static str,
     default_read_only: bool,
     allows_nested_loops: bool,
+    allows_index_scans: bool,
     least_message: Option<Severity>,
     search_path: Arc<SearchPath>,
     zone: TimeZone,
@@ -195,6 +196,7 @@ impl Settings {
                 level => isolation_level(level).expect(CHECKED),
             },
             allows_nested_loops: switch(texts.get("enable_nestloop")).expect(CHECKED),
+            allows_index_scans: switch(texts.get("enable_indexscan")).expect(CHECKED),
             default_read_only: switch(texts.get("default_transaction_read_only")).expect(CHECKED),
             least_message: Some(message_level(texts.get("client_min_messages")).expect(CHECKED)),
             search_path: known("search_path").map_or_else(SearchPath::hidden, path).into(),
@@ -353,6 +355,11 @@ impl Settings {
     /// Whether a query may run as a short plan.
     pub fn allows_nested_loops(&self) -> bool {
         self.0.allows_nested_loops
+    }
+
+    /// The setting `enable_indexscan`.
+    pub fn allows_index_scans(&self) -> bool {
+        self.0.allows_index_scans
     }
 
     pub fn default_read_only(&self) -> bool {

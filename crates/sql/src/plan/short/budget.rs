@@ -57,6 +57,11 @@ impl Allowance {
         if amount <= self.0 { Ok(()) } else { Err(too_long()) }
     }
 
+    /// Adds `amount` to what is left.
+    pub fn raise(&mut self, amount: usize) {
+        self.0 += amount;
+    }
+
     pub fn spend(&mut self, amount: usize) -> SqlResult<()> {
         self.check(amount).map(|()| self.0 -= amount)
     }

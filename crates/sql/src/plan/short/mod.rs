@@ -15,12 +15,15 @@
 
 mod arms;
 mod budget;
+mod choice;
 mod explain;
+mod fetch;
 mod groups;
 mod join;
 mod loops;
 mod partition_rows;
 mod partitions;
+mod path;
 mod reader;
 mod run;
 mod way;

@@ -1,0 +1,252 @@
+//! From an index's definition to its meaning on this node.
+//!
+//! Keys and predicates are bound by the binder of queries, and a query uses a part only where it
+//! has the very same expression. So an operator class cannot make an answer wrong: at worst no
+//! query matches.
+
+use std::borrow::Cow;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use freshet_types::access_paths::{KeyPart, KeyValue, SourceIndex};
+use freshet_types::index::IndexId;
+use freshet_types::{Column, SqlError, SqlResult, Table, Type, Value};
+use freshet_value::compare::ValueSet;
+use freshet_value::format::type_oid;
+use freshet_value::locale::{Collation, Derivation, Locale};
+use freshet_value::sort_key::needs_key;
+use freshet_value::typing::{element_type, is_string};
+use sha2::{Digest, Sha256};
+use sqlparser::ast;
+
+use super::kept::{KeptIndex, Kind};
+use super::part::{Form, Part};
+use crate::plan::walk::{conjuncts, each_part};
+use crate::scalar::{Binder, Expr, Purpose, Relation, SetSource, Typed, Volatility, comparison_type, elements_of};
+use crate::statement::Context;
+use crate::syntax::parse_query;
+
+/// A part of every index's id. Raise it when any row would get other entries than before.
+const ENCODING_VERSION: u32 = 1;
+/// Its sort key tells apart the libraries that have one order, but spell their keys differently.
+const COLLATION_SAMPLE: &str = "aZ 9-_éßЖω中한😀";
+
+/// An index's expressions, over some list of columns.
+struct Expressions {
+    parts: Vec<Part>,
+    predicate: Vec<Expr>,
+    sets: Vec<SetSource>,
+}
+
+/// Binds `definition`. The error says why this node cannot keep the index.
+pub fn bind(definition: &SourceIndex, table: &Table, context: &Arc<Context>) -> SqlResult<KeptIndex> {
+    let kind = kind_of(definition)?;
+    // The first binding finds the inputs, and the second numbers the columns among those.
+    let mut columns = Vec::new();
+    Expressions::bind(definition, table, &table.columns, &context.locale)?.each_node(|node| {
+        if let Expr::Column(column) = node {
+            columns.push(*column);
+        }
+    });
+    columns.sort_unstable();
+    columns.dedup();
+    let inputs: Vec<Column> = columns.iter().map(|&column| table.columns[column].clone()).collect();
+    if inputs.iter().any(|column| column.computed.is_some()) {
+        return Err(SqlError::unsupported("an index on a generated column that the source does not send"));
+    }
+    let expressions = Expressions::bind(definition, table, &inputs, &context.locale)?;
+    let mut is_immutable = true;
+    expressions.each_node(|node| is_immutable &= is_same_everywhere(node));
+    if !is_immutable {
+        return Err(SqlError::unsupported("an index that depends on the time, a time zone or a setting"));
+    }
+
+    let numbers: Vec<i16> = table.column_numbers().collect();
+    let places: Vec<usize> = columns.iter().map(|&column| numbers[column] as usize - 1).collect();
+    let mut index = KeptIndex {
+        id: expressions.id(kind, &places, &inputs, &context.locale),
+        name: definition.name.clone(),
+        kind,
+        is_unique: definition.is_unique,
+        parts: expressions.parts,
+        predicate: expressions.predicate,
+        columns,
+        places,
+        missing: inputs.into_iter().map(|column| column.missing).collect(),
+        sets: Vec::new(),
+        context: context.clone(),
+        statistics: Default::default(),
+    };
+    for source in &expressions.sets {
+        let scope = index.scope(&[]);
+        let values = match source {
+            SetSource::List(members) => members.iter().map(|member| member.value(&scope)).collect(),
+            SetSource::Elements(array, _) => elements_of(array, &scope),
+            SetSource::Query(..) => Err(SqlError::unsupported("a subquery in an index")),
+        };
+        index.sets.push(ValueSet::new(values?));
+    }
+    Ok(index)
+}
+
+fn kind_of(definition: &SourceIndex) -> SqlResult<Kind> {
+    let mut classes = definition.keys.iter().map(|key| key.operator_class.as_str());
+    match definition.method.as_str() {
+        "btree" | "hash" => Ok(Kind::Sorted),
+        "gin" => {
+            match classes.clone().find(|class| !matches!(*class, "array_ops" | "jsonb_ops" | "jsonb_path_ops" | "")) {
+                Some(class) => Err(SqlError::unsupported(format_args!("the operator class {class}"))),
+                None => Ok(Kind::Inverted { has_names: classes.any(|class| matches!(class, "jsonb_ops" | "")) }),
+            }
+        }
+        method => Err(SqlError::unsupported(format_args!("the index method {method}"))),
+    }
+}
+
+impl Expressions {
+    fn bind(definition: &SourceIndex, table: &Table, columns: &[Column], locale: &Locale) -> SqlResult<Expressions> {
+        let mut binder = Binder::new(&[], &[], locale);
+        binder.relations.push(Relation { schema: None, name: table.names().table, columns: Cow::Borrowed(columns) });
+        let parts = definition.keys.iter().map(|key| bind_part(key, &definition.method, table, &mut binder));
+        let parts = parts.collect::<SqlResult<_>>()?;
+        let mut predicate = Vec::new();
+        if let Some(sql) = &definition.predicate {
+            predicate.extend(conjuncts(&binder.argument(&parse(sql)?, Type::Bool, "WHERE")?).into_iter().cloned());
+        }
+        Ok(Expressions { parts, predicate, sets: binder.sets })
+    }
+
+    fn each_node(&self, mut visit: impl FnMut(&Expr)) {
+        let members = self.sets.iter().flat_map(members_of);
+        let all = self.parts.iter().map(|part| &part.value).chain(&self.predicate).chain(members);
+        all.for_each(|expr| each_part(expr, &mut visit));
+    }
+
+    /// Digests all that the entries depend on, and no name.
+    fn id(&self, kind: Kind, places: &[usize], inputs: &[Column], locale: &Locale) -> IndexId {
+        let mut digest = Sha256::new();
+        let mut add = |fact: &dyn Debug| digest.update(format!("{fact:?}\n"));
+        add(&(ENCODING_VERSION, kind, places, &self.predicate));
+        inputs.iter().for_each(|column| add(&(type_oid(column.ty), &column.missing)));
+        self.parts.iter().for_each(|part| add(&(&part.value, part.form, part.is_descending, part.has_nulls_first)));
+        self.sets.iter().for_each(|set| add(&members_of(set)));
+
+        let mut collations = Vec::new();
+        for part in &self.parts {
+            if let Form::Collated(number) | Form::Keyed(Some(number)) = part.form {
+                collations.push(number);
+            }
+            match (part.ty, element_type(part.ty)) {
+                (Type::Citext(_), _) | (_, Some(Type::Citext(_))) => {
+                    collations.extend(locale.collations.get(&Derivation::Default).map(Collation::number));
+                }
+                // Within an array, a label's key is its position.
+                (_, Some(Type::Enum(ty))) => ty.labels.iter().for_each(|label| add(&label.0)),
+                _ => {}
+            }
+        }
+        let mut computes = false;
+        self.each_node(|node| {
+            computes |= matches!(node, Expr::Call(..) | Expr::Generic(..) | Expr::Polymorphic(..) | Expr::Cast { .. });
+            collations.extend(collation_of(node));
+        });
+        if computes {
+            // A release may mend a function, and some differ with PostgreSQL's version.
+            add(&(env!("CARGO_PKG_VERSION"), locale.conventions.major_version));
+        }
+        for collation in collations.into_iter().filter_map(|number| locale.collations.numbered(number)) {
+            add(&(collation.definition(), collation.sort_key(COLLATION_SAMPLE).ok()));
+        }
+        IndexId(u128::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes")))
+    }
+}
+
+fn bind_part(key: &KeyPart, method: &str, table: &Table, binder: &mut Binder<'_>) -> SqlResult<Part> {
+    let syntax = match &key.value {
+        KeyValue::Expression(sql) => parse(sql)?,
+        KeyValue::Column(number) => {
+            let column = table.column_numbers().position(|it| it == *number);
+            let column = column.ok_or_else(|| SqlError::unsupported("an index on a column that is not replicated"))?;
+            ast::Expr::Identifier(ast::Ident::with_quote('"', &table.columns[column].name))
+        }
+    };
+    let mut value: Typed = binder.bind(&syntax)?;
+    if let Some(name) = &key.collation {
+        value.collation = Derivation::Explicit(name.as_str().into());
+    }
+    let ty = comparison_type([&value])?;
+    // Only text is kept in a collation's order, and only if this machine has that. Equality needs none.
+    let is_sorted = method == "btree" && is_string(ty) && !key.operator_class.ends_with("_pattern_ops");
+    let collation = match is_sorted.then(|| binder.collation_for(Purpose::Order, ty, [&value])) {
+        Some(Ok(collation)) => collation,
+        _ => binder.collation_for(Purpose::Equality, ty, [&value])?,
+    };
+    if method == "gin" && (collation.is_some() || !matches!(ty, Type::Array(_) | Type::Jsonb)) {
+        return Err(SqlError::unsupported("a GIN index of this type or collation"));
+    }
+    let form = match (ty, collation.map(Collation::number)) {
+        (Type::Enum(_), _) => Form::Plain,
+        (_, number) if needs_key(ty) => Form::Keyed(number),
+        (_, Some(number)) => Form::Collated(number),
+        (Type::Char(_), None) => Form::Unpadded,
+        (_, None) => Form::Plain,
+    };
+    Ok(Part {
+        key: if form == Form::Plain { value.expr.clone() } else { binder.comparable(value.clone(), ty, collation)? },
+        value: value.expr,
+        ty,
+        form,
+        is_descending: key.is_descending,
+        has_nulls_first: key.has_nulls_first,
+    })
+}
+
+fn parse(sql: &str) -> SqlResult<ast::Expr> {
+    match parse_query(&format!("SELECT {sql}"))?.body.as_select().map(|select| &select.projection[..]) {
+        Some([ast::SelectItem::UnnamedExpr(expr)]) => Ok(expr.clone()),
+        _ => Err(SqlError::unsupported(sql)),
+    }
+}
+
+fn members_of(set: &SetSource) -> &[Expr] {
+    match set {
+        SetSource::List(members) => members,
+        SetSource::Elements(array, _) => std::slice::from_ref(array),
+        SetSource::Query(..) => &[],
+    }
+}
+
+/// The number of the collation that a node uses.
+fn collation_of(node: &Expr) -> Option<usize> {
+    match node {
+        Expr::Call(function, arguments) if function.name.starts_with("collated") => match arguments.last() {
+            Some(Expr::Constant(Value::Int(number))) => Some(*number as usize),
+            _ => None,
+        },
+        Expr::Generic(call, _) => call.collation,
+        Expr::Polymorphic(call, _) => call.collation,
+        _ => None,
+    }
+}
+
+/// Whether a node gives every session the same result, for good. PostgreSQL calls a conversion to a
+/// named zone immutable, but the zone's rules change. And nobody has checked an operator's own index.
+fn is_same_everywhere(node: &Expr) -> bool {
+    let varies = |ty: &Type| matches!(element_type(*ty).unwrap_or(*ty), Type::TimestampTz | Type::Enum(_));
+    let prints_alike = |ty: &Type| !varies(ty) && element_type(*ty).unwrap_or(*ty) != Type::Bytea;
+    match node {
+        Expr::Parameter(_) => false,
+        Expr::Call(function, arguments) if function.name == "timezone" => {
+            matches!(&arguments[0], Expr::Constant(Value::Text(zone)) if zone.eq_ignore_ascii_case("utc"))
+        }
+        Expr::Call(function, _) => {
+            let mut types = function.arguments.iter().chain([&function.returns]);
+            function.volatility == Volatility::Immutable && !function.reads_catalog() && !types.any(varies)
+        }
+        Expr::Cast { from, to, .. } => prints_alike(from) && !varies(to),
+        Expr::Output(_, ty) => prints_alike(ty),
+        Expr::Generic(call, _) => call.returns != Type::Text || call.types.iter().all(prints_alike),
+        Expr::Polymorphic(call, _) => call.types.iter().all(prints_alike) && !varies(&call.returns),
+        _ => true,
+    }
+}

@@ -1,0 +1,121 @@
+//! An index that this node keeps, and the entries that it gives a row.
+
+use std::sync::Arc;
+
+use freshet_types::index::{CannotTell, Entries, Index, IndexId};
+use freshet_types::row::Field;
+use freshet_types::wire::Cursor;
+use freshet_types::{SqlResult, Value};
+use freshet_value::compare::ValueSet;
+use freshet_value::locale::Locale;
+
+use super::part::Part;
+use super::statistics::Statistics;
+use super::tokens::Tokenizer;
+use crate::scalar::{Expr, Scope};
+use crate::statement::Context;
+
+/// An index with no more inputs than this reads them without allocating.
+const INLINE_INPUTS: usize = 6;
+
+/// An index whose definition has been bound to one definition of its table.
+pub struct KeptIndex {
+    pub name: String,
+    pub kind: Kind,
+    pub is_unique: bool,
+    pub parts: Vec<Part>,
+    /// A row has entries only if it meets all of these.
+    pub predicate: Vec<Expr>,
+    /// The table's columns that the expressions read, ascending. [`Expr::Column`] indexes this.
+    pub columns: Vec<usize>,
+    /// For each of `columns`, its place in a stored row, and its value in a row that ends before that.
+    pub(super) places: Vec<usize>,
+    pub(super) missing: Vec<Value>,
+    pub(super) sets: Vec<ValueSet>,
+    pub(super) context: Arc<Context>,
+    pub(super) id: IndexId,
+    pub(super) statistics: Statistics,
+}
+
+/// How an index's parts become entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// One entry, with each [part](super::part) in turn.
+    Sorted,
+    /// An entry for each [token](super::tokens). `has_names` says that a `jsonb` has those for `?`.
+    Inverted { has_names: bool },
+}
+
+impl KeptIndex {
+    /// The scope of the index's own expressions, for a row that has these inputs.
+    pub fn scope<'s>(&'s self, inputs: &'s [Field<'s>]) -> Scope<'s> {
+        Scope { row: inputs, parameters: &[], sets: &self.sets, context: &self.context }
+    }
+
+    /// The locale in which entries are made.
+    pub fn locale(&self) -> &Locale {
+        &self.context.locale
+    }
+
+    fn write_entries(&self, row: &[u8], out: &mut Entries) -> SqlResult<()> {
+        let (mut inline, mut spilled) = ([Field::Null; INLINE_INPUTS], Vec::new());
+        let inputs = inline.get_mut(..self.places.len()).unwrap_or_else(|| {
+            spilled.resize(self.places.len(), Field::Null);
+            &mut spilled
+        });
+        self.read_inputs(row, inputs)?;
+        let scope = self.scope(inputs);
+        for condition in &self.predicate {
+            if !condition.holds(&scope)? {
+                return Ok(());
+            }
+        }
+        for (number, part) in self.parts.iter().enumerate() {
+            part.value.inspect(&scope, |value| self.write_part(number, value, out))??;
+        }
+        Ok(())
+    }
+
+    fn read_inputs<'r>(&'r self, row: &'r [u8], inputs: &mut [Field<'r>]) -> SqlResult<()> {
+        let (mut row, mut next_place) = (Cursor(row), 0);
+        for ((input, &place), missing) in inputs.iter_mut().zip(&self.places).zip(&self.missing) {
+            for _ in next_place..=place {
+                *input = if row.is_empty() { missing.into() } else { Field::decode(&mut row)? };
+            }
+            next_place = place + 1;
+        }
+        Ok(())
+    }
+
+    fn write_part(&self, number: usize, value: Field<'_>, out: &mut Entries) -> SqlResult<()> {
+        let part = &self.parts[number];
+        if let Kind::Inverted { has_names } = self.kind {
+            let take = &mut |token: &[u8]| {
+                out.bytes().extend_from_slice(token);
+                out.end_entry();
+            };
+            return Tokenizer { part: number as u8, locale: self.locale(), take }.value(value, part.ty, has_names);
+        }
+        part.append_value(value, self.locale(), out.bytes())?;
+        if number + 1 < self.parts.len() {
+            out.end_column();
+        } else {
+            out.end_entry();
+        }
+        Ok(())
+    }
+}
+
+impl Index for KeptIndex {
+    fn id(&self) -> IndexId {
+        self.id
+    }
+
+    fn inputs(&self) -> &[usize] {
+        &self.places
+    }
+
+    fn entries(&self, row: &[u8], out: &mut Entries) -> Result<(), CannotTell> {
+        self.write_entries(row, out).map_err(|_| CannotTell)
+    }
+}

@@ -1,0 +1,273 @@
+//! What one condition of a query says of one part of an index.
+
+use freshet_types::{Type, Value};
+use freshet_value::compare::Comparison;
+use freshet_value::generic::Generic;
+
+use super::predicate::Guard;
+use crate::indexes::{Form, KeptIndex, Kind, Part};
+use crate::plan::access::IsKnown;
+use crate::plan::walk::{is_same_node, operands};
+use crate::scalar::Expr;
+
+/// Compares a query's expressions with an index's.
+pub struct Matcher<'a> {
+    pub index: &'a KeptIndex,
+    /// The slot of the table's first column.
+    pub first: usize,
+    pub is_known: IsKnown<'a>,
+    /// What the matches so far have assumed of the parameters.
+    pub guards: Vec<Guard>,
+}
+
+/// What a query compares of a part, and so what the other operand is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Side {
+    /// [`Part::value`].
+    Value,
+    /// [`Part::key`].
+    Key,
+    /// The value, cast to this type, which keeps values distinct and in order.
+    Widened(Type),
+    /// A date or a timestamp, cast to a time in the session's zone. That moves it by less than a day.
+    Zoned,
+}
+
+/// Some values that a part may equal.
+#[derive(Clone)]
+pub struct Needle {
+    pub side: Side,
+    pub values: Values,
+}
+
+#[derive(Clone)]
+pub enum Values {
+    One(Expr),
+    /// One value, which finds the NULLs if it is NULL.
+    NotDistinct(Expr),
+    Set(usize),
+    Elements(Expr),
+}
+
+/// A limit on a part. Each rules out NULL.
+#[derive(Clone)]
+pub enum Bound {
+    NotNull,
+    Compare { comparison: Comparison, side: Side, value: Expr },
+    Like { pattern: Expr, escape: Option<char> },
+    StartsWith(Expr),
+}
+
+/// A condition that an inverted index serves.
+#[derive(Clone)]
+pub struct Containment {
+    pub part: usize,
+    pub value: Expr,
+    /// Whether `value` is a name or an array of names, as for `?`, and not of the part's type.
+    pub is_names: bool,
+    /// Whether a row needs all of the value's tokens, and not just one.
+    pub needs_all: bool,
+}
+
+impl Matcher<'_> {
+    /// Whether the query's expression computes what the index's does. A parameter may stand where the
+    /// index has a constant, since literals are lifted out of statements. That adds a guard.
+    pub fn is_same(&mut self, own: &Expr, asked: &Expr) -> bool {
+        let guards = self.guards.len();
+        let is_same = match (own, asked) {
+            (Expr::Column(input), Expr::Column(slot)) => self.first + self.index.columns[*input] == *slot,
+            (Expr::Constant(own), Expr::Constant(asked)) => own == asked,
+            (Expr::Constant(constant), _) if asked.is_fixed() => {
+                self.guards.push(Guard::Is { value: asked.clone(), constant: constant.clone() });
+                true
+            }
+            // The two number their sets apart.
+            (Expr::In { value: own, set: own_set }, Expr::In { value, set }) => {
+                self.guards.push(Guard::SameSet { own: *own_set, asked: *set });
+                self.is_same(own, value)
+            }
+            _ if is_same_node(own, asked) => {
+                let (own, asked) = (operands(own), operands(asked));
+                own.len() == asked.len() && own.into_iter().zip(asked).all(|(own, asked)| self.is_same(own, asked))
+            }
+            _ => false,
+        };
+        if !is_same {
+            self.guards.truncate(guards);
+        }
+        is_same
+    }
+
+    fn side(&mut self, part: &Part, operand: &Expr) -> Option<Side> {
+        if self.is_same(&part.key, operand) {
+            return Some(Side::Key);
+        }
+        if self.is_same(&part.value, operand) {
+            return Some(Side::Value);
+        }
+        let Expr::Cast { value, from, to, .. } = operand else { return None };
+        let side = match (from, to) {
+            (Type::Int2 | Type::Int4 | Type::Int8, Type::Numeric(None)) | (Type::Date, Type::Timestamp) => {
+                Side::Widened(*to)
+            }
+            (Type::Date | Type::Timestamp, Type::TimestampTz) => Side::Zoned,
+            (Type::Char(_), Type::Text) => Side::Value,
+            _ => return None,
+        };
+        self.is_same(&part.value, value).then_some(side)
+    }
+
+    /// Two operands as `part <comparison> value`.
+    fn compared<'e>(
+        &mut self,
+        part: &Part,
+        comparison: Comparison,
+        [left, right]: [&'e Expr; 2],
+    ) -> Option<(Side, Comparison, &'e Expr)> {
+        [(left, comparison, right), (right, comparison.mirrored(), left)].into_iter().find_map(
+            |(own, comparison, value)| {
+                let side = self.side(part, own)?;
+                (self.is_known)(value).then_some((side, comparison, value))
+            },
+        )
+    }
+
+    /// The values to which the condition confines the part, if it does.
+    pub fn needles(&mut self, part: &Part, condition: &Expr) -> Option<Vec<Needle>> {
+        let truth = |truth| (Side::Value, Values::One(Expr::Constant(Value::Bool(truth))));
+        let (side, values) = match condition {
+            _ if part.ty == Type::Bool && self.is_same(&part.value, condition) => truth(true),
+            Expr::Not(value) if part.ty == Type::Bool && self.is_same(&part.value, value) => truth(false),
+            Expr::Compare { comparison: Comparison::Equal, operands } => {
+                let (side, _, value) = self.compared(part, Comparison::Equal, operands.each_ref())?;
+                (side, Values::One(value.clone()))
+            }
+            Expr::Not(negated) if let Expr::IsDistinct(operands) = &**negated => {
+                let (side, _, value) = self.compared(part, Comparison::Equal, operands.each_ref())?;
+                (side, Values::NotDistinct(value.clone()))
+            }
+            Expr::IsNull(value) => (self.side(part, value)?, Values::NotDistinct(Expr::Constant(Value::Null))),
+            Expr::In { value, set } => (self.side(part, value)?, Values::Set(*set)),
+            Expr::Generic(call, arguments)
+                if call.function == (Generic::Quantified { comparison: Comparison::Equal, is_all: false })
+                    && call.collation.is_none()
+                    && (self.is_known)(&arguments[1]) =>
+            {
+                (self.side(part, &arguments[0])?, Values::Elements(arguments[1].clone()))
+            }
+            Expr::Or(options) => {
+                let lists: Option<Vec<_>> = options.iter().map(|option| self.needles(part, option)).collect();
+                return Some(lists?.concat());
+            }
+            _ => return None,
+        };
+        (side != Side::Zoned).then(|| vec![Needle { side, values }])
+    }
+
+    /// The limit that the condition puts on the part, if any.
+    pub fn bound(&mut self, part: &Part, condition: &Expr) -> Option<Bound> {
+        match condition {
+            Expr::Compare { comparison: Comparison::Equal | Comparison::NotEqual, .. } => None,
+            // Under a collation, `a < b` is bound as `order(a, b, collation) < 0`.
+            Expr::Compare { comparison, operands }
+                if let [Expr::Call(function, arguments), Expr::Constant(Value::Int(0))] = &**operands
+                    && let ("collated order", [left, right, Expr::Constant(Value::Int(collation))]) =
+                        (function.name, &arguments[..]) =>
+            {
+                let (_, comparison, value) = self.compared(part, *comparison, [left, right])?;
+                let (Expr::Call(key_of, own), true) = (&part.key, part.form == Form::Collated(*collation as usize))
+                else {
+                    return None;
+                };
+                let value = Expr::Call(key_of, vec![value.clone(), own[1].clone()]);
+                Some(Bound::Compare { comparison, side: Side::Key, value })
+            }
+            Expr::Compare { comparison, operands } => {
+                let (side, comparison, value) = self.compared(part, *comparison, operands.each_ref())?;
+                // Where the value is not the key, its own order is not the index's.
+                (side != Side::Value).then(|| Bound::Compare { comparison, side, value: value.clone() })
+            }
+            Expr::Not(negated) if let Expr::IsNull(value) = &**negated => {
+                self.side(part, value).map(|_| Bound::NotNull)
+            }
+            Expr::Call(function, arguments) if part.form == Form::Plain => {
+                let bound = match (function.name, &arguments[..]) {
+                    ("~~", [_, Expr::Constant(Value::Text(pattern)), _]) if pattern.starts_with(['%', '_']) => {
+                        return None;
+                    }
+                    ("~~", [_, pattern, Expr::Constant(Value::Text(escape))]) if escape.len() <= 1 => {
+                        Bound::Like { pattern: pattern.clone(), escape: escape.chars().next() }
+                    }
+                    ("starts_with", [_, start]) => Bound::StartsWith(start.clone()),
+                    _ => return None,
+                };
+                ((self.is_known)(&arguments[1]) && self.is_same(&part.value, &arguments[0])).then_some(bound)
+            }
+            _ => None,
+        }
+    }
+
+    /// The condition as a question to an inverted index.
+    pub fn containment(&mut self, condition: &Expr) -> Option<Containment> {
+        let (symbol, arguments) = match condition {
+            Expr::Call(function, arguments) => (function.name, arguments),
+            Expr::Polymorphic(call, arguments) => (call.function.name, arguments),
+            Expr::Generic(call, arguments) if call.collation.is_none() => match call.function {
+                Generic::Contains => ("@>", arguments),
+                Generic::Overlaps => ("&&", arguments),
+                _ => return None,
+            },
+            _ => return None,
+        };
+        let [left, right] = &arguments[..] else { return None };
+        let (own, value) = match symbol {
+            "<@" => (right, left),
+            "&&" if (self.is_known)(left) => (right, left),
+            "@>" | "&&" => (left, right),
+            "?" | "?|" | "?&" if self.index.kind == (Kind::Inverted { has_names: true }) => (left, right),
+            _ => return None,
+        };
+        let part = self.index.parts.iter().position(|part| self.is_same(&part.value, own))?;
+        let (is_names, needs_all) = (symbol.starts_with('?'), !matches!(symbol, "&&" | "?|"));
+        (self.is_known)(value).then(|| Containment { part, value: value.clone(), is_names, needs_all })
+    }
+}
+
+impl Needle {
+    /// Whether `needles` stand for one value at most.
+    pub fn is_one(needles: &[Needle]) -> bool {
+        matches!(needles, [Needle { values: Values::One(_) | Values::NotDistinct(_), .. }])
+    }
+
+    /// Whether it may find rows in which the part is NULL.
+    pub fn may_be_null(&self) -> bool {
+        matches!(self.values, Values::NotDistinct(_))
+    }
+
+    /// The expression that gives its values, unless a set does.
+    pub fn value(&self) -> Option<&Expr> {
+        match &self.values {
+            Values::One(value) | Values::NotDistinct(value) | Values::Elements(value) => Some(value),
+            Values::Set(_) => None,
+        }
+    }
+}
+
+impl Bound {
+    /// The expression that says where the limit is.
+    pub fn value(&self) -> Option<&Expr> {
+        match self {
+            Bound::NotNull => None,
+            Bound::Compare { value, .. } | Bound::Like { pattern: value, .. } | Bound::StartsWith(value) => Some(value),
+        }
+    }
+
+    /// A guess at the share of the rows that are within it.
+    pub fn typical_share(&self) -> f64 {
+        match self {
+            Bound::NotNull => 0.9,
+            Bound::Compare { .. } => 0.25,
+            Bound::Like { .. } | Bound::StartsWith(_) => 0.001,
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Which of a way's paths one execution takes. The store estimates each for the very values that are
+//! sought, so a common key and a rare one may go different ways in one kept plan.
+
+use std::sync::Arc;
+
+use freshet_types::SqlResult;
+use freshet_types::database::View;
+use freshet_types::index::{EntryRange, Index, Probe};
+
+use super::budget::too_long;
+use super::path::{Leg, Path, Sequence};
+use super::way::Way;
+use crate::indexes::rows_within;
+use crate::memory::Tally;
+use crate::plan::access::Keys;
+use crate::plan::search::Search;
+use crate::scalar::Scope;
+
+/// Reading so few rows costs about as much as asking for another estimate.
+const FEW_ROWS: f64 = 16.0;
+/// How many rows a LIMIT is taken to want.
+const PAGE_ROWS: f64 = 25.0;
+/// A row that is not indexed yet is scanned, for this share of what fetching one costs.
+const UNINDEXED_COST: f64 = 0.02;
+/// If no index can be used, a table of up to so many rows is read whole.
+const SCANNED_ROWS_MAX: f64 = 2000.0;
+
+/// A path with one execution's values.
+pub struct Opened<'a> {
+    pub path: &'a Path,
+    /// The last is read first.
+    pub reads: Vec<Read<'a>>,
+    /// About how many rows it has, if that has been asked.
+    pub rows: Option<f64>,
+}
+
+/// One question to the store.
+pub enum Read<'a> {
+    Keys { keys: Keys, descending: bool },
+    Probe(&'a Search, Probe),
+}
+
+/// The path to take.
+pub struct Choice<'a> {
+    pub best: Opened<'a>,
+    /// If `best` was chosen in the hope of stopping early, the path that has the fewest rows in all.
+    pub narrowest: Option<Opened<'a>>,
+}
+
+/// Opens and weighs the paths of one way.
+pub struct Chooser<'a, 's> {
+    pub way: &'a Way,
+    pub view: &'s dyn View,
+    pub scope: Scope<'s>,
+}
+
+impl<'a> Chooser<'a, '_> {
+    /// Fails if the table would have to be searched.
+    pub fn choose(&self) -> SqlResult<Choice<'a>> {
+        let (way, mut weighed) = (self.way, Vec::new());
+        for (number, &path) in way.candidates.iter().enumerate() {
+            let Some(mut opened) = self.open(&way.paths[path])? else { continue };
+            let is_only = weighed.is_empty() && number + 1 == way.candidates.len();
+            if is_only || opened.path.search().is_some_and(Search::finds_one_row) {
+                return Ok(Choice { best: opened, narrowest: None });
+            }
+            let rows = *opened.rows.insert(self.estimate(&opened.reads));
+            if rows <= FEW_ROWS {
+                return Ok(Choice { best: opened, narrowest: None });
+            }
+            weighed.push((rows, opened));
+        }
+        weighed.sort_by(|(left, _), (right, _)| left.total_cmp(right));
+        let mut weighed = weighed.into_iter();
+        let Some((fewest, narrowest)) = weighed.next() else { return self.last_resort() };
+        // An ordered path is taken to have the narrowest one's rows spread evenly among its own.
+        let is_sooner =
+            |(rows, opened): &(f64, Opened<'_>)| opened.path.is_ordered() && PAGE_ROWS * rows / fewest < fewest;
+        Ok(match weighed.find(is_sooner).filter(|_| way.stops_early && !narrowest.path.is_ordered()) {
+            Some((_, best)) => Choice { best, narrowest: Some(narrowest) },
+            None => Choice { best: narrowest, narrowest: None },
+        })
+    }
+
+    fn last_resort(&self) -> SqlResult<Choice<'a>> {
+        let best = self.open(&self.way.paths[0])?.filter(|it| self.estimate(&it.reads) <= SCANNED_ROWS_MAX);
+        Ok(Choice { best: best.ok_or_else(too_long)?, narrowest: None })
+    }
+
+    /// `None` if this execution cannot use the path.
+    pub fn open(&self, path: &'a Path) -> SqlResult<Option<Opened<'a>>> {
+        if !self.scope.context.allows_index_scans && path.uses_index() {
+            return Ok(None);
+        }
+        let mut reads = Vec::with_capacity(path.legs.len());
+        for leg in path.legs.iter().rev() {
+            match leg {
+                Leg::Key(access) => {
+                    let keys = access.keys(&self.scope, &mut Tally::default())?;
+                    reads.push(Read::Keys { keys, descending: access.descending });
+                }
+                Leg::Index(search) => {
+                    let weigh = |range: &EntryRange| self.entries_within(search, std::slice::from_ref(range)) as u64;
+                    let Some(mut probe) = search.probe(&self.scope, &weigh)? else { return Ok(None) };
+                    if let Sequence::ByIndex(ordered) = &path.sequence {
+                        let second = search.direct(&mut probe, ordered, &self.scope)?;
+                        reads.extend(second.map(|probe| Read::Probe(search, probe)));
+                    }
+                    reads.push(Read::Probe(search, probe));
+                }
+            }
+        }
+        Ok(Some(Opened { path, reads, rows: None }))
+    }
+
+    /// About how many rows the reads would give.
+    pub fn estimate(&self, reads: &[Read<'_>]) -> f64 {
+        let rows = |read: &Read<'_>| match read {
+            Read::Keys { keys: Keys::Ranges(ranges), .. } => {
+                ranges.iter().map(|range| rows_within(self.view, &self.way.table, range)).sum()
+            }
+            Read::Keys { keys, .. } => keys.count() as f64,
+            Read::Probe(search, probe) => self.entries_within(search, &probe.ranges),
+        };
+        reads.iter().map(rows).sum()
+    }
+
+    fn entries_within(&self, search: &Search, ranges: &[EntryRange]) -> f64 {
+        let index: Arc<dyn Index> = search.index.clone();
+        let estimate = self.view.estimate_index(self.way.table.id, &index, ranges);
+        estimate.map_or(f64::INFINITY, |it| it.candidates as f64 + it.unindexed as f64 * UNINDEXED_COST)
+    }
+}

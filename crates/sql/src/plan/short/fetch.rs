@@ -1,0 +1,148 @@
+//! Fetches the rows of one opened path from the store, and charges the run's budget for that.
+
+use std::sync::Arc;
+
+use bumpalo::Bump;
+use freshet_types::database::View;
+use freshet_types::index::{Found, IndexRead, IndexScan};
+use freshet_types::{KeyRange, SqlResult, Table, WideRows};
+
+use super::budget::{Budget, too_long};
+use super::choice::Read;
+use super::way::Way;
+use crate::indexes::rows_within;
+use crate::plan::cursor::{Fed, Feed};
+use crate::plan::filter::Filter;
+use crate::plan::search::Search;
+use crate::scalar::Scope;
+
+/// How many stale or unindexed versions one probe may look at.
+const WASTE_MAX: u64 = 200_000;
+/// A report scans about so many rows in the time that fetching one by an index takes.
+const SCANNED_PER_FETCHED: f64 = 100.0;
+/// The most rows, and bytes of them, by which indexes can raise a run's budget. It never lets go of its thread.
+const EXTRA_ROWS_MAX: usize = 60_000;
+const EXTRA_BYTES_PER_ROW: usize = 64;
+
+/// What all the readers of one run share.
+pub struct Store<'a> {
+    pub(super) view: &'a Arc<dyn View>,
+    wide_rows: Option<Arc<WideRows>>,
+    /// All but the row.
+    pub(super) scope: Scope<'a>,
+    pub(super) arena: &'a Bump,
+    /// An inner loop seeks its scan again for each outer row.
+    scans: Vec<KeptScan<'a>>,
+    /// By how many rows the budget has been raised.
+    extra_rows: usize,
+}
+
+struct KeptScan<'a> {
+    search: &'a Search,
+    scan: Box<dyn IndexScan>,
+    /// How many probes it has been given.
+    probes: usize,
+}
+
+/// A row in the run's arena.
+#[derive(Clone, Copy)]
+pub struct Fetched<'a> {
+    /// Empty unless it was asked for.
+    pub key: &'a [u8],
+    pub row: &'a [u8],
+}
+
+/// A read that has begun.
+pub enum Fetch {
+    Keys(Feed),
+    /// A kept scan, and the number of this probe of it.
+    Probe {
+        scan: usize,
+        number: usize,
+    },
+}
+
+impl<'a> Store<'a> {
+    /// Rows that are read from `view` are copied to `arena`.
+    pub fn new(view: &'a Arc<dyn View>, scope: Scope<'a>, arena: &'a Bump) -> Store<'a> {
+        Store { view, wide_rows: view.wide_rows(), scope, arena, scans: Vec::new(), extra_rows: 0 }
+    }
+
+    /// Raises the budget to about what a report would spend on scanning `table`, as it has no indexes.
+    pub(super) fn raise_budget(&mut self, table: &Table, budget: &mut Budget) {
+        let worth = rows_within(&**self.view, table, &KeyRange::default()) / SCANNED_PER_FETCHED;
+        let more = (worth as usize).min(EXTRA_ROWS_MAX).saturating_sub(self.extra_rows);
+        self.extra_rows += more;
+        budget.rows.raise(more);
+        budget.lookups.raise(more / 4);
+        budget.bytes.raise(more * EXTRA_BYTES_PER_ROW);
+    }
+
+    pub(super) fn begin(&mut self, way: &'a Way, read: Read<'a>, budget: &mut Budget) -> SqlResult<Fetch> {
+        let table = way.table.id;
+        let (search, probe) = match read {
+            Read::Probe(search, probe) => (search, probe),
+            Read::Keys { keys, descending } => {
+                budget.lookups.spend(keys.count().max(1))?;
+                // A wide row may be read only with memory that has to be waited for.
+                if self.wide_rows.as_ref().is_some_and(|wide| keys.widest_row(table, wide) > 0) {
+                    return Err(too_long());
+                }
+                return Ok(Fetch::Keys(Feed::of_keys(self.view.clone(), table, keys, descending)));
+            }
+        };
+        let lookups = probe.ranges.len().max(1);
+        if budget.lookups.check(lookups).is_err() {
+            self.raise_budget(&way.table, budget);
+        }
+        budget.lookups.spend(lookups)?;
+        let scan = match self.scans.iter().rposition(|kept| std::ptr::eq(kept.search, search)) {
+            Some(scan) => scan,
+            None => {
+                let read = IndexRead { index: search.index.clone(), places: way.places.clone(), waste_max: WASTE_MAX };
+                let scan = self.view.scan_index(table, read).ok_or_else(too_long)?;
+                self.scans.push(KeptScan { search, scan, probes: 0 });
+                self.scans.len() - 1
+            }
+        };
+        let kept = &mut self.scans[scan];
+        kept.scan.seek(probe);
+        kept.probes += 1;
+        Ok(Fetch::Probe { scan, number: kept.probes })
+    }
+
+    /// The next row of a read. `None` at its end.
+    pub(super) fn fetch(
+        &mut self,
+        fetch: &mut Fetch,
+        wants_key: bool,
+        budget: &mut Budget,
+    ) -> SqlResult<Option<Fetched<'a>>> {
+        let arena = self.arena;
+        let mut keep = |key: &[u8], row: &[u8]| {
+            let key = if wants_key { key } else { &[] };
+            budget.rows.spend(1)?;
+            budget.bytes.spend(key.len() + row.len())?;
+            Ok(Some(Fetched { key: arena.alloc_slice_copy(key), row: arena.alloc_slice_copy(row) }))
+        };
+        loop {
+            self.scope.context.interrupt.check()?;
+            match fetch {
+                Fetch::Keys(feed) => match feed.step(&Filter { columns: &[], condition: None, scope: self.scope })? {
+                    Fed::Found(found) => return keep(&found.key, &found.row),
+                    Fed::Skipped => {}
+                    Fed::End => return Ok(None),
+                },
+                Fetch::Probe { scan, number } => {
+                    let kept = &mut self.scans[*scan];
+                    assert_eq!(kept.probes, *number, "a loop is not opened again within itself");
+                    return match kept.scan.next()? {
+                        Found::Row { key, row } => keep(key, row),
+                        Found::End => Ok(None),
+                        Found::GaveUp => Err(too_long()),
+                    };
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! One of the alternatives that a [way](super::way) has: the primary key, an index, or several of
+//! those for an OR.
+
+use freshet_types::Table;
+
+use super::way::Target;
+use crate::indexes::TableIndexes;
+use crate::plan::access::Access;
+use crate::plan::search::{OPTIONS_MAX, Ordered, Search, Used};
+use crate::plan::walk::{conjuncts, each_part};
+use crate::quote::quote_name;
+use crate::scalar::Expr;
+
+/// Plans are kept while tables grow, so every table is planned as though it had this many rows.
+const TABLE_ROWS: f64 = 1e6;
+
+#[derive(Clone)]
+pub struct Path {
+    /// The path has each row that any of these finds, once.
+    pub legs: Vec<Leg>,
+    /// The conditions that narrow it.
+    pub used: Used,
+    /// About how many rows it has for typical values.
+    pub rows: f64,
+    pub sequence: Sequence,
+}
+
+#[derive(Clone)]
+pub enum Leg {
+    Key(Access),
+    Index(Search),
+}
+
+/// How a path's rows get into the order that its way has promised.
+#[derive(Clone)]
+pub enum Sequence {
+    /// None has been promised.
+    Any,
+    ByKey,
+    ByIndex(Ordered),
+    /// They are all read first, and sorted.
+    Sorted,
+}
+
+impl Path {
+    /// The path by the primary key, and then one for each index that has all the target's rows.
+    pub fn each_simple(target: &Target<'_>, indexes: Option<&TableIndexes>) -> Vec<Path> {
+        let Target { table, first, conditions, is_known, planning } = *target;
+        let mut paths = vec![Path::by_key(target)];
+        if matches!(&paths[0].legs[0], Leg::Key(access) if access.is_one_key()) {
+            return paths;
+        }
+        for index in indexes.iter().flat_map(|indexes| indexes.kept()) {
+            if let Some(search) = Search::plan(index, table, first, conditions, is_known) {
+                let (used, rows) = (search.used, search.typical_rows(planning.view, table, TABLE_ROWS));
+                paths.push(Path { legs: vec![Leg::Index(search)], used, rows, sequence: Sequence::Any });
+            }
+        }
+        paths
+    }
+
+    fn by_key(target: &Target<'_>) -> Path {
+        let Target { table, first, conditions, is_known, .. } = *target;
+        let access = Access::choose(table, first, conditions, is_known);
+        let (key, mut used) = (&table.primary_key[..access.key_columns()], Used::default());
+        for (position, condition) in conditions.iter().enumerate() {
+            let (mut reads_key, mut reads_others) = (false, false);
+            each_part(condition, &mut |node| match *node {
+                Expr::Column(slot) if key.iter().any(|column| first + column == slot) => reads_key = true,
+                Expr::Column(slot) => reads_others |= (first..first + table.columns.len()).contains(&slot),
+                _ => {}
+            });
+            if reads_key && !reads_others {
+                used.add(position);
+            }
+        }
+        Path { used, rows: access.guessed_rows(TABLE_ROWS), legs: vec![Leg::Key(access)], sequence: Sequence::Any }
+    }
+
+    /// If the condition at `position` is an OR, and each option has a narrow path, the union of those.
+    pub fn union(position: usize, target: &Target<'_>, indexes: Option<&TableIndexes>) -> Option<Path> {
+        let Expr::Or(options) = target.conditions[position] else { return None };
+        if options.len() > OPTIONS_MAX {
+            return None;
+        }
+        let mut union = Path { legs: Vec::new(), used: Used::default(), rows: 0.0, sequence: Sequence::Any };
+        union.used.add(position);
+        for option in options {
+            let (mut conditions, mut own) = (conjuncts(option), Used::default());
+            (0..conditions.len()).for_each(|position| own.add(position));
+            conditions.extend(target.conditions.iter().filter(|other| !matches!(other, Expr::Or(_))));
+            let paths = Path::each_simple(&Target { conditions: &conditions, ..*target }, indexes);
+            let narrowed = paths.into_iter().filter(|path| path.used.overlaps(own));
+            let best = narrowed.min_by(|left, right| left.rows.total_cmp(&right.rows))?;
+            union.legs.extend(best.legs);
+            union.rows += best.rows;
+        }
+        Some(union)
+    }
+
+    /// The search, if the path goes by one index.
+    pub fn search(&self) -> Option<&Search> {
+        if let [Leg::Index(search)] = &self.legs[..] { Some(search) } else { None }
+    }
+
+    /// Whether it reads any index.
+    pub fn uses_index(&self) -> bool {
+        self.legs.iter().any(|leg| matches!(leg, Leg::Index(_)))
+    }
+
+    /// Whether its rows come in the promised order as they are read.
+    pub fn is_ordered(&self) -> bool {
+        matches!(self.sequence, Sequence::ByKey | Sequence::ByIndex(_))
+    }
+
+    /// Whether every execution can use it, and will find one row at most.
+    pub fn finds_one_row(&self) -> bool {
+        self.search().is_some_and(|search| search.finds_one_row() && !search.is_conditional())
+    }
+
+    /// Whether this path is as good as `other` for any values, so that no execution need weigh that.
+    pub fn supersedes(&self, other: &Path) -> bool {
+        let is_conditional = self.legs.iter().any(|leg| matches!(leg, Leg::Index(search) if search.is_conditional()));
+        self.finds_one_row()
+            || !is_conditional && self.used.includes(other.used) && self.sortedness() >= other.sortedness()
+    }
+
+    /// How many of the sort keys its rows come by.
+    fn sortedness(&self) -> usize {
+        match &self.sequence {
+            Sequence::Sorted => 0,
+            Sequence::ByIndex(ordered) if !ordered.has_all_keys => ordered.parts.len(),
+            _ => usize::MAX,
+        }
+    }
+
+    /// The path in EXPLAIN. `on` names the table.
+    pub fn describe(&self, table: &Table, on: &str) -> String {
+        let is_backward = matches!(&self.sequence, Sequence::ByIndex(ordered) if ordered.is_backward);
+        let describe =
+            |(number, leg): (usize, &Leg)| leg.describe(table, if number == 0 { on } else { "" }, is_backward);
+        let legs = Vec::from_iter(self.legs.iter().enumerate().map(describe)).join(" + ");
+        match &self.sequence {
+            Sequence::Sorted => legs + ", sorted",
+            Sequence::ByIndex(ordered) if !ordered.has_all_keys => legs + ", ties sorted",
+            _ => legs,
+        }
+    }
+}
+
+impl Leg {
+    /// The expressions that are evaluated when it is opened.
+    pub fn values(&self) -> Vec<&Expr> {
+        match self {
+            Leg::Key(access) => access.values().collect(),
+            Leg::Index(search) => search.values(),
+        }
+    }
+
+    fn describe(&self, table: &Table, on: &str, is_backward: bool) -> String {
+        let direction = |is_backward| if is_backward { " Backward" } else { "" };
+        match self {
+            Leg::Index(search) => {
+                format!("Index Scan{} using {}{on}", direction(is_backward), quote_name(&search.index.name))
+            }
+            Leg::Key(access) => {
+                let key = table.primary_key.iter().take(access.key_columns());
+                let names: Vec<_> = key.map(|&column| quote_name(&table.columns[column].name)).collect();
+                let columns = if names.is_empty() { String::new() } else { format!(" ({})", names.join(", ")) };
+                format!("{}{}{on}{columns}", access.name(), direction(access.descending))
+            }
+        }
+    }
+}
