@@ -8,7 +8,8 @@
 //! ```
 //!
 //! The rough [`Schedule`] adds `traps.toml`, `migrations` and long tables. The keyed one draws an application's
-//! short queries, and asks each of both of the replica's executors.
+//! short queries, and asks each of both of the replica's executors. The indexed one does that with
+//! random `indexes`, and also without them.
 //!
 //! To have a new type or function tried, add it to `families.toml`. Apart from that, `every_type` asks a few
 //! fixed questions of each type that the source has.
@@ -17,6 +18,7 @@ mod answers;
 mod every_type;
 mod families;
 mod generate;
+mod indexes;
 mod migrations;
 mod pair;
 mod patterns;

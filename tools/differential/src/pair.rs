@@ -1,6 +1,7 @@
 //! The source and its replica, asked side by side.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_net::sql_client::Server;
@@ -55,18 +56,36 @@ impl Pair {
         })
     }
 
-    /// Asks the query of the replica's executor for reports, even if it is short.
-    pub async fn ask_as_report(&self, query: &Query) -> Result<Outcome> {
-        self.replica.batch_execute("SET enable_nestloop = off").await?;
+    /// Asks the query with one of the replica's settings off, such as `enable_nestloop`.
+    pub async fn ask_without(&self, setting: &str, query: &Query) -> Result<Outcome> {
+        self.replica.batch_execute(&format!("SET {setting} = off")).await?;
         let outcome = self.ask(query).await?;
-        self.replica.batch_execute("RESET enable_nestloop").await?;
+        self.replica.batch_execute(&format!("RESET {setting}")).await?;
         Ok(outcome)
     }
 
-    /// Whether the replica runs the query to its end by row.
-    pub async fn runs_by_row(&self, query: &Query) -> Result<bool> {
+    /// The replica's plan, if it runs the query to its end by row.
+    pub async fn plan_by_row(&self, query: &Query) -> Result<Option<String>> {
         let plan = answer(&self.replica, &format!("EXPLAIN ANALYZE {}", query.sql)).await?.unwrap_or_default();
-        Ok(plan.iter().flatten().flatten().any(|line| line.starts_with("Rows: ")))
+        let lines: Vec<_> = plan.into_iter().flatten().flatten().collect();
+        Ok(lines.iter().any(|line| line.starts_with("Rows: ")).then(|| lines.join("\n")))
+    }
+
+    /// Waits for the replica to learn of the indexes that have been made, which it does by polling.
+    pub async fn await_indexes(&self) -> Result<()> {
+        const KNOWN: &str = "SELECT FROM freshet_indexes WHERE index_name = $1";
+        let name: String = self.source.query_one("SELECT 'latest_' || pg_current_xact_id()", &[]).await?.get(0);
+        self.write(&format!("CREATE INDEX {name} ON with_bool (id)")).await?;
+        let learn = async {
+            while self.replica.query(KNOWN, &[&name]).await?.is_empty() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            anyhow::Ok(())
+        };
+        tokio::time::timeout(Duration::from_secs(120), learn)
+            .await
+            .context("the replica did not learn of an index")??;
+        self.write(&format!("DROP INDEX {name}")).await
     }
 
     /// Prepares each query that the replica takes, in place of all earlier ones. Returns those, each with its EXECUTE.

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use freshet_net::sql_client::Server;
 use futures::future::try_join_all;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::generate::{self, Query};
+use crate::indexes::Index;
 use crate::migrations::{migration, restoration};
 use crate::pair::Pair;
 use crate::patterns::pick;
@@ -26,6 +27,9 @@ const ZONES: [&str; 4] = ["DEFAULT", "'Europe/London'", "DEFAULT", "'Australia/L
 const QUERIES_PER_ROUND: usize = 500;
 const QUERIES_PER_MIGRATION: usize = 250;
 const MIGRATED_TABLES: usize = 8;
+/// Besides the migrated ones.
+const INDEXED_TABLES: usize = 24;
+const INDEXES_PER_TABLE: usize = 4;
 pub const QUERIES_PER_SEED: usize = ZONES.len() * QUERIES_PER_ROUND;
 
 pub struct Options {
@@ -48,7 +52,8 @@ pub async fn run(options: &Options) -> Result<Tally> {
     let (writer, tally) = (Pair::open(&options.source, &options.replica).await?, RefCell::new(Tally::default()));
     let version =
         writer.source.query_one("SELECT current_setting('server_version_num')::int / 10000", &[]).await?.get(0);
-    let (began, is_keyed) = (Instant::now(), matches!(options.schedule, Schedule::Keyed | Schedule::Nested));
+    let (began, is_short) =
+        (Instant::now(), matches!(options.schedule, Schedule::Keyed | Schedule::Nested | Schedule::Indexed));
     for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
@@ -59,13 +64,21 @@ pub async fn run(options: &Options) -> Result<Tally> {
             writer.write(&values.refill_in_runs(long, dice)).await?;
             migrated.extend(TABLES.choose_multiple(dice, MIGRATED_TABLES).chain([long]));
         }
+        let mut indexes = Vec::new();
+        if options.schedule == Schedule::Indexed {
+            let tables = TABLES.choose_multiple(dice, INDEXED_TABLES).chain(migrated.iter().copied()).chain(long_table);
+            for table in Vec::from_iter(tables).repeat(INDEXES_PER_TABLE) {
+                indexes.push(Index::draw(indexes.len(), table, &values, dice));
+            }
+        }
         let mut kept = Vec::new();
         for (round, zone) in ZONES.into_iter().enumerate() {
             writer.write(&values.changes(dice)).await?;
-            let draw = |_| match is_keyed {
-                true if options.schedule == Schedule::Nested => generate::nested_query(&values, version, dice),
-                true => generate::keyed_query(&values, version, dice),
-                false => generate::query(&values, version, long_table, dice),
+            let draw = |_| match options.schedule {
+                Schedule::Indexed => generate::indexed_query(&values, version, &indexes, dice),
+                Schedule::Keyed => generate::keyed_query(&values, version, dice),
+                Schedule::Nested => generate::nested_query(&values, version, dice),
+                _ => generate::query(&values, version, long_table, dice),
             };
             let queries: Vec<_> = (0..QUERIES_PER_ROUND).map(draw).collect();
             let place = format!("seed {seed}, round {round}, time zone {zone}");
@@ -75,7 +88,13 @@ pub async fn run(options: &Options) -> Result<Tally> {
                     let statements: String = tables.iter().map(|table| migration(table, &values, dice)).collect();
                     writer.write(&(statements + &values.change(long, dice))).await?;
                 }
-                if is_keyed {
+                if !indexes.is_empty() {
+                    let change =
+                        |index: &Index| if dice.random_ratio(1, 10) { index.removal() } else { index.creation() };
+                    writer.write(&indexes.iter().map(change).collect::<String>()).await?;
+                    writer.await_indexes().await?;
+                }
+                if is_short {
                     pairs[0].begin_round(zone).await?;
                     ask_again(&pairs[0], &kept, &tally, &place).await?;
                     let may_migrate =
@@ -89,10 +108,8 @@ pub async fn run(options: &Options) -> Result<Tally> {
                         let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
                         let is_alike = matches!(outcome, Outcome::Same { .. });
                         tally.borrow_mut().count(outcome, &query.sql, &place);
-                        if is_keyed && is_alike && pair.runs_by_row(query).await? {
-                            let outcome = pair.ask_as_report(query).await?;
-                            tally.borrow_mut().by_row += 1;
-                            tally.borrow_mut().count(outcome, &query.sql, &format!("{place}, as a report"));
+                        if is_short && is_alike {
+                            ask_in_other_ways(pair, query, &tally, &place).await?;
                         }
                     }
                     anyhow::Ok(())
@@ -104,10 +121,24 @@ pub async fn run(options: &Options) -> Result<Tally> {
             }
         }
         if !migrated.is_empty() {
-            writer.write(&migrated.into_iter().map(restoration).collect::<String>()).await?;
+            let removals = indexes.iter().map(Index::removal);
+            writer.write(&removals.chain(migrated.into_iter().map(restoration)).collect::<String>()).await?;
         }
     }
     Ok(tally.into_inner())
+}
+
+/// If the replica runs the query by row, asks it again as a report, and without indexes if it uses any.
+async fn ask_in_other_ways(pair: &Pair, query: &Query, tally: &RefCell<Tally>, place: &str) -> Result<()> {
+    let Some(plan) = pair.plan_by_row(query).await? else { return Ok(()) };
+    let has_index = plan.contains("Index Scan");
+    tally.borrow_mut().by_row += 1;
+    tally.borrow_mut().by_index += u64::from(has_index);
+    for setting in ["enable_nestloop"].into_iter().chain(has_index.then_some("enable_indexscan")) {
+        let outcome = pair.ask_without(setting, query).await?;
+        tally.borrow_mut().count(outcome, &query.sql, &format!("{place}, with {setting} off"));
+    }
+    Ok(())
 }
 
 /// Asks queries that were planned before the last migration: by their prepared statements, and by

@@ -27,6 +27,8 @@ pub enum Schedule {
     Keyed,
     /// The same, with views, subqueries, unions, WITH, VALUES and LATERAL in FROM
     Nested,
+    /// The same by random indexes, which come and go, and each query also without them
+    Indexed,
 }
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
@@ -78,6 +80,10 @@ impl Table {
     /// The columns of its primary key, as SQL lists them.
     pub fn key(&self) -> &str {
         &self.key
+    }
+
+    pub fn is_long(&self) -> bool {
+        LONG_TABLES.iter().any(|long| long.name == self.name)
     }
 
     pub fn is_keyed_by_id(&self) -> bool {

@@ -48,6 +48,8 @@ pub struct Tally {
     pub same_with_rows: u64,
     /// In the keyed schedule, how many queries the replica ran to their end by row.
     pub by_row: u64,
+    /// Those of `by_row` whose plans have an index.
+    pub by_index: u64,
     /// And how many answers from a plan that was made before a migration were alike.
     pub same_from_kept_plans: u64,
     pub refused: u64,
@@ -155,8 +157,11 @@ impl fmt::Display for Tally {
         write!(f, "The replica answered {same} alike ({same_with_rows} with rows), ")?;
         write!(f, "refused {refused} ({:.1}%), broke on {broken}, and got {wrong} wrong.", self.refused_percent())?;
         if self.by_row > 0 {
-            let Tally { by_row, same_from_kept_plans, .. } = self;
-            write!(f, " It ran {by_row} by row, and answered {same_from_kept_plans} alike from kept plans.")?;
+            let Tally { by_row, by_index, same_from_kept_plans, .. } = self;
+            write!(
+                f,
+                " It ran {by_row} by row, {by_index} of them by an index, and answered {same_from_kept_plans} alike from kept plans."
+            )?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 
 mod expressions;
 mod groups;
+mod indexed;
 mod keyed;
 mod nested;
 mod selects;
@@ -16,6 +17,7 @@ use rand::rngs::StdRng;
 
 use crate::answers::{Expectation, Leeway};
 use crate::families::Family;
+use crate::indexes::Index;
 use crate::patterns::{expand, pick};
 use crate::tables::Table;
 use crate::writes::Values;
@@ -109,6 +111,11 @@ pub fn nested_query(values: &Values, source_version: i32, dice: &mut StdRng) -> 
     let mut generator = Generator { is_keyed: true, is_nested: true, ..Generator::new(values, source_version, dice) };
     let subqueries = generator.pick(&[0, 0, 0, 1, 1, 2]);
     generator.select(&Scope { subqueries, ..Scope::default() }, None).into_query()
+}
+
+/// A query of the indexed schedule.
+pub fn indexed_query(values: &Values, source_version: i32, indexes: &[Index], dice: &mut StdRng) -> Query {
+    Generator::new(values, source_version, dice).indexed(indexes).into_query()
 }
 
 impl<'a> Generator<'a> {

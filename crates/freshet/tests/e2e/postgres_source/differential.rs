@@ -102,6 +102,20 @@ async fn random_queries_of_views_subqueries_and_unions_on_both_executors() {
 }
 
 #[tokio::test]
+async fn random_queries_with_and_without_random_indexes() {
+    const OTHER_SEEDS: u64 = 1 << 32;
+    for (locale, zone, offset) in [("C", "UTC", 0), ("en_US.UTF-8", "Europe/Berlin", OTHER_SEEDS)] {
+        let mut followed = follow(locale, zone, &schema(Schedule::Indexed)).await;
+        followed.options.schedule = Schedule::Indexed;
+        followed.options.seeds = seeds().start + offset..seeds().end + offset;
+        let tally = ask_random_queries(&followed.options).await;
+        let drawn = (seeds().count() * QUERIES_PER_SEED) as u64;
+        assert!(tally.by_index > drawn / 4, "too few queries were run by an index");
+        assert!(tally.same_from_kept_plans > drawn / 20, "too few plans were kept");
+    }
+}
+
+#[tokio::test]
 async fn every_type_orders_compares_and_groups_as_on_the_source_or_is_refused() {
     let followed = follow("en_US.UTF-8", "America/New_York", EVERY_TYPE_SCHEMA).await;
     let walk = walk_every_type(&followed.options.source, &followed.options.replica).await.unwrap();
