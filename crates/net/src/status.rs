@@ -86,6 +86,9 @@ pub struct NodeStatus {
     /// In plain words, where a replica does not order text as its PostgreSQL source does.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub collations: Vec<String>,
+    /// In plain words, which indexes a replica cannot keep, and why.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub index_problems: Vec<String>,
     /// In plain words, what the active decoder's mirror of the source's catalog lacks, and why.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub mirror: Vec<String>,

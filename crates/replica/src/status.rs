@@ -62,6 +62,8 @@ impl Node {
         status.tables = snapshot.iter().flat_map(|it| it.tables_not_streaming().unwrap_or_default()).cloned().collect();
         status.tables.refused_columns =
             snapshot.iter().flat_map(|it| it.refused_columns().unwrap_or_default()).cloned().collect();
+        let indexes = self.options.indexes.iter().zip(&snapshot);
+        status.index_problems = indexes.flat_map(|(indexes, snapshot)| indexes.problems(snapshot)).collect();
         status.collations = snapshot.map(|it| self.collation_problems.as_of(&it)).unwrap_or_default();
         status.kept_copies = self.kept_copies.list().iter().map(|dir| dir.display().to_string()).collect();
         status.totals.refills = activity.refills;

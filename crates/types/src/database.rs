@@ -204,6 +204,11 @@ pub trait IndexSource: Send + Sync {
     /// table that has enough rows, and again when its definition changes. That definition may be an
     /// open transaction's, and so not in `view`, which is there for settings and collations.
     fn indexes(&self, view: &dyn View, table: &Arc<Table>) -> Vec<Arc<dyn Index>>;
+
+    /// For a node's status, in plain words: some of the indexes that it cannot keep, and why.
+    fn problems(&self, _view: &dyn View) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// A part of a table, as one view shows it.

@@ -30,7 +30,8 @@ impl Overview {
     fn write_problems(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut told = BTreeSet::new();
         for (node, status) in self.nodes.iter().filter_map(|node| Some((node, node.status.as_ref()?))) {
-            for problem in status.collations.iter().chain(&status.mirror).filter(|problem| told.insert(*problem)) {
+            let problems = status.collations.iter().chain(&status.mirror).chain(&status.index_problems);
+            for problem in problems.filter(|problem| told.insert(*problem)) {
                 write!(f, "\n{}: {problem}", node.name)?;
             }
             if let Some(reads) = status.reads.as_ref().filter(|reads| told.insert(*reads)) {

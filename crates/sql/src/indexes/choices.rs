@@ -2,8 +2,8 @@
 
 use std::str::FromStr;
 
-use freshet_types::Table;
 use freshet_types::access_paths::{KeyPart, KeyValue, SourceIndex};
+use freshet_types::{Table, TableName};
 use regex_automata::meta::Regex;
 use sqlparser::ast::{self, OrderBySort, Statement};
 use sqlparser::dialect::PostgreSqlDialect;
@@ -32,7 +32,9 @@ pub struct IndexPattern(Regex);
 pub struct AddedIndex {
     schema: String,
     table: IndexPattern,
-    pub(super) definition: SourceIndex,
+    /// The table as the catalog spells it, unless a `*` stands for several, such as partitions.
+    whole_name: Option<String>,
+    definition: SourceIndex,
 }
 
 impl IndexChoices {
@@ -43,13 +45,18 @@ impl IndexChoices {
         index.oid != ADDED_OID && self.skipped.iter().any(is_named)
     }
 
+    /// The name of each added index that is on one table, and that table's.
+    pub(super) fn added_by_table_name(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.added.iter().filter_map(|added| Some((&*added.definition.name, added.whole_name.as_deref()?)))
+    }
+
     pub(super) fn added_to(&self, table: &Table) -> impl Iterator<Item = &SourceIndex> {
         self.added.iter().filter(|added| added.is_on(table)).map(|added| &added.definition)
     }
 }
 
 impl AddedIndex {
-    pub(super) fn is_on(&self, table: &Table) -> bool {
+    fn is_on(&self, table: &Table) -> bool {
         let name = table.names();
         name.schema == self.schema && self.table.0.is_match(&*name.table)
     }
@@ -91,8 +98,10 @@ impl FromStr for AddedIndex {
             None => format!("{}_added", table.table),
         };
         let (keys, predicate) = (index.columns.iter().map(key_part).collect(), index.predicate.as_ref().map(printed));
+        let schema = table.schema.as_deref().unwrap_or("public");
         Ok(AddedIndex {
-            schema: table.schema.as_deref().unwrap_or("public").to_owned(),
+            schema: schema.to_owned(),
+            whole_name: (!table.table.contains('*')).then(|| TableName::new(schema, &*table.table).to_string()),
             table: table.table.parse()?,
             definition: SourceIndex { oid: ADDED_OID, name, method, is_unique: false, keys, predicate },
         })

@@ -34,7 +34,7 @@ pub struct KeptIndex {
     pub(super) sets: Vec<ValueSet>,
     pub(super) context: Arc<Context>,
     pub(super) id: IndexId,
-    pub(super) statistics: Statistics,
+    pub statistics: Statistics,
 }
 
 /// How an index's parts become entries.

@@ -5,158 +5,24 @@
 //! choices   which indexes this node keeps      part         a B-tree's entries
 //! bind      a definition's meaning, and id     tokens       a GIN index's entries
 //! kept      from a row to its entries          statistics   how many rows share a key
-//! state     what an operator is told of each
+//! node      every table's indexes              state        what an operator is told of each
 //! ```
 
 mod bind;
 mod choices;
 mod detached;
 mod kept;
+mod node;
 mod part;
 mod state;
 mod statistics;
 mod tokens;
 
-use std::sync::Arc;
-
-use freshet_env::Env;
-use freshet_types::access_paths::SourceIndex;
-use freshet_types::database::{IndexSource, View};
-use freshet_types::index::Index;
-use freshet_types::settings::DatabaseSettings;
-use freshet_types::{SqlResult, Table, TableId};
-use freshet_value::locale::{Collations, Conventions, Encoding, Locale};
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-
 pub use self::choices::{AddedIndex, IndexChoices, IndexPattern};
 pub(crate) use self::kept::{KeptIndex, Kind};
+pub use self::node::Indexes;
+pub(crate) use self::node::TableIndexes;
 pub(crate) use self::part::{Appended, Form, Part};
 pub(crate) use self::state::IndexState;
 pub(crate) use self::statistics::rows_within;
 pub(crate) use self::tokens::Tokenizer;
-use crate::scalar::Expr;
-use crate::statement::Context;
-
-/// How many tables' bound indexes are kept at hand.
-const TABLES_CACHED: usize = 1024;
-
-/// The indexes of one node.
-pub struct Indexes {
-    choices: IndexChoices,
-    /// The context of the last binding. The next shares it if the locale is the same.
-    context: Mutex<Arc<Context>>,
-    /// By table, and by the address of the collations, whose numbers the expressions hold.
-    bound: Cache<(TableId, usize), Arc<TableIndexes>>,
-    /// The source's settings as the store last showed them, and their locale.
-    stored_locale: Mutex<(Vec<u8>, Locale)>,
-}
-
-/// What has become of each index of one table.
-pub struct TableIndexes {
-    table: Arc<Table>,
-    /// Held so that no other collations get their address.
-    _collations: Arc<Collations>,
-    all: Vec<(SourceIndex, Fate)>,
-}
-
-/// What a node does about an index.
-enum Fate {
-    Kept(Arc<KeptIndex>),
-    /// The rows are stored in its order.
-    ServedByKey,
-    /// The operator does not want it here.
-    Skipped,
-    /// With the reason.
-    Unsupported(String),
-}
-
-impl Indexes {
-    /// The source's indexes, as amended by `choices`.
-    pub fn new(env: &Env, choices: IndexChoices) -> Indexes {
-        Indexes {
-            choices,
-            context: Mutex::new(Arc::new(detached::context(env))),
-            bound: Cache::new(TABLES_CACHED),
-            stored_locale: Mutex::default(),
-        }
-    }
-
-    /// The table's indexes, with expressions that compare with those bound in `locale`.
-    pub(crate) fn of(&self, table: &Arc<Table>, locale: &Locale) -> Arc<TableIndexes> {
-        let key = (table.id, Arc::as_ptr(&locale.collations).addr());
-        if let Some(known) = self.bound.get(&key).filter(|it| Arc::ptr_eq(&it.table, table) || it.table == *table) {
-            return known;
-        }
-        let context = self.context_for(locale);
-        let fate = |definition: &SourceIndex| match bind::bind(definition, table, &context) {
-            Ok(index) if is_served_by_key(&index, table) => Fate::ServedByKey,
-            _ if self.choices.skips(table, definition) => Fate::Skipped,
-            Ok(index) => Fate::Kept(Arc::new(index)),
-            Err(error) => Fate::Unsupported(error.message.clone()),
-        };
-        let definitions = table.indexes.iter().chain(self.choices.added_to(table));
-        let all = definitions.map(|definition| (definition.clone(), fate(definition))).collect();
-        let indexes = Arc::new(TableIndexes { table: table.clone(), _collations: locale.collations.clone(), all });
-        self.bound.insert(key, indexes.clone());
-        indexes
-    }
-
-    /// A context that has nothing of `locale` that a session can set.
-    fn context_for(&self, locale: &Locale) -> Arc<Context> {
-        let Conventions { major_version, encoding, .. } = locale.conventions;
-        let conventions = Conventions { major_version, encoding, ..Conventions::default() };
-        let locale = Locale { collations: locale.collations.clone(), conventions, ..Locale::default() };
-        let mut context = self.context.lock();
-        if context.locale != locale {
-            *context = Arc::new(Context { locale, ..Context::clone(&context) });
-        }
-        context.clone()
-    }
-
-    fn locale_of(&self, view: &dyn View) -> SqlResult<Locale> {
-        let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::KEY)? else { return Ok(Locale::default()) };
-        let mut known = self.stored_locale.lock();
-        if known.0 != row {
-            let DatabaseSettings { defaults, collations, .. } = DatabaseSettings::from_main_row(&row)?;
-            let setting = |name: &str| defaults.get(name).and_then(Option::as_deref);
-            let version = setting("server_version_num").and_then(|number| number.parse::<u32>().ok());
-            let conventions = Conventions {
-                major_version: version.unwrap_or(0) / 10_000,
-                encoding: setting(Encoding::SETTING).map_or(Encoding::Utf8, Encoding::named),
-                ..Conventions::default()
-            };
-            let collations = Collations::of_source(&collations).into();
-            *known = (row, Locale { collations, conventions, ..Locale::default() });
-        }
-        Ok(known.1.clone())
-    }
-}
-
-impl IndexSource for Indexes {
-    fn indexes(&self, view: &dyn View, table: &Arc<Table>) -> Vec<Arc<dyn Index>> {
-        // With no locale nothing is built ahead, and the first query that wants an index asks for it.
-        let Ok(locale) = self.locale_of(view) else { return Vec::new() };
-        self.of(table, &locale).kept().map(|index| index.clone() as Arc<dyn Index>).collect()
-    }
-}
-
-impl TableIndexes {
-    /// The indexes that have entries.
-    pub(crate) fn kept(&self) -> impl Iterator<Item = &Arc<KeptIndex>> {
-        self.all.iter().filter_map(|(_, fate)| if let Fate::Kept(index) = fate { Some(index) } else { None })
-    }
-}
-
-/// Whether the index has only the primary key's first columns, in the order in which they are stored.
-fn is_served_by_key(index: &KeptIndex, table: &Table) -> bool {
-    let is_key_column = |(part, column): (&Part, &usize)| {
-        matches!(part.value, Expr::Column(input) if index.columns[input] == *column)
-            && part.form == Form::Plain
-            && part.is_descending == index.parts[0].is_descending
-    };
-    index.kind == Kind::Sorted
-        && index.predicate.is_empty()
-        && index.parts.len() <= table.primary_key.len()
-        && index.parts.iter().zip(&table.primary_key).all(is_key_column)
-}

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use freshet_types::Table;
 use freshet_types::access_paths::SourceIndex;
-use freshet_types::database::View;
+use freshet_types::database::{IndexSource, View};
 use freshet_types::index::{EntryRange, Index};
 use freshet_value::locale::Locale;
 
-use super::{Fate, Indexes};
+use super::node::{Fate, Indexes, TableIndexes};
 
 /// An index with more rows than this still to enter is called unfinished.
 const UNINDEXED_ROWS_MAX: u64 = 20_000;
+/// A status names no more indexes than this.
+const PROBLEMS_SHOWN: usize = 3;
 
 /// Whether an index speeds up queries on this node.
 pub enum IndexState {
@@ -62,4 +64,47 @@ impl Indexes {
         };
         self.of(table, locale).all.iter().map(|(definition, fate)| (definition.clone(), state(fate))).collect()
     }
+}
+
+impl IndexSource for Indexes {
+    fn indexes(&self, view: &dyn View, table: &Arc<Table>) -> Vec<Arc<dyn Index>> {
+        // With no locale nothing is built ahead, and the first query that wants an index asks for it.
+        let Ok(locale) = self.locale_of(view) else { return Vec::new() };
+        let indexes = self.of(table, &locale);
+        if unsupported(&indexes).next().is_some() {
+            self.troubled_tables.lock().insert(table.name.clone());
+        }
+        indexes.kept().map(|index| index.clone() as Arc<dyn Index>).collect()
+    }
+
+    fn problems(&self, view: &dyn View) -> Vec<String> {
+        let mut names = self.troubled_tables.lock().clone();
+        let mut problems = Vec::new();
+        for (index, table) in self.choices.added_by_table_name() {
+            if matches!(view.table(table), Ok(None)) {
+                problems.push(format!("the added index {index} is not kept, because there is no table {table}"));
+            }
+            names.insert(table.to_owned());
+        }
+        if !names.is_empty()
+            && let Ok(locale) = self.locale_of(view)
+        {
+            let tables = names.iter().filter_map(|name| view.table(name).ok()?);
+            let all = tables.flat_map(|table| Vec::from_iter(unsupported(&self.of(&table, &locale))));
+            problems.extend(all.take(PROBLEMS_SHOWN + 1));
+        }
+        if problems.len() > PROBLEMS_SHOWN {
+            problems.truncate(PROBLEMS_SHOWN);
+            problems.push("more indexes are not kept; see freshet_indexes".to_owned());
+        }
+        problems
+    }
+}
+
+/// A sentence for each index that cannot be built.
+fn unsupported(indexes: &TableIndexes) -> impl Iterator<Item = String> {
+    indexes.all.iter().filter_map(|(index, fate)| match fate {
+        Fate::Unsupported(reason) => Some(format!("queries do without the index {}: {reason}", index.name)),
+        _ => None,
+    })
 }

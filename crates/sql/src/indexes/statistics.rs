@@ -11,8 +11,6 @@ use freshet_types::index::{Entries, EntryRange, Index};
 use freshet_types::{KeyRange, Table};
 use parking_lot::Mutex;
 
-use super::KeptIndex;
-
 const SAMPLED_ROWS: usize = 7;
 /// For a table of which the store cannot tell.
 const COLUMN_BYTES: f64 = 12.0;
@@ -33,25 +31,24 @@ pub fn rows_within(view: &dyn View, table: &Table, range: &KeyRange) -> f64 {
     view.estimate_bytes(table.id, range) as f64 / row_bytes.max(0.01)
 }
 
-impl KeptIndex {
+impl Statistics {
     /// About how many rows agree with a typical one in the index's first `parts` parts. `None` if
     /// that cannot be told yet.
-    pub fn rows_per_key(self: &Arc<Self>, parts: usize, view: &dyn View, table: &Table) -> Option<f64> {
+    pub fn rows_per_key(&self, index: Arc<dyn Index>, parts: usize, view: &dyn View, table: &Table) -> Option<f64> {
         let table_rows = rows_within(view, table, &KeyRange::default());
-        if let Some(known) = &*self.statistics.0.lock()
+        if let Some(known) = &*self.0.lock()
             && (known.table_rows / 2.0..=known.table_rows * 2.0).contains(&table_rows)
         {
             return known.rows_per_key.get(parts).copied();
         }
-        let rows_per_key = self.sample(view, table)?;
-        self.statistics.0.lock().insert(Sample { table_rows, rows_per_key }).rows_per_key.get(parts).copied()
+        let rows_per_key = Statistics::sample(index, view, table)?;
+        self.0.lock().insert(Sample { table_rows, rows_per_key }).rows_per_key.get(parts).copied()
     }
 
-    fn sample(self: &Arc<Self>, view: &dyn View, table: &Table) -> Option<Vec<f64>> {
-        let index: Arc<dyn Index> = self.clone();
+    fn sample(index: Arc<dyn Index>, view: &dyn View, table: &Table) -> Option<Vec<f64>> {
         let estimate = |prefix: &[u8]| view.estimate_index(table.id, &index, &[EntryRange::equal_to(prefix.to_vec())]);
         let all = estimate(&[]).filter(|all| all.candidates > all.unindexed)?;
-        let mut counts = vec![Vec::new(); self.parts.len()];
+        let mut counts = Vec::<Vec<u64>>::new();
         for range in view.split(table.id, &KeyRange::default(), SAMPLED_ROWS) {
             // A wide row may be read only with memory that has to be waited for.
             if view.wide_rows().is_some_and(|wide| wide.within(table.id, std::slice::from_ref(&range)) > 0) {
@@ -59,9 +56,10 @@ impl KeptIndex {
             }
             let (mut scan, mut entries) = (view.scan(table.id, &range).ok()?, Entries::default());
             if let Some((_, row)) = scan.next().ok()?
-                && self.entries(row, &mut entries).is_ok()
+                && index.entries(row, &mut entries).is_ok()
                 && let Some(entry) = entries.iter().next()
             {
+                counts.resize(entry.prefixes().count(), Vec::new());
                 for (counts, prefix) in counts.iter_mut().zip(entry.prefixes()) {
                     counts.push(estimate(prefix)?.candidates);
                 }

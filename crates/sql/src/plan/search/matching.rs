@@ -4,7 +4,8 @@ use freshet_types::{Type, Value};
 use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
 
-use super::predicate::Guard;
+use super::guard::Guard;
+use super::terms::{Bound, Containment, Needle, Side, Values};
 use crate::indexes::{Form, KeptIndex, Kind, Part};
 use crate::plan::access::IsKnown;
 use crate::plan::walk::{is_same_node, operands};
@@ -18,55 +19,6 @@ pub struct Matcher<'a> {
     pub is_known: IsKnown<'a>,
     /// What the matches so far have assumed of the parameters.
     pub guards: Vec<Guard>,
-}
-
-/// What a query compares of a part, and so what the other operand is.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Side {
-    /// [`Part::value`].
-    Value,
-    /// [`Part::key`].
-    Key,
-    /// The value, cast to this type, which keeps values distinct and in order.
-    Widened(Type),
-    /// A date or a timestamp, cast to a time in the session's zone. That moves it by less than a day.
-    Zoned,
-}
-
-/// Some values that a part may equal.
-#[derive(Clone)]
-pub struct Needle {
-    pub side: Side,
-    pub values: Values,
-}
-
-#[derive(Clone)]
-pub enum Values {
-    One(Expr),
-    /// One value, which finds the NULLs if it is NULL.
-    NotDistinct(Expr),
-    Set(usize),
-    Elements(Expr),
-}
-
-/// A limit on a part. Each rules out NULL.
-#[derive(Clone)]
-pub enum Bound {
-    NotNull,
-    Compare { comparison: Comparison, side: Side, value: Expr },
-    Like { pattern: Expr, escape: Option<char> },
-    StartsWith(Expr),
-}
-
-/// A condition that an inverted index serves.
-#[derive(Clone)]
-pub struct Containment {
-    pub part: usize,
-    pub value: Expr,
-    /// Whether `value` is a name or an array of names, as for `?`, and not of the part's type.
-    pub is_names: bool,
-    /// Whether a row needs all of the value's tokens, and not just one.
-    pub needs_all: bool,
 }
 
 impl Matcher<'_> {
@@ -230,44 +182,5 @@ impl Matcher<'_> {
         let part = self.index.parts.iter().position(|part| self.is_same(&part.value, own))?;
         let (is_names, needs_all) = (symbol.starts_with('?'), !matches!(symbol, "&&" | "?|"));
         (self.is_known)(value).then(|| Containment { part, value: value.clone(), is_names, needs_all })
-    }
-}
-
-impl Needle {
-    /// Whether `needles` stand for one value at most.
-    pub fn is_one(needles: &[Needle]) -> bool {
-        matches!(needles, [Needle { values: Values::One(_) | Values::NotDistinct(_), .. }])
-    }
-
-    /// Whether it may find rows in which the part is NULL.
-    pub fn may_be_null(&self) -> bool {
-        matches!(self.values, Values::NotDistinct(_))
-    }
-
-    /// The expression that gives its values, unless a set does.
-    pub fn value(&self) -> Option<&Expr> {
-        match &self.values {
-            Values::One(value) | Values::NotDistinct(value) | Values::Elements(value) => Some(value),
-            Values::Set(_) => None,
-        }
-    }
-}
-
-impl Bound {
-    /// The expression that says where the limit is.
-    pub fn value(&self) -> Option<&Expr> {
-        match self {
-            Bound::NotNull => None,
-            Bound::Compare { value, .. } | Bound::Like { pattern: value, .. } | Bound::StartsWith(value) => Some(value),
-        }
-    }
-
-    /// A guess at the share of the rows that are within it.
-    pub fn typical_share(&self) -> f64 {
-        match self {
-            Bound::NotNull => 0.9,
-            Bound::Compare { .. } => 0.25,
-            Bound::Like { .. } | Bound::StartsWith(_) => 0.001,
-        }
     }
 }

@@ -11,10 +11,12 @@
 //! A search is planned once, and gives [ranges](ranges) for each execution's values. As with
 //! [keys](super::access), those need only *include* the rows that match.
 
+mod guard;
 mod matching;
 mod ordering;
 mod predicate;
 mod ranges;
+mod terms;
 
 use std::sync::Arc;
 
@@ -22,9 +24,10 @@ use freshet_types::Table;
 use freshet_types::database::View;
 use freshet_value::compare::Comparison;
 
-use self::matching::{Bound, Containment, Matcher, Needle};
+use self::guard::Guard;
+use self::matching::Matcher;
 pub use self::ordering::Ordered;
-use self::predicate::Guard;
+use self::terms::{Bound, Containment, Needle};
 use super::access::IsKnown;
 use super::walk::{conjuncts, is_same};
 use crate::indexes::{KeptIndex, Kind};
@@ -167,7 +170,7 @@ impl Search {
         }
         let rows = |Branch { leading, bounds }: &Branch| {
             let has_nulls = leading.iter().flatten().any(Needle::may_be_null);
-            let sampled = || self.index.rows_per_key(leading.len(), view, table);
+            let sampled = || self.index.statistics.rows_per_key(self.index.clone(), leading.len(), view, table);
             let per_key = match leading.len() {
                 0 if self.index.predicate.is_empty() => table_rows,
                 0 => sampled().unwrap_or(table_rows / 100.0),

@@ -3,30 +3,16 @@
 //! One plan serves every value of its parameters, and literals become parameters too. So what
 //! PostgreSQL's `predicate_implied_by` proves of constants is here left to each execution, as a guard.
 
-use freshet_types::row::Field;
-use freshet_types::{SqlResult, Table, Type, Value};
-use freshet_value::compare::{Comparison, compare};
+use freshet_types::{Table, Type};
+use freshet_value::compare::Comparison;
 use freshet_value::generic::Generic;
 
-use super::matching::{Matcher, Needle, Side, Values};
-use crate::indexes::{Form, KeptIndex, Part};
+use super::guard::Guard;
+use super::matching::Matcher;
+use super::terms::Side;
+use crate::indexes::{Form, Part};
 use crate::plan::walk::each_column;
-use crate::scalar::{Expr, Scope, elements_of};
-
-/// Something that must be true of an execution's values if it is to use an index.
-#[derive(Clone)]
-pub enum Guard {
-    /// The value is this very constant.
-    Is { value: Expr, constant: Value },
-    /// The value compares so with the constant.
-    Compares { value: Expr, comparison: Comparison, constant: Value },
-    /// A set of the index has the same members as one of the query.
-    SameSet { own: usize, asked: usize },
-    /// Every element of the index's array is in the query's set.
-    AllAmong { array: Expr, set: usize },
-    /// The index's condition, which reads only one input, holds for each of these values of that.
-    HoldsFor { required: Expr, input: usize, needles: Vec<Needle> },
-}
+use crate::scalar::Expr;
 
 impl Matcher<'_> {
     /// The position of a condition that implies `required`, given the guards that this adds.
@@ -140,49 +126,5 @@ impl Matcher<'_> {
             && arguments[1].is_fixed()
             && self.is_same(&arguments[0], value);
         is_match.then(|| Guard::AllAmong { array: arguments[1].clone(), set: *set })
-    }
-}
-
-impl Guard {
-    /// Whether the execution that `scope` belongs to may use the index.
-    pub fn holds(&self, index: &KeptIndex, scope: &Scope<'_>) -> SqlResult<bool> {
-        Ok(match self {
-            Guard::Is { value, constant } => value.inspect(scope, |value| value == constant.into())?,
-            Guard::Compares { value, comparison, constant } => value.inspect(scope, |value| {
-                value != Field::Null && !constant.is_null() && comparison.holds(compare(value, constant.into()))
-            })?,
-            Guard::SameSet { own, asked } => index.scope(&[]).sets[*own].values() == scope.sets[*asked].values(),
-            Guard::AllAmong { array, set } => {
-                let elements = elements_of(array, &index.scope(&[]))?;
-                elements.iter().all(|element| scope.sets[*set].contains(element.into()) == Some(true))
-            }
-            Guard::HoldsFor { required, input, needles } => {
-                let mut holds = true;
-                for needle in needles {
-                    needle.each_value(scope, &mut |value| {
-                        let mut inputs = vec![Field::Null; *input + 1];
-                        inputs[*input] = value;
-                        holds &= required.holds(&index.scope(&inputs))?;
-                        Ok(())
-                    })?;
-                }
-                holds
-            }
-        })
-    }
-
-    fn is_constant(&self) -> bool {
-        let is_constant =
-            |it: &Needle| matches!(it.values, Values::One(Expr::Constant(_)) | Values::NotDistinct(Expr::Constant(_)));
-        matches!(self, Guard::HoldsFor { needles, .. } if needles.iter().all(is_constant))
-    }
-
-    /// The query's expressions that it evaluates.
-    pub fn values(&self) -> Vec<&Expr> {
-        match self {
-            Guard::Is { value, .. } | Guard::Compares { value, .. } => vec![value],
-            Guard::SameSet { .. } | Guard::AllAmong { .. } => Vec::new(),
-            Guard::HoldsFor { needles, .. } => needles.iter().filter_map(Needle::value).collect(),
-        }
     }
 }

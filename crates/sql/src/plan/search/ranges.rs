@@ -8,7 +8,7 @@ use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Locale;
 
-use super::matching::{Bound, Containment, Needle, Side, Values};
+use super::terms::{Bound, Containment, Needle, Side};
 use super::{Branch, Ordered, Search, Sought};
 use crate::indexes::{Appended, Kind, Part, Tokenizer};
 use crate::scalar::Scope;
@@ -186,22 +186,6 @@ impl Search {
             also: tokens,
             ..Probe::default()
         }))
-    }
-}
-
-impl Needle {
-    /// Shows `visit` each value that the part may have.
-    pub fn each_value(&self, scope: &Scope<'_>, visit: &mut dyn FnMut(Field<'_>) -> SqlResult<()>) -> SqlResult<()> {
-        let mut unless_null = |value: Field<'_>| if value == Field::Null { Ok(()) } else { visit(value) };
-        match &self.values {
-            Values::One(value) => value.inspect(scope, unless_null)?,
-            Values::NotDistinct(value) => value.inspect(scope, visit)?,
-            Values::Set(set) => scope.sets[*set].values().iter().try_for_each(|value| unless_null(value.into())),
-            Values::Elements(array) => array.inspect(scope, |array| match array {
-                Field::Null => Ok(()),
-                _ => Array::decode(array)?.elements.into_iter().try_for_each(unless_null),
-            })?,
-        }
     }
 }
 

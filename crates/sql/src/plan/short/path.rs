@@ -1,18 +1,39 @@
 //! One of the alternatives that a [way](super::way) has: the primary key, an index, or several of
 //! those for an OR.
 
-use freshet_types::Table;
+use std::sync::Arc;
 
-use super::way::Target;
+use freshet_types::Table;
+use freshet_types::database::View;
+
 use crate::indexes::TableIndexes;
-use crate::plan::access::Access;
+use crate::plan::access::{Access, IsKnown};
 use crate::plan::search::{OPTIONS_MAX, Ordered, Search, Used};
 use crate::plan::walk::{conjuncts, each_part};
 use crate::quote::quote_name;
 use crate::scalar::Expr;
+use crate::statement::Context;
 
 /// Plans are kept while tables grow, so every table is planned as though it had this many rows.
 const TABLE_ROWS: f64 = 1e6;
+
+/// The session and the snapshot for which a plan is made.
+#[derive(Clone, Copy)]
+pub struct Planning<'a> {
+    pub context: &'a Context,
+    pub view: &'a dyn View,
+}
+
+/// A table that a loop is to read.
+pub struct Target<'a> {
+    pub table: &'a Arc<Table>,
+    /// The slot of the table's first column.
+    pub first: usize,
+    /// Every row that is wanted meets all of these.
+    pub conditions: &'a [&'a Expr],
+    pub is_known: IsKnown<'a>,
+    pub planning: Planning<'a>,
+}
 
 #[derive(Clone)]
 pub struct Path {

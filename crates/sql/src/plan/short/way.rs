@@ -9,37 +9,18 @@
 use std::sync::Arc;
 
 use freshet_types::Table;
-use freshet_types::database::View;
 use freshet_value::compare::Comparison;
 
 use super::path::{Leg, Path, Sequence};
-use crate::plan::access::{Access, IsKnown};
+pub use super::path::{Planning, Target};
+use crate::plan::access::Access;
 use crate::plan::order::{SortKey, key_direction};
 use crate::plan::walk::each_column;
 use crate::quote::quote_name;
 use crate::scalar::Expr;
-use crate::statement::Context;
 
 /// Indexes are not matched against more conditions than this, since that takes more than linear time.
 const CONDITIONS_MAX: usize = 128;
-
-/// The session and the snapshot for which a plan is made.
-#[derive(Clone, Copy)]
-pub struct Planning<'a> {
-    pub context: &'a Context,
-    pub view: &'a dyn View,
-}
-
-/// A table that a loop is to read.
-pub struct Target<'a> {
-    pub table: &'a Arc<Table>,
-    /// The slot of the table's first column.
-    pub first: usize,
-    /// Every row that is wanted meets all of these.
-    pub conditions: &'a [&'a Expr],
-    pub is_known: IsKnown<'a>,
-    pub planning: Planning<'a>,
-}
 
 /// How a [`Reader`](super::reader::Reader) finds the rows of one table.
 pub struct Way {
