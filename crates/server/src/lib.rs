@@ -91,8 +91,8 @@ pub fn serve(
     let node = Arc::downgrade(&sessions);
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
-    let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::default());
-    let SqlOptions { cluster, indexes, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
+    let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::new(Plans::new(options.indexes)));
+    let SqlOptions { cluster, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
     let binding = match (is_salvage, &logins) {
         (false, _) => Binding::ToSource,
         (true, Some(_)) => Binding::AsKept,
@@ -105,7 +105,6 @@ pub fn serve(
         backlogs: Backlogs::new(env, spill_dir, "input"),
         sessions,
         cluster,
-        indexes,
         reports,
         helpers,
         plans,
@@ -132,7 +131,6 @@ struct Server {
     backlogs: Arc<Backlogs>,
     sessions: Arc<dyn Sessions>,
     cluster: Cluster,
-    indexes: Option<Arc<Indexes>>,
     reports: Arc<Reports>,
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
@@ -199,7 +197,6 @@ impl Server {
             user,
             logins: self.logins.clone(),
             interrupt: activity.interrupt.clone(),
-            indexes: self.indexes.clone(),
             activities: self.registry.activities(),
             activity,
             ..Context::new(random, database, self.reports.clone(), helpers, plans, self.memory.clone())

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use sqlparser::ast::Statement;
 
 use crate::activity::{Activities, Activity};
-use crate::indexes::Indexes;
 use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
@@ -105,8 +104,6 @@ pub struct Context {
     pub allows_nested_loops: bool,
     /// The setting `enable_indexscan`.
     pub allows_index_scans: bool,
-    /// `None` on a node that keeps no indexes.
-    pub indexes: Option<Arc<Indexes>>,
     pub search_path: Arc<SearchPath>,
     pub isolation: &'static str,
     /// `None` outside a session.
@@ -160,7 +157,6 @@ impl Context {
             first_rows: None,
             allows_nested_loops: true,
             allows_index_scans: true,
-            indexes: None,
             after: Lsn::ZERO,
             max_staleness: None,
             max_source_silence: Duration::ZERO,

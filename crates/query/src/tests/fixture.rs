@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use async_trait::async_trait;
 use freshet_env::Env;
 use freshet_sql::memory::{Backlogs, Memory, RowReservation};
-use freshet_sql::plan::Helpers;
+use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::statement::{Context, QueryRows};
 use freshet_store::{EngineKind, Snapshot, Store, StoreOptions};
 use freshet_types::database::{Database, Isolation, Scan, Transaction, View, Zone};
@@ -51,7 +51,7 @@ impl Fixture {
             statement_time: Timestamp(1_700_000_001_000_000),
             read_only: true,
             after: Lsn::FIRST,
-            ..Context::new(env.random.clone(), database, reports.clone(), helpers, Arc::default(), memory)
+            ..Context::new(env.random.clone(), database, reports.clone(), helpers, Arc::new(Plans::new(None)), memory)
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
     }

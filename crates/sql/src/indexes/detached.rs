@@ -11,7 +11,7 @@ use freshet_types::{Lsn, SqlError, SqlResult, Type, Value};
 use sqlparser::ast::Statement;
 
 use crate::memory::{Backlogs, Memory, Reservation, RowReservation};
-use crate::plan::Helpers;
+use crate::plan::{Helpers, Plans};
 use crate::statement::{Context, QueryEngine, QueryRows, Signature};
 
 /// Stands for each service that a session has, and refuses whatever it is asked.
@@ -25,7 +25,7 @@ pub fn context(env: &Env) -> Context {
         Arc::new(Absent),
         Arc::new(Absent),
         Arc::new(Helpers::new(1)),
-        Arc::default(),
+        Arc::new(Plans::new(None)),
         memory,
     )
 }

@@ -17,6 +17,7 @@ use rustc_hash::FxBuildHasher;
 use super::Plan;
 use super::reads::Meaning;
 use super::short::MEMBERS_KEPT_MAX;
+use crate::indexes::Indexes;
 use crate::namespace::SearchPath;
 use crate::syntax::{Wording, tokens_at_once};
 
@@ -26,8 +27,13 @@ const ALL_WEIGHT_MAX: u64 = 64 << 10;
 /// The cache makes a shard for each 32 of these, and each shard must have room for the heaviest plan.
 const PLANS_EXPECTED: usize = 256;
 
-/// By the hash of a wording and of its session's settings.
-pub struct Plans(Cache<u64, Arc<Kept>, ByWeight>);
+/// A node's kept plans, and the indexes that they may use.
+pub struct Plans {
+    /// By the hash of a wording and of its session's settings.
+    kept: Cache<u64, Arc<Kept>, ByWeight>,
+    /// `None` on a node that keeps no indexes.
+    pub(crate) indexes: Option<Arc<Indexes>>,
+}
 
 /// A hash of the settings by which sessions' plans are kept apart.
 #[derive(Clone, Copy, Hash)]
@@ -54,16 +60,15 @@ impl Weighter<u64, Arc<Kept>> for ByWeight {
     }
 }
 
-impl Default for Plans {
-    fn default() -> Plans {
-        Plans(Cache::with_weighter(PLANS_EXPECTED, ALL_WEIGHT_MAX, ByWeight))
-    }
-}
-
 impl Plans {
+    /// With no plan yet.
+    pub fn new(indexes: Option<Arc<Indexes>>) -> Plans {
+        Plans { kept: Cache::with_weighter(PLANS_EXPECTED, ALL_WEIGHT_MAX, ByWeight), indexes }
+    }
+
     /// A plan of this statement, which may be out of date, or beyond the session's rights.
     pub fn get(&self, wording: &Wording, session: SessionKey) -> Option<Arc<Plan>> {
-        let kept = self.0.get(&FxBuildHasher.hash_one((wording, session)))?;
+        let kept = self.kept.get(&FxBuildHasher.hash_one((wording, session)))?;
         (kept.wording == *wording).then(|| kept.plan.clone())
     }
 
@@ -71,7 +76,7 @@ impl Plans {
         let (weight, plan) = (weight(wording, &plan), Arc::new(plan));
         if plan.first.is_shareable() && weight <= WEIGHT_MAX {
             let kept = Kept { wording: wording.clone(), plan: plan.clone(), weight };
-            self.0.insert(FxBuildHasher.hash_one((wording, session)), Arc::new(kept));
+            self.kept.insert(FxBuildHasher.hash_one((wording, session)), Arc::new(kept));
         }
         plan
     }

@@ -57,7 +57,7 @@ struct Partition<'a> {
 }
 
 fn indexed_tables(context: &Context) -> SqlResult<Vec<IndexedTable<'_>>> {
-    let Some(indexes) = &context.indexes else { return Ok(Vec::new()) };
+    let Some(indexes) = &context.plans.indexes else { return Ok(Vec::new()) };
     let (view, tables) = (context.catalog()?.view(), context.relations()?.of_kind(Kind::Table));
     Ok(tables.map(|table| (table, indexes.states(&table.definition, view, &context.locale))).collect())
 }

@@ -45,7 +45,7 @@ impl Way {
     /// The best way to the target's rows, in no particular order.
     pub fn choose(target: &Target<'_>) -> Way {
         let Target { table, first, conditions, planning: Planning { context, .. }, .. } = *target;
-        let indexes = context.indexes.as_ref().filter(|_| conditions.len() <= CONDITIONS_MAX);
+        let indexes = context.plans.indexes.as_ref().filter(|_| conditions.len() <= CONDITIONS_MAX);
         let indexes = indexes.map(|indexes| indexes.of(table, &context.locale));
         let mut paths = Path::each_simple(target, indexes.as_deref());
         if indexes.as_ref().is_some_and(|it| it.kept().next().is_some()) && paths[0].rows > 1.0 {
