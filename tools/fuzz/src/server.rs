@@ -59,6 +59,7 @@ impl Server {
             spill_dir,
             role_names: Arc::default(),
             is_salvage: false,
+            indexes: None,
             cluster: Arc::new(Vec::new),
             limits,
             logins: None,
