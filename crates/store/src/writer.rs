@@ -21,8 +21,6 @@ pub struct VersionWriter<'a> {
     /// The rows that tell the vacuum of the moves in `batch`. They are written after it.
     moves: Batch,
     highest: Lsn,
-    kept: (freshet_types::TableId, Vec<std::sync::Arc<crate::indexes::KeptIndex>>),
-    entries: freshet_types::index::Entries,
     /// The versions in `batch`, for the indexes' logs.
     versions: Vec<(Lsn, Origin, Change<'a>)>,
 }
@@ -35,8 +33,6 @@ impl<'a> VersionWriter<'a> {
             moves: Batch::default(),
             highest: Lsn::ZERO,
             versions: Vec::new(),
-            kept: (SYSTEM, Vec::new()),
-            entries: Default::default(),
         }
     }
 
@@ -58,16 +54,7 @@ impl<'a> VersionWriter<'a> {
         let position = if change.op == Op::Copied { COPIED_POSITION } else { position };
         self.highest = self.highest.max(position);
         Stored::encode(position, origin, change, |key, value| self.batch.put(key, value));
-        if self.kept.0 != change.table {
-            self.kept = (change.table, self.shared.indexes.table(change.table).map(|it| it.kept()).unwrap_or_default());
-        }
-        self.kept
-            .1
-            .iter()
-            .for_each(|kept| crate::indexes::blind::put(&mut self.batch, kept, change, &mut self.entries));
-        if change.table.is_catalog() {
-            self.versions.push((position, origin, *change));
-        }
+        self.versions.push((position, origin, *change));
         Ok(())
     }
 

@@ -19,7 +19,6 @@
 //!
 //! Runs of segments outlast the process. Sheets and logs do not, since a crash takes the engine back.
 
-pub mod blind;
 mod budget;
 mod coverage;
 mod inputs;

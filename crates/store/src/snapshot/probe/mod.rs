@@ -184,18 +184,6 @@ impl Open {
                 self.add_loose(read, probe, (version.key(), None), is_told, &mut loose)?;
             }
         }
-        for range in probe.ranges.iter().map(|range| Some(&range.entries)).chain([None]) {
-            let span = crate::indexes::blind::span(sources.table, read.index.id(), range);
-            let mut cursor = sources.snapshot.shared.engine.rows.cursor(Access::Until(&span.end));
-            cursor.seek(&span.start);
-            while let Some((entry, key)) = cursor.entry()?.map(crate::indexes::blind::decode) {
-                match range {
-                    Some(_) => loose.push(entry, key, None, false),
-                    None => self.add_checked(read, probe, (key, None), &mut loose)?,
-                }
-                cursor.step();
-            }
-        }
         for piece in sources.lacking() {
             let mut cursor = piece.segment.cursor();
             cursor.seek(&piece.from)?;
