@@ -36,6 +36,19 @@ pub fn common_bytes(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
+/// An entry's first bytes as a number, padded with zeros. Most comparisons need no more.
+#[inline]
+pub fn start_of(entry: &[u8]) -> u128 {
+    if let Some(start) = entry.first_chunk() {
+        u128::from_be_bytes(*start)
+    } else if let Some((first, last)) = entry.first_chunk().zip(entry.last_chunk()) {
+        // The two halves overlap, and agree where they do.
+        u128::from(u64::from_be_bytes(*first)) << 64 | u128::from(u64::from_be_bytes(*last)) << (8 * (16 - entry.len()))
+    } else {
+        entry.iter().zip((0..16).rev()).map(|(&byte, place)| u128::from(byte) << (8 * place)).sum()
+    }
+}
+
 /// Collects the items of one block, in order.
 pub struct BlockBuilder {
     tail_bytes: usize,

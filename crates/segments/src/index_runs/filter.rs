@@ -15,7 +15,7 @@ const LINE_BYTES: usize = 64;
 const BLOCK_LINES_MAX: usize = 63;
 
 /// The hash of some whole leading columns of an entry.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct PrefixHash(u64);
 
 impl PrefixHash {

@@ -4,6 +4,7 @@
 
 use std::io;
 
+use super::block::start_of;
 use super::files::Appender;
 use super::run::{IndexRun, RunWriter};
 use super::tree::RunReader;
@@ -25,6 +26,8 @@ struct Input {
     reader: RunReader,
     next_rank: u64,
     entry: Vec<u8>,
+    /// Zero if there is no number.
+    start: u128,
     /// The present item's new number. `None` before the first, and for one that is left out.
     number: Option<u32>,
 }
@@ -39,6 +42,7 @@ impl<F: Fn(usize, u32) -> Option<u32>> RunMerge<F> {
                 reader: reader(run).in_bulk(),
                 next_rank: 0,
                 entry: Vec::new(),
+                start: 0,
                 number: None,
             };
             runs.iter().enumerate().map(input).map(Box::new).collect()
@@ -66,9 +70,12 @@ impl<F: Fn(usize, u32) -> Option<u32>> RunMerge<F> {
                 continue;
             }
             input.number = (self.renumber)(input.index, input.reader.read(input.next_rank, &mut input.entry)?);
+            input.start = input.number.map_or(0, |_| start_of(&input.entry));
             input.next_rank += 1;
             // An input with nothing to write stays last, so that it moves on before any other writes.
-            let place = inputs.partition_point(|other| other.item() > input.item());
+            let later = inputs.partition_point(|other| other.start > input.start);
+            let alike = inputs[later..].iter().take_while(|other| other.start == input.start).count();
+            let place = later + inputs[later..later + alike].partition_point(|other| other.item() > input.item());
             inputs.insert(place, input);
         }
         Ok(true)

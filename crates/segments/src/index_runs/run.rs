@@ -31,11 +31,14 @@ struct Layout {
 }
 
 impl IndexRun {
-    /// Writes a list of strings as a run, to be read by rank.
+    /// Writes a list of strings as a run, to be read by rank. Its filter has each whole string.
     pub fn of_list<'a>(out: &mut Appender, strings: impl Iterator<Item = &'a [u8]>) -> io::Result<IndexRun> {
-        let mut writer = RunWriter::default();
-        strings.zip(0..).try_for_each(|(string, rank)| writer.push(out, string, rank))?;
-        writer.finish(out, &[])
+        let (mut writer, mut hashes) = (RunWriter::default(), Vec::new());
+        for (string, rank) in strings.zip(0..) {
+            writer.push(out, string, rank)?;
+            hashes.push(PrefixHash::of(string));
+        }
+        writer.finish(out, &hashes)
     }
 
     /// The bytes from which [`IndexRun::from_description`] makes this handle again.
@@ -122,7 +125,7 @@ impl RunWriter {
     /// `prefixes` are all those of the entries, or none for a run without a filter.
     pub fn finish(self, out: &mut Appender, prefixes: &[PrefixHash]) -> io::Result<IndexRun> {
         let (entries, untold) = (self.entries.finish(out)?, self.untold.finish(out)?);
-        let filter = if entries.levels > 1 { Filter::write(out, prefixes)? } else { None };
+        let filter = Filter::write(out, prefixes)?;
         let (start, end) = (self.first.unwrap_or_default(), key::successor(&self.last));
         Ok(IndexRun { file: out.file.clone(), layout: Layout { entries, untold, filter, start, end } })
     }

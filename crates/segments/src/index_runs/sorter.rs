@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_types::index::Entry;
 
-use super::block::{ENTRY_BYTES_MAX, common_bytes};
+use super::block::{ENTRY_BYTES_MAX, common_bytes, start_of};
 use super::files::{Appender, RunFiles};
 use super::filter::PrefixHash;
 use super::merge::RunMerge;
@@ -29,7 +29,6 @@ pub struct RunSorter {
 }
 
 struct Item {
-    /// The entry's first bytes, padded with zeros. Most comparisons need no more.
     start: u128,
     offset: u32,
     number: u32,
@@ -51,8 +50,6 @@ impl RunSorter {
         if self.bytes.len() + size_of_val(&self.items[..]) + self.prefixes * size_of::<PrefixHash>() > self.bytes_max {
             self.spill()?;
         }
-        let (mut start, known) = ([0; START_BYTES], entry.bytes.len().min(START_BYTES));
-        start[..known].copy_from_slice(&entry.bytes[..known]);
         let (offset, length, mut columns) = (self.bytes.len() as u32, entry.bytes.len() as u16, 1);
         self.bytes.extend_from_slice(entry.bytes);
         for prefix in entry.prefixes().filter(|prefix| prefix.len() < entry.bytes.len()) {
@@ -60,7 +57,7 @@ impl RunSorter {
             columns += 1;
         }
         self.prefixes += usize::from(columns);
-        self.items.push(Item { start: u128::from_be_bytes(start), offset, number, length, columns });
+        self.items.push(Item { start: start_of(entry.bytes), offset, number, length, columns });
         Ok(())
     }
 

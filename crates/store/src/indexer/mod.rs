@@ -56,7 +56,8 @@ pub async fn keep_indexing(env: Env, access: TaskAccess) -> Result<(), Fault> {
                 };
                 workers.push(spawn("index-sheets", Priority::Staging, &indexes.for_sheets, Work::Sheets));
                 workers.push(spawn("index-merges", Priority::Bulk, &indexes.for_merges, Work::Merges));
-                let builder = |_| spawn("index-runs", Priority::Bulk, &indexes.for_runs, Work::Runs);
+                // Queries that lack a run scan instead, and would starve a builder that gave way to them.
+                let builder = |_| spawn("index-runs", Priority::Staging, &indexes.for_runs, Work::Runs);
                 workers.extend((0..indexes.budget.builders).map(builder));
             }
             if is_behind != Some(true) && indexes.tick.fetch_add(1, Relaxed).is_multiple_of(TICKS_FOR_A_VISIT) {

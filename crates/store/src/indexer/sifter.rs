@@ -82,11 +82,10 @@ impl<'a> Sifter<'a> {
                 return Ok(true);
             }
         }
-        if version.op != Op::Delete {
-            let whole = if is_committed_by(status, self.pin.lsn) { self.filled_in(version)? } else { None };
-            let (op, row) = whole.as_deref().map_or((version.op, version.row), |row| (Op::Update, row));
-            self.writer.push(version.key(), op, row).map_err(self.shared.indexes.failed())?;
-        }
+        let may_fill = version.op != Op::Delete && is_committed_by(status, self.pin.lsn);
+        let whole = if may_fill { self.filled_in(version)? } else { None };
+        let (op, row) = whole.as_deref().map_or((version.op, version.row), |row| (Op::Update, row));
+        self.writer.push(version.key(), op, row).map_err(self.shared.indexes.failed())?;
         Ok(true)
     }
 

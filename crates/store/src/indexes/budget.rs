@@ -4,6 +4,8 @@
 const CACHE_SHARE: u64 = 10;
 const LOGS_SHARE: u64 = 32;
 const BUILDING_SHARE: u64 = 12;
+/// Of the cache's share, this part is for marks of replaced versions.
+const MARKS_SHARE: u64 = 32;
 /// Work gets this much however little the store has.
 const WORKING_BYTES_MIN: u64 = 16 << 10;
 /// Logs are kept far below this. It is the slack for when the indexer gets no processor.
@@ -17,6 +19,7 @@ const BUILDERS_MAX: u64 = 4;
 #[derive(Clone, Copy)]
 pub struct Budget {
     pub cache_bytes: u64,
+    pub marks_bytes: usize,
     /// For all logs' versions, and as much again for their sorted entries.
     pub logs_bytes: usize,
     /// A log of this size becomes a sheet.
@@ -38,7 +41,8 @@ impl Budget {
         let threads = (building_bytes / (2 * SORTER_BYTES_MAX)).clamp(2, BUILDERS_MAX + 1);
         let sorter_bytes = (building_bytes / (2 * threads)).clamp(WORKING_BYTES_MIN, SORTER_BYTES_MAX);
         Budget {
-            cache_bytes,
+            cache_bytes: cache_bytes - cache_bytes / MARKS_SHARE,
+            marks_bytes: (cache_bytes / MARKS_SHARE) as usize,
             logs_bytes: logs_bytes as usize,
             one_log_bytes: (logs_bytes / 8).min(ONE_LOG_BYTES_MAX) as usize,
             sorter_bytes: sorter_bytes as usize,

@@ -8,10 +8,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use freshet_segments::index_runs::PrefixHash;
 use freshet_types::index::{Entries, Index};
 use freshet_types::wire::{Cursor, put_varint};
 use freshet_types::{Change, Lsn};
 use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::inputs::{IndexList, storable_entries_of};
@@ -34,6 +36,9 @@ pub struct Log {
     pub list: Arc<IndexList>,
     memory: Arc<LogMemory>,
     written: Mutex<Written>,
+    /// The length of what has been written, for readers that need not hold up the writer.
+    bytes: AtomicUsize,
+    keys: RwLock<HashedKeys>,
     /// One for each index of the list.
     sorted: Vec<RwLock<SortedLog>>,
     /// How many of its candidates probes have looked at in vain.
@@ -48,6 +53,13 @@ struct Written {
     sorted_bytes: usize,
     /// A released log no longer counts in [`LogMemory`], though a reader may still have it.
     is_released: bool,
+}
+
+/// The keys in the first so many bytes of a log.
+#[derive(Default)]
+struct HashedKeys {
+    through: usize,
+    hashes: FxHashSet<PrefixHash>,
 }
 
 /// One index's entries for the first so many bytes of a log.
@@ -83,7 +95,15 @@ impl KeyedEntry {
 impl Log {
     pub fn new(list: Arc<IndexList>, memory: &Arc<LogMemory>) -> Log {
         let sorted = list.indexes.iter().map(|_| RwLock::default()).collect();
-        Log { list, memory: memory.clone(), written: Mutex::default(), sorted, waste: AtomicU64::new(0) }
+        Log {
+            list,
+            memory: memory.clone(),
+            written: Mutex::default(),
+            bytes: AtomicUsize::new(0),
+            keys: RwLock::default(),
+            sorted,
+            waste: AtomicU64::new(0),
+        }
     }
 
     /// Appends a version. Returns the log's length before and after.
@@ -106,6 +126,7 @@ impl Log {
         if bytes.capacity() > capacity {
             self.memory.versions.fetch_add(bytes.capacity() - capacity, Relaxed);
         }
+        self.bytes.store(bytes.len(), Relaxed);
         (length, bytes.len())
     }
 
@@ -116,7 +137,7 @@ impl Log {
 
     /// The length of the versions so far.
     pub fn bytes(&self) -> usize {
-        self.written.lock().bytes.len()
+        self.bytes.load(Relaxed)
     }
 
     /// What the versions and their sorted entries take.
@@ -177,6 +198,23 @@ impl Log {
                 self.charge_sorted(bytes);
             }
         }
+    }
+
+    /// False only if no version so far has the key with this hash.
+    pub fn may_have(&self, key: PrefixHash) -> bool {
+        let end = self.bytes();
+        if let Some(keys) = Some(self.keys.read()).filter(|keys| keys.through >= end) {
+            return keys.hashes.contains(&key);
+        }
+        let HashedKeys { through, hashes } = &mut *self.keys.write();
+        let capacity = hashes.capacity();
+        while *through < end {
+            let contents = self.copy_from(*through);
+            hashes.extend(Log::decode(&contents).map(|(version, _)| PrefixHash::of(version.key())));
+            *through += contents.len();
+        }
+        self.charge_sorted((hashes.capacity() - capacity) * size_of::<PrefixHash>() * 4 / 3);
+        hashes.contains(&key)
     }
 
     /// Stops counting the log's memory, once the table no longer has it.

@@ -26,6 +26,7 @@ mod log;
 mod queue;
 mod recent;
 mod registry;
+mod replaced;
 mod segment_run;
 mod sheet;
 

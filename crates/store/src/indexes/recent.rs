@@ -1,16 +1,22 @@
 //! What finds the rows of one table that are in the engine. It is an immutable value, replaced at each change.
 //!
 //! Invariant: if a snapshot shows a version that no segment has, then for each `covered` index, a
-//! sheet or a log here has the row's key: with each of its entries, or as untold.
+//! sheet or a log here has the row's key: with each of its entries, or as untold. A delete's key is
+//! there too, with no entry.
 //!
 //! A *rescan* establishes that. It opens a log, and then reads the engine into sheets. Writers append
 //! after they have written, so each version is seen by the rescan, or is logged, or both.
 
 use std::sync::Arc;
 
+use freshet_segments::index_runs::PrefixHash;
+
 use super::inputs::IndexList;
 use super::log::Log;
 use super::sheet::Sheet;
+
+/// Asking the filters of more sheets than this costs as much as asking the engine.
+const FILTERED_SHEETS_MAX: usize = 24;
 
 #[derive(Clone, Default)]
 pub struct Recent {
@@ -37,6 +43,14 @@ impl Recent {
     /// The sheets that a probe must look into.
     pub fn all_sheets(&self) -> impl Iterator<Item = &Arc<Sheet>> {
         self.sheets.iter().chain(self.rescan.iter().flat_map(|rescan| &rescan.superseded))
+    }
+
+    /// False only if no sheet or log has the key.
+    pub fn may_have(&self, key: &[u8]) -> bool {
+        let hash = PrefixHash::of(key);
+        self.all_sheets().nth(FILTERED_SHEETS_MAX).is_some()
+            || self.logs.iter().any(|log| log.may_have(hash))
+            || self.all_sheets().any(|sheet| sheet.keys.may_hold(hash).unwrap_or(true))
     }
 
     /// The keys in the sheets that are to stay. One that is in several counts for each.

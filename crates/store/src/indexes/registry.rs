@@ -21,6 +21,7 @@ use super::inputs::Inputs;
 use super::log::{Log, LogMemory};
 use super::queue::Queue;
 use super::recent::Recent;
+use super::replaced::ReplacedVersions;
 use super::segment_run::{Member, SegmentRun};
 use super::sheet::SCRATCH_STEM;
 use crate::layout::Origin;
@@ -33,6 +34,7 @@ const LOG_STEP_BYTES: usize = 32 << 10;
 pub struct Indexes {
     pub files: Arc<RunFiles>,
     pub budget: Budget,
+    pub replaced: ReplacedVersions,
     pub source: OnceLock<Arc<dyn IndexSource>>,
     pub log_memory: Arc<LogMemory>,
     /// The indexer's clock, which starts at one.
@@ -112,6 +114,7 @@ impl Indexes {
         Ok(Indexes {
             files,
             budget,
+            replaced: ReplacedVersions::new(budget.marks_bytes),
             source: OnceLock::new(),
             log_memory: Arc::default(),
             tick: AtomicU64::new(1),

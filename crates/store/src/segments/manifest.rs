@@ -97,7 +97,7 @@ impl Manifest {
                 segment,
                 from,
                 is_final,
-                stale_hits: Arc::default(),
+                wasted_steps: Arc::default(),
             }));
         }
         let latest = Latest::default();
@@ -144,7 +144,7 @@ impl Manifest {
             segment,
             from,
             is_final: false,
-            stale_hits: Arc::default(),
+            wasted_steps: Arc::default(),
         })
     }
 

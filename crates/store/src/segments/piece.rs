@@ -32,8 +32,8 @@ pub struct Piece {
     /// Folding it by itself would drop nothing: it was folded when no reader could tell its versions' commits apart, or it
     /// is plain, and its transaction has committed and cut none of it.
     pub is_final: bool,
-    /// How many of its versions probes of indexes have looked at in vain. That pays for a fold.
-    pub stale_hits: Arc<AtomicU64>,
+    /// What probes of indexes have spent on its stale versions, in steps over an entry. That pays for a fold.
+    pub wasted_steps: Arc<AtomicU64>,
 }
 
 impl Piece {

@@ -25,8 +25,8 @@ const SMALL_IN_A_ROW: usize = 8;
 /// Only a job of this many segments has earlier ones trimmed, and only if it has replaced this much of them.
 const TRIMMING_SEGMENTS_MIN: u64 = 4;
 const REPLACED_PERCENT_MIN: u64 = 80;
-/// A probe that looks at a version in vain loses about as much as folding this many bytes costs.
-const BYTES_FOR_A_STALE_HIT: u64 = 1024;
+/// A probe that steps over an entry loses about as much as folding this many bytes costs.
+const BYTES_FOR_A_WASTED_STEP: u64 = 64;
 
 /// What is known of one table.
 pub struct Survey<'a> {
@@ -67,8 +67,8 @@ impl Survey<'_> {
             let slow_to_scan = overlap + if is_much_in_engine { in_engine } else { 0 };
             let scanned = if self.is_scanned { slow_to_scan * EFFORT_MAX } else { 0 };
             let gain = overlap + stretch.bytes_kept_for(self.oldest) + replaced + scanned;
-            let stale_hits: u64 = stretch.pieces.iter().map(|piece| piece.stale_hits.load(Relaxed)).sum();
-            (gain * EFFORT_MAX).max(stale_hits * BYTES_FOR_A_STALE_HIT) >= bytes.max(1)
+            let wasted_steps: u64 = stretch.pieces.iter().map(|piece| piece.wasted_steps.load(Relaxed)).sum();
+            (gain * EFFORT_MAX).max(wasted_steps * BYTES_FOR_A_WASTED_STEP) >= bytes.max(1)
         };
         let mut chosen = Vec::from_iter(stretches.iter().zip(&in_engine).map(is_worth_it));
 

@@ -53,7 +53,7 @@ fn piece(number: u64, first: u32, width: u32, position: u64, staged_by: Option<u
         segment,
         from: key(first),
         is_final: false,
-        stale_hits: Arc::default(),
+        wasted_steps: Arc::default(),
     })
 }
 

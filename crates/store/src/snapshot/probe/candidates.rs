@@ -18,6 +18,10 @@ use crate::indexes::KeyedEntry;
 
 /// A probe that has more untold versions than this to work out gives up, whatever it may waste.
 const UNTOLD_MAX: u64 = 32 << 10;
+/// Stepping over an entry costs about this part of looking at a version.
+pub const STEPS_FOR_A_VERSION: u64 = 16;
+/// The indexer looks at a sheet or a log each time that so many more of its candidates were of no use.
+const WASTE_FOR_A_CALL: u64 = 32;
 
 /// A row that may have an entry.
 #[derive(Default)]
@@ -72,7 +76,7 @@ pub struct Candidates {
     present: Candidate,
     has_present: bool,
     /// How many entries this probe has stepped over.
-    steps: u64,
+    pub steps: u64,
 }
 
 /// What is left of one holder's candidates in the present range.
@@ -184,14 +188,16 @@ impl Candidates {
     /// Counts a candidate that was of no use against what held it, which is rewritten once that pays.
     pub fn blame(&self, holder: Holder, place: Option<Place>) {
         let sources = &*self.sources;
-        let waste = match (holder, place) {
-            (_, Some(place)) => sources.set.get(place.segment).map(|piece| &*piece.stale_hits),
+        let waste = match (holder, place.and_then(|place| sources.set.get(place.segment))) {
+            (_, Some(piece)) => {
+                piece.wasted_steps.fetch_add(STEPS_FOR_A_VERSION, Relaxed);
+                return;
+            }
             (Holder::Sheet(index), _) => Some(&sources.sheet(index).0.waste),
             (Holder::Log(index), _) => sources.logs().nth(index).map(|(log, _)| &log.waste),
             _ => None,
         };
-        let count = waste.map_or(1, |waste| 1 + waste.fetch_add(1, Relaxed));
-        if place.is_none() && count.is_multiple_of(32) {
+        if waste.is_some_and(|waste| (1 + waste.fetch_add(1, Relaxed)).is_multiple_of(WASTE_FOR_A_CALL)) {
             sources.snapshot.shared.indexes.for_sheets.push(sources.table);
         }
     }

@@ -1,11 +1,12 @@
 //! Decides whether a candidate stands for a row of the snapshot, and fetches that row.
 //!
 //! A segment's version is fetched by its number. It is then enough to know that nothing newer shows,
-//! which takes one seek in the engine, and one in each other segment that has such positions and keys.
-//! That needs the engine as it was beside those segments. If a fold has come between, the row is
+//! which filters of keys usually say: those of the sheets, the logs and the other segments.
+//! A seek needs the engine as it was beside those segments. If a fold has come between, the row is
 //! looked up as any other read would, and the probe's own segments only say who its owner is.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_segments::{Cursor, Head, is_whole_row};
 use freshet_types::{Fault, Lsn, Op, WideRows};
@@ -28,6 +29,8 @@ pub enum Verdict {
     Shown { times: u64 },
     /// It has been replaced, cut or folded, and rewriting its holder would be rid of it.
     Stale,
+    /// An earlier probe found it stale, so it has cost next to nothing.
+    Marked,
     /// It does not count, and nothing is to be done about that.
     Hidden,
     /// Its row may be wide, so nobody may read it without first waiting for memory.
@@ -88,6 +91,11 @@ impl Checker {
     }
 
     fn check_version(&mut self, sources: &Sources, piece: &Piece, number: u32) -> Result<Verdict, Fault> {
+        let (replaced, lsn) = (&sources.snapshot.shared.indexes.replaced, sources.snapshot.pin.lsn);
+        if piece.wasted_steps.load(Relaxed) > 0 && replaced.is_marked(piece.number, number, lsn) {
+            piece.wasted_steps.fetch_add(1, Relaxed);
+            return Ok(Verdict::Marked);
+        }
         let cursor = cursor_of(&mut self.cursors, piece);
         // A seek has the next moves share their pages.
         cursor.count_below(&[])?;
@@ -95,16 +103,26 @@ impl Checker {
         let head @ Head { key, position, op, .. } = cursor.head().expect("a run has only its segments' numbers");
         match status_of(&mut self.statuses, head) {
             _ if *key < piece.from[..] => return Ok(Verdict::Hidden),
-            VersionStatus::Void => return Ok(Verdict::Stale),
-            status if !is_committed_by(status, sources.snapshot.pin.lsn) => return Ok(Verdict::Hidden),
+            VersionStatus::Void => {
+                replaced.mark(piece.number, number, Lsn::ZERO);
+                return Ok(Verdict::Stale);
+            }
+            status if !is_committed_by(status, lsn) => return Ok(Verdict::Hidden),
             _ if self.wide_rows.as_ref().is_some_and(|rows| rows.at(sources.table, key) > 0) => {
                 return Ok(Verdict::Wide);
             }
             _ => key.clone_into(&mut self.key),
         }
-        let (newest, is_engine_alone) = self.find(sources)?;
-        let is_replaced = if is_engine_alone { newest > Some(position) } else { newest != Some(position) };
-        if is_replaced || self.is_outranked(sources, position, piece.number)? {
+        let is_replaced = sources.engine_may_have(&self.key)
+            && match self.find(sources)? {
+                (newest, true) => newest > Some(position),
+                (newest, false) => newest != Some(position),
+            };
+        let rival = if is_replaced { Some(Lsn::MAX) } else { self.rival(sources, position, piece.number)? };
+        if rival > Some(position) {
+            replaced.mark(piece.number, number, lsn);
+        }
+        if rival.is_some() {
             return Ok(Verdict::Stale);
         } else if !is_whole_row(op) {
             return self.combine(sources);
@@ -124,7 +142,7 @@ impl Checker {
         }
         key.clone_into(&mut self.key);
         let (Some(position), _) = self.find(sources)? else { return Ok(Verdict::Stale) };
-        if self.is_outranked(sources, position, u64::MAX)? {
+        if self.rival(sources, position, u64::MAX)?.is_some() {
             return Ok(Verdict::Stale);
         }
         let entry = self.present.as_ref().expect("it has just been read").versions.cursor.entry()?;
@@ -147,12 +165,12 @@ impl Checker {
         Ok((snapshot.find(&mut present.versions, &mut self.target)?, present.is_engine_alone))
     }
 
-    /// Whether one of the probe's segments shows a version of the key above `position`, or has that
-    /// very version and a number below `owner`.
-    fn is_outranked(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<bool, Fault> {
+    /// The position of a version of the key that one of the probe's segments shows: above `position`, or
+    /// at it in a segment whose number is below `owner`.
+    fn rival(&mut self, sources: &Sources, position: Lsn, owner: u64) -> Result<Option<Lsn>, Fault> {
         let tree = sources.set.of(sources.table);
         if tree.totals().highest_position < position {
-            return Ok(false);
+            return Ok(None);
         }
         for piece in tree.holding(&self.key) {
             let (summary, lowest) = (piece.summary(), if piece.number < owner { position } else { position + 1 });
@@ -164,16 +182,17 @@ impl Checker {
             cursor.seek(&self.key)?;
             while let Some(head) = cursor.head().filter(|head| head.key == self.key && head.position >= lowest) {
                 if is_committed_by(status_of(&mut self.statuses, head), sources.snapshot.pin.lsn) {
-                    return Ok(true);
+                    return Ok(Some(head.position));
                 }
                 cursor.step()?;
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Fetches a row that is made of several versions, which may lie anywhere.
-    fn combine(&mut self, Sources { snapshot, .. }: &Sources) -> Result<Verdict, Fault> {
+    fn combine(&mut self, Sources { snapshot, table, .. }: &Sources) -> Result<Verdict, Fault> {
+        self.target.move_to_key(*table, &self.key);
         let versions = &mut snapshot.read(Access::Row);
         let found = snapshot.find(versions, &mut self.target)?.map(|_| snapshot.combine(versions)).transpose()?;
         let Some((row, times @ 1..)) = found else { return Ok(Verdict::Stale) };

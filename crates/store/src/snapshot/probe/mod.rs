@@ -24,7 +24,7 @@ use freshet_types::database::View;
 use freshet_types::index::{Entries, Found, IndexRead, IndexScan, Order, Probe};
 use freshet_types::{Fault, KeyRange, Op, SqlResult, TableId};
 
-use self::candidates::{Candidate, Candidates, Holder, Place};
+use self::candidates::{Candidate, Candidates, Holder, Place, STEPS_FOR_A_VERSION};
 use self::checker::{Checker, Verdict};
 pub use self::sources::Sources;
 use super::Snapshot;
@@ -32,8 +32,6 @@ use crate::engine::Access;
 use crate::indexes::{Log, entries_of, storable_entries_of};
 use crate::layout::{self, Stored};
 
-/// Stepping over an entry costs about this part of looking at a version.
-const STEPS_FOR_A_VERSION: u64 = 16;
 /// A probe holds at most this much in candidates that no index has sorted for it.
 const LOOSE_BYTES_MAX: usize = 4 << 20;
 /// However well they compress, no more than a version's worth of the engine is in this many bytes.
@@ -271,7 +269,7 @@ impl Open {
     ) -> Result<(), Stop> {
         match self.checker.check(key, place)? {
             Verdict::Shown { .. } => {}
-            Verdict::Stale | Verdict::Hidden => return Ok(()),
+            Verdict::Stale | Verdict::Marked | Verdict::Hidden => return Ok(()),
             Verdict::Wide => return Err(Stop::GaveUp),
         }
         match entries_of(&*read.index, &self.checker.row, &mut self.entries)
@@ -301,6 +299,10 @@ impl Open {
                     _ => self.candidates.blame(candidate.holder, candidate.place),
                 },
                 Verdict::Stale => self.candidates.blame(candidate.holder, candidate.place),
+                Verdict::Marked => {
+                    self.candidates.steps += 1;
+                    continue;
+                }
                 Verdict::Hidden => {}
                 Verdict::Wide => return Err(Stop::GaveUp),
             }

@@ -97,6 +97,11 @@ impl Sources {
         pieces.filter(|piece| self.may_show(piece.summary().staged_by))
     }
 
+    /// False only if the snapshot shows no version of the key outside `set`.
+    pub(super) fn engine_may_have(&self, key: &[u8]) -> bool {
+        self.recent.as_ref().is_none_or(|recent| recent.may_have(key))
+    }
+
     /// A cursor over the engine alone, unless the table's segments are no longer those of `set`. Versions
     /// may then have left the engine for segments that the probe does not know.
     pub(super) fn engine_beside_segments(&self, access: Access) -> Option<VersionCursor> {
