@@ -115,6 +115,11 @@ impl<'a> Values<'a> {
 }
 
 impl<'a> Stored<'a> {
+    /// Reads a value of variable length that begins with its header.
+    pub fn of(bytes: &'a [u8]) -> Result<Stored<'a>, Malformed> {
+        Stored::read(&mut Fields(bytes))
+    }
+
     /// A value of variable length.
     #[inline]
     pub(crate) fn read(fields: &mut Fields<'a>) -> Result<Stored<'a>, Malformed> {

@@ -11,8 +11,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::schema::{MARKS, is_mark};
 
 /// The encoding of the source's database.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub enum Encoding {
+    #[default]
     Utf8,
     /// Its bytes are whatever clients sent, and are taken for UTF-8.
     SqlAscii,

@@ -19,6 +19,7 @@ pub mod failover;
 pub mod following;
 mod interruption;
 mod jobs;
+pub mod judge;
 mod layout;
 pub mod lineage;
 mod new_fields;
@@ -75,7 +76,7 @@ pub use tables::report;
 pub use transaction::XactStatuses;
 use transaction::{ASKED_MAX, Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
-pub use types::{NAMING_OBJECTS, SourceType};
+pub use types::{NAMING_OBJECTS, SourceType, built_in_types};
 pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader, push_wal};
 
 /// A transaction with this much is large, and leaves in runs of this size.

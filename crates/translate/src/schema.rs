@@ -1,4 +1,4 @@
-//! A table as the source's catalog describes it at one moment. `schemas.sql` fills these in.
+//! A table as the source's catalog describes it at one moment. The [judge](crate::judge) fills these in.
 //!
 //! Two schemas of a table are equal only if nothing was done to it in between, not even something that was
 //! undone again: they hold the ids of the transactions that wrote its catalog rows. The exception is a child that
@@ -17,7 +17,7 @@ use super::pgoutput::{Oid, SourceXid};
 /// A table's definition holds its missing values, and must fit in one row even with 1,600 columns.
 pub const MISSING_BYTES_MAX: usize = 8 << 10;
 
-/// As `types.sql` begins the name of that one of the [parts](Attribute::type_parts).
+/// How the name of the [part](Attribute::type_parts) for `money` begins.
 pub(super) const MONEY_PART: &str = "money in ";
 
 /// In a name, a byte that is no character stands as the character that is so far past this one, in an area for private use.

@@ -70,8 +70,8 @@ impl WrittenParts {
     }
 }
 
-/// As `types.sql` names it.
-fn label_part(label: Oid) -> String {
+/// The name of the part that a label is.
+pub(crate) fn label_part(label: Oid) -> String {
     format!("label {label}")
 }
 

@@ -8,7 +8,7 @@ use std::sync::OnceLock;
 
 use freshet_pgwal::print::{Currency, Form, Part};
 use freshet_types::{Declared, EnumType, Interned, OpaqueType, Times, Type, TypeName};
-use freshet_value::format::{type_modifier, type_of_oid, with_modifier};
+use freshet_value::format::{array_oid, type_modifier, type_of_oid, type_oid, types, with_modifier};
 use freshet_value::typing::{array_type, element_type};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -18,28 +18,37 @@ use super::pgoutput::Oid;
 /// `regclass` and its kin, and `aclitem`. They print names that can change with no write to their table.
 pub const NAMING_OBJECTS: [Oid; 13] = [24, 1033, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191, 6490];
 
-/// A row of `pg_type` for a type that is not built into Freshet. `types.sql` fills these in.
+/// The oids of the types that are built into Freshet, and of their arrays.
+pub fn built_in_types() -> impl Iterator<Item = Oid> {
+    types().flat_map(|ty| [type_oid(ty), array_oid(ty)])
+}
+
+pub(crate) fn is_built_in(oid: Oid) -> bool {
+    built_in_types().any(|built_in| built_in == oid)
+}
+
+/// A row of `pg_type` for a type that is not built into Freshet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceType {
-    name: TypeName,
-    kind: Kind,
+    pub(crate) name: TypeName,
+    pub(crate) kind: Kind,
     /// A domain's base type, an array's element, a range's bounds or a row's fields.
-    inner: Vec<Oid>,
+    pub(crate) inner: Vec<Oid>,
     /// What a domain declares of its base type.
-    modifier: i32,
-    labels: Vec<(Oid, String)>,
-    first_labels: Vec<Oid>,
-    has_own_cast: bool,
+    pub(crate) modifier: i32,
+    pub(crate) labels: Vec<(Oid, String)>,
+    pub(crate) first_labels: Vec<Oid>,
+    pub(crate) has_own_cast: bool,
     /// Only if its values are read from the physical WAL, and it is neither a domain nor an enum.
     #[serde(default)]
-    storage: Option<TypeStorage>,
+    pub(crate) storage: Option<TypeStorage>,
     #[serde(skip)]
-    as_enum: InternedOnce,
+    pub(crate) as_enum: InternedOnce,
 }
 
 /// What the catalog says of how a type's values are stored and printed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum TypeStorage {
+pub(crate) enum TypeStorage {
     Array {
         element: Part,
         delimiter: u8,
@@ -59,7 +68,7 @@ enum TypeStorage {
 
 /// Interning reads every label. What is kept here follows from the other fields, so it makes no two types differ.
 #[derive(Clone, Debug, Default)]
-struct InternedOnce(OnceLock<Interned<EnumType>>);
+pub(crate) struct InternedOnce(OnceLock<Interned<EnumType>>);
 
 impl PartialEq for InternedOnce {
     fn eq(&self, _: &InternedOnce) -> bool {
@@ -106,7 +115,7 @@ impl SourceType {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Kind {
+pub(crate) enum Kind {
     Domain,
     Array,
     Enum,

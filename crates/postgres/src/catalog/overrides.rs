@@ -1,24 +1,93 @@
-//! Reads the source's [`Overrides`]. Every catalog row that they rest on must be in `fingerprint.sql`.
+//! Reads the source's [`Overrides`], and after a change only those that it bears on. Every catalog
+//! row that they rest on must be in the [fingerprint](super::fingerprint).
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_translate::judge::namesakes;
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::system_catalog::{SystemTable, Touched, View};
 use freshet_types::overrides::Overrides;
-use postgres_protocol::escape::escape_literal;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, array};
 use crate::{Result, Source};
 
 pub(crate) const VIEWS: &str = include_str!("views.sql");
 
-pub(crate) async fn read(sql: &mut Connection, source: &Source) -> Result<Overrides> {
-    let query = format!(
-        "SELECT json_build_object('relations', ({}), 'types', ({}), 'overloads', ({}), 'casts', ({}), 'collations', ({}), \
-         'shared_names', ({}), 'views', (SELECT coalesce(json_agg(json_build_array(schema, name, digest)), '[]') FROM ({}) AS views))",
-        include_str!("namesakes.sql").replace("$PUBLICATION", &escape_literal(&source.own_publication())),
-        include_str!("type-namesakes.sql"),
-        include_str!("overloads.sql"),
-        include_str!("casts.sql"),
-        include_str!("own-collations.sql"),
-        include_str!("shared-names.sql"),
-        VIEWS,
-    );
-    sql.ask_names(&query).await
+/// By a view's oid: its schema, its name and its digest.
+type Views = BTreeMap<Oid, (String, String, i64)>;
+
+/// What is needed to keep overrides up to date.
+#[derive(Default)]
+pub(crate) struct OverrideWatch {
+    views: Views,
+}
+
+impl OverrideWatch {
+    /// Reads all overrides. `view` shows the same as the connection's snapshot.
+    pub async fn read_all(&mut self, sql: &mut Connection, source: &Source, view: View<'_>) -> Result<Overrides> {
+        let mut overrides = Overrides::default();
+        read_routines(sql, &mut overrides).await?;
+        self.views = read_views(sql, "true").await?;
+        overrides.views = self.views.values().cloned().collect();
+        namesakes::find_all(&mut overrides, view, &source.own_publication());
+        Ok(overrides)
+    }
+
+    /// The overrides after a change, unless they are sure to be those `before` it. `affected` are
+    /// the relations that it [bears on](Touched::affected).
+    pub async fn read_changed(
+        &mut self,
+        sql: &mut Connection,
+        source: &Source,
+        view: View<'_>,
+        before: &Overrides,
+        touched: &Touched,
+        affected: &BTreeSet<Oid>,
+    ) -> Result<Option<Overrides>> {
+        let mut after = None;
+        let is_wide = touched.has_changed_routine || touched.has_renamed_schema;
+        if is_wide || touched.type_names.contains("citext") {
+            read_routines(sql, after.insert(before.clone())).await?;
+        }
+        let (old, new) = if is_wide || touched.catalogs.contains(&SystemTable::PgEnum) {
+            (std::mem::take(&mut self.views), read_views(sql, "true").await?)
+        } else {
+            let new = read_views(sql, &uses_any_of(affected.iter().chain(&touched.types))).await?;
+            (affected.iter().chain(new.keys()).filter_map(|oid| self.views.remove_entry(oid)).collect(), new)
+        };
+        let are_views_changed = old != new;
+        self.views.extend(new);
+        if are_views_changed {
+            after.get_or_insert_with(|| before.clone()).views = self.views.values().cloned().collect();
+        }
+        if namesakes::may_have_changed(touched) {
+            namesakes::update(after.get_or_insert_with(|| before.clone()), view, &source.own_publication(), touched);
+        }
+        Ok(after)
+    }
+}
+
+async fn read_routines(sql: &mut Connection, overrides: &mut Overrides) -> Result<()> {
+    let parts = [include_str!("overloads.sql"), include_str!("casts.sql"), include_str!("own-collations.sql")];
+    let query = format!("SELECT json_build_array(({}))", parts.join("), ("));
+    (overrides.overloads, overrides.casts, overrides.collations) = sql.ask_names(&query).await?;
+    Ok(())
+}
+
+/// `condition` is SQL over a view's `oid`.
+async fn read_views(sql: &mut Connection, condition: &str) -> Result<Views> {
+    let entries = "coalesce(json_object_agg(oid, json_build_array(schema, name, digest)), '{}')";
+    sql.ask_names(&format!("SELECT {entries} FROM ({VIEWS}) AS views WHERE {condition}")).await
+}
+
+/// SQL for whether the view `oid` is one of these relations or types, or names one.
+fn uses_any_of<'a>(objects: impl Iterator<Item = &'a Oid>) -> String {
+    let objects = array(objects);
+    format!(
+        "oid = ANY ({objects}::oid[] || ARRAY(
+             SELECT (SELECT ev_class FROM pg_rewrite WHERE pg_rewrite.oid = objid) FROM pg_depend
+             WHERE refclassid IN ('pg_class'::regclass, 'pg_type'::regclass) AND refobjid = ANY ({objects})
+                 AND classid = 'pg_rewrite'::regclass
+         ))"
+    )
 }

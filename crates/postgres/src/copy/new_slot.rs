@@ -17,8 +17,6 @@
 
 use std::time::Duration;
 
-use freshet_translate::SourceSnapshot;
-use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::TableSchema;
 use freshet_types::Lsn;
 use postgres_protocol::escape::escape_literal;
@@ -26,7 +24,8 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::{connect_at, export_snapshot};
-use crate::catalog::{self, Fingerprint};
+use crate::catalog;
+use crate::catalog::fingerprint::Fingerprint;
 use crate::connection::{Connection, wal};
 use crate::slot::{Slot, SlotStart};
 use crate::{Interruption, Result, Source};
@@ -145,11 +144,7 @@ async fn advance(slot: &Slot<'_>, source: &Source, sql: &mut Connection, to: Lsn
 
 /// Of all tables, chosen or not, since the sender looks up each that is written. It ends the connection's transaction.
 async fn fingerprint(sql: &mut Connection) -> Result<Fingerprint> {
-    let all =
-        "SELECT to_json(ARRAY(SELECT oid::int8 FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence = 'p'))";
-    let tables: Vec<Oid> = sql.ask(&format!("PREPARE fingerprint AS SELECT; {all}")).await?;
-    catalog::prepare_fingerprint(sql, tables.into_iter()).await?;
-    sql.frees_locks = false;
-    let (fingerprint, _): (_, SourceSnapshot) = sql.ask("EXECUTE fingerprint; DEALLOCATE fingerprint; COMMIT").await?;
+    let fingerprint = catalog::fingerprint::of_all(sql).await?;
+    catalog::commit(sql).await?;
     Ok(fingerprint)
 }

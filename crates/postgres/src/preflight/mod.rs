@@ -10,13 +10,13 @@ use std::collections::btree_map::Entry;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Catalog;
+use freshet_translate::judge::Precedent;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_types::{RefusedColumn, TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
-use crate::catalog::kept_off::Precedent;
 use crate::connection::{Connection, array, in_time, wal};
 use crate::copy::as_owner;
 use crate::copy::planned_code::PlannedCode;

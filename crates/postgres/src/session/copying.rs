@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use freshet_net::status::CopyProgress;
+use freshet_translate::judge::Precedent;
 use freshet_translate::protections::KeptOff;
 use freshet_translate::schema::TableSchema;
 use freshet_translate::{Catalog, Replicated, Rows, Sequencer, report};
@@ -16,10 +17,9 @@ use futures::FutureExt;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
-use crate::catalog::kept_off::Precedent;
+use crate::catalog;
 use crate::catalog::poller::{CatalogPoller, Mailbox};
 use crate::catalog::settings::SettingsWatch;
-use crate::catalog::{self, overrides};
 use crate::connection::Connection;
 use crate::copy::new_slot::{self, NewSlot};
 use crate::copy::{Copied, Copier, Failure, Target, connect_at};
@@ -101,8 +101,7 @@ async fn copy_tables(
     let published: BTreeMap<_, _> = awaited.into_iter().map(|schema| (schema.oid, schema)).collect();
     let precedent = Precedent::of(log.catalog());
     let mut at_snapshot = connect_at(source, &snapshot).await?;
-    let schemas = catalog::schemas_keeping_off(&mut at_snapshot, source, &precedent).await?;
-    let overrides = overrides::read(&mut at_snapshot, source).await?;
+    let (schemas, overrides) = catalog::schemas_and_overrides(&mut at_snapshot, source, &precedent).await?;
     drop(at_snapshot);
     let replicated = |schema: TableSchema| {
         let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));

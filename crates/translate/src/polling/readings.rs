@@ -110,6 +110,8 @@ pub struct Readings {
     pub timeline: Option<u32>,
     /// Whether any of the source's row types may hold what is kept off the replicas.
     pub may_have_private_rows: bool,
+    /// Stretch after stretch has kept them from showing anything. This alone goes back to the poller.
+    pub are_replicas_stuck: bool,
 }
 
 impl Readings {
@@ -162,5 +164,6 @@ impl Readings {
         self.latest_whole.clone_from(&newer.latest_whole);
         self.timeline = newer.timeline;
         self.may_have_private_rows = newer.may_have_private_rows;
+        newer.are_replicas_stuck = self.are_replicas_stuck;
     }
 }

@@ -28,6 +28,8 @@ use crate::sequencer::Sequencer;
 /// A commit that changes a catalog lists what other sessions must forget. With one such message its record has 66 bytes: 26
 /// of headers, 8 of the time, 4 of flags, 8 of the database, 4 of a count and 16 of the message.
 const PLAIN_COMMIT_BYTES_MAX: u64 = 64;
+/// After so many stretches in a row have proved no place, replicas count as stuck.
+const UNPROVED_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Stretches {
@@ -35,6 +37,8 @@ pub struct Stretches {
     begun: Vec<Begun>,
     /// How far in the source's WAL replicas show, unless that is as far as the stream has passed.
     shown: Option<Lsn>,
+    /// How many have ended since `shown` last moved.
+    unproved: usize,
 }
 
 struct Begun {
@@ -64,6 +68,7 @@ impl Stretches {
 
     /// Call this before the tables are brought to a place that only some readings cover.
     pub fn enter(&mut self, log: &mut Sequencer, readings: &mut Readings, is_covered_by: impl Fn(&Moment) -> bool) {
+        readings.are_replicas_stuck = self.unproved >= UNPROVED_MAX;
         while let Some(stretch) = readings.stretches.pop_front_if(|stretch| !is_covered_by(&stretch.since)) {
             self.begin(log, stretch);
         }
@@ -93,15 +98,16 @@ impl Stretches {
         }
         let ended: Vec<_> = self.begun.extract_if(.., |begun| begun.stretch.until <= lsn).map(|it| it.cut).collect();
         if self.begun.is_empty() {
-            self.shown = None;
+            (self.shown, self.unproved) = (None, 0);
             return log.mark_showing(Showing::Resume);
         }
         for mut cut in ended {
             if cut == Cut::Ahead {
                 cut = self.hold(log);
             }
+            self.unproved += 1;
             if let Cut::Held(passed) | Cut::Near(passed) = cut {
-                self.shown = Some(passed);
+                (self.shown, self.unproved) = (Some(passed), 0);
                 log.mark_showing(Showing::Prove);
             }
         }

@@ -216,6 +216,20 @@ pub enum MissingValue {
     Printed { text: String, is_long: bool },
     /// An array of one element.
     Stored(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// It was printed before its type was altered, and must be read again.
+    Outdated,
+}
+
+impl MissingValue {
+    /// Whether a value of variable length may be moved out of line by a rewrite.
+    pub fn is_long(&self) -> bool {
+        match self {
+            MissingValue::None => false,
+            MissingValue::Printed { is_long, .. } => *is_long,
+            MissingValue::Stored(array) => array.len() >= 44,
+            MissingValue::Outdated => true,
+        }
+    }
 }
 
 impl Field for MissingValue {

@@ -13,6 +13,7 @@ mod field;
 mod keys;
 mod overlay;
 mod packed_map;
+mod printed_defaults;
 pub mod rows;
 mod touched;
 mod view;
@@ -23,12 +24,14 @@ use std::mem::take;
 pub use declare::SystemColumn;
 pub use field::{Cell, ColumnList, Function, IsSet, MissingValue, Readers, SortOrder};
 pub use overlay::Overlay;
-use packed_map::PackedMap;
+use packed_map::{Key, PackedMap};
+use printed_defaults::Reprinting;
 use rows::{PgClass, PgNamespace, PgType};
 pub use rows::{Row, RowKey, SystemRow, SystemTable};
 use serde::{Deserialize, Serialize};
 pub use touched::Touched;
 pub use view::View;
+pub(crate) use view::close;
 
 use crate::pgoutput::Oid;
 
@@ -57,9 +60,20 @@ impl SystemCatalog {
         View { committed: self, overlay: Some(overlay) }
     }
 
+    /// Adds rows that the catalog has never had. They must come in the order of [`SystemTable::ALL`].
+    pub fn load(&mut self, rows: &[Row]) {
+        for rows in rows.chunk_by(|one, next| one.key().table == next.key().table) {
+            let (mut edits, mut last_holder) = (BTreeMap::new(), None);
+            for row in rows.iter().filter(|row| row.is_kept() && self.has_holder_of(row, &mut last_holder)) {
+                replace(&mut edits, None, Some(row));
+            }
+            self.entries.edit(edits);
+        }
+    }
+
     /// Takes over a transaction's rows, and tells what they have changed.
     pub fn commit(&mut self, overlay: &Overlay) -> Touched {
-        let mut touched = Touched::default();
+        let (mut touched, mut reprinting) = (Touched::default(), Reprinting::default());
         for &table in SystemTable::ALL {
             let (mut edits, mut last_holder) = (BTreeMap::new(), None);
             overlay.scan(keys::of_owners(table, 0..=Oid::MAX), |key, packed| {
@@ -71,17 +85,23 @@ impl SystemCatalog {
                     return;
                 }
                 touched.note(old.as_ref(), new.as_ref());
-                for (row, entry) in [(&old, None), (&new, Some(Vec::new()))] {
-                    let numbers = row.iter().flat_map(Row::mentions);
-                    edits.extend(numbers.map(|number| (keys::of_mention(number, row_key), entry.clone())));
-                }
-                edits.insert(key, new.and(packed));
+                reprinting.note(old.as_ref(), new.as_ref());
+                replace(&mut edits, old.as_ref(), new.as_ref());
                 if edits.len() >= EDITS_MAX {
                     self.entries.edit(take(&mut edits));
                 }
             });
             self.entries.edit(edits);
         }
+        let mut edits = BTreeMap::new();
+        for new in reprinting.columns(self.view()).into_iter().map(Row::PgAttribute) {
+            let (key, mut is_fresh) = (keys::of_row(new.key()), false);
+            overlay.scan(key..=key, |_, _| is_fresh = true);
+            if !is_fresh {
+                replace(&mut edits, self.view().row(new.key()).as_ref(), Some(&new));
+            }
+        }
+        self.entries.edit(edits);
         touched
     }
 
@@ -97,5 +117,13 @@ impl SystemCatalog {
             _ => !table.is_of_relations() || view.get::<PgClass>(holder).is_some_and(|class| class.has_row_type()),
         };
         last.get_or_insert_with(|| (holder, look_up())).1
+    }
+}
+
+/// Adds the edits that put one version of a row, with what it mentions, in the place of another.
+fn replace(edits: &mut BTreeMap<Key, Option<Vec<u8>>>, old: Option<&Row>, new: Option<&Row>) {
+    for (row, is_new) in old.map(|row| (row, false)).into_iter().chain(new.map(|row| (row, true))) {
+        edits.extend(row.mentions().map(|number| (keys::of_mention(number, row.key()), is_new.then(Vec::new))));
+        edits.insert(keys::of_row(row.key()), is_new.then(|| row.pack()));
     }
 }

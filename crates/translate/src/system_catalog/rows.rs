@@ -3,9 +3,11 @@
 //! A field has the name of its column, by which both SQL and the WAL's tuples are read. So no code
 //! tests PostgreSQL's version: a column that a version lacks reads as NULL, and NULL as the default.
 
+use freshet_pgwal::tuple::Shape;
 use freshet_types::Malformed;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::declare::{SystemColumn, pack, system_tables, unpack};
@@ -20,6 +22,8 @@ pub(crate) const INTERNAL_LANGUAGE: Oid = 12;
 const C_LANGUAGE: Oid = 13;
 const PG_TOAST: Oid = 99;
 const CSTRING: Oid = 2275;
+/// What a table with row security mentions, and a column whose missing value is outdated.
+pub(super) const FLAGGED: u32 = 1;
 
 /// The row type of one followed catalog.
 pub trait SystemRow: Serialize + DeserializeOwned {
@@ -347,20 +351,25 @@ impl Row {
     /// The numbers by which [`View::mentioning`](super::View::mentioning) finds the row. Zero is none.
     pub(super) fn mentions(&self) -> impl Iterator<Item = u32> + use<> {
         let own = |oid| if oid >= FIRST_NORMAL_OID { oid } else { 0 };
-        let numbers = match self {
-            Row::PgNamespace(it) => [name_hash(&it.nspname), 0, 0, 0],
-            Row::PgClass(it) if it.relkind == b't' => [it.relfilenode, 0, 0, 0],
-            Row::PgClass(it) => [it.relfilenode, name_hash(&it.relname), it.reloftype, 0],
-            // An array is found by way of its element, and a relation by way of its row type.
-            Row::PgType(it) if it.is_array() => [0; 4],
-            Row::PgType(it) => [it.typnamespace, own(it.typbasetype), 0, 0],
-            Row::PgAttribute(it) => [own(it.atttypid), 0, 0, 0],
-            Row::PgIndex(it) => [it.indexrelid, 0, 0, 0],
-            Row::PgInherits(it) => [it.inhparent, 0, 0, 0],
-            Row::PgRange(it) => [own(it.rngsubtype), it.rngmultitypid, 0, 0],
-            _ => [0; 4],
+        let numbers: &[u32] = match self {
+            Row::PgNamespace(it) => &[name_hash(&it.nspname)],
+            Row::PgClass(it) if it.relkind == b't' => &[it.relfilenode],
+            Row::PgClass(it) => {
+                let name = name_hash(&it.relname);
+                &[it.relfilenode, name, name ^ it.relnamespace, it.reloftype, FLAGGED * u32::from(it.relrowsecurity)]
+            }
+            // An array is found by way of its element, and a schema's relations by way of their row types.
+            Row::PgType(it) if it.is_array() => &[name_hash(&it.typname)],
+            Row::PgType(it) => &[name_hash(&it.typname), it.typnamespace, own(it.typbasetype)],
+            Row::PgAttribute(it) => {
+                &[own(it.atttypid), FLAGGED * u32::from(it.attmissingval == MissingValue::Outdated)]
+            }
+            Row::PgIndex(it) => &[it.indexrelid],
+            Row::PgInherits(it) => &[it.inhparent],
+            Row::PgRange(it) => &[own(it.rngsubtype), it.rngmultitypid],
+            _ => &[],
         };
-        numbers.into_iter().filter(|&number| number != 0)
+        SmallVec::<[u32; 5]>::from_slice(numbers).into_iter().filter(|&number| number != 0)
     }
 }
 
@@ -375,7 +384,36 @@ impl PgClass {
     }
 }
 
+impl PgAttribute {
+    /// How the column's values lie in a row.
+    pub fn shape(&self) -> Shape {
+        shape(self.attlen, self.attalign)
+    }
+}
+
+impl PgIndex {
+    /// The numbers of the index's columns, without those of `INCLUDE`.
+    pub fn key_columns(&self) -> &[i16] {
+        self.indkey.get(..self.indnkeyatts as usize).unwrap_or(&self.indkey)
+    }
+}
+
+fn shape(bytes: i16, alignment: u8) -> Shape {
+    let alignment = match alignment {
+        b'c' => 1,
+        b's' => 2,
+        b'i' => 4,
+        _ => 8,
+    };
+    Shape { bytes, alignment }
+}
+
 impl PgType {
+    /// How the type's values lie in a row.
+    pub fn shape(&self) -> Shape {
+        shape(self.typlen, self.typalign)
+    }
+
     /// Whether the type is a true array. `name` and `point` have elements too.
     pub fn is_array(&self) -> bool {
         const ARRAY_IN: Oid = 750;

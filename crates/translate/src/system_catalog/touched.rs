@@ -9,8 +9,8 @@
 
 use std::collections::BTreeSet;
 
-use super::View;
-use super::rows::{PgAttribute, PgClass, PgIndex, PgInherits, PgRange, PgType, Row, SystemTable};
+use super::rows::{PgClass, PgIndex, PgInherits, Row, SystemTable};
+use super::view::{View, close};
 use crate::pgoutput::Oid;
 
 /// The objects whose own rows have changed.
@@ -25,7 +25,16 @@ pub struct Touched {
     /// The relations that have gained or lost a child.
     parents: BTreeSet<Oid>,
     pub types: BTreeSet<Oid>,
+    /// The names that a type has taken or given up, in some schema.
+    pub type_names: BTreeSet<String>,
     pub schemas: BTreeSet<Oid>,
+    /// The relations that a publication has begun or ceased to list.
+    pub published: BTreeSet<Oid>,
+    pub has_renamed_schema: bool,
+    /// A type or a label that was there before has changed.
+    pub has_altered_type: bool,
+    /// A function or an operator has changed. Few of those are kept, so a feeder that knows sets this.
+    pub has_changed_routine: bool,
     /// Something has changed whose users are not tracked, since it hardly ever does.
     pub is_everything: bool,
 }
@@ -44,14 +53,27 @@ impl Touched {
         self.parents.extend(later.parents);
         self.types.extend(later.types);
         self.schemas.extend(later.schemas);
+        self.type_names.extend(later.type_names);
+        self.published.extend(later.published);
+        self.has_renamed_schema |= later.has_renamed_schema;
+        self.has_altered_type |= later.has_altered_type;
+        self.has_changed_routine |= later.has_changed_routine;
         self.is_everything |= later.is_everything;
     }
 
     /// Notes two versions of a row that differ.
     pub(super) fn note(&mut self, old: Option<&Row>, new: Option<&Row>) {
         let is_update = old.is_some() && new.is_some();
-        let keeps_name = matches!((old, new), (Some(Row::PgClass(old)), Some(Row::PgClass(new)))
-            if (&old.relname, old.relnamespace, old.relkind) == (&new.relname, new.relnamespace, new.relkind));
+        let keeps_name = match (old, new) {
+            (Some(Row::PgClass(old)), Some(Row::PgClass(new))) => {
+                (&old.relname, old.relnamespace, old.relkind) == (&new.relname, new.relnamespace, new.relkind)
+            }
+            (Some(Row::PgType(old)), Some(Row::PgType(new))) => {
+                (&old.typname, old.typnamespace, old.typtype) == (&new.typname, new.typnamespace, new.typtype)
+            }
+            (Some(Row::PgNamespace(old)), Some(Row::PgNamespace(new))) => old.nspname == new.nspname,
+            _ => false,
+        };
         for row in old.into_iter().chain(new) {
             let (table, owner) = (row.key().table, row.key().parts[0]);
             self.catalogs.insert(table);
@@ -62,9 +84,19 @@ impl Touched {
                     self.relation_names.extend((!keeps_name && class.relkind != b't').then(|| class.relname.clone()));
                 }
                 Row::PgInherits(link) => _ = self.parents.insert(link.inhparent),
-                Row::PgType(_) | Row::PgEnum(_) | Row::PgRange(_) | Row::PgDepend(_) => _ = self.types.insert(owner),
+                Row::PgPublicationRel(_) => _ = self.published.insert(owner),
+                Row::PgType(_) | Row::PgEnum(_) | Row::PgRange(_) | Row::PgDepend(_) => {
+                    self.types.insert(owner);
+                    self.has_altered_type |= is_update;
+                    if let (Row::PgType(it), false) = (row, keeps_name) {
+                        self.type_names.insert(it.typname.clone());
+                    }
+                }
                 Row::PgCast(_) | Row::PgPublication(_) => self.is_everything = true,
-                Row::PgNamespace(_) | Row::PgPublicationNamespace(_) => _ = self.schemas.insert(owner),
+                Row::PgNamespace(_) | Row::PgPublicationNamespace(_) => {
+                    self.schemas.insert(owner);
+                    self.has_renamed_schema |= is_update && !keeps_name;
+                }
                 // Nothing uses one of these before it is made, or after it is dropped.
                 Row::PgProc(_) | Row::PgCollation(_) | Row::PgOpclass(_) | Row::PgAm(_) | Row::PgDatabase(_) => {
                     self.is_everything |= is_update;
@@ -84,7 +116,7 @@ impl Touched {
         }
         let mut types = self.types.clone();
         for &schema in &self.schemas {
-            for it in view.mentioning(schema, |it: &PgType| it.typnamespace == schema) {
+            for it in view.types_in(schema) {
                 types.insert(it.oid);
                 affected.extend((it.typrelid != 0).then_some(it.typrelid));
             }
@@ -101,32 +133,8 @@ impl Touched {
                 users.extend(indexes.iter().map(|index| index.indrelid));
             }
         }
-        close(&mut types, |oid| {
-            let columns = view.mentioning(oid, |column: &PgAttribute| column.atttypid == oid);
-            let relations = BTreeSet::from_iter(columns.iter().map(|column| column.attrelid));
-            users.extend(&relations);
-            let row_types = relations.into_iter().filter_map(|oid| Some(view.get::<PgClass>(oid)?.reltype));
-            let domains = view.mentioning(oid, |it: &PgType| it.typbasetype == oid).into_iter().map(|it| it.oid);
-            let ranges = view.mentioning(oid, |range: &PgRange| range.rngsubtype == oid);
-            let ranges = ranges.iter().flat_map(|range| [range.rngtypid, range.rngmultitypid]);
-            row_types.chain(domains).chain(ranges).chain(view.get::<PgType>(oid).map(|it| it.typarray)).collect()
-        });
+        affected.extend(view.columns_holding(types).iter().map(|column| column.attrelid));
         affected.extend(users);
         affected
-    }
-}
-
-impl View<'_> {
-    /// The links from a table's children, in the order of their oids.
-    pub fn children(self, parent: Oid) -> Vec<PgInherits> {
-        self.mentioning(parent, |link: &PgInherits| link.inhparent == parent)
-    }
-}
-
-/// Adds to `set` all that can be reached from it by steps of `next`.
-pub(crate) fn close(set: &mut BTreeSet<Oid>, mut next: impl FnMut(Oid) -> Vec<Oid>) {
-    let mut pending = Vec::from_iter(set.iter().copied());
-    while let Some(oid) = pending.pop() {
-        pending.extend(next(oid).into_iter().filter(|&reached| set.insert(reached)));
     }
 }

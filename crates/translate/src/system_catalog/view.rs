@@ -5,7 +5,10 @@ use std::ops::RangeInclusive;
 
 use super::declare::unpack;
 use super::packed_map::Key;
-use super::rows::{PgClass, PgNamespace, Row, RowKey, SystemRow, SystemTable, name_hash};
+use super::rows::{
+    FLAGGED, PgAttribute, PgClass, PgInherits, PgNamespace, PgRange, PgType, Row, RowKey, SystemRow, SystemTable,
+    name_hash,
+};
 use super::{Overlay, SystemCatalog, keys};
 use crate::pgoutput::Oid;
 
@@ -56,6 +59,52 @@ impl View<'_> {
         self.mentioning(name_hash(name), |class: &PgClass| class.relname == name)
     }
 
+    /// The relation of this name in one schema.
+    pub fn relation_named(self, schema: Oid, name: &str) -> Option<PgClass> {
+        self.mentioning(name_hash(name) ^ schema, |it: &PgClass| it.relnamespace == schema && it.relname == name).pop()
+    }
+
+    /// The types of this name, in any schema.
+    pub fn types_named(self, name: &str) -> Vec<PgType> {
+        self.mentioning(name_hash(name), |it: &PgType| it.typname == name)
+    }
+
+    /// The types in a schema, row types too, but for arrays.
+    pub fn types_in(self, schema: Oid) -> Vec<PgType> {
+        self.mentioning(schema, |it: &PgType| it.typnamespace == schema)
+    }
+
+    /// The links from a table's children, in the order of their oids.
+    pub fn children(self, parent: Oid) -> Vec<PgInherits> {
+        self.mentioning(parent, |link: &PgInherits| link.inhparent == parent)
+    }
+
+    /// Whether any table has row security.
+    pub fn has_row_security(self) -> bool {
+        self.mentioners(FLAGGED).any(|class: PgClass| class.relrowsecurity)
+    }
+
+    /// The relations with a missing value that is [outdated](super::MissingValue::Outdated).
+    pub fn with_outdated_defaults(self) -> BTreeSet<Oid> {
+        self.mentioners(FLAGGED).map(|column: PgAttribute| column.attrelid).collect()
+    }
+
+    /// The columns that have one of these types, at any depth within their own.
+    pub(super) fn columns_holding(self, mut types: BTreeSet<Oid>) -> Vec<PgAttribute> {
+        let mut found = Vec::new();
+        close(&mut types, |oid| {
+            let columns = self.mentioning(oid, |column: &PgAttribute| column.atttypid == oid);
+            let relations = BTreeSet::from_iter(columns.iter().map(|column| column.attrelid));
+            found.extend(columns);
+            let row_types = relations.into_iter().filter_map(|oid| Some(self.get::<PgClass>(oid)?.reltype));
+            let domains = self.mentioning(oid, |it: &PgType| it.typbasetype == oid).into_iter().map(|it| it.oid);
+            let ranges = self.mentioning(oid, |range: &PgRange| range.rngsubtype == oid);
+            let ranges = ranges.iter().flat_map(|range| [range.rngtypid, range.rngmultitypid]);
+            row_types.chain(domains).chain(ranges).chain(self.get::<PgType>(oid).map(|it| it.typarray)).collect()
+        });
+        found
+    }
+
     /// The schema of this name.
     pub fn schema_named(self, name: &str) -> Option<PgNamespace> {
         self.mentioning(name_hash(name), |schema: &PgNamespace| schema.nspname == name).pop()
@@ -64,11 +113,15 @@ impl View<'_> {
     /// The rows that [mention](Row::mentions) a number. `is_meant` must check the column, since one
     /// index serves them all, and an overlay leaves stale entries in it.
     pub(crate) fn mentioning<R: SystemRow>(self, number: u32, is_meant: impl Fn(&R) -> bool) -> Vec<R> {
+        self.mentioners(number).filter(is_meant).collect()
+    }
+
+    fn mentioners<R: SystemRow>(self, number: u32) -> impl Iterator<Item = R> {
         let mut found = BTreeSet::new();
         for map in [&self.committed.entries].into_iter().chain(self.overlay.map(|overlay| &overlay.entries)) {
             map.scan(keys::of_mentions(R::TABLE, number), |key, _| _ = found.insert(keys::to_mentioner(key)));
         }
-        found.into_iter().filter_map(|key| self.find(key, unpack)).filter(is_meant).collect()
+        found.into_iter().filter_map(move |key| self.find(key, unpack))
     }
 
     fn find<T>(self, key: RowKey, read: impl Fn(&[u8]) -> T) -> Option<T> {
@@ -93,5 +146,13 @@ impl View<'_> {
             }
         });
         edits.for_each(|(key, row)| row.iter().for_each(|row| visit(key, row)));
+    }
+}
+
+/// Adds to `set` all that can be reached from it by steps of `next`.
+pub(crate) fn close(set: &mut BTreeSet<Oid>, mut next: impl FnMut(Oid) -> Vec<Oid>) {
+    let mut pending = Vec::from_iter(set.iter().copied());
+    while let Some(oid) = pending.pop() {
+        pending.extend(next(oid).into_iter().filter(|&reached| set.insert(reached)));
     }
 }

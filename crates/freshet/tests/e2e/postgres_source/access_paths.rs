@@ -189,7 +189,7 @@ async fn what_is_uncertain_or_tells_of_an_excluded_column_is_left_out() {
     assert_eq!(trio.read("SELECT index_name FROM freshet_indexes ORDER BY 1").await, ["people_pkey", "plain"]);
     assert_eq!(
         trio.read("SELECT partition_name, bound FROM freshet_partitions ORDER BY 1").await,
-        ["calm|", "no_number|", "tenth|FOR VALUES IN ('0.1')"]
+        ["calm|FOR VALUES IN ('calm')", "no_number|", "tenth|FOR VALUES IN ('0.1')"]
     );
 }
 

@@ -226,3 +226,19 @@ async fn a_new_column_with_an_excluded_name_is_kept_off_until_it_is_lifted_and_a
         assert_eq!(shown(&trio, "users_new").await, ["1"]);
     }
 }
+
+#[tokio::test]
+async fn a_name_that_the_source_has_cut_short_is_excluded_as_it_was_typed() {
+    let (table, column) = ("t".repeat(70), "c".repeat(70));
+    let schema = format!(
+        "CREATE TABLE {table} (id int PRIMARY KEY); CREATE TABLE people (id int PRIMARY KEY, {column} text);
+         INSERT INTO {table} VALUES (1); INSERT INTO people VALUES (1, 'swordfish')"
+    );
+    let trio =
+        Trio::start_with(&schema, &["--exclude", &table, "--exclude-columns", &format!("people.{column}")]).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&replica, "SELECT id FROM people").await, ["1"]);
+    for query in [format!("TABLE {}", &table[..63]), format!("SELECT {} FROM people", &column[..63])] {
+        assert!(replica.simple_query(&query).await.is_err(), "{query} is answered");
+    }
+}

@@ -22,6 +22,7 @@ mod job_delays;
 mod kept_copies;
 mod kept_off_elsewhere;
 mod keys;
+mod large_catalogs;
 mod late_withdrawals;
 mod later_changes;
 mod load;

@@ -75,7 +75,7 @@ async fn a_decoder_that_is_paused_within_a_reading_holds_no_lock_on_a_catalog() 
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     let source = trio.postgres.connect().await;
     let reading = "FROM pg_stat_activity WHERE application_name = 'freshet' AND state = 'idle in transaction'
-                   AND query ~ 'Digest|overloads|PREPARE fingerprint'";
+                   AND query ~ 'EXECUTE fingerprint|relfilenode|toast_tables|sum.hash'";
     let locks = format!(
         "SELECT ARRAY(SELECT relation::regclass FROM pg_locks WHERE pid = pg_stat_activity.pid AND relation > 0) {reading}"
     );
@@ -109,7 +109,7 @@ async fn a_catalog_that_is_larger_than_the_sockets_buffers_is_read_over_a_slow_l
     let mut decoder = decoder_at(&link.address, &PGOUTPUT);
     decoder.start();
     let readings = "SELECT FROM pg_stat_activity
-                    WHERE application_name = 'freshet' AND state = 'active' AND query ~ 'WITH RECURSIVE publication'";
+                    WHERE application_name = 'freshet' AND state = 'active' AND query ~ 'nspowner|attmissingval'";
     wait_for("the publication to be filled", async || {
         link.set(if sql(&source, readings).await.is_empty() { State::Open } else { State::CutDownwards });
         sql(&source, "SELECT FROM pg_publication_rel HAVING count(*) = 30").await.pop()
@@ -132,7 +132,7 @@ async fn so_is_it_by_the_check() {
     let url = format!("postgres://freshet@{}/postgres", link.address);
     let check = tokio::task::spawn_blocking(move || output_of(freshet().args(["source", "check", "--source", &url])));
     let readings = "SELECT FROM pg_stat_activity
-                    WHERE application_name = 'freshet' AND state = 'active' AND query ~ 'WITH RECURSIVE publication'";
+                    WHERE application_name = 'freshet' AND state = 'active' AND query ~ 'nspowner|attmissingval'";
     while !check.is_finished() {
         link.set(if sql(&source, readings).await.is_empty() { State::Open } else { State::CutDownwards });
         sql(&source, "SELECT pg_sleep(0.01)").await;

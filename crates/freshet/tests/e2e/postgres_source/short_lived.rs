@@ -342,6 +342,15 @@ async fn temporary_tables_stop_no_replica_beside_commits_out_of_order() {
 }
 
 #[tokio::test]
+async fn nor_do_they_in_a_large_catalog() {
+    let check = async |trio: &Trio| {
+        trio.run(&super::large_catalogs::padding("public.number")).await;
+        assert_moves_on(trio).await;
+    };
+    beside_commits_out_of_order("pgoutput", [SCRATCH, SCRATCH], check).await;
+}
+
+#[tokio::test]
 async fn temporary_tables_in_the_wal_stop_no_replica_beside_commits_out_of_order() {
     beside_commits_out_of_order("wal", [SCRATCH, SCRATCH], assert_moves_on).await;
 }

@@ -1,9 +1,9 @@
 //! Reads the source's catalog again and again, since the stream says nothing of DDL.
 //!
-//! No commit is translated until there is a reading from after it, so a reading must be cheap. It asks only for
-//! a fingerprint of the catalog's rows, and for the schemas and overrides when that has changed.
-//! Readings go on however far
-//! the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
+//! No commit is translated until there is a reading from after it, so a reading must be cheap. It asks only for a
+//! fingerprint of the newer catalog rows, and whether there is word of [the older ones](buckets). If so, the rows of
+//! [the changed objects](row_watch) are read, and the tables that those bear on are judged again. Readings go on however
+//! far the stream lags, which keeps short the stretch of WAL in which a change is known to lie.
 //!
 //! A reading cannot show what came and went since the one before. After any sign of that it brings a [`Stretch`], whose
 //! commits replicas pass over.
@@ -14,48 +14,58 @@
 //! The signs of what came and went are counted in the poller's own session on the source. So on a new connection it
 //! assumes the worst of all the time since its last delivered reading, as it does at its start.
 
-mod access_paths;
+mod buckets;
+mod chosen;
 pub(crate) mod parents;
+mod row_watch;
 pub(crate) mod stirrings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use freshet_translate::judge::{Judge, Precedent};
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::KeptOff;
-use freshet_translate::schema::TableSchema;
+use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
 use freshet_translate::{
     Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
 };
 use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::kept_off::{self, Precedent};
+use super::currency;
 use super::large_objects::LargeObjects;
-use super::{Digests, Fingerprint, currency, overrides};
+use super::overrides::OverrideWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
 use crate::history::landmark;
 use crate::history::timeline::TimelineWatch;
 use crate::{Interruption, Result, Source, catalog, publication};
-use access_paths::PathWatch;
+use chosen::ChosenTables;
 use parents::{ParentWatch, ParsedAt};
+use row_watch::{Changes, Look, RowWatch};
 use stirrings::Stirrings;
 
 /// Between two readings that are waited for. The pause is some times as long as a fingerprint takes, so that a
 /// large catalog costs lag here and not a core of the source's.
 const PAUSE_MIN: Duration = Duration::from_millis(4);
+/// With buckets, each reading lists the source's locks, which holds up its writers for some microseconds.
+const PAUSE_MIN_WITH_BUCKETS: Duration = Duration::from_millis(16);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 const PAUSE_FACTOR: u32 = 3;
+/// A reading that looked for changes in vain, as after a temporary table, lengthens the pause to at most this.
+const PAUSE_MAX_AFTER_SEARCH: Duration = Duration::from_millis(50);
 /// The pause is this many times as long if nobody is waiting.
 const IDLE_FACTOR: u32 = 8;
 /// Glances stand in for readings for at most this long.
 const GLANCES_MAX: Duration = Duration::from_millis(500);
+/// Once replicas have been stuck, all of the catalog's entries are counted for this long.
+const FULL_COUNT_FOR: Duration = Duration::from_secs(30);
 /// A reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
 const AWAY_AFTER: Duration = Duration::from_millis(100);
 
@@ -94,17 +104,15 @@ pub(crate) struct CatalogPoller<'a> {
     currency: Option<String>,
     mailbox: &'a Mailbox,
     publication: Oid,
-    /// Whether `schemas` began as the tables of a stream, so that any other is new.
+    /// Whether `tables` began as those of a stream, so that any other is new.
     has_stream: bool,
-    /// As of the last reading.
-    schemas: watch::Sender<BTreeMap<Oid, TableSchema>>,
-    /// The changes in `schemas` that the mailbox has yet to get. They outlast a reading that is cut short.
-    undelivered: BTreeMap<Oid, Option<TableSchema>>,
+    rows: RowWatch,
+    /// `None` until a connection's first reading.
+    judge: Option<Judge>,
+    tables: ChosenTables,
     /// As of the last reading that was delivered.
     overrides: Overrides,
-    digests: Digests,
-    fingerprint: Fingerprint,
-    paths: PathWatch,
+    override_watch: OverrideWatch,
     parents: ParentWatch,
     stirrings: Stirrings,
     large_objects: LargeObjects,
@@ -112,15 +120,14 @@ pub(crate) struct CatalogPoller<'a> {
     moment: Moment,
     /// When the next reading should begin at the latest. `None` before the first.
     due_at: Option<Instant>,
+    /// When replicas were last found [stuck](Readings::are_replicas_stuck).
+    stuck_at: Option<Instant>,
 }
 
 impl<'a> CatalogPoller<'a> {
     /// Takes the first reading, which has all that differs from what the decoder knows.
     pub async fn start(source: &'a Source, known: &Catalog, mailbox: &'a Mailbox) -> Result<CatalogPoller<'a>> {
-        let kept = known.tables.iter().filter(|(_, table)| table.transition.as_ref().is_none_or(|it| !it.is_drop));
-        let schemas = watch::Sender::new(kept.map(|(&oid, table)| (oid, table.schema.clone())).collect());
-        let (mut sql, (digests, fingerprint, moment)) =
-            (Connection::for_sql(&source.server).await?, Default::default());
+        let mut sql = Connection::for_sql(&source.server).await?;
         publication::recall(&mut sql, source, known.publication).await?;
         crate::connection::in_time(publication::renew_comment(&mut sql, source)).await?;
         let timeline = TimelineWatch::start(&mut sql, source).await?;
@@ -129,21 +136,21 @@ impl<'a> CatalogPoller<'a> {
             sql,
             reopener: Reopener::new(&source.server),
             currency: None,
-            undelivered: BTreeMap::new(),
             mailbox,
             publication: known.publication,
             has_stream: known.is_whole,
-            schemas,
+            rows: RowWatch::default(),
+            judge: None,
+            tables: ChosenTables::of(known),
             overrides: known.overrides.clone(),
-            digests,
-            fingerprint,
-            paths: PathWatch::start(known),
+            override_watch: OverrideWatch::default(),
             parents: ParentWatch::default(),
             stirrings: Stirrings::default(),
             large_objects: LargeObjects::default(),
             timeline,
-            moment,
+            moment: Moment::default(),
             due_at: None,
+            stuck_at: None,
         };
         poller.read_first().await?;
         Ok(poller)
@@ -154,14 +161,15 @@ impl<'a> CatalogPoller<'a> {
         let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
         let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
         let prepare = format!(
-            "PREPARE fingerprint AS SELECT; PREPARE wal_after AS SELECT {after}; PREPARE glance AS SELECT {glance}; {}",
+            "PREPARE wal_after AS SELECT {after}; PREPARE glance AS SELECT {glance}; {}",
             self.currency.as_deref().map(currency::hold).unwrap_or_default()
         );
         in_time(self.sql.execute(&prepare)).await?;
         self.parents = ParentWatch::start(&mut self.sql).await?;
         self.stirrings = Stirrings::start(&mut self.sql).await?;
-        self.due_at = None;
-        self.read_schemas(Some(Sign::Clear)).await
+        self.rows = RowWatch::start(&mut self.sql).await?;
+        (self.judge, self.due_at) = (None, None);
+        self.read_changes(Some(Sign::Clear)).await.map(drop)
     }
 
     /// Has the sender print money as our schemas say that it does, and returns that locale.
@@ -174,7 +182,7 @@ impl<'a> CatalogPoller<'a> {
     /// Also keeps the decoder's own publication in step with the tables.
     pub async fn run(self) -> Result<Infallible> {
         tokio::select! {
-            ended = publication::maintain(self.source, self.schemas.subscribe(), &self.mailbox.unpublished) => ended,
+            ended = publication::maintain(self.source, self.tables.schemas.subscribe(), &self.mailbox.unpublished) => ended,
             never = publication::empty_strays(self.source, &self.mailbox.has_strays) => match never {},
             ended = self.keep_polling() => ended,
         }
@@ -193,7 +201,6 @@ impl<'a> CatalogPoller<'a> {
 
     async fn poll(&mut self) -> Result<Infallible> {
         self.reopener.note_progress();
-        let closing = format!("EXECUTE fingerprint; COMMIT; {}; {}", parents::PROBE, stirrings::SEARCH);
         let mut read_at = Instant::now();
         self.due_at = Some(read_at);
         loop {
@@ -203,25 +210,9 @@ impl<'a> CatalogPoller<'a> {
             if self.source.reads_wal() && !has_changed && began - read_at < GLANCES_MAX {
                 self.glance().await?;
             } else {
-                let statements = format!("{}; {closing}", self.opening("BEGIN ISOLATION LEVEL REPEATABLE READ"));
-                let (flushed, after, entries, (fingerprint, snapshot), probed, searches): (
-                    String,
-                    _,
-                    _,
-                    (Fingerprint, _),
-                    _,
-                    _,
-                ) = self.large_objects.look_after(&mut self.sql, &statements).await?;
-                let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
-                let sign = self.stirrings.note_search(searches).max(counted);
+                let needed_pause = self.read().await?;
                 if has_changed || !self.source.reads_wal() {
-                    pause = (began.elapsed() * PAUSE_FACTOR).clamp(PAUSE_MIN, PAUSE_MAX);
-                }
-                if fingerprint == self.fingerprint && self.has_told_of_large_objects() {
-                    let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
-                    self.deliver(taken, None, Some(probed)).await?;
-                } else {
-                    self.read_schemas(sign).await?;
+                    pause = needed_pause;
                 }
                 read_at = Instant::now();
             }
@@ -231,10 +222,41 @@ impl<'a> CatalogPoller<'a> {
         }
     }
 
-    /// Takes the snapshot of a transaction that begins so, between two looks at the WAL.
+    /// Takes the snapshot of a transaction that begins so, between two looks at the WAL, and then its fingerprint.
     fn opening(&self, begin: &str) -> String {
-        let flushed = wal::releasable(self.source);
-        format!("BEGIN; SELECT to_json({flushed}); COMMIT; {begin}; EXECUTE wal_after; {}", self.stirrings.count())
+        let (flushed, count) = (wal::releasable(self.source), self.stirrings.count());
+        format!("BEGIN; SELECT to_json({flushed}); COMMIT; {begin}; EXECUTE wal_after; {count}; EXECUTE fingerprint")
+    }
+
+    /// Takes one reading, and returns how long after its beginning the next may begin.
+    async fn read(&mut self) -> Result<Duration> {
+        self.choose_count().await?;
+        let (began, opening) = (Instant::now(), self.opening("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+        let statements = format!("{opening}; COMMIT; {}; {}; {}", parents::PROBE, stirrings::SEARCH, buckets::RESETS);
+        let (flushed, after, entries, look, probed, searches, reset_at): (String, _, _, Look, _, _, _) =
+            self.large_objects.look_after(&mut self.sql, &statements).await?;
+        let snapshot = look.snapshot();
+        let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
+        let sign = self.stirrings.note_search(searches).max(counted);
+        self.rows.buckets.note_gate(searches, reset_at);
+        let pause_min = if self.rows.buckets.is_empty() { PAUSE_MIN } else { PAUSE_MIN_WITH_BUCKETS };
+        let mut pause = (began.elapsed() * PAUSE_FACTOR).clamp(pause_min, PAUSE_MAX);
+        if self.rows.is_current(&look) && self.has_told_of_large_objects() {
+            self.deliver(Taken { flushed: flushed.parse()?, snapshot, after, sign }, None, probed).await?;
+        } else if !self.read_changes(sign).await? {
+            pause = pause.max((began.elapsed() * PAUSE_FACTOR).min(PAUSE_MAX_AFTER_SEARCH));
+        }
+        Ok(pause)
+    }
+
+    /// The cheap [count](stirrings) of a large catalog takes temporary tables for a clear sign.
+    async fn choose_count(&mut self) -> Result<()> {
+        if self.mailbox.readings.lock().are_replicas_stuck {
+            self.stuck_at = Some(Instant::now());
+        }
+        let needs_all = self.stuck_at.is_some_and(|at| at.elapsed() < FULL_COUNT_FOR);
+        let first = if needs_all { FIRST_NORMAL_OID } else { self.rows.buckets.first_scanned() };
+        in_time(self.stirrings.count_from(&mut self.sql, first)).await
     }
 
     fn has_told_of_large_objects(&self) -> bool {
@@ -245,7 +267,7 @@ impl<'a> CatalogPoller<'a> {
         let [(flushed, snapshot)]: [(String, _); 1] =
             self.large_objects.look_after(&mut self.sql, "EXECUTE glance").await?;
         if !self.has_told_of_large_objects() {
-            return self.read_schemas(Some(Sign::Clear)).await;
+            return self.read_changes(Some(Sign::Clear)).await.map(drop);
         }
         self.mailbox.readings.lock().latest =
             Moment { number: self.moment.number, flushed: flushed.parse()?, snapshot };
@@ -253,53 +275,71 @@ impl<'a> CatalogPoller<'a> {
         Ok(())
     }
 
-    /// `sign` is what has been found since the last reading that was delivered.
-    async fn read_schemas(&mut self, sign: Option<Sign>) -> Result<()> {
-        let (opening, sql, source) = (self.opening(&catalog::beginning()), &mut self.sql, self.source);
+    /// Takes a reading that looks for what has changed, and returns whether anything has. `sign` is
+    /// what has been found since the last reading that was delivered.
+    async fn read_changes(&mut self, sign: Option<Sign>) -> Result<bool> {
+        // A session takes in word of others' commits whenever it locks a table anew.
+        let gate = format!("SELECT FROM pg_language LIMIT 0; {}; {}", stirrings::SEARCH, buckets::RESETS);
+        let (opening, sql) = (self.opening(&catalog::beginning()), &mut self.sql);
+        self.rows.buckets.probe_before(sql).await?;
         sql.frees_locks = true;
-        let (flushed, after, entries): (String, _, _) = sql.ask_each(&opening).await?;
-        if publication::oid(sql, source).await? != self.publication {
-            return Err(Interruption::Recopy("the publication has been dropped".into()));
-        }
-        if publication::has_strays(sql, source).await? {
-            self.mailbox.has_strays.notify_one();
-        }
-        let columns = KeptOff::among(self.schemas.borrow().values(), &source.choices());
-        let precedent = Precedent { columns, is_complete: self.has_stream };
-        let (digests, read) = catalog::schemas_since(sql, source, &self.digests, &precedent).await?;
-        let changed = differences(&self.schemas.borrow(), &digests, read);
-        let is_touched = |oid: &Oid| changed.contains_key(oid) || self.digests.get(oid) != digests.get(oid);
-        let paths = access_paths::read(sql, &Vec::from_iter(digests.keys().copied().filter(is_touched))).await?;
-        let may_have_private_rows = kept_off::may_have_private_rows(sql, source).await?;
-        self.mailbox.readings.lock().may_have_private_rows = may_have_private_rows;
-        let mut overrides = overrides::read(sql, source).await?;
-        catalog::prepare_fingerprint(sql, digests.keys().copied()).await?;
-        sql.frees_locks = false;
-        let closing = format!("EXECUTE fingerprint; COMMIT; {}", stirrings::SEARCH);
-        let ((fingerprint, snapshot), searches): ((Fingerprint, _), _) =
-            self.large_objects.look_after(sql, &closing).await?;
-        let is_redefined = fingerprint.of_definitions != self.fingerprint.of_definitions;
-        overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
-        let overrides = Some(overrides).filter(|read| *read != self.overrides);
-        (self.digests, self.fingerprint) = (digests, fingerprint);
-
-        if !changed.is_empty() {
-            self.schemas.send_modify(|schemas| {
-                schemas.retain(|oid, _| !changed.contains_key(oid));
-                schemas.extend(changed.values().flatten().map(|schema| (schema.oid, schema.clone())));
-            });
-        } else {
-            // A restore may have added tables to an earlier publication.
-            self.schemas.send_modify(|_| ());
-        }
-        self.undelivered.extend(changed);
-        self.paths.note(paths, &self.schemas.borrow());
-        self.parents.choose(sql, |oid| self.digests.contains_key(oid)).await?;
+        let (flushed, after, entries, look, searches, reset_at): (String, _, _, Look, _, _) =
+            sql.ask_each(&format!("{opening}; {gate}")).await?;
+        let snapshot = look.snapshot();
         let counted = self.stirrings.note_count(entries, &self.moment.snapshot, &snapshot);
-        let found = Some(if is_redefined { Sign::Clear } else { Sign::Faint });
-        let sign = sign.max(counted).max(self.stirrings.note_search(searches)).max(found);
-        let taken = Taken { flushed: flushed.parse()?, snapshot, after, sign };
-        self.deliver(taken, overrides, None).await
+        let mut sign = sign.max(counted).max(self.stirrings.note_search(searches));
+        self.rows.buckets.note_gate(searches, reset_at);
+
+        let mut found = self.read_rows(look).await?;
+        let (sql, view) = (&mut self.sql, self.rows.view());
+        let (judge, affected) = (self.judge.as_mut().expect("rows have been read"), Vec::from_iter(found.affected));
+        if found.sign.is_some() {
+            if publication::oid(sql, self.source).await? != self.publication {
+                return Err(Interruption::Recopy("the publication has been dropped".into()));
+            }
+            if publication::has_strays(sql, self.source).await? {
+                self.mailbox.has_strays.notify_one();
+            }
+            catalog::learn_texts(sql, judge, view, &affected).await?;
+            self.mailbox.readings.lock().may_have_private_rows = judge.at(view).may_have_private_rows();
+        }
+        catalog::commit(sql).await?;
+        self.tables.judge(judge, view, &affected, found.has_new_listings).await;
+        self.parents.choose(sql, &self.tables.parents).await?;
+        let [probed] = self.large_objects.look_after(sql, parents::PROBE).await?;
+        if found.overrides.is_some() || !self.has_told_of_large_objects() {
+            let relations = &mut found.overrides.get_or_insert_with(|| self.overrides.clone()).relations;
+            relations.remove(&list_of_large_objects());
+            relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
+        }
+        sign = sign.max(found.sign);
+        let overrides = found.overrides.filter(|read| *read != self.overrides);
+        self.deliver(Taken { flushed: flushed.parse()?, snapshot, after, sign }, overrides, probed).await?;
+        Ok(found.sign.is_some())
+    }
+
+    /// Brings the rows up to the snapshot of `look`, and reads the overrides that may differ there.
+    async fn read_rows(&mut self, look: Look) -> Result<Found> {
+        let (sql, source) = (&mut self.sql, self.source);
+        let Some(judge) = &mut self.judge else {
+            self.rows.read_all(sql, source, &look).await?;
+            let columns = KeptOff::among(self.tables.schemas.borrow().values(), &source.choices());
+            let judge = catalog::new_judge(sql, source, Precedent { columns, is_complete: self.has_stream }).await?;
+            let mut affected = self.judge.insert(judge).all(self.rows.view());
+            affected.extend(self.tables.oids());
+            let overrides = Some(self.override_watch.read_all(sql, source, self.rows.view()).await?);
+            return Ok(Found { affected, overrides, has_new_listings: true, sign: Some(Sign::Clear) });
+        };
+        let Changes { touched, is_redefinition } = self.rows.read_changes(sql, source, look).await?;
+        if touched.relations.is_empty() && !is_redefinition {
+            return Ok(Found::default());
+        }
+        let view = self.rows.view();
+        let affected = judge.affected(view, &touched);
+        let overrides =
+            self.override_watch.read_changed(sql, source, view, &self.overrides, &touched, &affected).await?;
+        let sign = Some(if is_redefinition { Sign::Clear } else { Sign::Faint });
+        Ok(Found { affected, overrides, has_new_listings: !touched.published.is_empty(), sign })
     }
 
     /// A parent that may have had other children meanwhile counts as changed, even if its schema is the same.
@@ -307,28 +347,31 @@ impl<'a> CatalogPoller<'a> {
         &mut self,
         Taken { flushed, snapshot, after: (after, segment_bytes, is_standby), sign }: Taken,
         overrides: Option<Overrides>,
-        probed: Option<ParsedAt>,
+        probed: ParsedAt,
     ) -> Result<()> {
         let is_new = |read: &Overrides| *read != Overrides { may_lack_tables: false, ..self.overrides.clone() };
-        let landmark = match !self.undelivered.is_empty() || overrides.as_ref().is_some_and(is_new) {
+        let landmark = match !self.tables.undelivered.is_empty() || overrides.as_ref().is_some_and(is_new) {
             true => Some(landmark::leave(&mut self.sql).await?),
             false => None,
         };
         for oid in self.parents.in_doubt(&mut self.sql, probed).await? {
-            self.undelivered.extend(self.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
+            self.tables
+                .undelivered
+                .extend(self.tables.schemas.borrow().get(&oid).map(|schema| (oid, Some(schema.clone()))));
         }
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
         let timeline = self.timeline.through(flushed).await?;
         let mut change = None;
         let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
-        let is_of_paths_alone = self.undelivered.is_empty() && overrides.is_none() && !has_been_away;
-        if !is_of_paths_alone || !self.paths.undelivered.is_empty() {
+        let is_of_paths_alone = self.tables.undelivered.is_empty() && overrides.is_none() && !has_been_away;
+        if !is_of_paths_alone || !self.tables.undelivered_paths.is_empty() {
             let until = wal::inserted(&mut self.sql).await?;
             wal::push(&mut self.sql, 0).await?;
             // Nothing fails from here on, so the change is delivered.
             overrides.iter().for_each(|read| self.overrides.clone_from(read));
-            let (schemas, overrides) = (std::mem::take(&mut self.undelivered), overrides.map(OverridesChange::to));
-            let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.paths.undelivered));
+            let (schemas, overrides) =
+                (std::mem::take(&mut self.tables.undelivered), overrides.map(OverridesChange::to));
+            let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.tables.undelivered_paths));
             change = Some(SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone });
         }
         let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
@@ -360,6 +403,19 @@ impl<'a> CatalogPoller<'a> {
     }
 }
 
+/// What has changed among the catalog's rows since the last reading.
+#[derive(Default)]
+struct Found {
+    /// The relations that must be judged again.
+    affected: BTreeSet<Oid>,
+    /// `None` if they are as they were.
+    overrides: Option<Overrides>,
+    /// Some publication lists other tables than before. A restore may have added them to an earlier one of ours.
+    has_new_listings: bool,
+    /// `None` if nothing has changed.
+    sign: Option<Sign>,
+}
+
 struct Taken {
     flushed: Lsn,
     snapshot: SourceSnapshot,
@@ -370,14 +426,4 @@ struct Taken {
 
 fn list_of_large_objects() -> (String, String) {
     (LARGE_OBJECTS.0.to_owned(), LARGE_OBJECTS.1.to_owned())
-}
-
-fn differences(
-    old: &BTreeMap<Oid, TableSchema>,
-    chosen: &Digests,
-    read: Vec<TableSchema>,
-) -> BTreeMap<Oid, Option<TableSchema>> {
-    let gone = old.keys().filter(|oid| !chosen.contains_key(oid)).map(|&oid| (oid, None));
-    let changed = read.into_iter().filter(|schema| old.get(&schema.oid) != Some(schema));
-    gone.chain(changed.map(|schema| (schema.oid, Some(schema)))).collect()
 }

@@ -40,18 +40,15 @@ impl ParentWatch {
         Ok(ParentWatch::default())
     }
 
-    /// Call this whenever the tables have changed. A table's first child does leave a trace: it sets `relhassubclass`.
-    pub async fn choose(&mut self, sql: &mut Connection, is_chosen: impl Fn(&Oid) -> bool) -> Result<()> {
-        let query = "SELECT to_json(ARRAY(SELECT oid::int8 FROM pg_class WHERE relhassubclass))";
-        let mut parents: BTreeSet<Oid> = sql.ask(query).await?;
-        parents.retain(is_chosen);
+    /// Watches these tables from now on. A table's first child does leave a trace: it sets `relhassubclass`.
+    pub async fn choose(&mut self, sql: &mut Connection, parents: &BTreeSet<Oid>) -> Result<()> {
         if parents.iter().eq(self.each.keys()) {
             return Ok(());
         }
         let mut statements = vec!["DEALLOCATE parents".to_owned(), prepare("parents", parents.iter().copied())];
         let gone = self.each.extract_if(.., |oid, _| !parents.contains(oid));
         statements.extend(gone.map(|(oid, _)| format!("DEALLOCATE parent_{oid}")));
-        for oid in parents {
+        for &oid in parents {
             self.each.entry(oid).or_insert_with(|| {
                 statements.push(prepare(&format!("parent_{oid}"), [oid]));
                 ParsedAt::new()
@@ -60,9 +57,9 @@ impl ParentWatch {
         sql.execute(&statements.join("; ")).await.map(drop)
     }
 
-    /// Call this once for each reading, after its snapshot, with the answer to [`PROBE`] if that has been asked since.
-    pub async fn in_doubt(&mut self, sql: &mut Connection, probed: Option<ParsedAt>) -> Result<BTreeSet<Oid>> {
-        if probed.is_some_and(|parsed_at| parsed_at == self.all) {
+    /// Call this once for each reading, after its snapshot, with the answer to [`PROBE`].
+    pub async fn in_doubt(&mut self, sql: &mut Connection, probed: ParsedAt) -> Result<BTreeSet<Oid>> {
+        if probed == self.all {
             return Ok(take(&mut self.touched_at_last_reading));
         }
         let each: String = self.each.keys().map(|oid| format!("; EXECUTE parent_{oid}")).collect();
@@ -78,7 +75,8 @@ impl ParentWatch {
     }
 }
 
-fn prepare(name: &str, tables: impl IntoIterator<Item = Oid>) -> String {
+/// A statement that prepares another, which answers with a [`ParsedAt`].
+pub(super) fn prepare(name: &str, tables: impl IntoIterator<Item = Oid>) -> String {
     let constants: String = tables.into_iter().map(|oid| format!(", '{oid}'::regclass")).collect();
     format!("PREPARE {name} AS SELECT to_json('now'::timestamptz) WHERE ARRAY[NULL::regclass{constants}] IS NOT NULL")
 }

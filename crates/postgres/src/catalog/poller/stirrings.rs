@@ -14,9 +14,15 @@
 //!
 //! Word of a relation alone is a [faint](Sign::Faint) sign, since `ANALYZE`, `VACUUM`, `TRUNCATE` and temporary tables send it
 //! too. A server that counts nothing is always taken to have stirred.
+//!
+//! Where the catalog is so large that older relations are in [buckets](super::buckets), the count is only of the entries with
+//! newer oids. Those of temporary objects cannot be told from the others there, so they are a clear sign too. If that
+//! keeps replicas from moving, the poller pays for the full count for a while.
 
 use std::mem::replace;
 
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
 use freshet_translate::{Sign, SourceSnapshot};
 
 use crate::Result;
@@ -42,13 +48,18 @@ const SCAN: &str = "(SELECT count(*) FROM pg_type WHERE typnamespace = 'pg_catal
            WHERE refclassid = 'pg_namespace'::regclass AND refobjid = schema.oid AND nspname !~ '^pg_(toast_)?temp'
        ))::int8 FROM pg_namespace AS schema WHERE oid >= 'pg_catalog'::regnamespace)";
 
+/// The catalogs whose entries are counted instead, by their indexes of oids, if only the newer ones are.
+const BY_OID: [&str; 3] = ["pg_class", "pg_type", "pg_namespace"];
+
 /// The placeholders of `hiders.sql`.
 const HIDERS: [&str; 4] = ["$CATALOG", "$NAME", "$SCHEMA", "$MAY_BE_HIDDEN"];
 const TYPES: [&str; 4] = [
     "pg_type",
     "typname",
     "typnamespace",
-    "typtype = 'e' OR typname = 'citext' OR typnamespace = 'pg_catalog'::regnamespace AND typcategory NOT IN ('A', 'C')",
+    "oid = ANY (ARRAY(SELECT DISTINCT enumtypid FROM pg_enum) || ARRAY(SELECT oid FROM pg_type WHERE typname = 'citext') || ARRAY(
+         SELECT oid FROM pg_type WHERE oid < 16384 AND typnamespace = 'pg_catalog'::regnamespace AND typcategory NOT IN ('A', 'C')
+     ))",
 ];
 const RELATIONS: [&str; 4] =
     ["pg_class", "relname", "relnamespace", "relkind IN ('r', 'p', 'v') AND relpersistence <> 't'"];
@@ -73,16 +84,48 @@ pub(crate) struct Stirrings {
     is_count_exact: bool,
     /// At the last count, a relation's namesake had an entry and no row.
     may_have_hidden_relation: bool,
+    /// The lowest oid whose entries are counted, or zero before any statement is prepared.
+    first_counted: Oid,
 }
 
 impl Stirrings {
     pub async fn start(sql: &mut Connection) -> Result<Stirrings> {
-        let met_in = |index| format!("pg_stat_get_xact_tuples_returned('{index}'::regclass)");
-        let (met, rare_met) = (INDEXES.map(met_in).join(" + "), RARE_INDEXES.map(met_in).join(" + "));
+        let prepare = format!(
+            "SET enable_indexscan = on; PREPARE entries AS SELECT; PREPARE entries_and_hiders AS SELECT;
+             PREPARE searches AS SELECT json_build_array(
+                 counts[1] <> counts[4], counts[2] <> counts[5] OR NOT current_setting('track_counts')::bool
+             ) FROM (SELECT ARRAY[
+                 {OF_RELATIONS}, {OF_ROUTINES},
+                 num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none')),
+                 {OF_RELATIONS}, {OF_ROUTINES}
+             ] AS counts OFFSET 0) AS looked"
+        );
+        sql.execute(&prepare).await?;
+        let mut stirrings = Stirrings::default();
+        stirrings.count_from(sql, FIRST_NORMAL_OID).await?;
+        Ok(stirrings)
+    }
+
+    /// From the next reading on, counts only the entries from this oid on, unless it is the first of all.
+    pub async fn count_from(&mut self, sql: &mut Connection, first: Oid) -> Result<()> {
+        if replace(&mut self.first_counted, first) == first {
+            return Ok(());
+        }
+        (self.entries, self.is_count_exact) = (None, false);
+        let met_in = |index: &str| format!("pg_stat_get_xact_tuples_returned('{index}'::regclass)");
+        let rare_met = RARE_INDEXES.map(met_in).join(" + ");
         let hiders = |index, words: [&str; 4]| {
             let query = without_comments(include_str!("hiders.sql")).replace("$MET", &met_in(index));
             HIDERS.iter().zip(words).fold(query, |query, (placeholder, word)| query.replace(placeholder, word))
         };
+        let (met, scan, of_relations) = if first == FIRST_NORMAL_OID {
+            (INDEXES.map(met_in), SCAN.into(), hiders("pg_class_relname_nsp_index", RELATIONS))
+        } else {
+            let scans = BY_OID.map(|catalog| format!("(SELECT count(*) FROM {catalog} WHERE oid >= '{first}')"));
+            let any_lacks_row = "counts[3] - counts[1] <> counts[4]".into();
+            (BY_OID.map(|catalog| met_in(&format!("{catalog}_oid_index"))), scans.join(" + "), any_lacks_row)
+        };
+        let met = met.join(" + ");
         // The elements of an array are computed in order.
         let entries = |of_types: &str, of_relations: &str| {
             format!(
@@ -90,35 +133,24 @@ impl Stirrings {
                      counts[9] - counts[7] <> counts[8] OR ({of_types}), ({of_relations}),
                      counts[3] - counts[1], counts[5] - counts[3], counts[4], counts[6],
                      CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot())::text::int8 END)
-                 FROM (SELECT ARRAY[{met}, {SCAN}, {met}, {SCAN}, {met}, (
+                 FROM (SELECT ARRAY[{met}, {scan}, {met}, {scan}, {met}, (
                      SELECT later::text::int8 + age(later::xid) FROM pg_snapshot_xmax(pg_current_snapshot()) AS later
                  ), {rare_met}, {RARE_SCAN}, {rare_met}] AS counts OFFSET 0) AS counted"
             )
         };
         let prepare = format!(
-            "SET enable_indexscan = on;
-             PREPARE searches AS SELECT json_build_array(
-                 counts[1] <> counts[4], counts[2] <> counts[5] OR NOT current_setting('track_counts')::bool
-             ) FROM (SELECT ARRAY[
-                 {OF_RELATIONS}, {OF_ROUTINES},
-                 num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none')),
-                 {OF_RELATIONS}, {OF_ROUTINES}
-             ] AS counts OFFSET 0) AS looked;
-             PREPARE entries AS {}; PREPARE entries_and_hiders AS {}",
+            "DEALLOCATE entries; DEALLOCATE entries_and_hiders; PREPARE entries AS {}; PREPARE entries_and_hiders AS {}",
             entries("false", "false"),
-            entries(&hiders("pg_type_typname_nsp_index", TYPES), &hiders("pg_class_relname_nsp_index", RELATIONS))
+            entries(&hiders("pg_type_typname_nsp_index", TYPES), &of_relations)
         );
-        sql.execute(&prepare).await?;
-        Ok(Stirrings::default())
+        sql.execute(&prepare).await.map(drop)
     }
 
-    /// Answers with [`Entries`]. It must run under the reading's snapshot, before anything else reads those catalogs.
+    /// Answers with [`Entries`]. It must run under the reading's snapshot, before anything else reads those catalogs. It leaves
+    /// the planner keeping to indexes.
     pub fn count(&self) -> String {
-        format!(
-            "SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; EXECUTE {}; \
-             SET LOCAL enable_seqscan = DEFAULT; SET LOCAL enable_bitmapscan = DEFAULT",
-            if self.is_count_exact { "entries" } else { "entries_and_hiders" }
-        )
+        let statement = if self.is_count_exact { "entries" } else { "entries_and_hiders" };
+        format!("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; EXECUTE {statement}")
     }
 
     /// Takes each answer to [`SEARCH`], after that reading's count, and says whether anything has stirred since the last reading.

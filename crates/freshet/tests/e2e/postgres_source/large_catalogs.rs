@@ -1,0 +1,102 @@
+//! In a large catalog, the decoder reads again only what has changed. It must miss nothing.
+
+use super::{ORDERS, Trio};
+use crate::harness::{assert_mentions, rows_or_refusal, sql, wait_for};
+
+/// Enough relations for those before them to be watched in buckets, and mirrored in other shards than those after.
+pub(super) fn padding(prefix: &str) -> String {
+    format!("DO $$ BEGIN FOR n IN 1..1500 LOOP EXECUTE format('CREATE SEQUENCE {prefix}_%s', n); END LOOP; END $$;")
+}
+
+#[tokio::test]
+async fn each_kind_of_change_to_an_older_object_is_followed_at_its_commit() {
+    let older = "CREATE SCHEMA sea; CREATE TYPE rig AS ENUM ('sloop'); CREATE DOMAIN tons AS int;
+        CREATE TABLE sea.ships (id int PRIMARY KEY, rig rig, weight tons); INSERT INTO sea.ships VALUES (1, 'sloop', 9);
+        CREATE VIEW fleet AS SELECT id FROM sea.ships;
+        CREATE TABLE logs (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE early (id int PRIMARY KEY); INSERT INTO early VALUES (1);";
+    let trio = Trio::start(&format!("{ORDERS} {older} {}", padding("a"))).await;
+    for (migration, query) in [
+        ("ALTER TABLE orders ADD n int DEFAULT 7; INSERT INTO orders VALUES (1, 'a', 8)", "TABLE orders"),
+        ("ALTER TABLE orders DROP n; ALTER TABLE orders ADD n int; UPDATE orders SET n = 9", "TABLE orders"),
+        ("ALTER TYPE rig ADD VALUE 'ketch'", "SELECT 'ketch'::rig"),
+        ("ALTER TYPE rig RENAME VALUE 'sloop' TO 'cutter'", "TABLE sea.ships"),
+        ("ALTER TYPE rig RENAME TO rigging", "SELECT 'ketch'::rigging"),
+        ("ALTER SCHEMA sea RENAME TO ocean", "TABLE ocean.ships"),
+        ("CREATE OR REPLACE VIEW fleet AS SELECT id + 1 AS id FROM ocean.ships", "TABLE fleet"),
+        ("ALTER TABLE ocean.ships RENAME id TO number", "TABLE fleet"),
+        ("ALTER TABLE logs ATTACH PARTITION early FOR VALUES FROM (0) TO (9)", "TABLE logs"),
+        ("ALTER TABLE logs DETACH PARTITION early", "TABLE logs"),
+        ("DROP TABLE orders; ALTER TABLE early RENAME TO orders", "TABLE orders"),
+    ] {
+        trio.run(migration).await;
+        assert_eq!(trio.read(query).await, trio.run(query).await, "after {migration}");
+    }
+    trio.run("ALTER INDEX early_pkey RENAME TO by_id").await;
+    assert_eq!(trio.read("SELECT index_name FROM freshet_indexes WHERE table_name = 'orders'").await, ["by_id"]);
+    trio.run("ALTER TABLE orders ENABLE ROW LEVEL SECURITY").await;
+    let refusal = rows_or_refusal(&trio.catch_up(&trio.replica).await, "TABLE orders").await.unwrap_err();
+    assert_mentions(&refusal, &["row security"]);
+}
+
+#[tokio::test]
+async fn a_table_and_a_type_are_found_that_commit_long_after_they_got_their_oids() {
+    let trio = Trio::start(ORDERS).await;
+    let slow = trio.begin("CREATE DOMAIN tons AS int; CREATE TABLE ships (id int PRIMARY KEY, weight tons)").await;
+    trio.run(&padding("a")).await;
+    for id in 0..3 {
+        trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
+        trio.assert_same("orders").await;
+    }
+    sql(&slow, "INSERT INTO ships VALUES (1, 368); COMMIT").await;
+    trio.assert_returns("ships").await;
+}
+
+#[tokio::test]
+async fn a_mirrored_text_follows_the_names_of_objects_that_are_far_from_its_own() {
+    let named = "CREATE SCHEMA sea; CREATE ROLE crew; CREATE TYPE rig AS ENUM ('sloop'); CREATE SEQUENCE numbers;
+        CREATE TABLE sea.ports (id int PRIMARY KEY); CREATE VIEW inmost AS TABLE sea.ports;
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1';
+        CREATE TABLE logs (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF logs DEFAULT;";
+    let naming = "CREATE TABLE ships (
+            id int PRIMARY KEY DEFAULT nextval('numbers'), port int REFERENCES sea.ports, rig rig DEFAULT 'sloop');
+        CREATE INDEX doubled ON ships (twice(id)); CREATE INDEX late ON sea.ports (id); GRANT SELECT ON ships TO crew;
+        CREATE VIEW middle AS TABLE inmost; CREATE FUNCTION dock(sea.ports[]) RETURNS int RETURN twice(1);";
+    let last = "CREATE VIEW outmost AS TABLE middle";
+    let trio = Trio::start(&format!("{named} {} {naming} {} {last}", padding("a"), padding("b"))).await;
+    let texts = "
+        SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE oid >= 16384
+        UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index WHERE indexrelid >= 16384 AND NOT indisprimary
+        UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE proname = 'dock'
+        UNION ALL SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attname = 'rig'
+        UNION ALL SELECT concat(relname, relacl) FROM pg_class WHERE relname = 'ships'
+        UNION ALL SELECT pg_get_partition_constraintdef(oid) FROM pg_class WHERE relname = 'rest'
+        UNION ALL SELECT concat(pg_get_viewdef(oid), pg_relation_is_updatable(oid, false)) FROM pg_class
+            WHERE oid >= 16384 AND relkind = 'v'
+        UNION ALL SELECT count(*)::text FROM pg_description";
+    let huge = "DO $$ BEGIN EXECUTE format('COMMENT ON TABLE ships IS %L', repeat('x', 9000000)); END $$";
+    trio.run(huge).await;
+    trio.decoder.wait_until("lacks the comments", |status| !status.mirror.is_empty()).await;
+    trio.run("COMMENT ON TABLE ships IS NULL").await;
+    trio.decoder.wait_until("has a whole mirror", |status| status.mirror.is_empty()).await;
+    for migration in [
+        "ALTER TABLE sea.ports RENAME id TO code",
+        "ALTER TABLE sea.ports RENAME TO harbours",
+        "ALTER SCHEMA sea RENAME TO ocean",
+        "ALTER INDEX ocean.late RENAME TO later",
+        "ALTER TYPE rig RENAME VALUE 'sloop' TO 'cutter'",
+        "ALTER TYPE rig RENAME TO rigging",
+        "ALTER SEQUENCE numbers RENAME TO counts",
+        "ALTER FUNCTION twice RENAME TO double_of",
+        "ALTER ROLE crew RENAME TO hands",
+        "CREATE TABLE ones PARTITION OF logs FOR VALUES IN (1)",
+        "CREATE OR REPLACE VIEW inmost (id) AS SELECT DISTINCT code FROM ocean.harbours",
+        "DROP TABLE ones",
+    ] {
+        trio.run(migration).await;
+        let sorted = format!("SELECT * FROM ({texts}) AS texts (text) ORDER BY text COLLATE \"C\"");
+        let wanted = trio.run(&sorted).await;
+        wait_for(migration, async || (trio.read(&sorted).await == wanted).then_some(())).await;
+    }
+}

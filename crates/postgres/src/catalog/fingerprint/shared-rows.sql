@@ -1,0 +1,21 @@
+-- A digest for each group of the catalog rows that belong to no table or type. Sessions are told of every change to a schema,
+-- a function or an operator, so it leaves out those below $FIRST_SCANNED. It has other roles than ours only if $HAS_ALL_ROLES.
+SELECT json_object_agg(kind, digest) FROM (
+    SELECT kind, sum(hashint8extended(version::text::int8, id::int8) >> 20) AS digest FROM (
+        SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid >= $FIRST_SCANNED AND nspname !~ '^pg_(toast_)?temp'
+        UNION ALL SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid < 16384
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_proc WHERE oid >= $FIRST_SCANNED
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_operator WHERE oid >= $FIRST_SCANNED
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_extension
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_config WHERE oid >= 16384
+        UNION ALL SELECT 'Orders', oid, xmin FROM pg_collation WHERE oid >= 16384
+        UNION ALL SELECT 'Orders', oid, xmin FROM pg_opclass WHERE oid >= 16384
+        UNION ALL SELECT 'Publications', oid, xmin FROM pg_publication
+        UNION ALL SELECT 'Publications', oid, xmin FROM $LISTED_SCHEMAS
+        UNION ALL SELECT 'Roles', roleid, xmin FROM pg_auth_members
+        UNION ALL SELECT 'Roles', datdba, dattablespace::text::xid FROM pg_database WHERE datname = current_database()
+        UNION ALL SELECT 'Roles', oid, hashtext(concat(rolname, rolsuper, rolbypassrls, rolinherit))::oid::text::xid
+            FROM pg_roles WHERE $HAS_ALL_ROLES OR rolname = current_user
+    ) AS versions (kind, id, version) GROUP BY kind
+) AS digests

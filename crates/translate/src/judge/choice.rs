@@ -1,0 +1,180 @@
+//! Decides which tables are chosen, and what else a table has from the tables above it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_types::TableName;
+
+use super::Judging;
+use crate::choices::ColumnName;
+use crate::pgoutput::Oid;
+use crate::schema::ColumnNumber;
+use crate::system_catalog::View;
+use crate::system_catalog::rows::{
+    PgAttribute, PgClass, PgExtension, PgInherits, PgNamespace, PgPublicationNamespace, PgPublicationRel, PgType,
+};
+
+pub(super) const REPACK_SCHEMA: &str = "repack";
+/// Only parents are looked at again and again, and they are soon found anew.
+const CANDIDATES_CACHED_MAX: usize = 1024;
+
+/// A table outside the system's schemas that is not temporary.
+pub(super) struct Candidate {
+    pub class: PgClass,
+    pub schema: PgNamespace,
+    pub is_chosen: bool,
+    /// `--exclude` names it, or a partitioned table above it.
+    pub is_excluded: bool,
+    /// The name of a table above it that has row security. That one's policies cover its rows too.
+    pub guard: Option<String>,
+    pub membership: Membership,
+    pub columns: ColumnNames,
+}
+
+/// How the publication includes a table.
+#[derive(Default)]
+pub(super) struct Membership {
+    /// Each names the catalog rows that it rests on, and so never comes back once it has ended.
+    pub ways: Vec<String>,
+    /// The publication names the table itself.
+    pub is_listed: bool,
+    /// It leaves out some of the table's rows or columns.
+    pub is_filtered: bool,
+}
+
+/// What is said of some columns, by name, for a table or for any table above it.
+#[derive(Default)]
+pub(super) struct ColumnNames {
+    pub excluded: BTreeSet<String>,
+    pub lifted: BTreeSet<String>,
+    /// Replicated so far, although another table's column of that name is excluded.
+    pub old_namesakes: BTreeSet<String>,
+}
+
+pub(super) fn is_table(class: &PgClass) -> bool {
+    b"rpf".contains(&class.relkind)
+}
+
+/// The schema of a relation, if that is a [`Candidate`].
+pub(super) fn schema_of_candidate(view: View, class: &PgClass) -> Option<PgNamespace> {
+    let schema = is_table(class).then(|| view.get::<PgNamespace>(class.relnamespace))??;
+    (!matches!(&*schema.nspname, "pg_catalog" | "information_schema")).then_some(schema)
+}
+
+impl Judging<'_> {
+    /// Whether a relation is a chosen table.
+    pub fn is_chosen(&mut self, oid: Oid) -> bool {
+        self.candidate(oid).is_some_and(|table| table.is_chosen)
+    }
+
+    pub(super) fn candidate(&mut self, oid: Oid) -> Option<Arc<Candidate>> {
+        if let Some(known) = self.candidates.get(&oid) {
+            return known.clone();
+        }
+        let found = self.find_candidate(oid).map(Arc::new);
+        if self.candidates.len() >= CANDIDATES_CACHED_MAX {
+            self.candidates.clear();
+        }
+        self.candidates.insert(oid, found.clone());
+        found
+    }
+
+    /// The links from a table's children, but for one that is being detached.
+    pub(super) fn children(&self, parent: Oid) -> Vec<PgInherits> {
+        let mut links = self.view.children(parent);
+        links.retain(|link| !link.inhdetachpending);
+        links
+    }
+
+    fn parents(&self, child: Oid) -> impl Iterator<Item = PgInherits> + use<> {
+        self.view.of::<PgInherits>(child).into_iter().filter(|link| !link.inhdetachpending)
+    }
+
+    fn find_candidate(&mut self, oid: Oid) -> Option<Candidate> {
+        let (rules, class) = (&self.judge.rules, self.view.get::<PgClass>(oid)?);
+        let schema = schema_of_candidate(self.view, &class)?;
+        let parents: Vec<_> = self.parents(oid).filter_map(|link| self.candidate(link.inhparent)).collect();
+        let name = TableName::new(schema.nspname.clone(), class.relname.clone());
+        let membership = self.membership(&class);
+
+        let is_excluded =
+            rules.excluded.contains(&name) || class.relispartition && parents.iter().any(|it| it.is_excluded);
+        let is_selected = match &rules.tables {
+            Some(tables) => tables.contains(&name),
+            None => !rules.is_given_publication() || !membership.ways.is_empty(),
+        };
+        let is_fit = class.relkind != b'f' && class.relpersistence == b'p' && !self.is_work_table(&name);
+        let is_chosen = !is_excluded && (is_selected && is_fit || parents.iter().any(|it| it.is_chosen));
+
+        let with_policies = parents.iter().filter(|it| it.class.relrowsecurity).map(|it| self.name_of(&it.class));
+        let guard = with_policies.chain(parents.iter().filter_map(|it| it.guard.clone())).min();
+        let mut columns = self.column_names(oid, &name);
+        for parent in &parents {
+            columns.excluded.extend(parent.columns.excluded.iter().cloned());
+            columns.lifted.extend(parent.columns.lifted.iter().cloned());
+            columns.old_namesakes.extend(parent.columns.old_namesakes.iter().cloned());
+        }
+        Some(Candidate { class, schema, is_chosen, is_excluded, guard, membership, columns })
+    }
+
+    /// A relation's name as SQL.
+    pub(super) fn name_of(&self, class: &PgClass) -> String {
+        self.qualified(class.relnamespace, &class.relname)
+    }
+
+    /// Whether a table is pg_repack's log or its new copy of another, which hold all that one's columns.
+    fn is_work_table(&self, name: &TableName) -> bool {
+        let number = name.table.strip_prefix("log_").or(name.table.strip_prefix("table_")).unwrap_or_default();
+        if name.schema != REPACK_SCHEMA || number.is_empty() || !number.bytes().all(|byte| byte.is_ascii_digit()) {
+            return false;
+        }
+        let mut has_extension = false;
+        self.view.for_each(|extension: PgExtension| has_extension |= extension.extname == "pg_repack");
+        has_extension || number.parse().ok().and_then(|oid| self.view.get(oid)).is_some_and(|class| is_table(&class))
+    }
+
+    fn column_names(&self, oid: Oid, table: &TableName) -> ColumnNames {
+        let among = |columns: &[ColumnName]| {
+            let of_table = columns.iter().filter(|it| it.schema == table.schema && it.table == table.table);
+            of_table.map(|it| it.column.clone()).collect()
+        };
+        let earlier = self.judge.precedent.columns.0.range((oid, 0)..=(oid, ColumnNumber::MAX));
+        let numbers: Vec<_> = earlier.filter(|(_, name)| name.is_empty()).map(|(key, _)| key.1 as i16).collect();
+        let columns = if numbers.is_empty() { Vec::new() } else { self.view.of::<PgAttribute>(oid) };
+        ColumnNames {
+            excluded: among(&self.judge.rules.excluded_columns),
+            lifted: among(&self.judge.rules.lifted_columns),
+            old_namesakes: columns.into_iter().filter(|it| numbers.contains(&it.attnum)).map(|it| it.attname).collect(),
+        }
+    }
+
+    /// A publication includes a table by way of itself, or of any partitioned table above it.
+    fn membership(&self, table: &PgClass) -> Membership {
+        let (view, mut membership) = (self.view, Membership::default());
+        let Some(publication) = &self.publication else { return membership };
+        let (mut next, mut links, mut is_named) = (Some(table.clone()), String::new(), false);
+        while let Some(class) = next {
+            for listing in view.of::<PgPublicationRel>(class.oid).iter().filter(|it| it.prpubid == publication.oid) {
+                is_named = true;
+                if !listing.prexcept {
+                    membership.ways.push(format!("table {}{links}", listing.oid));
+                    membership.is_listed |= links.is_empty();
+                    membership.is_filtered |= listing.prqual.0 || listing.prattrs.0;
+                }
+            }
+            let schemas = view.of::<PgPublicationNamespace>(class.relnamespace);
+            for listing in schemas.iter().filter(|it| it.pnpubid == publication.oid) {
+                // Moving a table to another schema writes the row of its type.
+                let moved_by = view.get::<PgType>(class.reltype).unwrap_or_default().xmin;
+                membership.ways.push(format!("schema {} {moved_by}{links}", listing.oid));
+            }
+            let link = class.relispartition.then(|| self.parents(class.oid).next()).flatten();
+            links.extend(link.iter().map(|link| format!(" {}", link.xmin)));
+            next = link.and_then(|link| view.get(link.inhparent));
+        }
+        membership.ways.extend((publication.puballtables && !is_named).then(|| "all tables".into()));
+        membership.ways.sort();
+        membership.ways.iter_mut().for_each(|way| *way += &format!(" of {}", publication.xmin));
+        membership
+    }
+}

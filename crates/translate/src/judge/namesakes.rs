@@ -1,0 +1,79 @@
+//! Keeps up to date those of the [`Overrides`] that follow from names alone: the relations and
+//! types that could hide another along a search path.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_types::name::PUBLIC;
+use freshet_types::overrides::Overrides;
+
+use crate::pgoutput::Oid;
+use crate::system_catalog::rows::{PG_CATALOG, PgClass, PgNamespace, PgPublication, PgPublicationRel, PgType};
+use crate::system_catalog::{Touched, View};
+
+/// Finds the namesakes in all of the catalog. `publication` is the name of the decoder's own.
+pub fn find_all(overrides: &mut Overrides, view: View, publication: &str) {
+    (overrides.relations, overrides.shared_names, overrides.types) = Default::default();
+    let (mut relations, mut types) = (BTreeSet::new(), BTreeSet::new());
+    view.for_each(|class: PgClass| _ = relations.insert(class.relname));
+    view.for_each(|it: PgType| types.extend(can_be_hidden(&it).then_some(it.typname)));
+    find(overrides, view, publication, &relations, &types);
+}
+
+/// Whether [`update`] may find anything after this change.
+pub fn may_have_changed(touched: &Touched) -> bool {
+    let has_names = !touched.relation_names.is_empty() || !touched.type_names.is_empty();
+    has_names || !touched.published.is_empty() || touched.has_renamed_schema || touched.is_everything
+}
+
+/// Finds the namesakes among only the names that a change has touched.
+pub fn update(overrides: &mut Overrides, view: View, publication: &str, touched: &Touched) {
+    if touched.has_renamed_schema || touched.is_everything {
+        return find_all(overrides, view, publication);
+    }
+    let mut relations = touched.relation_names.clone();
+    relations.extend(touched.published.iter().filter_map(|&oid| Some(view.get::<PgClass>(oid)?.relname)));
+    overrides.relations.retain(|(_, name)| !relations.contains(name));
+    overrides.shared_names.retain(|name| !relations.contains(name));
+    overrides.types.retain(|(_, name)| !touched.type_names.contains(name));
+    find(overrides, view, publication, &relations, &touched.type_names);
+}
+
+fn can_be_hidden(it: &PgType) -> bool {
+    it.typtype == b'e' || it.typname == "citext" || it.typnamespace == PG_CATALOG && it.typcategory != b'A'
+}
+
+fn find(
+    overrides: &mut Overrides,
+    view: View,
+    publication: &str,
+    relation_names: &BTreeSet<String>,
+    type_names: &BTreeSet<String>,
+) {
+    let (mut schemas, mut ours) = (BTreeMap::new(), None);
+    let mut schema = |oid: Oid| -> String {
+        schemas.entry(oid).or_insert_with(|| view.get::<PgNamespace>(oid).unwrap_or_default().nspname).clone()
+    };
+    view.for_each(|it: PgPublication| ours = ours.or((it.pubname == publication).then_some(it.oid)));
+    // Replicas have these tables, and so know of them anyway.
+    let is_published = |oid| view.of::<PgPublicationRel>(oid).iter().any(|it| Some(it.prpubid) == ours);
+    for name in relation_names {
+        let namesakes = view.relations_named(name);
+        if namesakes.len() < 2 {
+            continue;
+        }
+        if namesakes.iter().any(|class| b"rpv".contains(&class.relkind)) {
+            let unpublished = namesakes.iter().filter(|class| ours.is_none() || !is_published(class.oid));
+            overrides.relations.extend(unpublished.map(|class| (schema(class.relnamespace), name.clone())));
+        }
+        let schemas = namesakes.iter().map(|class| schema(class.relnamespace));
+        let of_users: Vec<_> = schemas.filter(|it| !it.starts_with("pg_") && it != "information_schema").collect();
+        if of_users.len() > 1 && of_users.iter().any(|schema| schema == PUBLIC) {
+            overrides.shared_names.insert(name.clone());
+        }
+    }
+    for namesakes in type_names.iter().map(|name| view.types_named(name)) {
+        if namesakes.len() > 1 && namesakes.iter().any(can_be_hidden) {
+            overrides.types.extend(namesakes.into_iter().map(|it| (schema(it.typnamespace), it.typname)));
+        }
+    }
+}
