@@ -1,26 +1,26 @@
 -- What the source's functions say of $RELATIONS and their parts: the function, its arguments, and its answer. These lock
--- a relation as a reader would. Zero stands for the objects that belong to none.
+-- a relation as a reader would. Zero stands for the shard's objects that belong to none.
 WITH class AS (
     SELECT oid, relkind, relispartition, relpartbound FROM pg_class WHERE oid = ANY ($RELATIONS)
 ), styles (pretty) AS (
     VALUES (false), (true)
 ), trees (tree, relation) AS (
     SELECT adbin, adrelid FROM pg_attrdef WHERE adrelid = ANY ($RELATIONS)
-    UNION ALL SELECT conbin, conrelid FROM pg_constraint WHERE conrelid = ANY ($RELATIONS)
+    UNION ALL SELECT conbin, conrelid FROM pg_constraint WHERE conrelid = ANY ($RELATIONS) AND conrelid $IN_SHARD
     UNION ALL SELECT tree, indrelid FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) AS _ (tree)
         WHERE indrelid = ANY ($RELATIONS)
     UNION ALL SELECT tree, polrelid FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS _ (tree)
         WHERE polrelid = ANY ($RELATIONS)
     UNION ALL SELECT relpartbound, oid FROM class
-    UNION ALL SELECT typdefaultbin, 0 FROM pg_type WHERE 0 = ANY ($RELATIONS)
-    UNION ALL SELECT proargdefaults, 0 FROM pg_proc WHERE 0 = ANY ($RELATIONS)
+    UNION ALL SELECT typdefaultbin, 0 FROM pg_type WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
+    UNION ALL SELECT proargdefaults, 0 FROM pg_proc WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
 )
 SELECT 'pg_get_expr', concat_ws(' ', tree, relation, pretty), pg_get_expr(tree, relation, pretty)
     FROM trees, styles WHERE tree IS NOT NULL
 UNION ALL SELECT 'pg_get_indexdef', concat_ws(' ', indexrelid, part, pretty), pg_get_indexdef(indexrelid, part, pretty)
     FROM pg_index, generate_series(0, indnatts) AS part, styles WHERE indrelid = ANY ($RELATIONS)
 UNION ALL SELECT 'pg_get_constraintdef', concat_ws(' ', oid, pretty), pg_get_constraintdef(oid, pretty)
-    FROM pg_constraint, styles WHERE conrelid = ANY ($RELATIONS)
+    FROM pg_constraint, styles WHERE conrelid = ANY ($RELATIONS) AND conrelid $IN_SHARD
 UNION ALL SELECT 'pg_get_triggerdef', concat_ws(' ', oid, pretty), pg_get_triggerdef(oid, pretty)
     FROM pg_trigger, styles WHERE tgrelid = ANY ($RELATIONS)
 UNION ALL SELECT 'pg_get_ruledef', concat_ws(' ', oid, pretty), pg_get_ruledef(oid, pretty)
@@ -49,4 +49,4 @@ UNION ALL SELECT function, oid::text, answer FROM pg_statistic_ext, LATERAL (VAL
 ) AS answers (function, answer) WHERE stxrelid = ANY ($RELATIONS)
 UNION ALL SELECT function, oid::text, answer FROM pg_proc, LATERAL (VALUES
     ('pg_get_functiondef', pg_get_functiondef(oid)), ('pg_get_function_sqlbody', pg_get_function_sqlbody(oid))
-) AS answers (function, answer) WHERE oid >= 16384 AND prokind <> 'a' AND 0 = ANY ($RELATIONS)
+) AS answers (function, answer) WHERE oid >= 16384 AND prokind <> 'a' AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD

@@ -10,27 +10,59 @@ use xxhash_rust::xxh3::xxh3_64;
 const ROWS_OF_A_PAGE: u64 = 128;
 const PAGE_BYTES_MAX: usize = 128 << 10;
 const TEXT: u32 = 25;
+/// The stream takes one batch of pages for each round of its own work. A batch stays a small commit.
+const BATCH_BYTES_MAX: usize = 192 << 10;
 
+#[derive(Default)]
 pub struct Pages {
-    pub mirror: Mirror,
-    /// The changes that store the pages which replicas lack.
-    pub unsent: VecDeque<Vec<u8>>,
+    /// The relations that are no catalogs, without their pages.
+    pub declared: BTreeMap<String, MirroredRelation>,
     /// Those that replicas have, or will have once `unsent` has gone.
     pub held: BTreeSet<PageId>,
-    /// The last rows of each relation.
+    /// The changes that store the pages which replicas lack.
+    unsent: VecDeque<Vec<u8>>,
+    /// The pages of each relation in the present shard, unless it has been given up.
+    closed: BTreeMap<String, Option<Vec<PageId>>>,
+    /// The rows that follow those.
     open: BTreeMap<String, Vec<u8>>,
 }
 
 impl Pages {
     pub fn beside(held: BTreeSet<PageId>) -> Pages {
-        Pages { mirror: Mirror::default(), unsent: VecDeque::new(), held, open: BTreeMap::new() }
+        Pages { held, ..Pages::default() }
+    }
+
+    /// Drops what is left of a shard whose reading was cut short.
+    pub fn begin_shard(&mut self) {
+        (self.closed, self.open) = Default::default();
+    }
+
+    /// The pages of each relation that has had a row since the shard began.
+    pub fn finish_shard(&mut self) -> BTreeMap<String, Option<Vec<PageId>>> {
+        while let Some(relation) = self.open.keys().next().cloned() {
+            self.close(&relation);
+        }
+        std::mem::take(&mut self.closed)
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.iter().map(Vec::len).sum()
+    }
+
+    /// The changes that store the next unsent pages.
+    pub fn take_batch(&mut self) -> Option<Vec<u8>> {
+        let mut batch = self.unsent.pop_front()?;
+        while let Some(change) = self.unsent.pop_front_if(|next| batch.len() + next.len() <= BATCH_BYTES_MAX) {
+            batch.extend(change);
+        }
+        Some(batch)
     }
 
     /// Begins a relation whose columns are all text, unless it has begun.
     pub fn declare(&mut self, relation: &str, columns: &[&str]) {
         let column = |&name: &&str| MirroredColumn { name: name.into(), type_oid: TEXT, is_withheld: false };
         let declared = || MirroredRelation { columns: columns.iter().map(column).collect(), ..Default::default() };
-        self.mirror.relations.entry(relation.to_owned()).or_insert_with(declared);
+        self.declared.entry(relation.to_owned()).or_insert_with(declared);
     }
 
     /// Returns false if the row is too large to carry.
@@ -49,19 +81,15 @@ impl Pages {
 
     pub fn give_up(&mut self, relation: &str) {
         self.open.remove(relation);
-        self.mirror.relations.remove(relation);
-    }
-
-    pub fn close_all(&mut self) {
-        while let Some(relation) = self.open.keys().next().cloned() {
-            self.close(&relation);
-        }
+        self.closed.insert(relation.to_owned(), None);
     }
 
     fn close(&mut self, relation: &str) {
         let page = self.open.remove(relation).expect("only an open page is closed");
         let id = xxh3_64(&page);
-        self.mirror.relations.get_mut(relation).expect("a relation is declared before its rows").pages.push(id);
+        if let Some(pages) = self.closed.entry(relation.to_owned()).or_insert(Some(Vec::new())) {
+            pages.push(id);
+        }
         if self.held.insert(id) {
             self.unsent.push_back(Mirror::store_page(id, &page));
         }
@@ -76,14 +104,14 @@ mod tests {
         let mut pages = Pages::beside(held);
         pages.declare("numbers", &["number"]);
         numbers.for_each(|number| assert!(pages.add("numbers", &[Some(&number.to_string())])));
-        pages.close_all();
+        pages.finish_shard();
         pages
     }
 
     #[test]
     fn a_row_that_goes_costs_one_page() {
         let first = paged(0..100_000, BTreeSet::new());
-        let second = paged((0..100_000).filter(|&number| number != 7), first.mirror.pages());
+        let second = paged((0..100_000).filter(|&number| number != 7), first.held.clone());
         assert!(first.unsent.len() > 500);
         assert_eq!(second.unsent.len(), 1);
     }

@@ -1,7 +1,8 @@
 -- The system relations that are mirrored, with their columns. A column is withheld unless every user of the source may
 -- read it, and so are the parse trees of views, and the list of large objects, for their size. `pg_authid` is read
 -- through `pg_roles`, which has all but the passwords.
-SELECT json_object_agg(relname, json_build_array(relkind = 'r', json_build_object(
+SELECT json_object_agg(relname, json_build_object(
+  'has_versions', relkind = 'r' AND has_table_privilege(class.oid, 'SELECT'), 'mirrored', json_build_object(
     'oid', class.oid::int8, 'pages', '[]'::json, 'columns', (
         SELECT json_agg(json_build_object(
             'name', attname,

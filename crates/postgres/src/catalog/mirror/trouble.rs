@@ -21,6 +21,18 @@ pub(super) struct Gaps {
 }
 
 impl Gaps {
+    pub fn is_empty(&self) -> bool {
+        self.listed.is_empty()
+    }
+
+    /// Adds those of another shard.
+    pub fn extend(&mut self, other: &Gaps) {
+        let new: Vec<_> = other.listed.iter().filter(|line| !self.listed.contains(line)).cloned().collect();
+        self.listed.extend(new);
+        self.unlisted += other.unlisted + self.listed.len().saturating_sub(GAPS_LISTED_MAX);
+        self.listed.truncate(GAPS_LISTED_MAX);
+    }
+
     pub fn add(&mut self, what: &str, why: &str) {
         match self.listed.len() < GAPS_LISTED_MAX {
             true => self.listed.push(format!("the mirror of the catalog lacks {what}: {why:.REASON_CHARS_MAX$}")),

@@ -1,0 +1,185 @@
+//! Divides the mirror into *shards*, so that a change has only a few of them read again.
+//!
+//! A shard has the rows and the printed texts of the objects in one range of oids, about sixty
+//! tables. Each reading begins with a *survey*, which forgets the pages of every shard that its
+//! snapshot may show otherwise:
+//!
+//! 1. One query gives a digest of the rows' versions for each shard. Where that differs, another
+//!    gives one for each object.
+//! 2. A text names other objects, as a foreign key does its table. So the shards of all that
+//!    depends on a changed object go too.
+//!
+//! Invariant: after a survey, the pages that remain are what its snapshot would give. The server
+//! prints the names of the moment, so a text may be ahead of its snapshot, until the next survey.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_translate::pgoutput::Oid;
+use freshet_types::mirror::{Mirror, MirroredRelation, PageId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use super::catalogs::{self, Catalogs, OidRange};
+use super::trouble::Gaps;
+use crate::Result;
+use crate::catalog::overrides::VIEWS;
+use crate::connection::{Connection, array};
+
+/// What is known of each shard. It outlasts a reading that is cut short, so the next gets further.
+#[derive(Default)]
+pub(super) struct Shards {
+    pub catalogs: Catalogs,
+    pub by_range: BTreeMap<OidRange, Shard>,
+    /// That of the last survey.
+    outline: Outline,
+}
+
+pub(super) struct Shard {
+    digest: i64,
+    /// The digest of each object, in the order of their oids.
+    objects: Box<[(Oid, i32)]>,
+    /// The places of the [`Catalogs`] that have rows in it.
+    pub catalogs: Vec<u8>,
+    /// `None` if it must be read.
+    pub content: Option<Content>,
+}
+
+/// A shard as it has been read.
+pub(super) struct Content {
+    /// By relation. `None` for one with a row that cannot be carried.
+    pub pages: BTreeMap<String, Option<Vec<PageId>>>,
+    /// The views whose texts are not yet known to have the names of the snapshot.
+    pub unchecked_views: Vec<PrintedView>,
+    pub gaps: Gaps,
+    /// A later reading may fill some of those, with no change on the source.
+    pub has_gaps: bool,
+    pub read_at: Instant,
+    /// No look at the catalog has followed its reading.
+    pub is_unconfirmed: bool,
+}
+
+/// A view's query, and its digests from before that was printed.
+pub(super) struct PrintedView {
+    pub digests: Option<(i64, String)>,
+    /// Its oid, schema, name, options and query.
+    pub row: [String; 5],
+}
+
+/// What `survey.sql` answers: the first oid of each shard, and digests of what bears on others' texts.
+#[derive(Default, Deserialize)]
+struct Outline {
+    lows: Vec<Oid>,
+    /// This and `roles` are of names alone.
+    schemas: BTreeMap<Oid, i64>,
+    roles: BTreeMap<Oid, i64>,
+    /// Of each one's siblings, whose bounds its constraint negates.
+    default_partitions: BTreeMap<Oid, i64>,
+    views: BTreeMap<Oid, i64>,
+}
+
+/// Runs a query within a reading, and frees its locks.
+pub(super) async fn ask<T: DeserializeOwned>(sql: &mut Connection, query: &str) -> Result<T> {
+    sql.ask(&format!("{query}\n; ROLLBACK TO clean")).await
+}
+
+impl Shards {
+    /// The digest of all rows, as of the last survey.
+    pub fn digest(&self) -> i64 {
+        self.by_range.values().map(|shard| shard.digest).sum()
+    }
+
+    /// The shards that have been read.
+    pub fn contents(&mut self) -> impl Iterator<Item = &mut Content> {
+        self.by_range.values_mut().filter_map(|shard| shard.content.as_mut())
+    }
+
+    /// Forgets the pages that the connection's snapshot may show otherwise. If it fails, it changes nothing.
+    pub async fn survey(&mut self, sql: &mut Connection) -> Result<()> {
+        let catalogs = ask(sql, catalogs::LISTING).await?;
+        if catalogs != self.catalogs {
+            *self = Shards { catalogs, ..Shards::default() };
+        }
+        let outline: Outline = ask(sql, &include_str!("survey.sql").replace("$VIEWS", VIEWS)).await?;
+        let digests: BTreeMap<usize, i64> = ask(sql, &self.catalogs.digests_of_ranges(&outline.lows)).await?;
+        let highs = outline.lows.iter().skip(1).map(|next| next - 1).chain([Oid::MAX]);
+        let ranges: BTreeSet<_> = outline.lows.iter().zip(highs).map(|(&low, high)| OidRange { low, high }).collect();
+        let (mut changed_shards, mut changed) = (BTreeMap::new(), BTreeSet::new());
+        for (&range, place) in ranges.iter().zip(1..) {
+            let digest = digests.get(&place).copied().unwrap_or_default();
+            if self.by_range.get(&range).is_none_or(|shard| shard.digest != digest) {
+                let (objects, catalogs): (Box<[(Oid, i32)]>, _) =
+                    ask(sql, &self.catalogs.digests_of_objects(range)).await?;
+                let is_altered = |&&(oid, digest): &&(Oid, i32)| self.digest_of(oid).is_some_and(|old| old != digest);
+                changed.extend(objects.iter().filter(is_altered).map(|&(oid, _)| oid));
+                changed_shards.insert(range, Shard { digest, objects, catalogs, content: None });
+            }
+        }
+        // A grant on a schema changes no text. But it looks like a rename that has been undone, and
+        // the last reading may have printed the name in between.
+        let keeps_name =
+            |oid: &Oid| outline.schemas.get(oid).is_some_and(|it| self.outline.schemas.get(oid) == Some(it));
+        let doubts_last_reading = changed.extract_if(.., keeps_name).count() > 0;
+        changed.extend(altered(&self.outline.default_partitions, &outline.default_partitions));
+        changed.extend(altered(&self.outline.views, &outline.views));
+        // Any list of rights may name a role.
+        let has_renamed_role = altered(&self.outline.roles, &outline.roles).next().is_some();
+        let reprinted: BTreeSet<Oid> =
+            ask(sql, &include_str!("dependents.sql").replace("$CHANGED", &array(&changed))).await?;
+
+        self.outline = outline;
+        self.by_range.retain(|range, _| ranges.contains(range));
+        self.by_range.extend(changed_shards);
+        for (range, shard) in &mut self.by_range {
+            let is_reprinted = has_renamed_role || reprinted.range(range.low..=range.high).next().is_some();
+            shard.content.take_if(|it| is_reprinted || !it.gaps.is_empty() || it.is_unconfirmed && doubts_last_reading);
+        }
+        self.confirm();
+        Ok(())
+    }
+
+    /// Notes that no name has been changed and changed back since the last reading's snapshot.
+    pub fn confirm(&mut self) {
+        self.contents().for_each(|content| content.is_unconfirmed = false);
+    }
+
+    /// Replicas drop all pages of a relation that one shard has given up. Once none does, the others
+    /// that have its rows must be read again. Returns whether there are any.
+    pub fn forget_unheld(&mut self, held: &BTreeSet<PageId>) -> bool {
+        let given_up = self.contents().flat_map(|content| &content.pages).filter(|(_, pages)| pages.is_none());
+        let given_up: BTreeSet<_> = given_up.map(|(name, _)| name.clone()).collect();
+        let is_unheld = |content: &mut Content| {
+            let carried = content.pages.iter().filter(|(name, _)| !given_up.contains(*name));
+            carried.flat_map(|(_, pages)| pages.iter().flatten()).any(|page| !held.contains(page))
+        };
+        self.by_range.values_mut().filter_map(|shard| shard.content.take_if(is_unheld)).count() > 0
+    }
+
+    fn digest_of(&self, oid: Oid) -> Option<i32> {
+        let (_, shard) = self.by_range.range(..=OidRange { low: oid, high: Oid::MAX }).next_back()?;
+        Some(shard.objects[shard.objects.binary_search_by_key(&oid, |&(oid, _)| oid).ok()?].1)
+    }
+
+    /// The index of all shards, each of which must have been read, and what it lacks. `others` are
+    /// the relations that are no catalogs.
+    pub fn index(&mut self, others: &BTreeMap<String, MirroredRelation>) -> (Mirror, Gaps) {
+        let (mut mirror, mut gaps) = (Mirror::default(), Gaps::default());
+        mirror.relations = self.catalogs.declarations().chain(others.clone()).collect();
+        for content in self.contents() {
+            for (name, pages) in &content.pages {
+                match (mirror.relations.get_mut(name), pages) {
+                    (Some(relation), Some(pages)) => relation.pages.extend(pages),
+                    _ => _ = mirror.relations.remove(name),
+                }
+            }
+            mirror.has_gaps |= content.has_gaps;
+            gaps.extend(&content.gaps);
+        }
+        (mirror, gaps)
+    }
+}
+
+/// The objects that are in both, with different digests.
+fn altered(old: &BTreeMap<Oid, i64>, new: &BTreeMap<Oid, i64>) -> impl Iterator<Item = Oid> {
+    new.iter().filter(|(oid, digest)| old.get(oid).is_some_and(|old| old != *digest)).map(|(&oid, _)| oid)
+}
