@@ -36,12 +36,6 @@ const HEADER_BYTES: usize = 5;
 /// The database's, and the most bytes that a character takes in it.
 const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
                         FROM current_setting('server_encoding') AS name";
-/// Where each byte counts as a character. It leaves out the characters that we use as [marks](names).
-const UTF8_PATTERN: &str = concat!(
-    r"^(?!.*\xf4\x8f[\xbe\xbf])",
-    r"(?:[\x01-\x7f]|(?:[\xc2-\xdf]|\xe0[\xa0-\xbf]|\xed[\x80-\x9f]|",
-    r"(?:[\xe1-\xec\xee\xef]|\xf0[\x90-\xbf]|\xf4[\x80-\x8f]|[\xf1-\xf3][\x80-\xbf])[\x80-\xbf])[\x80-\xbf])*$"
-);
 
 pub(crate) const SAVEPOINT: &str = "SAVEPOINT unlocked";
 /// An answer that is larger than the socket's buffers keeps its locks until we have read it.
@@ -132,18 +126,6 @@ impl Connection {
             Encoding::Other(characters) => self.transcoder = Some(Transcoder::new(characters)),
         }
         self.execute("SET client_encoding = 'SQL_ASCII'").await.map(drop)
-    }
-
-    /// A regular expression for the texts that the server can send as UTF-8. Any other fails the whole query.
-    pub(crate) async fn sendable_pattern(&mut self) -> Result<String> {
-        Ok(match self.encoding().await? {
-            Encoding::SqlAscii => UTF8_PATTERN.into(),
-            Encoding::Other(characters) if !characters.is_euc() => {
-                let meant = (128..=255).filter(|&byte| characters.read(&[byte]).all(|character| character.is_ok()));
-                format!(r"^[\x01-\x7f{}]*$", meant.map(|byte| format!(r"\x{byte:x}")).collect::<String>())
-            }
-            _ => String::new(),
-        })
     }
 
     /// The one value that the query returns, which is JSON.
