@@ -95,7 +95,9 @@ async fn a_mirrored_text_follows_the_names_of_objects_that_are_far_from_its_own(
         "DROP TABLE ones",
     ] {
         trio.run(migration).await;
-        let sorted = format!("SELECT * FROM ({texts}) AS texts (text) ORDER BY text COLLATE \"C\"");
+        let sorted = format!(
+            "SET search_path = pg_catalog; SELECT * FROM ({texts}) AS texts (text) ORDER BY text COLLATE \"C\""
+        );
         let wanted = trio.run(&sorted).await;
         wait_for(migration, async || (trio.read(&sorted).await == wanted).then_some(())).await;
     }
