@@ -47,6 +47,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [`json_agg` of an outer query's whole row was aggregated in the subquery](bug-json-agg-of-an-outer-row.md)
 - Fixed: [The name of an excluded column silently meant another column](bug-excluded-name-means-another-column.md)
 - Fixed: [Floats lost digits behind a pooler that dropped a setting](bug-pooler-drops-a-setting-and-floats-lose-digits.md)
 - Fixed: [`?port=` led to another server](bug-port-parameter-leads-to-another-server.md)

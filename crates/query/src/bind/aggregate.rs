@@ -72,14 +72,16 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// An aggregate that names only an outer query's columns, even in FILTER or ORDER BY, is over that query's rows.
-    pub fn belongs_to_outer_query(&self, args: &[Typed], own: &[Attribute]) -> bool {
+    /// Refuses an aggregate that names only an outer query's columns, even in FILTER or ORDER BY.
+    /// In PostgreSQL that one is over the outer query's rows.
+    pub fn check_is_own(&self, args: &[Typed], own: &[Attribute]) -> SqlResult<()> {
         let args = args.iter().map(|arg| &arg.expr);
         let exprs = args.chain(&self.filter).chain(self.order.iter().map(|sort| &sort.expr));
         let names = |wanted: &dyn Fn(&Column) -> bool| {
             exprs.clone().any(|expr| matches!(expr.exists(|part| Ok(columns_used(part).iter().any(wanted))), Ok(true)))
         };
-        self.window.is_none() && names(&|_| true) && !names(&|id| own.iter().any(|column| column.id == *id))
+        let is_outer = names(&|_| true) && !names(&|id| own.iter().any(|column| column.id == *id));
+        refuse(self.window.is_none() && is_outer, "aggregating an outer query's column")
     }
 }
 
@@ -157,6 +159,7 @@ impl Binder<'_> {
                         && let Some(row) = binder.row_as_json(arg)? =>
                 {
                     refuse(distinct, "DISTINCT of whole rows")?;
+                    feed.check_is_own(std::slice::from_ref(&row), &binder.scope().attributes)?;
                     let mut feed = feed;
                     let row = binder.draw_once(&[row], &mut feed)?.remove(0);
                     let feed = binder.in_input_order(feed);
@@ -167,10 +170,7 @@ impl Binder<'_> {
                 }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
-            refuse(
-                feed.belongs_to_outer_query(&args, &binder.scope().attributes),
-                "aggregating an outer query's column",
-            )?;
+            feed.check_is_own(&args, &binder.scope().attributes)?;
             scalar::check_overloads(&call.name, args.iter().map(|arg| Some(arg.ty)), &binder.context.locale)?;
             let mut result = binder.aggregate(&name, &args, feed)?;
             if matches!(&*name, "min" | "max") && matches!(result.ty, Type::Array(_)) {
@@ -319,7 +319,7 @@ impl Binder<'_> {
     /// `count((a, b))`, to which no row is NULL.
     fn count_rows(&mut self, fields: &[&ast::Expr], mut feed: Feed) -> SqlResult<Typed> {
         let values = fields.iter().map(|field| self.expr(field)).collect::<SqlResult<Vec<_>>>()?;
-        refuse(feed.belongs_to_outer_query(&values, &self.scope().attributes), "aggregating an outer query's column")?;
+        feed.check_is_own(&values, &self.scope().attributes)?;
         let values = self.draw_once(&values, &mut feed)?;
         if feed.distinct {
             let keys = values.into_iter().map(|value| self.key(Purpose::Equality, value)).collect::<SqlResult<_>>()?;

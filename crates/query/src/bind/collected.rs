@@ -93,8 +93,7 @@ impl Binder<'_> {
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
             let (value, mut feed) =
                 (binder.expr(&by.expr)?, Feed { distinct: false, filter, order: Vec::new(), window: None });
-            let is_outer = feed.belongs_to_outer_query(std::slice::from_ref(&value), &binder.scope().attributes);
-            refuse(is_outer, "aggregating an outer query's column")?;
+            feed.check_is_own(std::slice::from_ref(&value), &binder.scope().attributes)?;
             let mut value = binder.draw_once(&[value], &mut feed)?.remove(0);
             if name == "percentile_cont" && category(value.ty) == Some(Category::Number) {
                 value = Typed::new(binder.cast(value, Type::Float8)?, Type::Float8);

@@ -858,3 +858,17 @@ async fn the_elements_of_an_array_of_names_are_cut_or_refused() {
     assert_right_or_refused(&answers);
     assert_right(&answers[..1]);
 }
+
+#[tokio::test]
+async fn an_outer_querys_whole_row_is_not_aggregated_in_the_subquery() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)";
+    let queries = [
+        "SELECT (SELECT json_agg(a ORDER BY b.id) FROM t b) FROM t a ORDER BY id",
+        "SELECT (SELECT json_agg(a) FROM t b WHERE b.id = 2) FROM t a",
+        "SELECT (SELECT jsonb_agg(a.*)) FROM t a",
+        "SELECT (SELECT json_agg(ROW(a.id, 1))) FROM t a",
+    ];
+    let answers = answers(schema, &queries).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..1]);
+}
