@@ -279,3 +279,4 @@ The protocol that Raft replaced, whose code is gone:
 - [249](249-jsonb-timestamps-and-floats.md) Three slow conversions: `jsonb`, timestamps and floats
 - [270](270-the-applications-load.md) A load that looks like an application, and how it checks its answers
 - [271](271-outside-checks-after-the-last-fixes.md) The outside checks, repeated after the last fixes
+- [312](312-row-pages.md) Row pages beside a segment's columns

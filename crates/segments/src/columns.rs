@@ -4,26 +4,31 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_types::Fault;
-use freshet_types::cell::{Kind, Shape};
+use freshet_types::cell::{Cell, Content, Kind, Shape};
 use freshet_types::columnar::Values;
 use freshet_types::row::tag;
 
 use crate::decode::PlaceReader;
 use crate::file::SegmentFile;
 use crate::index::{Place, Strings};
+use crate::row_pages::RowReader;
 use crate::segment::Segment;
 
 pub struct Columns {
     file: Arc<SegmentFile>,
     readers: Vec<Option<Box<PlaceReader>>>,
     ahead_bytes_max: usize,
+    segment: Arc<Segment>,
+    /// For strings that have no column.
+    rows: RowReader,
 }
 
 impl Segment {
     /// It reads each column up to `ahead_bytes_max` at a time.
-    pub fn columns(&self, ahead_bytes_max: usize) -> Result<Columns, Fault> {
+    pub fn columns(self: &Arc<Self>, ahead_bytes_max: usize) -> Result<Columns, Fault> {
         let file = self.file()?;
-        Ok(Columns { readers: file.index.places.iter().map(|_| None).collect(), file, ahead_bytes_max })
+        let readers = file.index.places.iter().map(|_| None).collect();
+        Ok(Columns { readers, file, ahead_bytes_max, segment: self.clone(), rows: RowReader::default() })
     }
 }
 
@@ -46,6 +51,7 @@ impl Columns {
         let longest = self.file.index.places.get(place).and_then(|place| match &place.strings {
             Strings::Coded { dictionary, .. } => dictionary.iter().map(Vec::len).max(),
             Strings::Plain { pages, .. } => pages.iter().map(|it| (it.uncompressed_bytes / it.rows) as usize).max(),
+            Strings::InRows { bytes } => Some(*bytes as usize),
         });
         longest.unwrap_or(0)
     }
@@ -91,9 +97,18 @@ impl Columns {
                     let strings = &mut out.strings;
                     strings.offsets.resize(strings.offsets.len() + numbers.len(), strings.bytes.len() as i32);
                 }
+                (Strings::InRows { .. }, _) if self.segment.summary().row_tree.is_some() => {
+                    for &number in numbers {
+                        // Where the row has no string, its kind says so, and what is pushed here is never read.
+                        match Cell::at(self.rows.version(&self.segment, number)?.1, place) {
+                            Ok(Cell { content: Content::String(string), .. }) => out.strings.push(string),
+                            _ => out.strings.push(&[]),
+                        }
+                    }
+                }
                 (strings, _) => {
                     for &number in numbers {
-                        out.strings.push(reader.strings.get(file, None, strings, number)?);
+                        out.strings.push(reader.strings.get(file, strings, number)?);
                     }
                 }
             }

@@ -1,17 +1,13 @@
 //! Values out of pages. A reader of one column keeps the page that it last needed, decoded.
-//!
-//! A reader that is given [`Sharing`] takes its pages from the cache, and leaves there those that it had to
-//! read. Any other reader neither looks into the cache nor changes it, and reuses its own buffers.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use freshet_types::Fault;
 
-use crate::cache::{Part, PartKey, Sharing};
-use crate::deltas::{self, NumberPage};
+use crate::compression::Codec;
+use crate::deltas;
 use crate::file::{PADDING_BYTES, PageBuffer, SegmentFile};
-use crate::index::{CURSOR_AHEAD_BYTES_MAX, Codec, Numbers, Page, Strings};
+use crate::index::{CURSOR_AHEAD_BYTES_MAX, Numbers, Page, Strings};
 use crate::strings::{LENGTH_BYTES, StringPage};
 
 #[derive(Default)]
@@ -30,21 +26,12 @@ pub struct NumberReader {
 
 impl NumberReader {
     #[inline(always)]
-    pub fn get(
-        &mut self,
-        file: &SegmentFile,
-        sharing: Option<Sharing>,
-        column: &Numbers,
-        row: u32,
-    ) -> Result<i64, Fault> {
+    pub fn get(&mut self, file: &SegmentFile, column: &Numbers, row: u32) -> Result<i64, Fault> {
         if column.pages.is_empty() {
             return Ok(column.min);
         }
         if row.wrapping_sub(self.first_row) as usize >= self.values.len() {
-            match sharing {
-                Some(sharing) => self.load_shared(file, sharing, column, row)?,
-                None => self.load(file, column, row, CURSOR_AHEAD_BYTES_MAX)?,
-            }
+            self.load(file, column, row, CURSOR_AHEAD_BYTES_MAX)?;
         }
         Ok(self.values[(row - self.first_row) as usize])
     }
@@ -88,74 +75,45 @@ impl NumberReader {
             file.damaged(cause)
         })
     }
-
-    /// Decodes only the numbers around `row`.
-    #[inline(never)]
-    fn load_shared(&mut self, file: &SegmentFile, sharing: Sharing, column: &Numbers, row: u32) -> Result<(), Fault> {
-        let number = page_of(&column.pages, row).expect("the first page starts at row 0");
-        let page = &column.pages[number];
-        let (numbers, is_reused) = match sharing.get(PartKey::Page { offset: page.offset }) {
-            Some(Part::Numbers(numbers)) => (numbers, true),
-            _ => {
-                let body = self.buffer.body(file, &column.pages, number, 0)?;
-                (Arc::new(NumberPage::new(body, page.rows as usize).map_err(|cause| file.damaged(cause))?), false)
-            }
-        };
-        let first =
-            numbers.decode_around((row - page.first_row) as usize, is_reused, &mut self.values).map_err(|cause| {
-                self.values.clear();
-                file.damaged(cause)
-            })?;
-        self.first_row = page.first_row + first as u32;
-        if !is_reused {
-            sharing.insert(PartKey::Page { offset: page.offset }, Part::Numbers(numbers));
-        }
-        Ok(())
-    }
 }
 
 #[derive(Default)]
 pub struct StringReader {
     pub codes: NumberReader,
     buffer: PageBuffer,
-    /// The rows of `page`. There are none if there is no page.
+    /// The rows of `page`. There are none until a page has been read.
     rows: Range<u32>,
-    page: Option<Arc<StringPage>>,
+    page: StringPage,
 }
 
 impl StringReader {
     #[inline(always)]
-    pub fn get<'a>(
-        &'a mut self,
-        file: &SegmentFile,
-        sharing: Option<Sharing>,
-        column: &'a Strings,
-        row: u32,
-    ) -> Result<&'a [u8], Fault> {
+    pub fn get<'a>(&'a mut self, file: &SegmentFile, column: &'a Strings, row: u32) -> Result<&'a [u8], Fault> {
         match column {
             Strings::Coded { dictionary, codes } => {
-                let string = dictionary.get(self.codes.get(file, sharing, codes, row)? as usize);
+                let string = dictionary.get(self.codes.get(file, codes, row)? as usize);
                 string.map(Vec::as_slice).ok_or_else(|| file.damaged("a code is not in its dictionary"))
             }
             Strings::Plain { codec, pages } => {
                 if !self.rows.contains(&row) {
-                    self.load(file, sharing, *codec, pages, row)?;
+                    self.load(file, *codec, pages, row)?;
                 }
                 Ok(self.loaded(row))
             }
+            Strings::InRows { .. } => Err(file.damaged("it lacks the row pages that its index names")),
         }
     }
 
     /// A string of the plain page that was last read.
     #[inline(always)]
     pub fn loaded(&self, row: u32) -> &[u8] {
-        let page = self.page();
+        let page = &self.page;
         page.at(&page.spans[(row - self.rows.start) as usize])
     }
 
     /// The first row of the plain page that was last read whose string is not below `bound`, or the row after the page.
     pub fn first_not_below(&self, bound: &[u8]) -> u32 {
-        let page = self.page();
+        let page = &self.page;
         self.rows.start + page.spans.partition_point(|span| page.at(span) < bound) as u32
     }
 
@@ -163,48 +121,23 @@ impl StringReader {
     pub fn count_equal(&self, row: u32, other: &StringReader, its_row: u32) -> u32 {
         // Each string is behind its length, so equal bytes are equal strings.
         let [(spans, ours), (_, theirs)] = [(self, row), (other, its_row)].map(|(reader, row)| {
-            let spans = &reader.page().spans[(row - reader.rows.start) as usize..];
-            (spans, &reader.page().bytes[spans[0].start as usize - LENGTH_BYTES..])
+            let spans = &reader.page.spans[(row - reader.rows.start) as usize..];
+            (spans, &reader.page.bytes[spans[0].start as usize - LENGTH_BYTES..])
         });
         let words = ours.as_chunks::<32>().0.iter().zip(theirs.as_chunks::<32>().0);
         let mut equal = 32 * words.take_while(|(ours, theirs)| ours == theirs).count();
         equal += ours[equal..].iter().zip(&theirs[equal..]).take_while(|(ours, theirs)| ours == theirs).count();
-        let end = self.page().bytes.len() - ours.len() + equal;
+        let end = self.page.bytes.len() - ours.len() + equal;
         spans.partition_point(|span| span.end as usize <= end) as u32
     }
 
-    #[inline(always)]
-    fn page(&self) -> &StringPage {
-        self.page.as_deref().expect("a page has been read")
-    }
-
     #[inline(never)]
-    fn load(
-        &mut self,
-        file: &SegmentFile,
-        sharing: Option<Sharing>,
-        codec: Codec,
-        pages: &[Page],
-        row: u32,
-    ) -> Result<(), Fault> {
+    fn load(&mut self, file: &SegmentFile, codec: Codec, pages: &[Page], row: u32) -> Result<(), Fault> {
         let number = page_of(pages, row).ok_or_else(|| file.damaged("a column has no pages"))?;
         let page = &pages[number];
         self.rows = 0..0;
-        // A page that is to be shared gets buffers of its own size.
-        let spare = self.page.take().filter(|spare| sharing.is_none() && Arc::strong_count(spare) == 1);
-        self.page = Some(match sharing.and_then(|sharing| sharing.get(PartKey::Page { offset: page.offset })) {
-            Some(Part::Strings(strings)) => strings,
-            _ => {
-                let body = self.buffer.body(file, pages, number, CURSOR_AHEAD_BYTES_MAX)?;
-                let mut strings = spare.unwrap_or_default();
-                let own = Arc::get_mut(&mut strings).expect("nobody else has this page");
-                own.decode(codec, page, &body[..body.len() - PADDING_BYTES]).map_err(|cause| file.damaged(cause))?;
-                if let Some(sharing) = sharing {
-                    sharing.insert(PartKey::Page { offset: page.offset }, Part::Strings(strings.clone()));
-                }
-                strings
-            }
-        });
+        let body = self.buffer.body(file, pages, number, CURSOR_AHEAD_BYTES_MAX)?;
+        self.page.decode(codec, page, &body[..body.len() - PADDING_BYTES]).map_err(|cause| file.damaged(cause))?;
         self.rows = page.first_row..page.first_row + page.rows;
         Ok(())
     }

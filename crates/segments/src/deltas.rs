@@ -3,12 +3,10 @@
 //! A scan spends most of its time here. The library's decoder is made anew for each page that is sought, which costs
 //! more than decoding one as small as ours.
 
-use std::sync::OnceLock;
-
 use freshet_types::Malformed;
 use freshet_types::wire::Cursor;
 
-use crate::file::{PADDING_BYTES, allocated};
+use crate::file::PADDING_BYTES;
 
 /// The format makes every miniblock a multiple of this many values.
 const GROUP: usize = 32;
@@ -25,83 +23,6 @@ pub fn decode(page: &[u8], rows: usize, out: &mut Vec<i64>) -> Result<(), Malfor
     }
     out.truncate(rows);
     Ok(())
-}
-
-/// A page that stays packed, in a fraction of the memory, and is decoded a miniblock at a time.
-///
-/// Each number is the sum of all the differences before it. So the first reader adds up the page as far
-/// as its row. If the page is wanted again, each miniblock's start is noted, and no reader adds up more than one.
-pub struct NumberPage {
-    /// The page's body, and its padding.
-    bytes: Box<[u8]>,
-    rows: usize,
-    miniblock_rows: usize,
-    miniblocks: OnceLock<Box<[Miniblock]>>,
-}
-
-impl NumberPage {
-    /// `page` has `rows` numbers, and is followed by its padding.
-    pub fn new(page: &[u8], rows: usize) -> Result<NumberPage, Malformed> {
-        let miniblock_rows = Walk::new(page, rows)?.miniblock_rows;
-        Ok(NumberPage { bytes: page.into(), rows, miniblock_rows, miniblocks: OnceLock::new() })
-    }
-
-    /// The memory that the page takes once its miniblocks have been noted.
-    pub fn memory_bytes(&self) -> usize {
-        allocated(self.bytes.len()) + allocated(self.rows.div_ceil(self.miniblock_rows) * size_of::<Miniblock>())
-    }
-
-    /// Replaces `out` with some consecutive numbers, among them that of `row`, and returns the first one's row.
-    pub fn decode_around(&self, row: usize, is_reused: bool, out: &mut Vec<i64>) -> Result<usize, Malformed> {
-        let wanted = row / self.miniblock_rows;
-        let miniblock = match self.miniblocks.get() {
-            Some(known) => known[wanted],
-            None if is_reused => {
-                let mut all = Vec::with_capacity(self.rows.div_ceil(self.miniblock_rows));
-                self.walk_to((self.rows - 1) / self.miniblock_rows, out, |miniblock| all.push(miniblock))?;
-                self.miniblocks.get_or_init(|| all.into())[wanted]
-            }
-            None => self.walk_to(wanted, out, drop)?,
-        };
-        let differences = self.differences_in(wanted);
-        out.resize(1 + differences.next_multiple_of(GROUP), 0);
-        out[0] = miniblock.before;
-        miniblock.unpack(&self.bytes, &mut out[1..]);
-        out.truncate(1 + differences);
-        Ok(wanted * self.miniblock_rows)
-    }
-
-    /// Shows each miniblock up to the one numbered `last`, and returns that one.
-    fn walk_to(
-        &self,
-        last: usize,
-        scratch: &mut Vec<i64>,
-        mut show: impl FnMut(Miniblock),
-    ) -> Result<Miniblock, Malformed> {
-        let mut walk = Walk::new(&self.bytes, self.rows)?;
-        let mut before = walk.first;
-        for _ in 0..last {
-            let miniblock = walk.next(before, self.miniblock_rows)?;
-            show(miniblock);
-            before = if miniblock.bits == 0 {
-                before.wrapping_add(miniblock.least.wrapping_mul(self.miniblock_rows as i64))
-            } else {
-                scratch.resize(self.miniblock_rows, 0);
-                miniblock.unpack(&self.bytes, scratch)
-            };
-        }
-        let miniblock = match self.differences_in(last) {
-            // The page ends with the number that this miniblock would start from, so it has no such miniblock.
-            0 => Miniblock { before, least: 0, offset: 0, bits: 0 },
-            differences => walk.next(before, differences.next_multiple_of(GROUP))?,
-        };
-        show(miniblock);
-        Ok(miniblock)
-    }
-
-    fn differences_in(&self, miniblock: usize) -> usize {
-        self.miniblock_rows.min(self.rows - 1 - miniblock * self.miniblock_rows)
-    }
 }
 
 /// Some differences that are packed with one width.

@@ -1,12 +1,14 @@
-//! A store's segments hold no more than their share of the files that the process may open, whether the cache has them
-//! or a cursor does. Any other segment is opened for each read, and stays on the disk for as long as its handle lives.
+//! A segment's open file. A store's segments hold no more than their share of the files that the process may open.
+//! Any other segment is opened for each read, and stays on the disk for as long as its handle lives.
 
+use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use freshet_env::{Disk, File};
+use freshet_types::Fault;
 
 /// Of the limit on open files. Sessions have less than a half of it, and the engine a quarter.
 const SHARE: u64 = 8;
@@ -31,13 +33,34 @@ impl Descriptor {
         Descriptor { disk: disk.clone(), path: path.to_owned(), held: OnceLock::new(), count: count.clone() }
     }
 
-    pub fn file(&self) -> io::Result<Arc<dyn File>> {
-        self.file_within(SHARE)
+    /// Another descriptor of the same path, which opens the file afresh.
+    pub fn again(&self) -> Descriptor {
+        Descriptor::new(&self.disk, &self.path, &self.count)
+    }
+
+    pub fn size(&self) -> Result<u64, Fault> {
+        self.file_within(SHARE).and_then(|file| file.size()).map_err(|cause| self.failed(cause))
+    }
+
+    /// Fills all of `bytes`.
+    pub fn read_at(&self, offset: u64, bytes: &mut [u8]) -> Result<(), Fault> {
+        self.file_within(SHARE).and_then(|file| file.read_at(offset, bytes)).map_err(|cause| self.failed(cause))
     }
 
     /// For a file that is about to be removed.
-    pub fn keep_open(&self) -> io::Result<()> {
-        self.file_within(SHARE_OF_A_RETIRED_STORE).map(drop)
+    pub fn keep_open(&self) -> Result<(), Fault> {
+        self.file_within(SHARE_OF_A_RETIRED_STORE).map(drop).map_err(|cause| self.failed(cause))
+    }
+
+    pub fn damaged(&self, cause: impl Display) -> Fault {
+        Fault::DamagedStore(format!("{}: {cause}", self.path.display()))
+    }
+
+    fn failed(&self, cause: io::Error) -> Fault {
+        match cause.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => self.damaged(cause),
+            _ => Fault::disk(&self.path)(cause),
+        }
     }
 
     fn file_within(&self, share: u64) -> io::Result<Arc<dyn File>> {

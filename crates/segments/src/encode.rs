@@ -15,16 +15,21 @@ use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedW
 use parquet::schema::types::{ColumnDescPtr, ColumnDescriptor, Type};
 use rustc_hash::FxHashMap;
 
-use crate::index::{Codec, Index, Numbers, PAGE_ROWS_MAX, Page, SUFFIX_BYTES, Strings};
+use crate::compression::{Codec, Compressor};
+use crate::index::{Index, Numbers, PAGE_ROWS_MAX, Page, SUFFIX_BYTES, Strings};
 
 const MAGIC: &[u8] = b"PAR1";
 const DICTIONARY_BYTES_MAX: usize = 8 << 10;
 const DICTIONARY_ENTRIES_MAX: usize = 256;
 /// A reader holds a page of each column, so pages shrink as rows widen: to about this much in all.
 const ROW_OF_PAGES_BYTES: usize = 256 << 10;
-/// Reading one value costs decompressing its page, at about a microsecond for each kilobyte.
+/// A selective scan decompresses a whole page for one value, at about a microsecond for each kilobyte.
 const STRING_PAGE_BYTES_MAX: usize = 24 << 10;
-const ZSTD_LEVEL: i32 = 1;
+/// Strings of this length on average, which make up half of their rows, get no column. A scan takes them
+/// from the row pages about as fast, and the file is spared a second copy of most of its bytes.
+const IN_ROWS_BYTES_MIN: usize = 64;
+/// The weight of such strings is the highest mean among so many neighbours.
+const WEIGHED_TOGETHER: usize = 8;
 
 pub struct Encoder {
     properties: Arc<WriterProperties>,
@@ -32,11 +37,13 @@ pub struct Encoder {
     chunks: Vec<(Bytes, ColumnCloseResult)>,
     /// Where the next chunk will lie in the file.
     offset: u64,
-    zstd: Option<zstd::bulk::Compressor<'static>>,
+    /// Of all the segment's keys and rows.
+    row_bytes: u64,
+    compressor: Compressor,
 }
 
 impl Encoder {
-    pub fn new(places: usize) -> Encoder {
+    pub fn new(places: usize, row_bytes: u64) -> Encoder {
         let page_bytes = ROW_OF_PAGES_BYTES / places.max(1);
         let page_rows = (page_bytes / size_of::<i64>()).next_power_of_two().clamp(128, PAGE_ROWS_MAX);
         let properties = WriterProperties::builder()
@@ -52,7 +59,8 @@ impl Encoder {
             string_page_bytes: (2 * page_bytes).clamp(4 << 10, STRING_PAGE_BYTES_MAX),
             chunks: Vec::new(),
             offset: MAGIC.len() as u64,
-            zstd: None,
+            row_bytes,
+            compressor: Compressor::default(),
         }
     }
 
@@ -73,9 +81,14 @@ impl Encoder {
     }
 
     pub fn strings(&mut self, name: &str, values: &[&[u8]]) -> Result<Strings> {
+        let weigh = |values: &[&[u8]]| values.iter().map(|value| value.len()).sum::<usize>();
         match dictionary_of(values) {
             Some((dictionary, codes)) => {
                 Ok(Strings::Coded { dictionary, codes: self.numbers(&format!("{name}_code"), &codes)? })
+            }
+            None if weigh(values) >= (IN_ROWS_BYTES_MIN * values.len()).max(self.row_bytes as usize / 2) => {
+                let heaviest = values.chunks(WEIGHED_TOGETHER).map(|near| weigh(near) / near.len()).max();
+                Ok(Strings::InRows { bytes: narrow(heaviest.unwrap_or(0))? })
             }
             None => self.plain_strings(name, values, Codec::Zstd),
         }
@@ -91,7 +104,7 @@ impl Encoder {
             rows += 1;
             if plain.len() >= self.string_page_bytes || rows == PAGE_ROWS_MAX || row + 1 == values.len() {
                 let page = ParquetPage::DataPage {
-                    buf: self.compress(codec, &plain)?.into(),
+                    buf: Bytes::copy_from_slice(self.compressor.compress(codec, &plain)?),
                     num_values: narrow(rows)?,
                     encoding: Encoding::PLAIN,
                     def_level_encoding: Encoding::RLE,
@@ -126,14 +139,6 @@ impl Encoder {
         Ok(Strings::Plain { codec, pages })
     }
 
-    fn compress(&mut self, codec: Codec, plain: &[u8]) -> Result<Vec<u8>> {
-        Ok(match (codec, &mut self.zstd) {
-            (Codec::Lz4, _) => lz4_flex::block::compress(plain),
-            (Codec::Zstd, Some(zstd)) => zstd.compress(plain)?,
-            (Codec::Zstd, none) => none.insert(zstd::bulk::Compressor::new(ZSTD_LEVEL)?).compress(plain)?,
-        })
-    }
-
     /// Gives `pages` their checksums, and their offsets in the file rather than in `chunk`.
     fn add_chunk(&mut self, chunk: Vec<u8>, closed: ColumnCloseResult, pages: &mut [Page]) {
         for page in pages {
@@ -149,7 +154,7 @@ impl Encoder {
         self.chunks.push((chunk.into(), closed));
     }
 
-    /// The whole file.
+    /// The file as far as its row pages.
     pub fn finish(self, index: &Index) -> Result<Vec<u8>> {
         let index = index.encode();
         let fields = self.chunks.iter().map(|(_, closed)| closed.metadata.column_descr().self_type_ptr());

@@ -1,9 +1,7 @@
-//! An open segment. No byte leaves here before its checksum has held.
+//! A segment's columns, with their index at hand. No byte leaves here before its checksum has held.
 
 use std::fmt::Display;
-use std::io;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 
 use freshet_types::Fault;
@@ -19,7 +17,7 @@ use crate::version::{Location, Pick, Summary};
 pub const PADDING_BYTES: usize = 16;
 
 pub struct SegmentFile {
-    descriptor: Descriptor,
+    descriptor: Arc<Descriptor>,
     pub index: Index,
     pub recalled: Mutex<Recalled>,
 }
@@ -37,39 +35,34 @@ pub struct Recalled {
 pub type MergeInputs = Vec<(u64, Range<u32>)>;
 
 impl SegmentFile {
-    pub fn open(descriptor: Descriptor, summary: &Summary) -> Result<SegmentFile, Fault> {
-        let path = &descriptor.path;
-        let file = descriptor.file().map_err(|cause| failed(path, cause))?;
-        let size = file.size().map_err(|cause| failed(path, cause))?;
+    pub fn open(descriptor: Arc<Descriptor>, summary: &Summary) -> Result<SegmentFile, Fault> {
+        let size = descriptor.size()?;
         if size != summary.file_bytes {
-            return Err(damaged(path, format_args!("it has {size} bytes rather than {}", summary.file_bytes)));
+            return Err(descriptor.damaged(format_args!("it has {size} bytes rather than {}", summary.file_bytes)));
         }
         // Both the footer and the index are followed by their length.
         let start_of_part_before = |end: u64| {
-            let suffix = end.checked_sub(SUFFIX_BYTES as u64).ok_or_else(|| damaged(path, "it is too short"))?;
+            let suffix = end.checked_sub(SUFFIX_BYTES as u64).ok_or_else(|| descriptor.damaged("it is too short"))?;
             let mut length = [0; 4];
-            file.read_at(suffix, &mut length).map_err(|cause| failed(path, cause))?;
-            suffix.checked_sub(u32::from_le_bytes(length).into()).ok_or_else(|| damaged(path, "it is too short"))
+            descriptor.read_at(suffix, &mut length)?;
+            suffix.checked_sub(u32::from_le_bytes(length).into()).ok_or_else(|| descriptor.damaged("it is too short"))
         };
-        let footer_start = start_of_part_before(size)?;
+        let end = summary.row_tree.map_or(size, |tree| tree.start.min(size));
+        let footer_start = start_of_part_before(end)?;
         let index_start = start_of_part_before(footer_start)?;
-        let mut tail = vec![0; (size - index_start) as usize];
-        file.read_at(index_start, &mut tail).map_err(|cause| failed(path, cause))?;
+        let mut tail = vec![0; (end - index_start) as usize];
+        descriptor.read_at(index_start, &mut tail)?;
         let (before, footer) = tail.split_at((footer_start - index_start) as usize);
         let (covered, checksum) = before.split_at(before.len() - 4);
         if crc32c(&[covered, footer]).to_le_bytes() != checksum {
-            return Err(damaged(path, "its index fails its checksum"));
+            return Err(descriptor.damaged("its index fails its checksum"));
         }
         let index = Index::decode(&before[..before.len() - SUFFIX_BYTES])
             .filter(|index: &Index| {
-                index.is_sound(size, summary.row_bytes) && u64::from(index.versions) == summary.versions
+                index.is_sound(end, summary.row_bytes) && u64::from(index.versions) == summary.versions
             })
-            .ok_or_else(|| damaged(path, "its index is not that of this segment"))?;
+            .ok_or_else(|| descriptor.damaged("its index is not that of this segment"))?;
         Ok(SegmentFile { descriptor, index, recalled: Mutex::default() })
-    }
-
-    pub fn keep_open(&self) -> Result<(), Fault> {
-        self.descriptor.keep_open().map_err(|cause| failed(&self.descriptor.path, cause))
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -79,7 +72,7 @@ impl SegmentFile {
     }
 
     pub fn damaged(&self, cause: impl Display) -> Fault {
-        damaged(&self.descriptor.path, cause)
+        self.descriptor.damaged(cause)
     }
 }
 
@@ -109,8 +102,7 @@ impl PageBuffer {
             let bytes = length(&pages[number..end]);
             self.pages = 0..0;
             self.bytes.resize(bytes + PADDING_BYTES, 0);
-            let read = file.descriptor.file().and_then(|it| it.read_at(pages[number].offset, &mut self.bytes[..bytes]));
-            read.map_err(|cause| failed(&file.descriptor.path, cause))?;
+            file.descriptor.read_at(pages[number].offset, &mut self.bytes[..bytes])?;
             self.pages = number..end;
         }
         let (page, bytes) = (&pages[number], &self.bytes[length(&pages[self.pages.start..number])..]);
@@ -118,17 +110,6 @@ impl PageBuffer {
             return Err(file.damaged(format_args!("the page at offset {} fails its checksum", page.offset)));
         }
         Ok(&bytes[page.header_bytes as usize..page.file_bytes as usize + PADDING_BYTES])
-    }
-}
-
-fn damaged(path: &Path, cause: impl Display) -> Fault {
-    Fault::DamagedStore(format!("{}: {cause}", path.display()))
-}
-
-fn failed(path: &Path, cause: io::Error) -> Fault {
-    match cause.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => damaged(path, cause),
-        _ => Fault::disk(path)(cause),
     }
 }
 

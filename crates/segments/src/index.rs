@@ -1,10 +1,10 @@
 //! A segment's layout, and the index that finds its pages.
 //!
 //! ```text
-//! "PAR1" | pages | version, index | index's length | checksum | Parquet's footer | footer's length | "PAR1"
+//! "PAR1" | pages | version, index | index's length | checksum | Parquet's footer | footer's length | "PAR1" | row pages
 //! ```
 //!
-//! The checksum covers everything from the index on, and the index has a checksum for each page, which reaches back to
+//! The checksum covers the index and the footer, and the index has a checksum for each page, which reaches back to
 //! the end of the page before. So no byte is unchecked. Parquet's footer is there for other tools: we read the index,
 //! which is smaller, and says what Parquet's cannot.
 //!
@@ -14,8 +14,10 @@
 use freshet_types::format::{split_version, version_prefix};
 use serde::{Deserialize, Serialize};
 
+use crate::compression::Codec;
+
 /// The version of a segment's layout, which is independent of every other file's. The index is stored by position, so
-/// any new field raises it. Version 7 differs only in that it has no prefix to say so.
+/// any new field raises it. Version 7 has no prefix to say so, and no row pages.
 const VERSION: u8 = 8;
 
 /// The length and the checksum that follow the index; also the length and the magic that end the file.
@@ -77,12 +79,8 @@ pub enum Strings {
     Coded { dictionary: Vec<Vec<u8>>, codes: Numbers },
     /// Each value behind its length, compressed a page at a time.
     Plain { codec: Codec, pages: Vec<Page> },
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Codec {
-    Lz4,
-    Zstd,
+    /// Only the row pages have them. Where they are longest, one weighs about `bytes`.
+    InRows { bytes: u32 },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -102,13 +100,14 @@ impl Strings {
         match self {
             Strings::Coded { codes, .. } => &codes.pages,
             Strings::Plain { pages, .. } => pages,
+            Strings::InRows { .. } => &[],
         }
     }
 
     pub fn dictionary(&self) -> &[Vec<u8>] {
         match self {
             Strings::Coded { dictionary, .. } => dictionary,
-            Strings::Plain { .. } => &[],
+            Strings::Plain { .. } | Strings::InRows { .. } => &[],
         }
     }
 }

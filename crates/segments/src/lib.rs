@@ -1,23 +1,28 @@
-//! Segments: immutable files that hold some versions of one table's rows, sorted by key, and stored by column.
+//! Segments: immutable files that hold some versions of one table's rows, sorted by key.
 //!
-//! A segment is a Parquet file with one row group and small pages, so that one row is cheap to fetch. Rows are split
-//! by their own tags, with no catalog, and come back byte for byte. Every byte of the file is under a checksum.
+//! A segment has its versions twice: by column for scans, as Parquet with one row group, and then in row pages for
+//! reads by key. Rows are split by their own tags, with no catalog, and come back byte for byte. Every byte of the
+//! file is under a checksum.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `version` | What goes in and comes out |
-//! | `index` | The file's layout, and where its pages are |
+//! | `index` | The columns' layout, and where their pages are |
+//! | `row_pages` | Whole versions, found by key or by number |
 //! | `encode`, `write` | Columns into pages; versions into a file |
-//! | `file`, `decode`, `deltas`, `strings` | Checked bytes out of a file; values out of pages |
-//! | `cache`, `segment` | Open files, shared pages and rows, and a handle on one file |
-//! | `cursor`, `columns`, `recall` | Reading version by version; column by column; and what scans need not work out again |
+//! | `file`, `decode`, `deltas`, `strings` | Checked bytes out of the columns; values out of their pages |
+//! | `cache`, `segment`, `descriptor` | Shared indexes and row pages; a handle on a segment; its open file |
+//! | `cursor`, `column_cursor` | Reading version by version |
+//! | `columns`, `recall` | Reading column by column; what scans need not work out again |
 //! | `excerpt` | Reading version by version in next to no memory |
 //! | [`index_runs`] | The sorted entries of secondary indexes, in files of their own |
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod cache;
+mod column_cursor;
 mod columns;
+mod compression;
 mod cursor;
 mod decode;
 mod deltas;
@@ -28,6 +33,7 @@ mod file;
 mod index;
 pub mod index_runs;
 mod recall;
+mod row_pages;
 mod segment;
 mod strings;
 mod version;
@@ -38,6 +44,7 @@ pub use columns::Columns;
 pub use cursor::Cursor;
 pub use excerpt::Excerpt;
 pub use file::MergeInputs;
+pub use row_pages::RowTree;
 pub use segment::Segment;
 pub use version::{Head, Location, Origin, Pick, Summary, Version, is_whole_row};
 pub use write::write;

@@ -1,16 +1,18 @@
-//! A handle on a segment. Its file is opened when it is first read, and again if the cache has closed it meanwhile.
+//! A handle on a segment. Its file is opened when it is first read.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use freshet_env::{Disk, Env};
+use freshet_env::Env;
 use freshet_types::Fault;
 
 use crate::cache::{Cache, Slot};
 use crate::descriptor::Descriptor;
 use crate::file::{PageBuffer, SegmentFile};
+use crate::index::Strings;
+use crate::row_pages::RowReader;
 use crate::version::Summary;
 
 /// In one read.
@@ -18,29 +20,27 @@ const VERIFIED_BYTES_MAX: usize = 1 << 20;
 
 pub struct Segment {
     id: u64,
-    disk: Arc<dyn Disk>,
-    path: PathBuf,
+    pub(crate) descriptor: Arc<Descriptor>,
     summary: Summary,
     pub(crate) cache: Arc<Cache>,
     pub(crate) slot: Slot,
-    kept: OnceLock<Arc<SegmentFile>>,
     cursor_bytes: OnceLock<usize>,
 }
 
 impl Segment {
     pub fn new(env: &Env, path: PathBuf, summary: Summary, cache: &Arc<Cache>) -> Segment {
+        Segment::with(Descriptor::new(&env.disk, &path, &cache.descriptors), summary, cache)
+    }
+
+    fn with(descriptor: Descriptor, summary: Summary, cache: &Arc<Cache>) -> Segment {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        let (kept, cursor_bytes) = Default::default();
         Segment {
-            id,
-            disk: env.disk.clone(),
-            path,
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            descriptor: Arc::new(descriptor),
             summary,
             cache: cache.clone(),
             slot: cache.new_slot(),
-            kept,
-            cursor_bytes,
+            cursor_bytes: OnceLock::new(),
         }
     }
 
@@ -50,7 +50,7 @@ impl Segment {
     }
 
     pub fn path(&self) -> &Path {
-        &self.path
+        &self.descriptor.path
     }
 
     pub fn summary(&self) -> &Summary {
@@ -63,51 +63,68 @@ impl Segment {
             return Ok(bytes);
         }
         let index = &self.file()?.index;
-        Ok(*self.cursor_bytes.get_or_init(|| index.reader_bytes(0..index.places.len())))
+        let bytes = match self.summary.row_tree {
+            Some(tree) => index.reader_bytes(0..0) + tree.reader_bytes(),
+            None => index.reader_bytes(0..index.places.len()),
+        };
+        Ok(*self.cursor_bytes.get_or_init(|| bytes))
     }
 
     /// The same for a scan of the keys, and of the columns at `places`.
     pub fn scan_bytes(&self, places: &[usize]) -> Result<usize, Fault> {
-        Ok(self.file()?.index.reader_bytes(places.iter().copied()))
+        let index = &self.file()?.index;
+        let mut wanted = places.iter().filter_map(|&place| index.places.get(place));
+        let tree = self.summary.row_tree.filter(|_| wanted.any(|it| matches!(it.strings, Strings::InRows { .. })));
+        Ok(index.reader_bytes(places.iter().copied()) + tree.map_or(0, |tree| tree.reader_bytes()))
     }
 
     /// Reads the whole file afresh, and checks every checksum.
     pub fn verify(&self) -> Result<(), Fault> {
-        let file = self.open()?;
+        let afresh = Segment::with(self.descriptor.again(), self.summary.clone(), &self.cache);
+        let file = afresh.open()?;
         file.index.columns().try_for_each(|pages| {
             let mut buffer = PageBuffer::default();
             (0..pages.len()).try_for_each(|number| buffer.body(&file, pages, number, VERIFIED_BYTES_MAX).map(drop))
-        })
+        })?;
+        if self.summary.row_tree.is_some() {
+            let mut rows = RowReader::default();
+            (0..file.index.versions).try_for_each(|number| rows.version(&afresh, number).map(drop))?;
+        }
+        Ok(())
     }
 
     /// Keeps the file open from now on, so that it can be read even once it has been removed.
     pub fn keep_open(&self) -> Result<(), Fault> {
-        let file = self.file()?;
-        self.kept.get_or_init(|| file).keep_open()
+        self.descriptor.keep_open()
     }
 
     fn open(&self) -> Result<SegmentFile, Fault> {
-        SegmentFile::open(Descriptor::new(&self.disk, &self.path, &self.cache.descriptors), &self.summary)
+        SegmentFile::open(self.descriptor.clone(), &self.summary)
     }
 
     pub(crate) fn file(&self) -> Result<Arc<SegmentFile>, Fault> {
-        if let Some(file) = self.kept.get().cloned().or_else(|| self.cache.file(self.slot)) {
+        if let Some(file) = self.cache.file(self.slot) {
             return Ok(file);
         }
         let file = Arc::new(self.open()?);
         self.cache.insert_file(self.slot, file.clone());
         Ok(file)
     }
+
+    pub(crate) fn damaged(&self, cause: impl fmt::Display) -> Fault {
+        self.descriptor.damaged(cause)
+    }
 }
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        self.cache.remove(self.slot);
+        self.forget_row_pages();
+        self.cache.remove_file(self.slot);
     }
 }
 
 impl fmt::Debug for Segment {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.path.fmt(formatter)
+        self.path().fmt(formatter)
     }
 }

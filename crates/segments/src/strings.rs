@@ -1,12 +1,11 @@
 //! Pages of plain strings.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use freshet_types::Malformed;
 
-use crate::file::allocated;
-use crate::index::{Codec, Page};
+use crate::compression::{Codec, decompress};
+use crate::index::Page;
 
 /// Before each plain string.
 pub const LENGTH_BYTES: usize = size_of::<u32>();
@@ -19,11 +18,6 @@ pub struct StringPage {
 }
 
 impl StringPage {
-    /// The memory that the page's contents take.
-    pub fn memory_bytes(&self) -> usize {
-        allocated(self.bytes.capacity()) + allocated(self.spans.capacity() * size_of::<Range<u32>>())
-    }
-
     #[inline(always)]
     pub fn at(&self, span: &Range<u32>) -> &[u8] {
         &self.bytes[span.start as usize..span.end as usize]
@@ -31,16 +25,12 @@ impl StringPage {
 
     /// Replaces the strings with those of `page`, whose compressed bytes are `body`.
     pub fn decode(&mut self, codec: Codec, page: &Page, body: &[u8]) -> Result<(), Malformed> {
-        thread_local!(static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default());
         let bytes = &mut self.bytes;
         self.spans.clear();
         self.spans.reserve_exact(page.rows as usize);
         bytes.resize(page.uncompressed_bytes as usize, 0);
         bytes.shrink_to(2 * bytes.len());
-        let length = match codec {
-            Codec::Lz4 => lz4_flex::block::decompress_into(body, bytes).ok(),
-            Codec::Zstd => ZSTD.with_borrow_mut(|zstd| zstd.decompress_to_buffer(body, &mut bytes[..])).ok(),
-        };
+        decompress(codec, body, bytes)?;
         let mut end = 0;
         let span = |_| {
             let start = end + LENGTH_BYTES;
@@ -48,7 +38,7 @@ impl StringPage {
             Some(start as u32..end as u32)
         };
         self.spans.extend((0..page.rows).map_while(span));
-        if length != Some(bytes.len()) || end != bytes.len() || self.spans.len() != page.rows as usize {
+        if end != bytes.len() || self.spans.len() != page.rows as usize {
             return Err(Malformed("a page of strings is malformed"));
         }
         Ok(())

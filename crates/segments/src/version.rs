@@ -5,6 +5,8 @@ use std::ops::{Range, RangeInclusive};
 use freshet_types::{Lsn, Op, Xid};
 use serde::{Deserialize, Serialize};
 
+use crate::row_pages::RowTree;
+
 /// What a version says about the transaction that wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
@@ -59,6 +61,9 @@ pub struct Summary {
     pub positions: RangeInclusive<Lsn>,
     /// No key occurs twice, and every version is a whole row.
     pub is_plain: bool,
+    /// `None` for a segment of format 7, which has only columns.
+    #[serde(default)]
+    pub row_tree: Option<RowTree>,
 }
 
 impl Summary {
@@ -76,17 +81,10 @@ pub fn is_whole_row(op: Op) -> bool {
     matches!(op, Op::Insert | Op::Update | Op::Copied)
 }
 
-/// The version that a cursor stands on, by its number in the segment.
+/// All of a version but its key and its row.
 #[derive(Clone, Copy)]
-pub struct Current {
-    pub number: u32,
+pub struct Stamp {
     pub position: Lsn,
     pub origin: Origin,
     pub op: Op,
-}
-
-/// A version, but for its key, as the cache keeps it.
-pub struct SharedVersion {
-    pub head: Current,
-    pub row: Box<[u8]>,
 }

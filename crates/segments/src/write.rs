@@ -8,8 +8,10 @@ use freshet_types::cell::{Cell, Content, Kind};
 use freshet_types::{Fault, Lsn};
 use parquet::errors::ParquetError;
 
+use crate::compression::Codec;
 use crate::encode::{Encoder, narrow};
-use crate::index::{Codec, Index, Place};
+use crate::index::{Index, Place, Strings};
+use crate::row_pages;
 use crate::version::{Origin, Summary, Version, is_whole_row};
 
 /// How many stretches [`Summary::keys`] divides a segment into.
@@ -22,11 +24,15 @@ const SPLIT_PLACES_MIN: usize = 12;
 /// Creates the file and syncs it, but not its directory. `versions` are sorted by key, and then by position, descending.
 pub fn write(env: &Env, path: &Path, versions: &[Version]) -> Result<Summary, Fault> {
     let mut summary = summarize(versions);
-    let bytes = encode(versions, summary.row_bytes)
+    let columns = encode(versions, summary.row_bytes)
         .map_err(|cause| Fault::Store(format!("{} could not be encoded: {cause}", path.display())))?;
-    summary.file_bytes = bytes.len() as u64;
     let file = env.disk.create(path).map_err(Fault::disk(path))?;
-    file.write_at(0, &bytes).and_then(|()| file.sync()).map_err(Fault::disk(path))?;
+    file.write_at(0, &columns).map_err(Fault::disk(path))?;
+    let columns_end = columns.len() as u64;
+    drop(columns);
+    let (row_tree, end) = row_pages::write(&*file, columns_end, versions, &summary).map_err(Fault::disk(path))?;
+    (summary.row_tree, summary.file_bytes) = (Some(row_tree), end);
+    file.sync().map_err(Fault::disk(path))?;
     Ok(summary)
 }
 
@@ -43,6 +49,7 @@ fn summarize(versions: &[Version]) -> Summary {
         committed_by: Lsn(0),
         positions: first.position..=first.position,
         is_plain: true,
+        row_tree: None,
     };
     let mut previous = None;
     for Version { head, row } in versions {
@@ -69,7 +76,7 @@ fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError>
     let mut rests = Vec::from_iter(versions.iter().map(|version| version.row));
     let mut values = split(versions, &mut rests, at_a_time);
     let count = values.len() + count_places(versions, &rests, places_max - values.len());
-    let mut encoder = Encoder::new(count);
+    let mut encoder = Encoder::new(count, row_bytes);
 
     let keys: Vec<_> = versions.iter().map(|version| version.head.key).collect();
     let key_pages = encoder.plain_strings("key", &keys, Codec::Lz4)?;
@@ -96,7 +103,8 @@ fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError>
             }
             places
         },
-        rests: encoder.strings("rest", &rests)?,
+        // Only cursors read the rests, so their weight is of no interest.
+        rests: Strings::InRows { bytes: 0 },
         is_all_split: versions.iter().zip(&rests).all(|(it, rest)| rest.is_empty() || !is_whole_row(it.head.op)),
     };
     encoder.finish(&index)

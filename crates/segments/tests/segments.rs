@@ -158,14 +158,14 @@ fn the_cache_keeps_to_its_budget_and_forgets_dropped_segments() {
 }
 
 #[test]
-fn other_tools_read_a_segment_as_parquet() {
+fn other_tools_read_a_segments_columns_as_parquet() {
     use parquet::file::reader::{FileReader, SerializedFileReader};
     use parquet::record::RowAccessor;
 
     let dir = tempfile::tempdir().unwrap();
     let (path, versions) = (dir.path().join("segment"), random_versions(&mut SmallRng::seed_from_u64(3), 3000, 0.1));
-    segment_of(&path, &versions, &Cache::new(0));
-    let reader = SerializedFileReader::new(std::fs::File::open(&path).unwrap()).unwrap();
+    let end = segment_of(&path, &versions, &Cache::new(0)).summary().row_tree.unwrap().start as usize;
+    let reader = SerializedFileReader::new(bytes::Bytes::from(std::fs::read(&path).unwrap()).slice(..end)).unwrap();
     let keys = reader.get_row_iter(None).unwrap().map(|row| row.unwrap().get_bytes(0).unwrap().data().to_vec());
     assert!(keys.eq(versions.into_iter().map(|version| version.key)));
 }
@@ -210,6 +210,57 @@ fn every_row_is_found_cold_and_hot_wherever_its_page_ends() {
     }
 }
 
+/// Versions whose keys are so long that the row pages have several levels. Each key has three, and each row one long text.
+fn long_versions(random: &mut SmallRng, text_bytes: usize) -> Vec<Owned> {
+    let version = |number: u64| {
+        let text = String::from_iter((0..text_bytes).map(|_| random.random_range('a'..='d')));
+        let mut bytes = Vec::new();
+        row::encode(&[Value::Int(7), if number % 10 == 3 { Value::Null } else { Value::Text(text) }], &mut bytes);
+        let key = [&vec![b'k'; text_bytes / 3][..], &(number / 3 * 2).to_be_bytes()].concat();
+        Owned { key, position: Lsn(9000 - number), origin: Origin::Committed(Lsn(9001)), op: Op::Update, row: bytes }
+    };
+    (0..3000).map(version).collect()
+}
+
+#[test]
+fn a_keys_newest_version_is_found_and_passes_the_filter_which_stops_most_other_keys() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(11));
+    for text_bytes in [10, 300, 5000] {
+        let versions = long_versions(random, text_bytes);
+        let segment = segment_of(&dir.path().join("segment"), &versions, &Cache::new(1 << 20));
+        let mut false_passes = 0;
+        for newest in versions.iter().step_by(3) {
+            read_by_key(&segment, newest).unwrap();
+            assert!(segment.may_hold_key(&newest.key).unwrap());
+            let mut absent = newest.key.clone();
+            *absent.last_mut().unwrap() += 1;
+            false_passes += u32::from(segment.may_hold_key(&absent).unwrap());
+        }
+        assert!(false_passes < 40, "{false_passes} of 1000 absent keys passed");
+    }
+}
+
+#[test]
+fn texts_that_are_most_of_their_rows_are_stored_once_and_still_read_by_column() {
+    let (dir, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(12));
+    for text_bytes in [300, 5000] {
+        let versions = long_versions(random, text_bytes);
+        let segment = segment_of(&dir.path().join("segment"), &versions, &Cache::new(0));
+        assert!(segment.summary().row_tree.unwrap().start < segment.summary().file_bytes / 10);
+        let numbers = Vec::from_iter((0..3000).filter(|_| random.random()));
+        let mut columns = segment.columns(1 << 16).unwrap();
+        let mut values = columns.own_values(1);
+        numbers.chunks(100).for_each(|numbers| columns.read(1, numbers, &mut values).unwrap());
+        let values = values.finish();
+        for (index, &number) in numbers.iter().enumerate() {
+            let mut found = Vec::new();
+            row::encode(&[Value::Int(7)], &mut found);
+            values.cell(index).put(&mut found);
+            assert_eq!(found, versions[number as usize].row);
+        }
+    }
+}
+
 #[test]
 fn scans_leave_the_shared_pages_where_they_are() {
     let (dir, cache, random) = (tempfile::tempdir().unwrap(), Cache::new(400_000), &mut SmallRng::seed_from_u64(5));
@@ -244,7 +295,7 @@ fn a_damaged_page_is_refused_every_time_and_never_shared() {
     let summary = segment_of(&path, &versions, &Cache::new(0)).summary().clone();
     let (env, cache, sound) = (Env::system(), Cache::new(1 << 20), std::fs::read(&path).unwrap());
     let file = env.disk.open(&path).unwrap();
-    for (offset, byte) in (0..).zip(&sound) {
+    for (offset, byte) in (0..).zip(&sound).skip(summary.row_tree.unwrap().start as usize) {
         let segment = Arc::new(Segment::new(&env, path.clone(), summary.clone(), &cache));
         let read_all = || versions.iter().try_for_each(|version| read_by_key(&segment, version));
         file.write_at(offset, &[byte ^ 0x10]).unwrap();

@@ -87,6 +87,8 @@ fn read(env: &Env, summary: Summary) -> Result<Vec<Vec<u8>>, Fault> {
     let segment = Arc::new(Segment::new(env, PATH.into(), summary, &Cache::new(1 << 20)));
     segment.verify()?;
     segment.locate([&3_usize.to_be_bytes()[..]].into_iter())?;
+    segment.may_hold_key(&3_usize.to_be_bytes())?;
+    segment.sharing_cursor().seek(&3_usize.to_be_bytes())?;
     let mut columns = segment.columns(1 << 10)?;
     for place in 0..5 {
         let mut values = columns.own_values(place);

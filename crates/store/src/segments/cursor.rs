@@ -99,8 +99,7 @@ impl MergedCursor {
             match self.end.as_deref() {
                 None => {
                     let key = layout::prefix_of(within);
-                    let (holding, may_show) = (self.set.of(self.table).holding(key), self.may_show());
-                    self.merge.seek(holding.into_iter().filter(move |piece| may_show(piece)), key)?;
+                    self.merge.seek(self.pieces_with(key)?.into_iter(), key)?;
                     self.last = Limit::Row(key.to_vec());
                 }
                 Some(end) => {
@@ -117,6 +116,18 @@ impl MergedCursor {
             self.read_key();
         }
         Ok(())
+    }
+
+    /// The pieces that may show a version of this key.
+    fn pieces_with(&self, key: &[u8]) -> Result<Vec<Arc<Piece>>, Fault> {
+        let (mut around, may_show) = (self.set.of(self.table).holding(key), self.may_show());
+        around.retain(|piece| may_show(piece));
+        // A key that is sought mostly exists, so a lone piece's filter would be asked in vain.
+        if around.len() < 2 {
+            return Ok(around);
+        }
+        let passing = |piece: Arc<Piece>| piece.segment.may_hold_key(key).map(|may| may.then_some(piece)).transpose();
+        around.into_iter().filter_map(passing).collect()
     }
 
     /// A target may be any bytes. If they begin with the key of a row that a segment has, that key; and else those bytes.

@@ -38,6 +38,7 @@ fn piece(number: u64, first: u32, width: u32, position: u64, staged_by: Option<u
     let summary = Summary {
         versions: 1 + number % 7,
         file_bytes: 100 + number,
+        row_tree: None,
         row_bytes: 1000 + number,
         keys: (0..=4).map(|step| key(first + width * step / 4)).collect(),
         staged_by: staged_by.map(|xid| Xid(Lsn(xid))),
