@@ -23,12 +23,10 @@ pub(crate) async fn ask(sql: &mut Connection, known: &FieldCounts, writers: &[So
         return Ok(Fields::MayBeNew);
     }
     let updaters: Vec<SourceXid> = found.iter().map(|&(.., xmax)| xmax).filter(|&xmax| xmax != 0).collect();
-    if updaters.is_empty() {
-        return Ok(Fields::AsKnown { except_for: Vec::new() });
-    }
-    if aborted_among(sql, &updaters).await?.len() < updaters.len() {
+    if !updaters.is_empty() && aborted_among(sql, &updaters).await?.len() < updaters.len() {
         return Ok(Fields::MayBeNew);
     }
     // Only the updater's own transaction could fill the field, so those rows were rolled back with it.
+    // VACUUM erases an aborted updater, so this is asked even if there is none.
     Ok(Fields::AsKnown { except_for: aborted_among(sql, writers).await? })
 }
