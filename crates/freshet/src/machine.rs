@@ -4,10 +4,17 @@ use bytesize::ByteSize;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 const QUERY_MEMORY_MIN: ByteSize = ByteSize::mb(256);
+const REPLICA_MEMORY_MIN: ByteSize = ByteSize::mb(512);
+const REPLICA_MEMORY_MAX: ByteSize = ByteSize::gb(16);
 
 /// Unlike a follower, a primary reads a row before it writes it, so its speed on a large store depends on its cache.
 pub fn primary_memory() -> ByteSize {
     ByteSize(memory_bytes() / 4).clamp(ByteSize::gb(1), ByteSize::gb(4))
+}
+
+/// For each of the `replicas` that share this machine. With more, a replica caches more rows and index entries.
+pub fn replica_memory(replicas: usize) -> ByteSize {
+    ByteSize(memory_bytes() / 8 / replicas.max(1) as u64).clamp(REPLICA_MEMORY_MIN, REPLICA_MEMORY_MAX)
 }
 
 /// For each of the `replicas` that share this machine. Most of the rest serves them too, as the kernel's cache of their files.

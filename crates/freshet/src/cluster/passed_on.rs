@@ -47,7 +47,7 @@ pub struct PassedOn {
     #[arg(long, value_name = "SIZE")]
     pub decoder_memory: Option<ByteSize>,
 
-    /// Each replica's --memory
+    /// Each replica's --memory [default: an eighth of the machine's between them, and from 512MB to 16GB each]
     #[arg(long, value_name = "SIZE")]
     pub replica_memory: Option<ByteSize>,
 
@@ -88,7 +88,7 @@ impl PassedOn {
                 ("--chunk-age", self.chunk_age.map(|age| age.to_string())),
             ],
             Role::Replica => vec![
-                ("--memory", bytes(self.replica_memory)),
+                ("--memory", bytes(Some(self.replica_memory.unwrap_or_else(|| machine::replica_memory(replicas))))),
                 ("--query-memory", bytes(Some(self.query_memory.unwrap_or_else(|| machine::query_memory(replicas))))),
                 ("--seal-size", bytes(self.seal_size)),
                 ("--max-source-silence", self.max_source_silence.map(|bound| bound.to_string())),

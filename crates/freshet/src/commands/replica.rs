@@ -37,9 +37,9 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     listen: String,
 
-    /// The most that the whole process keeps resident, apart from reports
-    #[arg(long, value_name = "SIZE", default_value = "512MB", value_parser = at_least::<128>)]
-    memory: ByteSize,
+    /// The most that the whole process keeps resident, apart from reports [default: an eighth of the machine's, from 512MB to 16GB]
+    #[arg(long, value_name = "SIZE", value_parser = at_least::<128>)]
+    memory: Option<ByteSize>,
 
     /// What all reports and connections together may add to that [default: a quarter of the machine's, and at least 256MB]
     #[arg(long, value_name = "SIZE", value_parser = at_least::<32>)]
@@ -79,7 +79,11 @@ pub struct Args {
 impl Args {
     /// Whether the budgets are too small for the allocator's usual settings.
     pub fn is_cramped(&self) -> bool {
-        self.memory + self.query_memory() < ROOMY_TOTAL
+        self.memory() + self.query_memory() < ROOMY_TOTAL
+    }
+
+    fn memory(&self) -> ByteSize {
+        self.memory.unwrap_or_else(|| machine::replica_memory(1))
     }
 
     fn query_memory(&self) -> ByteSize {
@@ -88,11 +92,12 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    if args.memory < ROOMY_MEMORY {
+    let memory = args.memory();
+    if memory < ROOMY_MEMORY {
         process::free_huge_blocks_at_once();
     }
     let query_memory = args.query_memory();
-    let node = Node::open(Role::Replica, &args.node, args.memory + query_memory, Replica::status)?;
+    let node = Node::open(Role::Replica, &args.node, memory + query_memory, Replica::status)?;
     let sql = SqlPort::bind(&node, &args.node, &args.listen, &args.limits, query_memory)?;
     let sql = sql.with_source_silence_max(args.max_source_silence.into()).with_salvage(args.salvage);
     let choices = IndexChoices { skipped: args.skip_indexes, added: args.add_index };
@@ -100,7 +105,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let sql = sql.with_indexes(indexes.clone());
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = ReplicaOptions {
-        memory_bytes: args.memory.as_u64(),
+        memory_bytes: memory.as_u64(),
         retain_bytes: args.node.retain_bytes(),
         apply: args.apply,
         seal_bytes: args.seal_size.map(|size| size.as_u64()),

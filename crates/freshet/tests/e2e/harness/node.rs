@@ -78,9 +78,11 @@ impl Node {
         if self.role != Role::Decoder {
             command.args(["--listen", &self.sql_address]);
         }
-        // The default grows with the machine, and would make a test of the budget easier on a large one.
-        if self.role == Role::Replica && !self.flags.iter().any(|flag| flag.starts_with("--query-memory")) {
-            command.args(["--query-memory", "256MB"]);
+        // These defaults grow with the machine, and would make a test of the budget easier on a large one.
+        for (budget, least_default) in [("--memory", "512MB"), ("--query-memory", "256MB")] {
+            if self.role == Role::Replica && !self.flags.iter().any(|flag| flag.starts_with(budget)) {
+                command.args([budget, least_default]);
+            }
         }
         command
     }
