@@ -36,6 +36,7 @@ mod recall;
 mod row_pages;
 mod segment;
 mod strings;
+mod verify;
 mod version;
 mod write;
 

@@ -10,13 +10,9 @@ use freshet_types::Fault;
 
 use crate::cache::{Cache, Slot};
 use crate::descriptor::Descriptor;
-use crate::file::{PageBuffer, SegmentFile};
+use crate::file::SegmentFile;
 use crate::index::Strings;
-use crate::row_pages::RowReader;
 use crate::version::Summary;
-
-/// In one read.
-const VERIFIED_BYTES_MAX: usize = 1 << 20;
 
 pub struct Segment {
     id: u64,
@@ -78,19 +74,9 @@ impl Segment {
         Ok(index.reader_bytes(places.iter().copied()) + tree.map_or(0, |tree| tree.reader_bytes()))
     }
 
-    /// Reads the whole file afresh, and checks every checksum.
-    pub fn verify(&self) -> Result<(), Fault> {
-        let afresh = Segment::with(self.descriptor.again(), self.summary.clone(), &self.cache);
-        let file = afresh.open()?;
-        file.index.columns().try_for_each(|pages| {
-            let mut buffer = PageBuffer::default();
-            (0..pages.len()).try_for_each(|number| buffer.body(&file, pages, number, VERIFIED_BYTES_MAX).map(drop))
-        })?;
-        if self.summary.row_tree.is_some() {
-            let mut rows = RowReader::default();
-            (0..file.index.versions).try_for_each(|number| rows.version(&afresh, number).map(drop))?;
-        }
-        Ok(())
+    /// Another handle, which shares neither this one's open file nor its pages.
+    pub(crate) fn again(&self) -> Segment {
+        Segment::with(self.descriptor.again(), self.summary.clone(), &self.cache)
     }
 
     /// Keeps the file open from now on, so that it can be read even once it has been removed.
@@ -98,7 +84,7 @@ impl Segment {
         self.descriptor.keep_open()
     }
 
-    fn open(&self) -> Result<SegmentFile, Fault> {
+    pub(crate) fn open(&self) -> Result<SegmentFile, Fault> {
         SegmentFile::open(self.descriptor.clone(), &self.summary)
     }
 
