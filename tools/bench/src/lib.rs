@@ -11,7 +11,7 @@
 //! order can hold, and `check` holds every answer to those bounds. `night` conducts, `lag` does the arithmetic, and
 //! `report` and `chart` present it. The crate is only a SQL client: it knows nothing of Freshet's insides.
 //!
-//! [`application`] is a second load, shaped like a real application on PostgreSQL.
+//! [`application`] is a second load, shaped like a real application on PostgreSQL. [`queries`] is a third, of only reads.
 
 pub mod application;
 mod args;
@@ -30,6 +30,7 @@ mod pipeline;
 mod plan;
 mod pool;
 mod progress;
+pub mod queries;
 mod reader;
 mod report;
 mod shuffle;

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use freshet_bench::BenchArgs;
 use freshet_bench::application::{ApplicationArgs, run_application};
+use freshet_bench::queries::{QueriesArgs, run_queries};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -20,6 +21,12 @@ Examples:
   freshet bench application --primary postgres://app@127.0.0.1/test --load-only
   freshet bench application --primary postgres://app@127.0.0.1/test --skip-load --replica 127.0.0.1:7401";
 
+const QUERIES_EXAMPLES: &str = "\
+A sample of the answers is compared with the source's, and a wrong one is an error.
+
+Examples:
+  freshet bench queries --primary postgres://app@127.0.0.1/test --replica postgres://app@standby/test,127.0.0.1:7401";
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES, args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -35,11 +42,20 @@ enum Load {
     /// Loads PostgreSQL as a real application would, and measures its replicas or standbys
     #[command(after_help = APPLICATION_EXAMPLES)]
     Application(ApplicationArgs),
+    /// Compares replicas or standbys on the short queries that Django, Rails and GitLab send
+    #[command(after_help = QUERIES_EXAMPLES)]
+    Queries(QueriesArgs),
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Some(Load::Application(args)) = args.load else { return freshet_bench::run(args.bench) };
+    let Some(load) = args.load else { return freshet_bench::run(args.bench) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let args = match load {
+        Load::Application(args) => args,
+        Load::Queries(args) => {
+            return runtime.block_on(run_queries(&args, &|line| println!("{line}"))).map(|()| ExitCode::SUCCESS);
+        }
+    };
     let summary = runtime.block_on(run_application(&args, &|doing| eprintln!("{doing}")))?;
     summary.iter().for_each(|summary| println!("{summary}"));
     Ok(if summary.is_none_or(|summary| summary.passed()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })

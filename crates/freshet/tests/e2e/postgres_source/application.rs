@@ -72,3 +72,32 @@ async fn wrong_rows_void_the_run() {
         assert_mentions(&String::from_utf8_lossy(&output.stdout), &["The run is void.", complaint]);
     }
 }
+
+#[tokio::test]
+async fn the_queries_of_frameworks_are_answered_rightly_and_a_wrong_answer_is_caught() {
+    let queries = |primary: &Postgres, flags: &[&str]| {
+        let mut command = freshet();
+        command.args([
+            "bench",
+            "queries",
+            "--primary",
+            &primary.url(),
+            "--people=500",
+            "--connections=2",
+            "--each=0.05",
+        ]);
+        command.args(flags);
+        command
+    };
+    let postgres = source_with("").await;
+    output_of(&mut queries(&postgres, &[]));
+    let mut decoder = decoder_at(&postgres.address, &[]);
+    decoder.restart().await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    let flags = ["--skip-load", "--replica", &replica.url()];
+    assert_mentions(&output_of(&mut queries(&postgres, &flags)), &["gitlab-ancestors", "all mixed"]);
+
+    drop(decoder);
+    sql(&postgres.connect().await, "UPDATE tracker.sessions SET data = 'later'").await;
+    assert_mentions(&error_of(&mut queries(&postgres, &flags)), &["did not give the source's answer"]);
+}
