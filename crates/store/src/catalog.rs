@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use freshet_types::memo::Memo;
 use freshet_types::{Fault, RefusedColumn, Table, TableId, TableState, Xid};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -12,6 +13,7 @@ pub struct Definitions {
     tables: RwLock<FxHashMap<String, Arc<Table>>>,
     /// The tables that are being copied, each with the transaction that does it.
     pub copies: OnceLock<Vec<(TableId, Xid)>>,
+    pub memo: Memo,
     /// By name.
     pub not_streaming: OnceLock<Vec<(String, TableState)>>,
     pub refused_columns: OnceLock<Vec<RefusedColumn>>,

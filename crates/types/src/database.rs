@@ -11,6 +11,7 @@ use async_trait::async_trait;
 
 use crate::columnar::{ColumnScan, Wanted};
 use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
+use crate::memo::Memo;
 use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, WideRows};
 
 /// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
@@ -110,6 +111,11 @@ pub trait View: Send + Sync {
     fn lsn(&self) -> Lsn;
 
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>>;
+
+    /// Where what is read from this view's catalog tables may be kept, if anywhere.
+    fn memo(&self) -> Option<&Memo> {
+        None
+    }
 
     /// Fails unless this view has the table's rows. Every statement asks it of each table that it reads.
     fn check_available(&self, table: &Table) -> SqlResult<()> {

@@ -20,6 +20,7 @@ pub mod intern;
 mod intervals;
 pub mod key;
 mod labels;
+pub mod memo;
 pub mod mirror;
 pub mod name;
 pub mod overrides;

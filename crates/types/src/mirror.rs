@@ -54,7 +54,7 @@ pub struct MirroredColumn {
 }
 
 impl Mirror {
-    pub const TABLE: TableId = TableId(5);
+    pub const TABLE: TableId = TableId::MIRROR;
 
     pub fn read(view: &dyn View) -> SqlResult<Option<Mirror>> {
         let row = view.get(Mirror::TABLE, INDEX_KEY)?;
@@ -95,8 +95,11 @@ impl Mirror {
 
     /// The oid that a table has on the source.
     pub fn table_oid(table: TableId, view: &dyn View) -> SqlResult<Option<u32>> {
-        let Some(row) = view.get(Mirror::TABLE, &table_oid_key(table))? else { return Ok(None) };
-        Ok(Some(u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
+        let read = || {
+            let Some(row) = view.get(Mirror::TABLE, &table_oid_key(table))? else { return Ok(None) };
+            Ok(Some(u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
+        };
+        view.memo().map_or_else(read, |memo| memo.table_oids.get_or_read(table, read))
     }
 
     /// The change that stores a page, which is [encoded rows](encode_row) back to back.

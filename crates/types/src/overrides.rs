@@ -85,7 +85,15 @@ impl Overrides {
 
     /// `None` if the database has no source.
     pub fn read_digest(view: &dyn View) -> SqlResult<Option<Vec<u8>>> {
-        view.get(DatabaseSettings::TABLE, DatabaseSettings::DIGEST_KEY)
+        let kept = view.memo().map(|memo| &memo.overrides_digest);
+        if let Some(digest) = kept.and_then(|kept| kept.get()) {
+            return Ok(digest.clone());
+        }
+        let digest = view.get(DatabaseSettings::TABLE, DatabaseSettings::DIGEST_KEY)?;
+        if let Some(kept) = kept {
+            kept.get_or_init(|| digest.clone());
+        }
+        Ok(digest)
     }
 
     pub fn read(view: &dyn View) -> SqlResult<Overrides> {

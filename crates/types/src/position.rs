@@ -109,10 +109,14 @@ impl TableId {
     pub const CATALOG: TableId = TableId(1);
     /// The tables that are [being copied](crate::copy).
     pub const COPIES: TableId = TableId(4);
+    /// The source's [settings](crate::settings) and roles.
+    pub const SETTINGS: TableId = TableId(3);
+    /// The [mirror](crate::mirror) of the source's catalog.
+    pub const MIRROR: TableId = TableId(5);
 
-    /// Whether its rows describe other tables.
+    /// Whether its rows describe the database, and so are [kept decoded](crate::memo) until one changes.
     pub fn is_catalog(self) -> bool {
-        self == TableId::CATALOG || self == TableId::COPIES
+        [TableId::CATALOG, TableId::COPIES, TableId::SETTINGS, TableId::MIRROR].contains(&self)
     }
 }
 

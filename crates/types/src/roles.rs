@@ -15,7 +15,7 @@ use crate::database::View;
 use crate::{Format, KeyRange, Malformed, SqlResult, TableId};
 
 /// The reserved table of the settings, which holds the roles too.
-pub(crate) const SETTINGS_TABLE: TableId = TableId(3);
+pub(crate) const SETTINGS_TABLE: TableId = TableId::SETTINGS;
 pub(crate) const LIST_KEY: &[u8] = &[9];
 pub(crate) const NAME_PREFIX: &[u8] = &[10];
 

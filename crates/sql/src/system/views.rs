@@ -16,7 +16,9 @@ pub fn source_view(name: &TableName<'_>, overrides: &SourceOverrides, view: &dyn
     if digests.next().is_some() {
         return Err(wait("altered on the source").with_hint("Try again shortly."));
     }
-    let found = find(name, Some(&digest.to_string()), &Mirror::read(view)?.unwrap_or_default(), view)?;
+    let read = || find(name, Some(&digest.to_string()), &Mirror::read(view)?.unwrap_or_default(), view);
+    let key = || format!("{digest} {}", name.spelled());
+    let found = view.memo().map_or_else(read, |memo| memo.source_views.get_or_read(key(), read))?;
     let hint = "Try again shortly. It cannot be read while the source has a table beneath it locked.";
     found.map(Some).ok_or_else(|| wait("read from the source").with_hint(hint))
 }

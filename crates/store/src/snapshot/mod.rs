@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
+use freshet_types::memo::Memo;
 use freshet_types::{
     Fault, KeyRange, Lsn, Op, RefusedColumn, SqlResult, Table, TableId, TableState, WideRows, Xid, copy,
 };
@@ -225,6 +226,10 @@ impl View for Snapshot {
         };
         let has_own_catalog = self.own.as_ref().is_some_and(|own| own.transaction.writes_catalog);
         Ok(if has_own_catalog { read()? } else { self.pin.definitions.get_or_read(name, read)? })
+    }
+
+    fn memo(&self) -> Option<&Memo> {
+        self.own.is_none().then_some(&self.pin.definitions.memo)
     }
 
     fn is_being_copied(&self, table: TableId) -> SqlResult<bool> {
