@@ -11,6 +11,7 @@
   in which a failure is a value. That reaches into `WITH` queries, unions, fenced views and outer joins.
   It reaches a key that the subquery looks up, too (`WHERE other.id = note::int`), if an aggregate or the check for a single row comes next: the outer value then matches nothing, and gets one row in doubt.
   Of 857 random queries with such keys, 200 were answered, where 2 of 462 had been. Each answer was PostgreSQL's, whichever of five values stood in there for a failure.
+  A [short query](283-from-as-a-tree.md) runs a subquery only for the rows that reach it, so only reports still have the bug.
 - **What is left:** There is no second plan once rows have been sent, which happens when about a thousand rows or a megabyte are ready, or as many as a cursor is first asked for. And that plan too
   fails at once in any other join's key, as under a subquery's `LIMIT` or `GROUP BY`, in a key of a sort, a group or a window, the subquery of an `EXISTS` or `IN` in `WHERE`, and a
   value that a further subquery uses. So does the condition of a subquery with a `LIMIT` in a fenced view. A write's query holds no rows back. A query that [acts](bug-second-plan-acts-twice.md) has no second plan.

@@ -181,7 +181,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A commit by which a standby was known hid a restore that undid another](bug-waymark-hides-an-undone-restore.md)
 - Fixed: [A condition on a join's key can fail for a value of the other table](bug-condition-on-a-join-key-fails-for-the-other-table.md)
 - Fixed: [The rows that a `LIMIT` took of a series came in another order](bug-series-loses-its-order-after-a-limit.md)
-- **Open:** [A `USING` column of intervals does not count as its left table's column](bug-using-column-of-intervals-is-not-its-left-column.md)
+- Fixed: [A `USING` column of intervals did not count as its left table's column](bug-using-column-of-intervals-is-not-its-left-column.md)
+- Fixed: [A parameter that a subquery shares could not have two integer types beside it](bug-parameter-shared-with-a-subquery.md)
+- Fixed: [A streamed read with a costly filter or output ran past its timeout](bug-streamed-read-overruns-its-timeout.md)
 - Fixed: [Beside a `LATERAL` subquery, `WHERE` was asked before `ON`](bug-where-comes-before-on-beside-a-lateral.md)
 - Fixed: [A login to another database got the followed one's rows](bug-other-databases-name-gets-these-rows.md)
 - Fixed: [A database's default isolation level and timeouts were dropped](bug-databases-isolation-level-is-ignored.md)

@@ -38,6 +38,7 @@ use async_trait::async_trait;
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::execution::memory_pool::MemoryReservation;
 use freshet_sql::memory::{Reservation, RowReservation};
+use freshet_sql::plan::Explain;
 use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature};
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlResult, Type, Value};
@@ -87,7 +88,7 @@ impl QueryEngine for Reports {
         let report = bind::bind(statement, parameters, view, context)?;
         let first_rows = context.first_rows.as_ref().and_then(|rows| rows.get().copied()).unwrap_or(usize::MAX);
         let batches = Some(self.engine.start(report.plan, row_reservation, first_rows));
-        Ok(Box::new(Rows { columns: report.columns, explains: report.explains, batches, unread: None }))
+        Ok(Box::new(Rows { columns: report.columns, explain: report.explain, batches, unread: None }))
     }
 }
 
@@ -109,7 +110,7 @@ impl Reservation for PoolReservation {
 
 struct Rows {
     columns: Vec<OutputColumn>,
-    explains: bool,
+    explain: Option<Explain>,
     batches: Option<Batches>,
     unread: Option<(RecordBatch, Range<usize>)>,
 }
@@ -132,9 +133,9 @@ impl QueryRows for Rows {
         loop {
             if let Some((batch, rows)) = self.unread.as_mut().filter(|(_, rows)| rows.start < rows.end) {
                 let rows = rows.take(ROWS_MAX);
-                return Ok(Some(match self.explains {
-                    true => rows.flat_map(|row| plan_lines(batch, row)).collect(),
-                    false => values(batch, rows, &self.columns)?,
+                return Ok(Some(match self.explain {
+                    Some(explain) => explain.rows(rows.flat_map(|row| plan_lines(batch, row)), None),
+                    None => values(batch, rows, &self.columns)?,
                 }));
             }
             self.unread = None;
@@ -158,6 +159,6 @@ fn values(
 }
 
 /// DataFusion explains a plan in one row, as a title and a text.
-fn plan_lines(batch: &RecordBatch, row: usize) -> Vec<Vec<Value>> {
-    batch.column(1).as_string::<i32>().value(row).lines().map(|line| vec![Value::Text(line.to_owned())]).collect()
+fn plan_lines(batch: &RecordBatch, row: usize) -> Vec<String> {
+    batch.column(1).as_string::<i32>().value(row).lines().map(str::to_owned).collect()
 }

@@ -91,7 +91,10 @@ pub fn serve(
     let node = Arc::downgrade(&sessions);
     let report = move |wait| node.upgrade().into_iter().for_each(|node| node.note_queueing(wait));
     let env_of_sessions = Scheduler::within(env, options.query_threads, report)?;
-    let (helpers, plans) = (Arc::new(Helpers::new(options.query_threads)), Arc::new(Plans::new(options.indexes)));
+    let (helpers, plans) = (
+        Arc::new(Helpers::new(options.query_threads)),
+        Arc::new(Plans::new(options.indexes, options.query_memory_bytes as usize)),
+    );
     let SqlOptions { cluster, limits, logins, spill_dir, role_names, is_salvage, .. } = options;
     let binding = match (is_salvage, &logins) {
         (false, _) => Binding::ToSource,

@@ -14,6 +14,7 @@
 pub mod access;
 pub mod activity;
 pub mod error;
+pub mod generated;
 pub mod hierarchy;
 pub mod indexes;
 pub mod interrupt;

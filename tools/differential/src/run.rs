@@ -108,7 +108,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
                         let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
                         let is_alike = matches!(outcome, Outcome::Same { .. });
                         tally.borrow_mut().count(outcome, &query.sql, &place);
-                        if is_short && is_alike {
+                        if is_alike {
                             ask_in_other_ways(pair, query, &tally, &place).await?;
                         }
                     }

@@ -4,7 +4,7 @@
 use datafusion::logical_expr::Expr;
 use freshet_sql::namespace::SearchPath;
 use freshet_sql::scalar::{self, Purpose, comparison_type};
-use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
@@ -207,8 +207,11 @@ impl Binder<'_> {
             };
             found.map(|&(_, ty)| context.relations()?.check_settled(ty).map(|()| ty)).transpose()
         }));
-        binder.resolver = Some(Box::new(|expr, depth| {
-            let Some(value) = self.deeper(depth, |binder| binder.resolve(expr))? else { return Ok(None) };
+        binder.resolver = Some(Box::new(|expr, depth, parameters| {
+            std::mem::swap(parameters, &mut self.parameter_types);
+            let resolved = self.deeper(depth, |binder| binder.resolve(expr));
+            std::mem::swap(parameters, &mut self.parameter_types);
+            let Some(value) = resolved? else { return Ok(None) };
             let column = operand_of(columns.len(), &value);
             columns.push(value);
             Ok(Some(column))
@@ -216,7 +219,7 @@ impl Binder<'_> {
         let bound = bind(&mut binder)?;
         let (inferred, sets) = (std::mem::take(&mut binder.parameters), std::mem::take(&mut binder.sets));
         drop(binder);
-        self.learn_parameters(inferred)?;
+        self.parameter_types = inferred;
         let Binder { parameters, parameter_types, context, conditions, .. } = self;
         let lowering = Lowering {
             columns: &columns,
@@ -228,17 +231,6 @@ impl Binder<'_> {
             depth: 0.into(),
         };
         Ok(bound.map(|(node, ty)| Ok(Typed::new(lower(&lowering, &node, ty)?, ty))))
-    }
-
-    fn learn_parameters(&mut self, inferred: Vec<Option<Type>>) -> SqlResult<()> {
-        self.parameter_types.resize(inferred.len().max(self.parameter_types.len()), None);
-        for (index, (known, inferred)) in self.parameter_types.iter_mut().zip(inferred).enumerate() {
-            if inferred.is_some_and(|ty| *known.get_or_insert(ty) != ty) {
-                let message = format!("inconsistent types deduced for parameter ${}", index + 1);
-                return Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, message).with_hint("Cast it."));
-            }
-        }
-        Ok(())
     }
 
     fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {

@@ -1,7 +1,9 @@
 //! Joins two relations, and works out which names the result has.
 
-use datafusion::common::JoinType;
+use std::sync::Arc;
+
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, JoinType};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator, binary_expr, lit, when};
 use freshet_sql::error::{ambiguous_column, syntax_error};
 use freshet_sql::scalar::Purpose;
@@ -173,7 +175,11 @@ impl Binder<'_> {
                 None => {
                     let attribute = self.attribute(&name, ty);
                     merged.push(attribute.defined_as(value));
-                    attribute
+                    let may_be_ours = kind == JoinType::Inner && is_in_doubt && !is_converted(&ours);
+                    self.has_doubtful_using |= may_be_ours;
+                    let key =
+                        (may_be_ours && self.equates_using).then(|| replace_column(&mut left, &ours.id, &attribute.id));
+                    Attribute { key: key.flatten(), ..attribute }
                 }
             };
             attributes.push(Attribute { collation, declared, ..attribute });
@@ -188,6 +194,16 @@ impl Binder<'_> {
 /// Whether a column may have a precision that its type does not show, and equal values that look different. To lose that is a conversion too.
 fn hides_precision(ty: Type) -> bool {
     ty == Type::Interval || matches!(element_type(ty), Some(Type::Interval | Type::Numeric(_) | Type::Char(_)))
+}
+
+/// Makes the names of the column `old` mean `new`. Returns the primary key of its table, if that has one.
+fn replace_column(relation: &mut Relation, old: &Column, new: &Column) -> Option<Arc<[Column]>> {
+    let replaced = |id: &Column| if id == old { new.clone() } else { id.clone() };
+    for attribute in &mut relation.attributes {
+        attribute.id = replaced(&attribute.id);
+        attribute.key = attribute.key.as_ref().map(|key| key.iter().map(replaced).collect());
+    }
+    relation.attributes.iter().find(|attribute| attribute.id == *new)?.key.clone()
 }
 
 fn column_name(name: &ast::ObjectName) -> SqlResult<String> {

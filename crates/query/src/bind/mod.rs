@@ -49,7 +49,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::error::no_parameter;
-use freshet_sql::plan::asks_to_analyze;
+use freshet_sql::plan::Explain;
 use freshet_sql::scalar;
 use freshet_sql::statement::{Context, OutputColumn, Signature};
 use freshet_types::database::View;
@@ -70,7 +70,7 @@ use super::error::Explained;
 pub struct Report {
     pub plan: LogicalPlan,
     pub columns: Vec<OutputColumn>,
-    pub explains: bool,
+    pub explain: Option<Explain>,
 }
 
 struct Binder<'a> {
@@ -100,6 +100,10 @@ struct Binder<'a> {
     copying: Copying,
     /// Whether the query has been found too large without that.
     keeps_rows: bool,
+    /// Whether some column of USING is that of its left side only if the two sides look alike.
+    has_doubtful_using: bool,
+    /// Whether the left side's column is then held to that too, so that the two names mean one column.
+    equates_using: bool,
     kept: Kept,
     /// The name of each scalar subquery's column, by the address of the subquery in its syntax tree.
     subquery_names: BTreeMap<usize, String>,
@@ -158,6 +162,8 @@ impl<'a> Binder<'a> {
             has_outer_join,
             copying: Copying::Allowed,
             keeps_rows: false,
+            has_doubtful_using: false,
+            equates_using: false,
             kept: Kept::new(),
             subquery_names: BTreeMap::new(),
         }
@@ -167,11 +173,18 @@ impl<'a> Binder<'a> {
         let interrupt = self.context.interrupt.clone();
         let declared = self.parameter_types.clone();
         let is_refusal = |state| [SqlState::STATEMENT_TOO_COMPLEX, SqlState::FEATURE_NOT_SUPPORTED].contains(&state);
+        let tells_columns_apart =
+            |state| [SqlState::GROUPING_ERROR, SqlState::INVALID_COLUMN_REFERENCE].contains(&state);
         crate::patience::while_wanted(
             move || interrupt.check(),
             || loop {
                 let report = self.report(statement);
+                let mut equates_using = self.equates_using;
                 let (copying, keeps_rows) = match &report {
+                    Err(error) if self.has_doubtful_using && !equates_using && tells_columns_apart(error.state) => {
+                        equates_using = true;
+                        (Copying::Allowed, self.keeps_rows)
+                    }
                     Err(error) if self.copying == Copying::Done && is_refusal(error.state) => {
                         (Copying::Forbidden, self.keeps_rows)
                     }
@@ -179,31 +192,21 @@ impl<'a> Binder<'a> {
                     _ => return report,
                 };
                 let fresh = Binder::new(self.view.clone(), self.context, self.parameters, declared.clone());
-                *self = Binder { copying, keeps_rows, ..fresh };
+                *self = Binder { copying, keeps_rows, equates_using, ..fresh };
             },
         )
     }
 
     fn report(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
-        match statement {
-            ast::Statement::Query(query) => {
-                let relation = self.query(query)?;
-                let relation = self.with_oids_as_names(relation)?;
-                let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-                Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explains: false })
-            }
-            ast::Statement::Explain { analyze, statement, format: None, options, .. } => {
-                let ast::Statement::Query(query) = &**statement else {
-                    return Err(SqlError::unsupported("EXPLAIN of anything but a query"));
-                };
-                let analyze = *analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?;
-                let plan = self.query(query)?.plan;
-                let plan = build(self.finish(plan)?, |plan| plan.explain(false, analyze))?;
-                let columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
-                Ok(Report { plan, columns, explains: true })
-            }
-            _ => Err(SqlError::unsupported("this statement")),
+        let (query, explain) = Explain::of(statement)?;
+        let relation = self.query(query)?;
+        if let Some(options) = explain {
+            let plan = build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?;
+            return Ok(Report { plan, columns: options.columns(), explain });
         }
+        let relation = self.with_oids_as_names(relation)?;
+        let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
+        Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explain })
     }
 
     /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a

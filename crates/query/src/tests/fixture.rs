@@ -51,7 +51,14 @@ impl Fixture {
             statement_time: Timestamp(1_700_000_001_000_000),
             read_only: true,
             after: Lsn::FIRST,
-            ..Context::new(env.random.clone(), database, reports.clone(), helpers, Arc::new(Plans::new(None)), memory)
+            ..Context::new(
+                env.random.clone(),
+                database,
+                reports.clone(),
+                helpers,
+                Arc::new(Plans::new(None, 0)),
+                memory,
+            )
         };
         Fixture { store, context, reports, read: Arc::default(), has_zones: false, directory }
     }

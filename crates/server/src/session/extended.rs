@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshet_sql::activity;
 use freshet_sql::error::syntax_error;
 use freshet_sql::memory::Claim;
-use freshet_sql::plan::Plan;
+use freshet_sql::plan::{Plan, PreparedTemplate, Templated};
 use freshet_sql::statement::Signature;
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
@@ -50,6 +50,9 @@ impl Session<'_> {
             Some(lookup) => Wording { text: lookup.equivalent.to_owned(), declared: Default::default() },
             None => Wording { text: query, declared },
         };
+        if !name.is_given() && lookup.is_none() && Box::pin(self.parse_by_template(&wording)).await? {
+            return Ok(());
+        }
         let command = match self.context.plans.get(&wording, self.context.session_key()) {
             Some(plan) => Some(Command::Data(plan.statement())),
             None => only_command(&wording.text)?,
@@ -61,6 +64,31 @@ impl Session<'_> {
         self.keep_statement(name, body, wording, lookup)?;
         self.client.replies.send(ParseComplete::new());
         Ok(())
+    }
+
+    /// Prepares the unnamed statement on the plan of its template, if it is a query with literals and no
+    /// parameters. Drivers that are told not to prepare send those. Returns whether it has done so.
+    async fn parse_by_template(&mut self, Wording { text, declared }: &Wording) -> SqlResult<bool> {
+        let mut statements = syntax::statements(if declared.is_empty() && !text.contains("$1") { text } else { "" });
+        let (Some(Ok(only)), None) = (statements.next(), statements.next()) else { return Ok(false) };
+        let Some(templated) =
+            syntax::Template::is_query(only).then(|| Templated::recognize(only, &self.context)).flatten()
+        else {
+            return Ok(false);
+        };
+        self.start_statement();
+        self.enter(false)?;
+        let prepared = {
+            let Client { requests, replies } = &mut *self.client;
+            let work = pin!(templated.prepare(Block::query(&mut self.block), &self.context));
+            attend(requests, replies, &self.context.interrupt, work).await?
+        };
+        let Some(PreparedTemplate { wording, plan, literals }) = prepared else { return Ok(false) };
+        self.hold_replies();
+        let prepared = self.prepared(Body::Planned(plan), wording, None, false)?.with_literals(literals);
+        self.statements.insert(Name::default(), Arc::new(Prepared { text: activity::shown(text).into(), ..prepared }));
+        self.client.replies.send(ParseComplete::new());
+        Ok(true)
     }
 
     pub(super) fn keep_statement(
@@ -95,7 +123,8 @@ impl Session<'_> {
         Ok(Prepared {
             is_day_first: self.context.locale.conventions.is_day_first,
             text: activity::shown(&wording.text).into(),
-            lookup_signature: lookup.map(|lookup| lookup.signature(body.signature())),
+            told_signature: lookup.map(|lookup| lookup.signature(body.signature())),
+            literals: Vec::new(),
             zone: self.context.locale.zone.clone(),
             wording: body.has_enum().then(|| body.with_types_kept(wording)),
             has_called_opaque_text: false.into(),
@@ -199,6 +228,7 @@ impl Session<'_> {
                 })?,
             );
         }
+        parameters.extend_from_slice(&statement.literals);
         let codes = if columns.is_some() { bind.result_formats } else { &[] };
         let formats = Formats::new(codes, statement.columns().len(), "result")?;
         let claim = if name.is_given() {

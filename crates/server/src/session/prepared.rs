@@ -12,7 +12,7 @@ use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
 use freshet_sql::statement::{OutputColumn, Signature};
 use freshet_sql::syntax::{Command, Wording};
-use freshet_types::Type;
+use freshet_types::{Type, Value};
 use freshet_value::format::{Format, has_binary_form, type_modifier, type_oid};
 use freshet_value::locale::TimeZone;
 use freshet_value::typing::element_type;
@@ -23,8 +23,11 @@ pub struct Prepared {
     pub body: Body,
     /// As much of it as other sessions are shown.
     pub text: Box<str>,
-    /// What the client is told, if the body stands in for its [lookup of a type](freshet_sql::system::TypeLookup).
-    pub lookup_signature: Option<Signature>,
+    /// What the client is told, if the body stands in for its [lookup of a type](freshet_sql::system::TypeLookup),
+    /// or is a template's plan.
+    pub told_signature: Option<Signature>,
+    /// The parameters of a template's plan, which the client wrote as literals.
+    pub literals: Vec<Value>,
     /// The session's when it was parsed.
     pub zone: TimeZone,
     pub is_day_first: Option<bool>,
@@ -61,7 +64,7 @@ impl Body {
 
 impl Prepared {
     pub fn signature(&self) -> &Signature {
-        self.lookup_signature.as_ref().unwrap_or_else(|| self.body.signature())
+        self.told_signature.as_ref().unwrap_or_else(|| self.body.signature())
     }
 
     pub fn columns(&self) -> &[OutputColumn] {
@@ -93,23 +96,31 @@ impl Prepared {
         self.has_called_opaque_text.load(Relaxed).then(formats)
     }
 
+    /// The same statement, whose plan gets `literals` for its parameters, if there are any. The client sees none.
+    pub fn with_literals(self, literals: Vec<Value>) -> Prepared {
+        let told = || Signature { parameters: Vec::new(), columns: self.body.signature().columns.clone() };
+        Prepared { told_signature: (!literals.is_empty()).then(told), literals, ..self }
+    }
+
     /// `None` if the body is no news, or if the client could tell its signature from the one that it knows.
     pub fn with_body(&self, body: Body) -> Option<Prepared> {
         let as_described = |signature| types_of(signature).map(|ty| (type_oid(ty), type_modifier(ty)));
-        let (old, new) = (self.signature(), body.signature());
+        let (old, new) = (self.body.signature(), body.signature());
         let new_names = new.columns.iter().flatten().map(|column| &column.name);
         let looks_the_same =
             as_described(old).eq(as_described(new)) && self.columns().iter().map(|column| &column.name).eq(new_names);
-        (old != new && looks_the_same).then(|| Prepared {
+        let later = (old != new && looks_the_same).then(|| Prepared {
             body,
             text: self.text.clone(),
-            lookup_signature: None,
+            told_signature: None,
             zone: self.zone.clone(),
             is_day_first: self.is_day_first,
             wording: self.wording.clone(),
             has_called_opaque_text: self.has_called_opaque_text.load(Relaxed).into(),
             claim: self.claim.clone(),
-        })
+            literals: Vec::new(),
+        });
+        later.map(|later| later.with_literals(self.literals.clone()))
     }
 }
 

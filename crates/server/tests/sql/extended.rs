@@ -98,3 +98,13 @@ async fn a_driver_gets_back_in_binary_what_it_sent() {
     let as_text = r"(t,-2,-9223372036854775808,0.1,null,é,\x00ff,2027-01-15 08:00:00.123456+00); SELECT 1; idle";
     node.wire().await.says("SELECT * FROM kinds", as_text).await;
 }
+
+#[tokio::test]
+async fn an_unnamed_query_with_literals_has_no_parameters_though_it_shares_a_plan() {
+    let node = Node::start().await;
+    let mut wire = node.wire().await;
+    wire.parse("", "/* 7 */ SELECT v FROM t WHERE k = 1 AND v >= 'a'").message(b'D', &[b"S\0"]);
+    wire.bind("first", "", &[]).run("/* 8 */ SELECT v FROM t WHERE k = 2 AND v >= 'b'").execute("first", 0).sync();
+    wire.hears("takes []; (b); SELECT 1; (a); SELECT 1; idle").await;
+    wire.bind("", "", &["2", "b"]).sync().hears("ERROR 08P01; idle").await;
+}

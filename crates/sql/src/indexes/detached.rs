@@ -25,7 +25,7 @@ pub fn context(env: &Env) -> Context {
         Arc::new(Absent),
         Arc::new(Absent),
         Arc::new(Helpers::new(1)),
-        Arc::new(Plans::new(None)),
+        Arc::new(Plans::new(None, 0)),
         memory,
     )
 }

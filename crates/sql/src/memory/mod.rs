@@ -142,6 +142,11 @@ impl Memory {
         claim.ok_or_else(|| out_of_memory("to keep this prepared statement", "Close some that are no longer needed"))
     }
 
+    /// For a plan that all sessions share. `None` if there is no room to spare.
+    pub fn for_shared_plan(&self, bytes: usize) -> Option<Claim> {
+        self.hold(bytes, Use::Kept)
+    }
+
     /// For the parameters of a portal that has a name, and so outlasts the message that brought them.
     pub fn for_portal(self: &Arc<Self>, parameters: &[Value], others: usize) -> SqlResult<Claim> {
         self.keep(parameters.iter().map(footprint).sum(), others)

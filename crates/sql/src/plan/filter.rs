@@ -15,6 +15,8 @@ pub struct Filter<'a> {
 impl Filter<'_> {
     pub fn passes(&self, row: &[u8]) -> SqlResult<bool> {
         let Some(condition) = self.condition else { return Ok(true) };
+        // A condition may be costly, and a batch has thousands of rows.
+        self.scope.context.interrupt.check()?;
         condition.holds(&Scope { row: &fields(self.columns, row)?, ..self.scope })
     }
 }

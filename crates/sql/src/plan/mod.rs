@@ -25,6 +25,7 @@ mod conflict;
 mod cursor;
 mod ddl;
 mod execution;
+mod explain;
 mod filter;
 mod helpers;
 mod insert;
@@ -65,13 +66,13 @@ use sqlparser::ast::Statement;
 pub use self::answer::UNCLAIMED_BYTES_MAX;
 use self::bound::Bound;
 use self::execution::Execution;
+pub use self::explain::Explain;
 pub use self::helpers::Helpers;
 pub use self::outset::Outset;
-pub use self::read::asks_to_analyze;
 pub use self::shared::{Plans, SessionKey};
 use self::target::Subject;
 pub use self::target::{blame_copy_to, check_copy_of_table};
-pub use self::templated::Templated;
+pub use self::templated::{PreparedTemplate, Templated};
 use crate::error::no_parameter;
 use crate::memory::Claim;
 use crate::scalar::LiteralLabels;
@@ -140,7 +141,12 @@ impl Plan {
         let mut execution = execution.with_context(&labelled);
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
         let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
-        Ok(context.plans.keep(wording, Plan::new(statement, signature, bound, labels)?, context.session_key()))
+        Ok(context.plans.keep(
+            wording,
+            Plan::new(statement, signature, bound, labels)?,
+            context.session_key(),
+            &context.memory,
+        ))
     }
 
     pub fn statement(&self) -> Arc<Statement> {

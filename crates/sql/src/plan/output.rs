@@ -92,6 +92,7 @@ impl<'a> Output<'a> {
     pub async fn push(&mut self, row: &[u8], execution: &mut Execution<'_>) -> SqlResult<()> {
         self.count += 1;
         let Some((exprs, _)) = self.client else { return Ok(()) };
+        self.scope.context.interrupt.check()?;
         let scope = Scope { row: &fields(self.columns, row)?, ..self.scope };
         let mut values = Vec::with_capacity(exprs.len());
         for expr in exprs {

@@ -2,15 +2,16 @@
 
 use async_trait::async_trait;
 use freshet_types::database::View;
-use freshet_types::{Lsn, SqlError, SqlResult, Type, Value};
-use sqlparser::ast::{self, Statement};
+use freshet_types::{Lsn, SqlResult, Type, Value};
+use sqlparser::ast::Statement;
 
 use super::bind::{BoundQuery, bind};
 use super::execution::Execution;
+use super::explain::Explain;
 use super::reads::TableRead;
 use super::short::{Planning, RowPlan, ShortPlan};
 use super::{Tag, refuse, subquery};
-use crate::scalar::{SetSource, identifier};
+use crate::scalar::SetSource;
 use crate::statement::{Context, OutputColumn, RowSink};
 
 pub struct Read {
@@ -24,8 +25,7 @@ pub struct Read {
 
 struct Explanation {
     lines: Vec<String>,
-    /// Whether the query is also run.
-    analyzes: bool,
+    options: Explain,
 }
 
 impl Read {
@@ -36,25 +36,15 @@ impl Read {
         context: &Context,
         view: &dyn View,
     ) -> SqlResult<Read> {
-        let (query, analyzes) = match statement {
-            Statement::Query(query) => (query, None),
-            Statement::Explain { analyze, statement, format: None, options, .. }
-                if let Statement::Query(query) = &**statement =>
-            {
-                (query, Some(*analyze || options.as_deref().map_or(Ok(false), asks_to_analyze)?))
-            }
-            _ => return Err(SqlError::unsupported("this statement here")),
-        };
-        let BoundQuery { tree, mut columns, parameters, sets, reads } = bind(query, declared, context, view)?;
+        let (query, explain) = Explain::of(statement)?;
+        let BoundQuery { tree, columns, parameters, sets, reads } = bind(query, declared, context, view)?;
         refuse(&[(reads.is_empty(), "a query of no table here")])?;
         let plan = ShortPlan::new(tree, Planning { context, view })?;
-        let explanation = analyzes.map(|analyzes| Explanation { lines: plan.explain(), analyzes });
+        let explanation = explain.map(|options| Explanation { lines: plan.explain(), options });
         let plan = plan.into_row_plan()?;
         // A report takes such a parameter for text, and clients rely on that.
         refuse(&[(matches!(plan, RowPlan::Short(_)) && parameters.contains(&None), "a parameter of no type here")])?;
-        if explanation.is_some() {
-            columns = vec![OutputColumn { name: "QUERY PLAN".to_owned(), ty: Type::Text }];
-        }
+        let columns = explain.map_or(columns, Explain::columns);
         Ok(Read { plan, sets, tables: reads, parameters, columns, explanation })
     }
 
@@ -96,29 +86,15 @@ impl Read {
         execution: &mut Execution<'_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Option<Tag>> {
-        let mut lines = explanation.lines.clone();
-        if explanation.analyzes {
+        let mut rows_given = None;
+        if explanation.options.analyzes {
             let Some(tag) = self.run(execution, &mut Discard).await? else { return Ok(None) };
-            lines.push(format!("Rows: {}", tag.rows()));
+            rows_given = Some(tag.rows());
         }
-        let rows: Vec<_> = lines.into_iter().map(|line| vec![Value::Text(line)]).collect();
+        let rows = explanation.options.rows(explanation.lines.clone(), rows_given);
         sink.describe(&self.columns);
         sink.rows(&rows, execution.txn.rests_on()).await.map(|()| Some(Tag::plain("EXPLAIN")))
     }
-}
-
-/// Whether EXPLAIN's options ask to run the query. Those that only add or hide detail change nothing.
-pub fn asks_to_analyze(options: &[ast::UtilityOption]) -> SqlResult<bool> {
-    let mut analyze = false;
-    for option in options {
-        let setting = option.arg.as_ref().map(|arg| arg.to_string().to_lowercase());
-        match (&*identifier(&option.name), setting.as_deref()) {
-            ("analyze", setting) => analyze = !matches!(setting, Some("false" | "off" | "0")),
-            ("verbose" | "costs" | "buffers" | "timing" | "summary", _) | ("format", Some("text")) => {}
-            _ => return Err(SqlError::unsupported(format_args!("EXPLAIN ({option})"))),
-        }
-    }
-    Ok(analyze)
 }
 
 /// Takes the rows of an EXPLAIN ANALYZE's query.

@@ -10,6 +10,7 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use freshet_types::Type;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rustc_hash::FxBuildHasher;
@@ -18,12 +19,18 @@ use super::Plan;
 use super::reads::Meaning;
 use super::short::MEMBERS_KEPT_MAX;
 use crate::indexes::Indexes;
+use crate::memory::{Claim, Memory};
 use crate::namespace::SearchPath;
-use crate::syntax::{Wording, tokens_at_once};
+use crate::syntax::{Wording, tokens_at_once, without_outer_comments};
 
 /// See [`weight`].
 const WEIGHT_MAX: u64 = 4 << 10;
-const ALL_WEIGHT_MAX: u64 = 64 << 10;
+/// Plans of so much weight in all are a part of the process's own memory. That is some two hundred of an ORM's queries.
+const UNCOUNTED_WEIGHT_MAX: u64 = 64 << 10;
+const WEIGHT_BYTES: usize = 100;
+/// Further plans may take one part in so many of what the queries' budget has beyond [`SMALL_BUDGET_BYTES`].
+const BUDGET_DIVISOR: usize = 16;
+const SMALL_BUDGET_BYTES: usize = 256 << 20;
 /// The cache makes a shard for each 32 of these, and each shard must have room for the heaviest plan.
 const PLANS_EXPECTED: usize = 256;
 
@@ -49,6 +56,7 @@ struct Kept {
     wording: Wording,
     plan: Arc<Plan>,
     weight: u64,
+    _claim: Claim,
 }
 
 #[derive(Clone)]
@@ -61,25 +69,38 @@ impl Weighter<u64, Arc<Kept>> for ByWeight {
 }
 
 impl Plans {
-    /// With no plan yet.
-    pub fn new(indexes: Option<Arc<Indexes>>) -> Plans {
-        Plans { kept: Cache::with_weighter(PLANS_EXPECTED, ALL_WEIGHT_MAX, ByWeight), indexes }
+    /// With no plan yet. `budget_bytes` is the memory that all queries and sessions share.
+    pub fn new(indexes: Option<Arc<Indexes>>, budget_bytes: usize) -> Plans {
+        let counted = budget_bytes.saturating_sub(SMALL_BUDGET_BYTES) / BUDGET_DIVISOR / WEIGHT_BYTES;
+        Plans { kept: Cache::with_weighter(PLANS_EXPECTED, UNCOUNTED_WEIGHT_MAX + counted as u64, ByWeight), indexes }
     }
 
     /// A plan of this statement, which may be out of date, or beyond the session's rights.
     pub fn get(&self, wording: &Wording, session: SessionKey) -> Option<Arc<Plan>> {
-        let kept = self.kept.get(&FxBuildHasher.hash_one((wording, session)))?;
-        (kept.wording == *wording).then(|| kept.plan.clone())
+        let kept = self.kept.get(&FxBuildHasher.hash_one((gist(wording), session)))?;
+        (gist(&kept.wording) == gist(wording)).then(|| kept.plan.clone())
     }
 
-    pub(super) fn keep(&self, wording: &Wording, plan: Plan, session: SessionKey) -> Arc<Plan> {
+    /// Shares `plan` with the sessions that have this key, if it can be shared and there is room.
+    pub(super) fn keep(&self, wording: &Wording, plan: Plan, session: SessionKey, memory: &Memory) -> Arc<Plan> {
         let (weight, plan) = (weight(wording, &plan), Arc::new(plan));
-        if plan.first.is_shareable() && weight <= WEIGHT_MAX {
-            let kept = Kept { wording: wording.clone(), plan: plan.clone(), weight };
-            self.kept.insert(FxBuildHasher.hash_one((wording, session)), Arc::new(kept));
+        if !plan.first.is_shareable() || weight > WEIGHT_MAX {
+            return plan;
+        }
+        let is_counted = self.kept.capacity().min(self.kept.weight() + weight) > UNCOUNTED_WEIGHT_MAX;
+        let claim =
+            if is_counted { memory.for_shared_plan(weight as usize * WEIGHT_BYTES) } else { Some(Claim::default()) };
+        if let Some(_claim) = claim {
+            let kept = Kept { wording: wording.clone(), plan: plan.clone(), weight, _claim };
+            self.kept.insert(FxBuildHasher.hash_one((gist(wording), session)), Arc::new(kept));
         }
         plan
     }
+}
+
+/// All of a wording that bears on its plan.
+fn gist(Wording { text, declared }: &Wording) -> (&str, &[Option<Type>]) {
+    (without_outer_comments(text), declared)
 }
 
 /// A plan's size, in about hundreds of bytes. Each row of VALUES, and each `*`, stands for all of a table's columns.

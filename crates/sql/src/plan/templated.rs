@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use freshet_types::database::Transaction;
-use freshet_types::{SqlResult, Table};
+use freshet_types::{SqlError, SqlResult, Table, Type, Value};
+use freshet_value::typing::element_type;
 use sqlparser::ast::Statement;
 
 use super::bound::Bound;
@@ -17,13 +18,20 @@ use crate::table_wait::TableWait;
 /// A longer write is seldom sent twice.
 const TEMPLATE_BYTES_MAX: usize = 512;
 /// A query that an ORM wrote names every column in full, and is sent again and again.
-const QUERY_TEMPLATE_BYTES_MAX: usize = 4096;
+const QUERY_TEMPLATE_BYTES_MAX: usize = 8192;
 
 /// A statement that was not prepared, and is to be run as if it had been.
 pub struct Templated<'t> {
     text: &'t str,
     template: Template,
     known: Known,
+}
+
+/// What stands for a prepared statement that has literals and no parameters.
+pub struct PreparedTemplate {
+    pub wording: Wording,
+    pub plan: Arc<Plan>,
+    pub literals: Vec<Value>,
 }
 
 enum Known {
@@ -34,14 +42,37 @@ enum Known {
 impl<'t> Templated<'t> {
     /// `None` if the statement has no template, or that cannot be parsed.
     pub fn recognize(text: &'t str, context: &Context) -> Option<Templated<'t>> {
-        let is_query = text.get(.."select".len()).is_some_and(|verb| verb.eq_ignore_ascii_case("select"));
-        let bytes_max = if is_query { QUERY_TEMPLATE_BYTES_MAX } else { TEMPLATE_BYTES_MAX };
+        let bytes_max = if Template::is_query(text) { QUERY_TEMPLATE_BYTES_MAX } else { TEMPLATE_BYTES_MAX };
         let template = (text.len() <= bytes_max).then(|| Template::of(text))??;
         let known = match context.plans.get(&template.wording, context.session_key()) {
             Some(plan) => Known::Plan(plan),
             None => Known::Tree(tree(&template.wording.text).ok()?),
         };
         Some(Templated { text, template, known })
+    }
+
+    /// The template's wording and plan, and the literals as its parameters. `None` if the template cannot stand for the text.
+    pub async fn prepare(self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<Option<PreparedTemplate>> {
+        let Templated { template, known, .. } = self;
+        let statement = match &known {
+            Known::Plan(plan) => &plan.statement,
+            Known::Tree(tree) => tree,
+        };
+        // Planning it would lock its table.
+        if !syntax::only_reads(statement) {
+            return Ok(None);
+        }
+        let mut execution = Execution::new(txn, context);
+        let renewed = execution.context_of_view().await?;
+        let mut execution = execution.with_context(renewed.as_deref().unwrap_or(context));
+        let Ok(Some(plan)) = known.plan(&template.wording, &mut execution).await else { return Ok(None) };
+        // A literal's label must keep its meaning for as long as its statement is prepared.
+        if plan.signature.parameters.iter().any(|&ty| matches!(element_type(ty).unwrap_or(ty), Type::Enum(_))) {
+            return Ok(None);
+        }
+        let wording = template.wording.clone();
+        let literals = template.into_parameters(&plan.signature.parameters, &context.locale);
+        Ok(literals.map(|literals| PreparedTemplate { wording, plan, literals }))
     }
 
     /// Does what [`run`](super::run) would with the text, and leaves to that whatever the template cannot do.
@@ -96,12 +127,17 @@ fn plan_template(
     let bound =
         Bound::shareable(&statement, table, &wording.declared, &context.with_labels(&labels), execution.taken_view())?;
     let signature = bound.signature().ok()?;
-    Some(context.plans.keep(wording, Plan::new(statement, signature, bound, labels).ok()?, context.session_key()))
+    Some(context.plans.keep(
+        wording,
+        Plan::new(statement, signature, bound, labels).ok()?,
+        context.session_key(),
+        &context.memory,
+    ))
 }
 
 fn tree(text: &str) -> SqlResult<Arc<Statement>> {
     match syntax::parse(text)? {
         Command::Data(statement) => Ok(statement),
-        _ => unreachable!("a template begins with a verb on data"),
+        _ => Err(SqlError::unsupported("this template")),
     }
 }

@@ -46,7 +46,7 @@ pub struct Tree {
 pub enum Slot {
     /// A column of something in FROM, and whether the statement names it.
     Column { is_used: bool },
-    /// The result of an aggregate.
+    /// The result of an aggregate, or of a window function.
     Aggregate,
     /// The result of the subquery with this index.
     Subquery(usize),
@@ -62,6 +62,8 @@ pub struct Query {
     /// WHERE, and the ON of each inner join.
     pub filter: Vec<Condition>,
     pub grouping: Option<Grouping>,
+    /// A query that has these does not group.
+    pub windows: Vec<Window>,
     /// The subqueries that `outputs` and `order` use.
     pub output_subqueries: Vec<usize>,
     pub outputs: Vec<Expr>,
@@ -102,6 +104,13 @@ pub enum Source {
     Queries {
         arms: Vec<Query>,
         admits: Admits,
+    },
+    /// A recursive WITH query. The second arm is run for each row so far, which it finds in the slots
+    /// `last_row`. For UNION, `distinct` has those in the form in which they are compared.
+    Recursion {
+        arms: Vec<Query>,
+        last_row: Range<usize>,
+        distinct: Option<Vec<Expr>>,
     },
     /// VALUES.
     Values(Vec<Vec<Expr>>),
@@ -164,8 +173,8 @@ pub enum Fold {
     Count,
     /// The argument has been converted to this type, which is the result's.
     Sum(Type),
-    /// The argument has been converted to `numeric`.
-    Mean,
+    /// The same.
+    Mean(Type),
     /// The value whose `key` beats all others: `min`, `max`, `bool_and` or `bool_or`.
     Extreme {
         beats: Comparison,
@@ -174,6 +183,27 @@ pub enum Fold {
     /// An array of all the values, or NULL if there are none. `array_agg`, `string_agg` and the
     /// JSON aggregates are scalar functions of that.
     Collect,
+}
+
+/// A call of a window function, with the default frame.
+#[derive(Clone)]
+pub struct Window {
+    pub counting: Counting,
+    /// In the form in which they are compared.
+    pub partition: Vec<Expr>,
+    pub order: Vec<SortKey>,
+    /// The subqueries that `partition` and `order` use.
+    pub subqueries: Vec<usize>,
+    pub slot: usize,
+}
+
+/// The window functions, each of which counts rows.
+#[derive(Clone, Copy)]
+pub enum Counting {
+    RowNumber,
+    Rank,
+    DenseRank,
+    Count,
 }
 
 /// A query within an expression.
@@ -254,7 +284,7 @@ impl Source {
 
     /// The queries whose rows these are, if any.
     pub fn arms_mut(&mut self) -> &mut [Query] {
-        if let Source::Queries { arms, .. } = self { arms } else { &mut [] }
+        if let Source::Queries { arms, .. } | Source::Recursion { arms, .. } = self { arms } else { &mut [] }
     }
 
     fn exprs_mut(&mut self) -> Vec<&mut Expr> {
@@ -274,11 +304,18 @@ impl Aggregate {
     }
 }
 
+impl Window {
+    fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.value))
+    }
+}
+
 impl Query {
     /// Every expression of this query that may read a slot, but not those of the queries within it.
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         let (mut exprs, mut conditions) = (Vec::from_iter(&mut self.outputs), Vec::from_iter(&mut self.filter));
         exprs.extend(self.order.iter_mut().map(|key| &mut key.value).chain(self.distinct.iter_mut().flatten()));
+        exprs.extend(self.windows.iter_mut().flat_map(Window::exprs_mut));
         for joined in &mut self.tables {
             exprs.extend(joined.source.exprs_mut());
             conditions.extend(&mut joined.on);
@@ -304,7 +341,14 @@ impl Query {
             for arm in joined.source.arms_mut() {
                 joined.needs.slots.extend(arm.find_needs(slots, subqueries));
             }
+            if let Source::Recursion { last_row, .. } = &joined.source {
+                joined.needs.slots.retain(|slot| !last_row.contains(slot));
+            }
             read.extend(&joined.needs.slots);
+        }
+        for window in &mut self.windows {
+            read.retain(|&slot| slot != window.slot);
+            window.subqueries = needs(window.exprs_mut().collect()).subqueries;
         }
         if let Some(Grouping { subqueries, keys, aggregates, having }) = &mut self.grouping {
             having.iter_mut().for_each(renew);
@@ -323,9 +367,14 @@ impl Query {
         self.limit.is_some() || self.offset.is_some()
     }
 
+    /// Whether it groups or has windows, and so reads all its rows before it gives one.
+    pub fn gathers(&self) -> bool {
+        self.grouping.is_some() || !self.windows.is_empty()
+    }
+
     /// Whether it only joins, filters and computes outputs.
     pub fn is_plain(&self) -> bool {
-        self.grouping.is_none() && self.distinct.is_none() && self.order.is_empty() && !self.is_cut()
+        !self.gathers() && self.distinct.is_none() && self.order.is_empty() && !self.is_cut()
     }
 }
 

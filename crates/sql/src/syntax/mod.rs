@@ -28,7 +28,7 @@ use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
 pub use print::{printed, stored_text};
 pub use source_reading::as_source_reads;
-pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once};
+pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once, without_outer_comments};
 use sqlparser::ast;
 pub use sqlparser::ast::{Expr, Statement};
 use sqlparser::dialect::PostgreSqlDialect;

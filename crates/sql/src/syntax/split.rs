@@ -38,6 +38,22 @@ fn counted(mut text: &str) -> impl Iterator<Item = (&str, usize)> {
     })
 }
 
+/// `text` without the comments before and after it, in which applications put the id of each request.
+pub fn without_outer_comments(text: &str) -> &str {
+    if !text.starts_with("/*") && !text.ends_with("*/") {
+        return text;
+    }
+    let (mut start, mut end, mut at) = (None, 0, 0);
+    while at < text.len() {
+        let (length, kind) = lexeme(&text.as_bytes()[at..]);
+        if !matches!(kind, Lexeme::Blank) {
+            (start, end) = (start.or(Some(at)), at + length);
+        }
+        at += length;
+    }
+    &text[start.unwrap_or(0)..end]
+}
+
 fn too_long() -> SqlError {
     SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("a statement may have at most {TOKENS_MAX} tokens"))
         .with_hint("Send several statements, or use COPY.")

@@ -2,7 +2,8 @@
 //!
 //! A template must mean just what its statement does. A number has a type of its own, and so is like a parameter
 //! of that type wherever it is a value. A string takes its type from where it stands, so it is lifted only from
-//! two places where that is plain: after `=`, and as a whole item of an INSERT's VALUES. In doubt, there is no template.
+//! places where that is plain: after `=`, and as a whole item of VALUES. In a query's conditions it is also lifted after any
+//! comparison, from an IN list, and before a cast. In doubt, there is no template.
 
 use std::fmt::Write;
 
@@ -12,10 +13,17 @@ use freshet_value::locale::Locale;
 
 use super::split::{Lexeme, lexeme};
 
-const VERBS: [&str; 4] = ["insert", "update", "delete", "select"];
+const WRITES: [&str; 3] = ["insert", "update", "delete"];
+/// How a query may begin.
+const QUERY_STARTS: [&str; 3] = ["select", "with", "("];
+/// The operators and words whose operand may be lifted from a query's condition.
+const COMPARISONS: [&str; 14] =
+    ["=", "<", ">", "<=", ">=", "<>", "!=", "@>", "<@", "&&", "like", "ilike", "between", "and"];
+/// The words after which each item within the brackets may be. An index's expression has other functions' arguments.
+const LIST_STARTS: [&str; 5] = ["in", "any", "array", "lower", "upper"];
 /// What may follow a string that is a whole operand.
-const OPERAND_ENDS: [&str; 13] =
-    ["", ",", ")", "and", "or", "where", "returning", "group", "order", "limit", "join", "inner", "left"];
+const OPERAND_ENDS: [&str; 15] =
+    ["", ",", ")", "]", "union", "and", "or", "where", "returning", "group", "order", "limit", "join", "inner", "left"];
 /// A minus is part of its literal, and changes the type of these.
 const AT_THE_EDGE: [&str; 2] = ["2147483648", "9223372036854775808"];
 
@@ -31,37 +39,78 @@ pub struct Template {
     literals: Vec<Value>,
 }
 
+/// What is known of the text within one pair of brackets, or outside all.
+#[derive(Clone, Copy, Default)]
+struct Place {
+    clause: Clause,
+    /// Whether it follows one of [`LIST_STARTS`].
+    is_list: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Clause {
+    #[default]
+    Other,
+    /// WHERE or ON.
+    Condition,
+    /// ORDER BY, GROUP BY or DISTINCT ON, where a number may name a column.
+    Keys,
+}
+
 impl Template {
+    /// Whether `statement` begins as a query does.
+    pub fn is_query(statement: &str) -> bool {
+        next_part(statement).is_some_and(|(first, _)| is_any(first, &QUERY_STARTS))
+    }
+
     /// `statement` must begin with its first word.
     pub fn of(statement: &str) -> Option<Template> {
         let (verb, mut rest) = next_part(statement)?;
-        if !is_any(verb, &VERBS) {
+        let is_query = is_any(verb, &QUERY_STARTS);
+        if !is_query && !is_any(verb, &WRITES) {
             return None;
         }
         let mut text = String::with_capacity(2 * statement.len());
         let (mut declared, mut literals) = (Vec::with_capacity(8), Vec::with_capacity(8));
-        let (mut last, mut depth, mut in_values, mut in_order) = (verb, 0, false, false);
+        let (mut last, mut operator, mut in_values) = (verb, String::new(), false);
+        let (mut place, mut outer) = (Place::default(), Vec::new());
         text.push_str(verb);
         while let Some((part, after)) = next_part(rest) {
             text.push_str(&rest[..rest.len() - after.len() - part.len()]);
             let stands_alone = || {
-                let opens = last == "=" || (in_values && depth == 1 && matches!(last, "(" | ","));
-                opens && is_any(next_part(after).map_or("", |(next, _)| next), &OPERAND_ENDS)
+                let next = next_part(after).map_or("", |(next, _)| next);
+                let is_plain = last == "=" || (in_values && outer.len() == 1 && matches!(last, "(" | ","));
+                let is_operand = is_any(if operator.is_empty() { last } else { &operator }, &COMPARISONS)
+                    || place.is_list && matches!(last, "(" | "[" | ",");
+                let is_compared = is_query && place.clause == Clause::Condition && is_operand;
+                (is_plain || is_compared) && is_any(next, &OPERAND_ENDS) || is_compared && after.starts_with("::")
             };
             let mut lifted = None;
             match part.as_bytes()[0] {
                 b'$' => return None,
-                b'(' => depth += 1,
-                b')' => depth -= 1,
-                // There a number may name a column.
-                _ if in_order && !is_any(last, &["limit", "offset"]) => {}
+                b'(' | b'[' => {
+                    outer.push(place);
+                    place.is_list = is_any(last, &LIST_STARTS);
+                }
+                b')' | b']' => place = outer.pop().unwrap_or_default(),
+                b'0'..=b'9' | b'\'' if place.clause == Clause::Keys && !is_any(last, &["limit", "offset"]) => {}
                 b'0'..=b'9' if last == "." => return None,
+                // A plan can make more of `LIMIT 1` in a subquery than of a parameter.
+                b'1' if part == "1" && !outer.is_empty() && is_any(last, &["limit"]) => {}
                 b'0'..=b'9' => lifted = Some(number(part)?),
                 b'\'' if stands_alone() => lifted = Some(string(part)?),
-                _ if is_any(part, &["order", "group"]) => in_order = true,
-                _ if is_any(part, &["select"]) && !is_any(verb, &["select"]) => return None,
-                _ if depth == 0 && part != "," => in_values = is_any(part, &["values"]),
-                _ => {}
+                b'\'' | b'"' | b'.' | b',' => {}
+                // There even a reserved word is a name.
+                _ if last == "." => {}
+                _ if is_any(part, &["select"]) && !is_query => return None,
+                _ => {
+                    place.clause = clause_begun_by(part, last).unwrap_or(place.clause);
+                    in_values = if outer.is_empty() { is_any(part, &["values"]) } else { in_values };
+                }
+            }
+            match part.as_bytes() {
+                [sign] if b"+-*/<>=~!@#%^&|?".contains(sign) => operator.push_str(part),
+                _ => operator.clear(),
             }
             match lifted {
                 Some((value, ty)) => {
@@ -87,6 +136,17 @@ impl Template {
             }
         }
         (self.literals.len() == types.len()).then_some(self.literals)
+    }
+}
+
+/// The clause that `word` begins after the word `last`, if it begins one.
+fn clause_begun_by(word: &str, last: &str) -> Option<Clause> {
+    if is_any(word, &["order", "group"]) || is_any(word, &["on"]) && is_any(last, &["distinct"]) {
+        Some(Clause::Keys)
+    } else if is_any(word, &["where", "on"]) {
+        Some(Clause::Condition)
+    } else {
+        is_any(word, &["select"]).then_some(Clause::Other)
     }
 }
 
@@ -152,6 +212,12 @@ mod tests {
             (
                 "SELECT a, (SELECT 1) FROM t WHERE b = 'x' GROUP BY 1 ORDER BY 2 LIMIT 3 OFFSET 4",
                 "SELECT a, (SELECT $1) FROM t WHERE b = $2 GROUP BY 1 ORDER BY 2 LIMIT $3 OFFSET $4",
+            ),
+            (
+                "WITH w AS (SELECT 'a'::text FROM t ORDER BY 1 LIMIT 1) SELECT DISTINCT ON (1) a FROM w WHERE b IN ('c', 'd') \
+                 AND e >= 'f'::date AND g->>'h' LIKE upper('i') AND j < date 'k' AND coalesce(l, 'm') > 7",
+                "WITH w AS (SELECT 'a'::text FROM t ORDER BY 1 LIMIT 1) SELECT DISTINCT ON (1) a FROM w WHERE b IN ($1, $2) \
+                 AND e >= $3::date AND g->>'h' LIKE upper($4) AND j < date 'k' AND coalesce(l, 'm') > $5",
             ),
         ] {
             assert_eq!(lifted(statement).as_deref(), Some(template));

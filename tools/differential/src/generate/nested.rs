@@ -7,7 +7,10 @@ use crate::tables::Table;
 
 /// Each stands for some of the rows of the table `{t}`, whose columns are `{all}` and whose key is
 /// `{key}`. `{if}` is a condition on those, as the columns of `{a}`.
-const DISGUISES: [&str; 19] = [
+const DISGUISES: [&str; 22] = [
+    "(SELECT * FROM (SELECT {all}, «row_number()|rank()|dense_rank()|count(*)» OVER (PARTITION BY id % 3 ORDER BY id «ASC|DESC») AS n FROM {t} WHERE id < «5..9») w WHERE n <> 2)",
+    "(SELECT * FROM (SELECT {all}, «rank()|dense_rank()|count(*)» OVER (ORDER BY id / 2) AS n FROM {t} WHERE id > 0) w WHERE n % 3 > 0)",
+    "(WITH RECURSIVE r (n) AS (SELECT «0..3» UNION«| ALL» SELECT id + 1 FROM r JOIN {t} ON id = n AND id < 9) SELECT {all} FROM r JOIN {t} ON id = n)",
     "view_{t}",
     "(SELECT {all} FROM {t})",
     "(SELECT * FROM view_{t} {a} WHERE {if})",

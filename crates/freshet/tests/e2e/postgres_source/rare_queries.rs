@@ -98,10 +98,13 @@ async fn a_condition_on_a_join_key_is_not_asked_of_the_other_table() {
 #[tokio::test]
 async fn a_using_column_of_intervals_is_grouped_under_either_name() {
     let schema = "CREATE TABLE plans (id int PRIMARY KEY, span interval); INSERT INTO plans VALUES (1, '1 day')";
-    let answers =
-        answers(schema, &["SELECT span, count(*) FROM plans a JOIN plans b USING (span) GROUP BY a.span"]).await;
-    expect_failure("using-column-of-intervals-is-not-its-left-column", Shows::Always, async { assert_right(&answers) })
-        .await;
+    let queries = [
+        "SELECT span, count(*) FROM plans a JOIN plans b USING (span) GROUP BY a.span",
+        "SELECT a.span, count(*) FROM plans a JOIN plans b USING (span) GROUP BY span",
+        "SELECT span, count(*) FROM plans a JOIN plans b USING (span) GROUP BY a.id",
+        "SELECT DISTINCT ON (a.span) b.id FROM plans a JOIN plans b USING (span) ORDER BY span",
+    ];
+    assert_right(&answers(schema, &queries).await);
 }
 
 #[tokio::test]

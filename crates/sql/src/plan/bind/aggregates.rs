@@ -1,7 +1,7 @@
 //! Aggregates and GROUP BY.
 //!
-//! A sum of floats is not taken, since its digits depend on the order of the rows, and a report's
-//! would differ. The aggregates that keep every value are [collected](super::collected).
+//! As in PostgreSQL, the last digits of a sum of floats depend on the order in which the plan reads
+//! the rows. The aggregates that keep every value are [collected](super::collected).
 
 use std::mem::{replace, take};
 
@@ -99,7 +99,9 @@ impl QueryBinder<'_> {
             ("count", _) => return Ok((Fold::Count, settled, Int8)),
             ("sum", Int2 | Int4) => (Fold::Sum(Int8), Int8),
             ("sum", Int8 | Numeric(_)) => (Fold::Sum(NUMERIC), NUMERIC),
-            ("avg", Int2 | Int4 | Int8 | Numeric(_)) => (Fold::Mean, NUMERIC),
+            ("avg", Int2 | Int4 | Int8 | Numeric(_)) => (Fold::Mean(NUMERIC), NUMERIC),
+            ("sum", ty @ (Float4 | Float8)) => (Fold::Sum(ty), ty),
+            ("avg", Float4 | Float8) => (Fold::Mean(Float8), Float8),
             ("min" | "max", Text | Varchar(_)) => (extreme()?, Text),
             ("min" | "max", ty @ (Int2 | Int4 | Int8 | Numeric(_) | Float4 | Float8))
             | ("min" | "max", ty @ (Date | Time | Timestamp | TimestampTz | Interval))

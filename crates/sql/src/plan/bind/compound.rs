@@ -1,13 +1,10 @@
-//! A query's outer layer: WITH, UNION and VALUES.
-
-use std::ops::ControlFlow;
-use std::sync::Arc;
+//! A query's outer layer: UNION and VALUES, and the clauses around any body.
 
 use freshet_types::{Declared, SqlError, SqlResult};
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{common_type, unbounded};
-use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, SetQuantifier};
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::{Block, Level, QueryBinder};
 use crate::plan::order::named_output;
@@ -15,22 +12,8 @@ use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
 use crate::plan::tree::{Admits, NODES_MAX, Query, Source};
-use crate::scalar::{Typed, identifier};
+use crate::scalar::Typed;
 use crate::statement::check_width;
-
-/// In one WITH. The mentions of each are counted by a walk over the whole query.
-const COMMON_TABLES_MAX: usize = 16;
-
-/// A WITH query. Each mention gets a tree of its own, which has the same rows, since nothing in a
-/// short plan is volatile.
-pub(super) struct CommonTable {
-    definition: Arc<ast::Cte>,
-    admits: Admits,
-    /// How many queries enclose its WITH.
-    levels: usize,
-    /// As it was bound where it stands, until its first mention takes that.
-    first: Option<Block>,
-}
 
 impl QueryBinder<'_> {
     /// Binds a query whose outputs get their types from nothing around it.
@@ -64,7 +47,8 @@ impl QueryBinder<'_> {
         Ok(block)
     }
 
-    fn body(&mut self, body: &SetExpr) -> SqlResult<Block> {
+    /// Binds a query that has no WITH, ORDER BY or LIMIT of its own.
+    pub(super) fn body(&mut self, body: &SetExpr) -> SqlResult<Block> {
         self.deeper(0, |binder| match body {
             SetExpr::Select(select) => binder.select(&Clauses::default().with_select(select)?),
             SetExpr::Query(query) => binder.query(query),
@@ -114,7 +98,7 @@ impl QueryBinder<'_> {
     }
 
     /// Converts the values of one column to the type and the collation that they have in common.
-    fn unify(&mut self, values: &mut [&mut Typed], construct: &str) -> SqlResult<()> {
+    pub(super) fn unify(&mut self, values: &mut [&mut Typed], construct: &str) -> SqlResult<()> {
         let has_literal = values.iter().any(|value| value.ty.is_none());
         let ty = common_type(values.iter().filter_map(|value| value.ty), construct)?;
         let ty = if has_literal { unbounded(ty) } else { ty };
@@ -133,67 +117,8 @@ impl QueryBinder<'_> {
     }
 
     /// `SELECT * FROM source`, whose columns are like `items`.
-    fn all_of(&mut self, source: Source, mut items: Vec<Item>) -> SqlResult<Block> {
+    pub(super) fn all_of(&mut self, source: Source, mut items: Vec<Item>) -> SqlResult<Block> {
         let tables = vec![self.joined(source, &mut items)?];
         Ok(Block { query: Query { tables, ..Query::default() }, items })
     }
-
-    fn with(&mut self, with: &ast::With, query: &ast::Query) -> SqlResult<()> {
-        refuse(&[(with.recursive || with.cte_tables.len() > COMMON_TABLES_MAX, "this WITH here")])?;
-        let outer_tables = self.common_tables.len();
-        for definition in &with.cte_tables {
-            let name = identifier(&definition.alias.name);
-            let is_repeated = self.common_tables[outer_tables..].iter().any(|table| table.is_named(&name));
-            refuse(&[(is_repeated || definition.from.is_some(), "this WITH query")])?;
-            let is_materialized = match definition.materialized {
-                Some(choice) => choice == CteAsMaterialized::Materialized,
-                None => mentions(query, &name) > 1,
-            };
-            let first = Some(self.deeper(0, |binder| binder.settled_query(&definition.query))?);
-            self.common_tables.push(CommonTable {
-                definition: Arc::new(definition.clone()),
-                admits: if is_materialized { Admits::Nothing } else { Admits::Any },
-                levels: self.levels.len(),
-                first,
-            });
-        }
-        Ok(())
-    }
-
-    /// The rows and the columns of the WITH query that has this name, if one has.
-    pub(super) fn common_table(&mut self, name: &str) -> SqlResult<Option<(Source, Vec<Item>)>> {
-        let Some(index) = self.common_tables.iter().rposition(|table| table.is_named(name)) else { return Ok(None) };
-        let table = &mut self.common_tables[index];
-        let (definition, admits, levels) = (table.definition.clone(), table.admits, table.levels);
-        let Block { query, mut items } = match table.first.take() {
-            Some(block) => block,
-            None => {
-                // It sees only the names that were in sight where it stands.
-                let (inner_levels, later_tables) = (self.levels.split_off(levels), self.common_tables.split_off(index));
-                let block = self.deeper(0, |binder| binder.settled_query(&definition.query))?;
-                self.levels.extend(inner_levels);
-                self.common_tables.extend(later_tables);
-                block
-            }
-        };
-        super::names::rename(&mut items, &definition.alias)?;
-        Ok(Some((Source::Queries { arms: vec![query], admits }, items)))
-    }
-}
-
-impl CommonTable {
-    fn is_named(&self, name: &str) -> bool {
-        identifier(&self.definition.alias.name) == name
-    }
-}
-
-/// How often `name` stands for a table in `query`, or more, if an inner WITH has it too.
-fn mentions(query: &ast::Query, name: &str) -> usize {
-    let mut count = 0;
-    let ControlFlow::<std::convert::Infallible>::Continue(()) = ast::visit_relations(query, |relation| {
-        count +=
-            usize::from(matches!(&relation.0[..], [only] if only.as_ident().is_some_and(|it| identifier(it) == name)));
-        ControlFlow::Continue(())
-    });
-    count
 }

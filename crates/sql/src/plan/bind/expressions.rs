@@ -1,7 +1,7 @@
 //! Expressions. The scalar binder does the work, and asks here about the nodes that only a query
 //! can have: columns, aggregates and subqueries. Each of those becomes a slot.
 
-use std::mem::take;
+use std::mem::{swap, take};
 
 use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::cast::Coercion;
@@ -26,15 +26,18 @@ impl<'a> QueryBinder<'a> {
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         let mut scalar = self.scalar_binder();
         scalar.parameters.clone_from(&self.parameters);
-        scalar.resolver = Some(Box::new(|node, depth| self.resolve(node, depth)));
+        scalar.column_types.clone_from(&self.enums);
+        scalar.resolver = Some(Box::new(|node, depth, parameters| {
+            swap(parameters, &mut self.parameters);
+            let resolved = self.resolve(node, depth);
+            swap(parameters, &mut self.parameters);
+            resolved
+        }));
         let mut value = scalar.bind(expr)?;
         let (inferred, sets, _) = scalar.finish();
+        self.parameters = inferred;
 
-        // The subqueries within it have had scalar binders of their own meanwhile.
-        self.parameters.resize(inferred.len().max(self.parameters.len()), None);
-        for (known, inferred) in self.parameters.iter_mut().zip(inferred) {
-            refuse(&[(inferred.is_some_and(|ty| *known.get_or_insert(ty) != ty), "a parameter of two types")])?;
-        }
+        // The subqueries within it have had scalar binders, and sets, of their own meanwhile.
         let offset = self.sets.len();
         renumber_sets(&mut value.expr, offset);
         for mut set in sets {
@@ -99,6 +102,7 @@ impl<'a> QueryBinder<'a> {
             Identifier(name) if is_current_schema(name) => Ok(None),
             Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             CompoundIdentifier(path) => self.column(path).map(Some),
+            Function(call) if call.over.is_some() => self.deeper(depth, |binder| binder.window(call)).map(Some),
             Function(call) if let Some(name) = super::aggregates::name_of(call) => {
                 self.deeper(depth, |binder| binder.aggregate(name, call)).map(Some)
             }

@@ -7,12 +7,14 @@
 
 mod aggregates;
 mod collected;
+mod common_tables;
 mod compound;
 mod expressions;
 mod from;
 mod names;
 mod select;
 mod sources;
+mod windows;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,12 +23,12 @@ use freshet_types::database::View;
 use freshet_types::{SqlResult, Type, ViewQuery};
 use sqlparser::ast;
 
-use self::compound::CommonTable;
+use self::common_tables::CommonTable;
 use self::names::Names;
 use super::output::Item;
 use super::reads::TableRead;
 use super::refuse;
-use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree};
+use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree, Window};
 use crate::scalar::{Expr, SetSource};
 use crate::statement::{Context, OutputColumn};
 
@@ -50,6 +52,8 @@ struct QueryBinder<'a> {
     subqueries: Vec<Subquery>,
     /// Every table and view so far, with the slots of its columns.
     reads: Vec<(TableRead, Range<usize>)>,
+    /// The enums that those tables' columns have, to which a value may be cast.
+    enums: Vec<Type>,
     /// How many things the statement has had in FROM so far.
     sources: usize,
     /// The WITH queries that are in sight, innermost last.
@@ -74,6 +78,7 @@ struct Level {
     /// Whether the clause that is being bound may have aggregates.
     takes_aggregates: bool,
     aggregates: Vec<Aggregate>,
+    windows: Vec<Window>,
 }
 
 /// A query, as the expression or the statement around it sees it.
@@ -99,6 +104,7 @@ pub fn bind(
         slots: Vec::new(),
         subqueries: Vec::new(),
         reads: Vec::new(),
+        enums: Vec::new(),
         sources: 0,
         common_tables: Vec::new(),
         within: None,

@@ -34,9 +34,10 @@ impl QueryBinder<'_> {
         refuse(&[(self.nodes > NODES_MAX && !may_stream, "so large a query here")])?;
         let grouping = self.grouping(clauses.groups, clauses.having.map(|_| having), &items, &shown)?;
         let distinct = clauses.is_distinct.then(|| self.distinct(&items, distinct_on, &sorted)).transpose()?;
-        let Level { tables, mut filter, .. } = self.levels.pop().expect("it was pushed above");
+        let Level { tables, mut filter, windows, .. } = self.levels.pop().expect("it was pushed above");
+        refuse(&[(grouping.is_some() && !windows.is_empty(), "a window over groups here")])?;
         filter.extend(conditions);
-        let query = Query { tables, filter, grouping, distinct, ..Query::default() };
+        let query = Query { tables, filter, grouping, windows, distinct, ..Query::default() };
         let block = Block { query: self.ordered_and_cut(query, clauses, sorted)?, items };
         // DISTINCT has compared each literal as text.
         if clauses.is_distinct { self.settle(block) } else { Ok(block) }

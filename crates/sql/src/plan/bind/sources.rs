@@ -1,22 +1,24 @@
 //! The things that FROM joins: tables, views, subqueries and set-returning functions.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use freshet_types::{Column, Declared, SqlError, SqlResult, Table, TableName, Type, Value, ViewQuery};
+use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_collatable};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
 use super::names::{Mark, NamedColumn, Relation, rename};
-use super::{Block, QueryBinder};
+use super::{Block, Level, QueryBinder};
+use crate::generated::parse_generated;
 use crate::lookup::Found;
 use crate::namespace::{PG_CATALOG, Reference, is_only, is_reserved};
 use crate::plan::output::Item;
 use crate::plan::reads::{Meaning, TableRead};
 use crate::plan::refuse;
 use crate::plan::simple_query::Named;
-use crate::plan::tree::{Admits, Joined, Slot, Source};
+use crate::plan::tree::{Admits, Joined, Query, Slot, Source};
 use crate::scalar::{Expr, Typed, identifier, name_in_schema, set_columns};
 use crate::syntax::parse_query;
 
@@ -76,14 +78,44 @@ impl QueryBinder<'_> {
     }
 
     fn stored(&mut self, table: Arc<Table>, is_only: bool, alias: Option<&TableAlias>) -> SqlResult<Meaning> {
-        refuse(&[(table.has_computed_columns(), "a table with computed columns here")])?;
+        for ty in table.columns.iter().map(|column| element_type(column.ty).unwrap_or(column.ty)) {
+            if matches!(ty, Type::Enum(_)) && !self.enums.contains(&ty) {
+                self.enums.push(ty);
+            }
+        }
         self.check_no_later_columns(&table.name, table.columns.len())?;
-        let (source, meaning) = if is_only || table.children.is_empty() {
+        let (mut source, meaning) = if is_only || table.children.is_empty() {
             (Source::Table(table.clone()), Meaning::Table(table.clone()))
         } else {
             let parent = Arc::new(table.outline());
             (Source::Hierarchy { parent: parent.clone(), sample: self.last_leaf(&table)? }, Meaning::Parent(parent))
         };
+        let mut is_refused: Vec<_> =
+            table.columns.iter().map(|it| it.unreadable_type.is_some() || it.computed.is_some()).collect();
+        if table.has_computed_columns() {
+            // It stands for a subquery that computes them, which sees only the stored columns.
+            let outer = replace(&mut self.levels, vec![Level::default()]);
+            self.add_table(source, &table, &is_refused, alias)?;
+            let mut outputs = Vec::from_iter(self.level().tables[0].slots.clone().map(Expr::Column));
+            for (index, column) in table.columns.iter().enumerate().filter(|(_, it)| it.unreadable_type.is_none()) {
+                if let Some(value) = column.computed.as_ref().and_then(|sql| self.computed(sql, column.ty).ok()) {
+                    (outputs[index], is_refused[index]) = (value, false);
+                }
+            }
+            let tables = replace(&mut self.levels, outer).remove(0).tables;
+            source = Source::Queries { arms: vec![Query { tables, outputs, ..Query::default() }], admits: Admits::Any };
+        }
+        self.add_table(source, &table, &is_refused, alias).map(|()| meaning)
+    }
+
+    /// [`QueryBinder::add`], for a `source` that has the columns of `table`.
+    fn add_table(
+        &mut self,
+        source: Source,
+        table: &Table,
+        is_refused: &[bool],
+        alias: Option<&TableAlias>,
+    ) -> SqlResult<()> {
         let (first, name) = (self.level().names.columns.len(), table.names());
         self.add(
             source,
@@ -91,10 +123,15 @@ impl QueryBinder<'_> {
             relation(Some(&name.schema), &name.table),
             alias,
         )?;
-        for (named, column) in self.level().names.columns[first..].iter_mut().zip(&table.columns) {
-            named.is_refused = column.unreadable_type.is_some();
+        for (named, is_refused) in self.level().names.columns[first..].iter_mut().zip(is_refused) {
+            named.is_refused = *is_refused;
         }
-        Ok(meaning)
+        Ok(())
+    }
+
+    fn computed(&mut self, sql: &str, ty: Type) -> SqlResult<Expr> {
+        let value = self.expr(&parse_generated(sql, &self.context.locale)?)?;
+        self.convert(|scalar| scalar.coerce(value, ty, Coercion::Explicit))
     }
 
     /// A descendant that has none itself.

@@ -30,7 +30,7 @@ impl Tree {
     /// The same query with its `IN` and `EXISTS` as joins, unless it has none that can be.
     pub fn with_semi_joins(&self) -> Option<Tree> {
         let may_join = self.subqueries.iter().any(|it| matches!(it.usage, Usage::Exists | Usage::Any { .. }));
-        let mut tree = (may_join && !self.is_volatile).then(|| self.clone())?;
+        let mut tree = may_join.then(|| self.clone())?;
         (semi_joins::convert(&mut tree) && tree.simplify().is_ok()).then_some(tree)
     }
 

@@ -3,8 +3,8 @@
 //! The rules are no looser than those of PostgreSQL's `qual_is_pushdown_safe`:
 //!
 //! - Nothing moves past LIMIT or OFFSET, or into a materialized WITH query.
-//! - Past GROUP BY or DISTINCT moves only a plain comparison of a key. It keeps or drops each group
-//!   whole, as it cannot tell `1.0` from `1.00`.
+//! - Past GROUP BY, PARTITION BY or DISTINCT moves only a plain comparison of a key. It keeps or drops
+//!   each group whole, as it cannot tell `1.0` from `1.00`.
 //! - Into a security barrier moves only a plain comparison, which cannot fail for a hidden row.
 
 use std::ops::Range;
@@ -15,7 +15,9 @@ use crate::scalar::Expr;
 
 /// `condition` in terms of the tables of `arm`, whose outputs fill `slots`. `None` if it may not move there.
 pub fn moved_into(arm: &Query, admits: Admits, slots: &Range<usize>, condition: &Expr) -> Option<Expr> {
-    let mut key_lists = arm.grouping.iter().map(|grouping| &grouping.keys).chain(&arm.distinct).peekable();
+    let partitions = arm.windows.iter().map(|window| &window.partition);
+    let mut key_lists =
+        arm.grouping.iter().map(|grouping| &grouping.keys).chain(partitions).chain(&arm.distinct).peekable();
     let must_be_plain = admits == Admits::Leakproof || key_lists.peek().is_some();
     let read = columns_read(condition, slots);
     let has_all = |keys: &Vec<Expr>| read.iter().all(|&it| keys.iter().any(|key| is_same(key, &arm.outputs[it])));

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use freshet_types::Value;
 
-use crate::plan::tree::{Query, Slot, Subquery, Tree, Usage};
+use crate::plan::tree::{Query, Slot, Source, Subquery, Tree, Usage};
 use crate::plan::walk::each_part;
 use crate::scalar::Expr;
 
@@ -32,6 +32,10 @@ impl Uses<'_> {
         query.exprs_mut().into_iter().for_each(|expr| self.note_expr(expr));
         // Backwards, since a LATERAL subquery reads the columns of those before it.
         for joined in query.tables.iter_mut().rev() {
+            // A recursion reads its own columns.
+            if let Source::Recursion { .. } = joined.source {
+                self.slots[joined.slots.clone()].fill(Slot::Column { is_used: true });
+            }
             for arm in joined.source.arms_mut() {
                 for (output, slot) in arm.outputs.iter_mut().zip(joined.slots.clone()) {
                     if matches!(self.slots[slot], Slot::Column { is_used: false }) {

@@ -38,6 +38,7 @@ fn describe(query: &Query, loops: &Loops, mut depth: usize, lines: &mut Vec<Stri
         (query.is_cut(), "Limit"),
         (query.distinct.is_some(), "Unique"),
         (loops.sorts, "Sort"),
+        (!query.windows.is_empty(), "WindowAgg"),
         (query.grouping.is_some(), if loops.needs_one_row { "Aggregate of First Row" } else { "Aggregate" }),
         (loops.steps.len() > 1, "Nested Loop"),
         (loops.steps.is_empty(), "Result"),
@@ -61,7 +62,12 @@ fn describe_step(query: &Query, Step { table, feed, .. }: &Step, depth: usize, l
             lines.push(format!("{}Each like {}", "  ".repeat(depth + 1), partitions.sample.describe(None)));
         }
         Feed::Queries(arms) => {
-            lines.push(start + if arms.len() == 1 { "Subquery Scan" } else { "Append" } + &alias(" on "));
+            let name = match joined.source {
+                Source::Recursion { .. } => "Recursive Union",
+                _ if arms.len() == 1 => "Subquery Scan",
+                _ => "Append",
+            };
+            lines.push(start + name + &alias(" on "));
             arms.iter().for_each(|arm| describe(&arm.query, &arm.loops, depth + 1, lines));
         }
         Feed::Computed { .. } => {

@@ -12,7 +12,6 @@ use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::compare;
 use freshet_value::locale::Locale;
-use freshet_value::numeric::NUMERIC;
 
 use super::run::{Fields, Key, Nest, Run, Visit, compare_rows};
 use crate::plan::tree::{Aggregate, Fold, Grouping};
@@ -40,7 +39,6 @@ struct State<'a> {
 impl<'a> Run<'a> {
     /// Visits each group that passes HAVING, with its aggregates in their slots.
     pub fn each_group(&mut self, nest: Nest<'a>, grouping: &'a Grouping, visit: Visit<'_, 'a>) -> SqlResult<()> {
-        let slots = || nest.loops.steps.iter().flat_map(|step| step.slots.clone());
         let mut groups = BTreeMap::new();
         // With no keys there is one group, even of no rows.
         if grouping.keys.is_empty() {
@@ -51,8 +49,7 @@ impl<'a> Run<'a> {
             let group = match groups.entry(Key(run.fields(grouping.keys.iter())?)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let first_row = run.new_fields(slots().count())?;
-                    first_row.iter_mut().zip(slots()).for_each(|(field, slot)| *field = run.row[slot]);
+                    let first_row = run.save_slots(nest)?;
                     entry.insert(run.new_group(first_row, grouping)?)
                 }
             };
@@ -62,7 +59,7 @@ impl<'a> Run<'a> {
             Ok(!nest.loops.needs_one_row)
         })?;
         for Group { first_row, states } in groups.into_values() {
-            slots().zip(first_row).for_each(|(slot, field)| self.row[slot] = *field);
+            self.restore_slots(nest, first_row);
             for (state, aggregate) in states.into_iter().zip(&grouping.aggregates) {
                 self.row[aggregate.slot] = self.result(aggregate, state)?;
             }
@@ -110,9 +107,12 @@ impl<'a> Run<'a> {
                 self.budget.bytes.spend(size_of_val(&entry))?;
                 state.collected.push(entry);
             }
-            Fold::Sum(_) | Fold::Mean if state.count == 1 => state.sum = value.to_value()?,
-            Fold::Sum(ty) => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, *ty)?,
-            Fold::Mean => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, NUMERIC)?,
+            Fold::Sum(_) if state.count == 1 => state.sum = value.to_value()?,
+            // PostgreSQL begins a mean's sum at zero, so that of `-0` is `0`.
+            Fold::Mean(ty) if state.count == 1 => {
+                state.sum = Arithmetic::Add.apply(&number(0, *ty)?, &value.to_value()?, *ty)?
+            }
+            Fold::Sum(ty) | Fold::Mean(ty) => state.sum = Arithmetic::Add.apply(&state.sum, &value.to_value()?, *ty)?,
             Fold::Extreme { beats, key } => {
                 let key = self.field(key)?;
                 // Of two that are equal, PostgreSQL's `numeric_larger` and its kin keep the later.
@@ -128,10 +128,7 @@ impl<'a> Run<'a> {
         match aggregate.fold {
             Fold::Count => Ok(Field::Int(state.count)),
             Fold::Sum(_) => self.keep(&state.sum),
-            Fold::Mean => {
-                let count = cast(Value::Int(state.count), Type::Int8, NUMERIC, Coercion::Implicit, Locale::c())?;
-                self.keep(&Arithmetic::Divide.apply(&state.sum, &count, NUMERIC)?)
-            }
+            Fold::Mean(ty) => self.keep(&Arithmetic::Divide.apply(&state.sum, &number(state.count, ty)?, ty)?),
             Fold::Extreme { .. } => Ok(state.best),
             Fold::Collect => {
                 state.collected.sort_by(|(left, _), (right, _)| compare_rows(&aggregate.order, left, right));
@@ -139,4 +136,8 @@ impl<'a> Run<'a> {
             }
         }
     }
+}
+
+fn number(integer: i64, ty: Type) -> SqlResult<Value> {
+    cast(Value::Int(integer), Type::Int8, ty, Coercion::Implicit, Locale::c())
 }

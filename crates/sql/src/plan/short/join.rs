@@ -1,5 +1,7 @@
 //! Runs the nested loops of one SELECT.
 
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::vec;
 
 use freshet_types::row::Field;
@@ -10,7 +12,7 @@ use freshet_value::array::Array;
 use super::loops::{Arm, Feed, Step, Wanted};
 use super::partition_rows::{MemberRow, PartitionRows};
 use super::reader::Reader;
-use super::run::{Fields, Nest, Run, Visit};
+use super::run::{Fields, Key, Nest, Run, Visit};
 use crate::plan::tree::Source;
 use crate::scalar::Expr;
 
@@ -73,6 +75,9 @@ impl<'a> Run<'a> {
         let listed = match (&step.feed, &nest.query.tables[step.table].source) {
             (Feed::Table(way), _) => return Ok(Rows::Table(self.open_reader(way)?, &way.table)),
             (Feed::Partitions(plan), _) => return PartitionRows::open(plan, self).map(Rows::Partitions),
+            (Feed::Queries(arms), Source::Recursion { last_row, distinct, .. }) => {
+                self.rows_of_recursion(arms, last_row, distinct.as_deref())?
+            }
             (Feed::Queries(arms), _) => self.rows_of_arms(arms, nest.rows_max)?,
             (_, Source::Values(rows)) => rows.iter().map(|row| self.fields(row.iter())).collect::<SqlResult<_>>()?,
             (_, Source::Arrays(arrays)) => self.rows_of_arrays(arrays)?,
@@ -91,6 +96,30 @@ impl<'a> Run<'a> {
                 Wanted::One => 1,
             };
             rows.extend(self.rows_of(query, loops, wanted, *is_constant)?);
+        }
+        Ok(rows)
+    }
+
+    /// The rows of a [recursion](Source::Recursion), breadth first as in PostgreSQL. The budget ends an endless one.
+    fn rows_of_recursion(
+        &mut self,
+        arms: &'a [Arm],
+        last_row: &Range<usize>,
+        distinct: Option<&'a [Expr]>,
+    ) -> SqlResult<Vec<Fields<'a>>> {
+        let (start, step) = arms.split_at(1);
+        let (mut due, mut rows, mut seen) =
+            (VecDeque::from(self.rows_of_arms(start, usize::MAX)?), Vec::new(), BTreeSet::new());
+        while let Some(row) = due.pop_front() {
+            self.budget.rows.spend(1)?;
+            self.row[last_row.clone()].copy_from_slice(row);
+            if let Some(keys) = distinct
+                && !seen.insert(Key(self.fields(keys.iter())?))
+            {
+                continue;
+            }
+            rows.push(row);
+            due.extend(self.rows_of_arms(step, usize::MAX)?);
         }
         Ok(rows)
     }

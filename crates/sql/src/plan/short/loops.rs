@@ -7,11 +7,13 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::Arc;
 
-use freshet_types::{SqlError, SqlResult, Value};
+use freshet_types::{KeyRange, SqlError, SqlResult, Table, Value};
 
 use super::partitions::Partitions;
 use super::way::{Planning, Target, Way};
+use crate::indexes::rows_within;
 use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Condition, Fold, Joined, Needs, Query, Slot, Source, Tree};
@@ -23,6 +25,7 @@ use crate::scalar::{Expr, Volatility};
 const FEEDS_MAX: usize = 2000;
 /// For a LIMIT that is a parameter.
 const LIMIT_GUESS: f64 = 25.0;
+const SMALL_TABLE_ROWS_MAX: f64 = 1000.0;
 const ELEMENTS_GUESS: f64 = 10.0;
 /// How many rows a loop is taken to read, in the query's order, until enough have passed a filter.
 const ROWS_UNTIL_LIMIT_GUESS: f64 = 250.0;
@@ -111,7 +114,7 @@ impl<'a> Planner<'a> {
 
     /// Fails if some table could only be searched.
     pub fn loops(&self, query: &Query, wanted: Wanted) -> SqlResult<Loops> {
-        let is_limited = query.grouping.is_none() && (query.limit.is_some() || wanted == Wanted::UpToLimit);
+        let is_limited = !query.gathers() && (query.limit.is_some() || wanted == Wanted::UpToLimit);
         let mut partial =
             Partial { query, unplaced: (0..query.tables.len()).collect(), pending: query.filter.clone(), is_limited };
         let (first_conditions, mut steps) = (partial.take_ready(), Vec::new());
@@ -119,13 +122,14 @@ impl<'a> Planner<'a> {
             steps.push(self.next_step(&mut partial)?);
         }
         let needs_one_row = direct_to_extreme(query, &mut steps);
-        let sorts = !query.order.is_empty() && (query.grouping.is_some() || !direct_to_order(&partial, &mut steps));
+        let sorts = !query.order.is_empty() && (query.gathers() || !direct_to_order(&partial, &mut steps));
 
         // Only the outermost loop may go through a whole table, and only if it can hope to end early.
-        let is_in_order = !sorts && query.grouping.is_none();
+        let is_in_order = !sorts && !query.gathers();
         let takes_first = needs_one_row || is_in_order && wanted == Wanted::One;
         let may_scan = is_in_order && is_limited
-            || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed);
+            || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed)
+            || wanted == Wanted::Streamed && self.lists_small_table(query);
         refuse(&[(steps.iter().skip(may_scan.into()).any(|step| step.feed.is_full_scan()), "a search here")])?;
 
         let (mut rows, mut cost) = (1.0, 0.0);
@@ -138,6 +142,14 @@ impl<'a> Planner<'a> {
             cost += rows;
         }
         Ok(Loops { first_conditions, steps, sorts, needs_one_row, rows, cost })
+    }
+
+    /// Whether a query of one table filters or sorts a source's list of choices, such as its
+    /// currencies. Should the table grow, its kept plan only wastes a budget before each report.
+    fn lists_small_table(&self, query: &Query) -> bool {
+        let Planning { context, view } = self.planning;
+        let is_small = |table: &Arc<Table>| rows_within(view, table, &KeyRange::default()) <= SMALL_TABLE_ROWS_MAX;
+        context.has_source() && !query.gathers() && query.tables[0].source.table().is_some_and(is_small)
     }
 
     fn next_step(&self, partial: &mut Partial<'_>) -> SqlResult<Step> {
@@ -204,6 +216,13 @@ impl<'a> Planner<'a> {
                 let ready: Vec<_> = conditions.into_iter().filter(|it| !awaits_another(&it.needs)).collect();
                 let arms = arms.iter().map(|arm| self.arm(arm, *admits, joined, &ready, partial).ok());
                 Feed::Queries(arms.collect::<Option<_>>()?)
+            }
+            Source::Recursion { arms, .. } => {
+                let arm = |query: &Query| {
+                    let loops = self.loops(query, Wanted::All).ok()?;
+                    Some(Arm { query: query.clone(), loops, wanted: Wanted::All, is_constant: false })
+                };
+                Feed::Queries(arms.iter().map(arm).collect::<Option<_>>()?)
             }
             Source::Values(rows) => Feed::Computed { rows: rows.len() as f64 },
             Source::Arrays(_) => Feed::Computed { rows: ELEMENTS_GUESS },

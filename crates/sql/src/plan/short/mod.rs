@@ -27,6 +27,7 @@ mod path;
 mod reader;
 mod run;
 mod way;
+mod windows;
 
 use std::sync::Arc;
 
@@ -61,8 +62,11 @@ pub enum RowPlan {
 impl ShortPlan {
     /// Fails if some table could only be searched.
     pub fn new(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
-        let is_one_table = matches!(tree.query.tables[..], [Joined { source: Source::Table(_), .. }]);
-        if is_one_table && tree.subqueries.is_empty() && tree.query.distinct.is_none() {
+        // A streamed table's slots must be the numbers of its columns, and an unused WITH query takes the first.
+        let is_one_table =
+            matches!(&tree.query.tables[..], [Joined { source: Source::Table(_), slots, .. }] if slots.start == 0);
+        if is_one_table && tree.subqueries.is_empty() && tree.query.distinct.is_none() && tree.query.windows.is_empty()
+        {
             return ShortPlan::of(tree, true, planning);
         }
         check_can_start_again(&tree)?;
@@ -156,7 +160,7 @@ fn can_be_report(query: &Query) -> bool {
     }
     let can_join = |joined: &Joined| {
         joined.on.iter().all(|condition| condition.needs.subqueries.is_empty())
-            && !matches!(&joined.source, Source::Queries { arms, .. } if !arms.iter().all(can_be_report))
+            && !matches!(&joined.source, Source::Queries { arms, .. } | Source::Recursion { arms, .. } if !arms.iter().all(can_be_report))
     };
     query.tables.iter().all(can_join) && query.limit.iter().chain(&query.offset).all(is_plain)
 }

@@ -114,6 +114,9 @@ impl<'a> Run<'a> {
         let (mut rows, mut seen) = (Vec::new(), BTreeSet::new());
         let mut is_first = |key| query.distinct.is_none() || seen.insert(Key(key));
         let mut output = |run: &mut Run<'a>| {
+            if query.gathers() {
+                run.scope.context.interrupt.check()?;
+            }
             run.answer_subqueries(&query.output_subqueries)?;
             let distinct = run.fields(query.distinct.as_deref().unwrap_or_default().iter())?;
             if loops.sorts || is_first(distinct) {
@@ -122,10 +125,11 @@ impl<'a> Run<'a> {
             }
             Ok(loops.sorts || rows.len() < end)
         };
-        let stops_early = loops.needs_one_row || end < usize::MAX && !loops.sorts && query.grouping.is_none();
+        let stops_early = loops.needs_one_row || end < usize::MAX && !loops.sorts && !query.gathers();
         let nest = Nest { query, loops, stops_early, rows_max: end };
         match &query.grouping {
             Some(grouping) => self.each_group(nest, grouping, &mut output)?,
+            None if query.gathers() => self.each_windowed_row(nest, &mut output)?,
             None => self.each_row(nest, &mut output)?,
         }
         if loops.sorts {
@@ -245,6 +249,18 @@ impl<'a> Run<'a> {
         Ok(fields)
     }
 
+    /// A copy of what the loops of `nest` have in their slots.
+    pub fn save_slots(&mut self, nest: Nest<'a>) -> SqlResult<Fields<'a>> {
+        let saved = self.new_fields(nest.slots().count())?;
+        saved.iter_mut().zip(nest.slots()).for_each(|(field, slot)| *field = self.row[slot]);
+        Ok(saved)
+    }
+
+    /// Puts back what [`Run::save_slots`] has copied.
+    pub fn restore_slots(&mut self, nest: Nest<'a>, saved: Fields<'a>) {
+        nest.slots().zip(saved).for_each(|(slot, field)| self.row[slot] = *field);
+    }
+
     /// Room for `count` fields, all NULL.
     pub fn new_fields(&mut self, count: usize) -> SqlResult<&'a mut [Field<'a>]> {
         self.budget.bytes.spend(count * size_of::<Field>())?;
@@ -258,6 +274,12 @@ impl<'a> Run<'a> {
         Field::from(value).encode(&mut self.scratch);
         self.budget.bytes.spend(self.scratch.len())?;
         Ok(Field::decode(&mut Cursor(self.arena.alloc_slice_copy(&self.scratch)))?)
+    }
+}
+
+impl Nest<'_> {
+    fn slots(self) -> impl Iterator<Item = usize> {
+        self.loops.steps.iter().flat_map(|step| step.slots.clone())
     }
 }
 

@@ -1,8 +1,8 @@
 //! Giving a value the type that its place asks for. This is where an open type is settled.
 
-use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, TypeName, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
-use freshet_value::format::{catalog_name, parse_text, type_name};
+use freshet_value::format::{catalog_name, parse_text, source_name, type_name};
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::typing::{array_type, element_type, unbounded};
 use sqlparser::ast;
@@ -60,6 +60,7 @@ impl Binder<'_> {
             (Err(error), ast::DataType::Custom(name, _)) if error.state == SqlState::UNDEFINED_OBJECT => {
                 match (&self.source_types, self.locale.collations.is_from_source()) {
                     (Some(find), true) if let Some(ty) = find(&Reference::of(name)?)? => Ok(ty),
+                    (None, true) if let Some(ty) = self.column_type(&Reference::of(name)?) => Ok(ty),
                     (_, true) => Err(SqlError::unsupported(format_args!("a cast to {name}"))
                         .with_hint("A replica knows the types of its columns, and of a domain only the base type.")),
                     (_, false) => Err(error),
@@ -67,6 +68,12 @@ impl Binder<'_> {
             }
             (found, _) => found,
         }
+    }
+
+    /// The one of the columns' types that `name` means. A bare name would depend on the search path.
+    fn column_type(&self, name: &Reference<'_>) -> Option<Type> {
+        let is_named = |it: &TypeName| name.schema.as_deref() == Some(&*it.schema) && name.table == *it.name;
+        self.column_types.iter().copied().find(|&ty| source_name(ty).is_some_and(is_named))
     }
 
     pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {

@@ -92,8 +92,10 @@ impl Relation<'_> {
 }
 
 pub type SourceTypes<'a> = Box<dyn Fn(&Reference<'_>) -> SqlResult<Option<Type>> + Send + 'a>;
-/// It is told how many nodes enclose the one that it is asked about.
-pub type Resolver<'a> = Box<dyn FnMut(&ast::Expr, usize) -> SqlResult<Option<Typed>> + Send + 'a>;
+/// It is told how many nodes enclose the one that it is asked about, and is lent the parameters' types
+/// so far, since a subquery sees those and may settle more.
+pub type Resolver<'a> =
+    Box<dyn FnMut(&ast::Expr, usize, &mut Vec<Option<Type>>) -> SqlResult<Option<Typed>> + Send + 'a>;
 
 /// A subquery, and the names of the columns around it.
 type Undescribed = (ast::Query, Vec<String>);
@@ -107,6 +109,8 @@ pub struct Binder<'a> {
     pub resolver: Option<Resolver<'a>>,
     /// The source's own types, by name. Only a caller that can read the catalog has them.
     pub source_types: Option<SourceTypes<'a>>,
+    /// Those of the source's types that the plan's own tables have, and so are known with no catalog.
+    pub column_types: Vec<Type>,
     /// Where a type's bare name is looked for. Only a query can know, since other plans are shared among sessions.
     pub search_path: Option<&'a SearchPath>,
     /// As declared, or as far as they have been inferred.
@@ -140,6 +144,7 @@ impl<'a> Binder<'a> {
             relations: Vec::new(),
             resolver: None,
             source_types: None,
+            column_types: Vec::new(),
             search_path: None,
             sets: Vec::new(),
             undescribed: None,
@@ -163,22 +168,23 @@ impl<'a> Binder<'a> {
         if self.depth >= DEPTH_MAX {
             return Err(expression_too_deep(DEPTH_MAX));
         }
-        let value = match self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr, self.depth))? {
-            Some(value) => value,
-            None => {
-                self.nodes += 1;
-                self.depth += 1;
-                let siblings = std::mem::take(&mut self.operand_collations);
-                let bound = self.bind_node(expr);
-                let derived = std::mem::replace(&mut self.operand_collations, siblings);
-                self.depth -= 1;
-                let value = bound?;
-                Typed {
-                    collation: if value.ty.is_none_or(is_collatable) { derived } else { Derivation::Default },
-                    ..value
+        let value =
+            match self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr, self.depth, &mut self.parameters))? {
+                Some(value) => value,
+                None => {
+                    self.nodes += 1;
+                    self.depth += 1;
+                    let siblings = std::mem::take(&mut self.operand_collations);
+                    let bound = self.bind_node(expr);
+                    let derived = std::mem::replace(&mut self.operand_collations, siblings);
+                    self.depth -= 1;
+                    let value = bound?;
+                    Typed {
+                        collation: if value.ty.is_none_or(is_collatable) { derived } else { Derivation::Default },
+                        ..value
+                    }
                 }
-            }
-        };
+            };
         // A "char" sorts by its byte, and has no collation to pass on.
         let is_char = oids::is_cast_to_char(expr);
         let value = if is_char { Typed { collation: Derivation::implicit("C"), ..value } } else { value };

@@ -25,3 +25,10 @@ SELECT row_to_json(p), (SELECT coalesce(json_agg(l), '[]') FROM (SELECT n, item_
 SELECT json_agg(json_build_object('n', n, 'item', (SELECT to_jsonb(i.*) FROM goods i WHERE id = item_id)) ORDER BY n) FROM lines WHERE purchase_id = 3
 SELECT ARRAY(SELECT n FROM lines WHERE purchase_id = p.id ORDER BY n DESC) FROM purchases p WHERE id IN (3, 4) ORDER BY id
 SELECT id FROM (SELECT id, 1 / (id - 2), (SELECT count(*) FROM lines) FROM goods OFFSET 0 LIMIT 3) s WHERE id = 2
+SELECT id, count(*) OVER (), count(*) OVER (ORDER BY gift_id), rank() OVER (ORDER BY gift_id DESC), dense_rank() OVER (PARTITION BY id % 2 ORDER BY id / 4) FROM purchases WHERE id < 17 ORDER BY id LIMIT 12
+SELECT * FROM (SELECT purchase_id, n, row_number() OVER (PARTITION BY purchase_id ORDER BY n DESC) AS place FROM lines) s WHERE purchase_id IN (2, 3) AND n < 3 AND place <= 2 ORDER BY 1, 2
+WITH RECURSIVE up (id, depth) AS (SELECT id, 0 FROM purchases WHERE id IN (100, 7) UNION ALL SELECT p.id, depth + 1 FROM up JOIN purchases p ON p.id = up.id / 3) SELECT * FROM up a JOIN up b USING (id) ORDER BY 1, 2, 3
+WITH RECURSIVE ring AS ((SELECT g.* FROM goods g WHERE id = 1) UNION (SELECT g.* FROM goods g, ring WHERE g.id = ring.cost % 4 + 1)) SELECT name FROM ring WHERE id <> 2 ORDER BY 1
+SELECT p.id, w.* FROM purchases p LEFT JOIN wrappings w ON w.id = p.id WHERE p.id < 4 ORDER BY 1
+SELECT * FROM red_wrappings WHERE id < 5 AND colour = CAST('red'::text AS public.colour)
+WITH unused AS (VALUES (1)) SELECT id, name FROM goods WHERE id = 2

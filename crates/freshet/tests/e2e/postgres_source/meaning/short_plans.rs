@@ -18,6 +18,10 @@ const VIEWS: &str = "
     CREATE VIEW gifts AS SELECT p.id, upper(i.name) AS name, total FROM purchases p JOIN goods i ON i.id = p.gift_id;
     CREATE VIEW sizes AS SELECT purchase_id, count(*), sum(quantity) FROM lines GROUP BY 1;
     CREATE VIEW cheap WITH (security_barrier) AS SELECT p.* FROM purchases p JOIN goods i ON i.id = gift_id AND cost < 2;
+    CREATE TYPE colour AS ENUM ('red', 'gold');
+    CREATE TABLE wrappings (id int PRIMARY KEY, width int, area int GENERATED ALWAYS AS (coalesce(width, 1) * 2) STORED, colour colour);
+    INSERT INTO wrappings (id, width, colour) VALUES (1, 4, 'red'), (2, NULL, 'gold');
+    CREATE VIEW red_wrappings AS SELECT * FROM wrappings WHERE colour = 'red';
 ";
 const GIFT: &str = "SELECT i.name FROM purchases p JOIN goods i ON i.id = p.gift_id WHERE p.id = ";
 
@@ -194,4 +198,50 @@ async fn a_kept_plan_follows_a_views_definition_its_owners_rights_and_its_barrie
         pair.change(change).await;
         comes_to(expected).await;
     }
+}
+
+#[tokio::test]
+async fn a_parameter_has_the_type_of_its_first_use_though_a_subquery_shares_it() {
+    let pair = shop().await;
+    let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await);
+    for query in [
+        "SELECT name FROM goods WHERE id = $1 AND EXISTS (SELECT FROM lines WHERE purchase_id = $1)",
+        "SELECT name FROM goods WHERE EXISTS (SELECT FROM lines WHERE purchase_id = $1) AND id = $1",
+        "SELECT stddev(id) FROM goods WHERE cost = $1 AND id IN (SELECT item_id FROM lines WHERE purchase_id = $1)",
+    ] {
+        let [theirs, ours] = [source.prepare(query).await.unwrap(), replica.prepare(query).await.expect(query)];
+        assert_eq!(ours.params(), theirs.params(), "{query}");
+    }
+}
+
+/// Each read is a single batch, which would take many times as long as it may.
+#[tokio::test]
+async fn a_timeout_ends_a_streamed_read_whose_filter_or_output_is_costly() {
+    let pair = shop().await;
+    let replica = pair.trio.replica.connect().await;
+    sql(&replica, "SET statement_timeout = '100ms'").await;
+    for query in [
+        "SELECT id FROM purchases WHERE id < 2000 AND md5(repeat(id::text, 500000)) = ''",
+        "SELECT md5(repeat(id::text, 5000000)) FROM purchases WHERE id < 200",
+    ] {
+        assert_eq!(replica.simple_query(query).await.expect_err(query).code().unwrap().code(), "57014");
+    }
+}
+
+#[tokio::test]
+async fn either_executor_explains_its_plan_as_json() {
+    let pair = shop().await;
+    let plan = async |query: &str| serde_json::from_str::<serde_json::Value>(&pair.plan(query).await).unwrap();
+    let short = &plan(&format!("(ANALYZE, FORMAT JSON) {GIFT}2")).await[0]["Plan"];
+    assert_eq!((&short["Node Type"], &short["Actual Rows"]), (&"Nested Loop".into(), &1.into()));
+    assert_eq!(short["Plans"][1]["Node Type"], "Key Lookup on goods i (id)");
+    let report = plan("(FORMAT JSON) SELECT stddev(total) FROM purchases").await;
+    assert!(report[0]["Plan"]["Plans"].to_string().contains("keys=all"), "{report}");
+}
+
+#[tokio::test]
+async fn a_subquery_is_not_run_for_a_row_that_a_short_query_drops() {
+    let query = "WITH found AS (SELECT id, (SELECT n FROM lines WHERE purchase_id = 6 / (id - 1) ORDER BY 1 LIMIT 1) \
+                 FROM goods) SELECT n FROM found WHERE id = 2";
+    shop().await.compare(query).await;
 }
