@@ -112,6 +112,8 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [253](253-postgresqls-own-grammar.md) PostgreSQL's own grammar: tried, and not taken
 - [254](254-one-plan-of-our-own.md) One plan of our own, and the order in which the old binders go
 - [255](255-short-plans.md) Short plans, run by row
+- [283](283-from-as-a-tree.md) FROM as a tree
+- [284](284-pruning-partitions.md) Pruning partitions
 - [233](233-arms-in-turn.md) The arms of `UNION ALL` in turn, only where that can show
 - [234](234-fences.md) Fences that only conditions which cannot fail pass
 - [235](235-versions-and-encodings.md) What differs among PostgreSQL's versions and encodings
