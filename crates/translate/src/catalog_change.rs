@@ -2,18 +2,17 @@
 //! of the source's catalog.
 //!
 //! A *feeder* makes these, and [applies](super::Tables::apply) each one before the first commit
-//! that may come after it. How it knows is its own affair. The only feeder so far is
-//! [`polling`](super::polling).
+//! that may come after it. How it knows is its own affair.
 
 use std::sync::Arc;
 
-use freshet_types::Lsn;
 use freshet_types::overrides::Overrides;
+use freshet_types::{Lsn, TableId};
 
 use super::access_paths::AccessPaths;
 use super::lineage::Landmark;
 use super::pgoutput::Oid;
-use super::schema::TableSchema;
+use super::schema::{ColumnNumber, TableSchema};
 
 /// Some objects of the source's catalog have changed.
 pub struct CatalogChange {
@@ -21,17 +20,23 @@ pub struct CatalogChange {
     pub objects: Vec<Object>,
 }
 
-/// Where a change lies in the source's WAL: after all commits that the stream has passed, and
-/// before `until`.
-pub struct Place {
-    /// The number of the last reading of the catalog that lacked the change. Copies and mirrors
-    /// are dated by the same numbers.
-    pub after_reading: u64,
-    /// Every transaction that had a part in the change has committed by here.
-    pub until: Lsn,
-    /// Between those transactions and `until`, if replicas must be able to tell that a restore has
-    /// undone the change.
-    pub landmark: Option<Landmark>,
+/// Where a change lies in the source's WAL.
+///
+/// `after_reading` is the number of the last reading of the catalog that lacked the change. Copies
+/// and mirrors are dated by the same numbers.
+pub enum Place {
+    /// After all commits that the stream has passed, and before `until`. Its tables are in
+    /// transition meanwhile.
+    Between {
+        after_reading: u64,
+        /// Every transaction that had a part in the change has committed by here.
+        until: Lsn,
+        /// Between those transactions and `until`, if replicas must be able to tell that a restore
+        /// has undone the change.
+        landmark: Option<Landmark>,
+    },
+    /// In the transaction that is being committed. Replicas get the change and the rows together.
+    InTransaction { after_reading: u64 },
 }
 
 /// An object, as it is after a change.
@@ -56,6 +61,16 @@ pub enum RowsAfter {
     Kept,
     /// They may be wrong, for this reason, and the table must be copied.
     Unknown(String),
+    /// The change has replaced them all, with rows that its own transaction brings.
+    Follow(NewRows),
+}
+
+/// The whole contents of a table, which replicas stage under an id that no definition has yet.
+#[derive(Clone, Copy)]
+pub struct NewRows {
+    pub id: TableId,
+    /// Each row has the columns up to this one. Later ones were added after some were sent.
+    pub columns_numbered: ColumnNumber,
 }
 
 /// The source's own objects that take the place of built-in ones, over a change.

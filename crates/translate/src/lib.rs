@@ -51,7 +51,7 @@ use std::sync::Arc;
 pub use budget::Budget;
 use budget::Scales;
 pub use catalog::{Catalog, Replicated, Rows};
-pub use catalog_change::{CatalogChange, Object, OverridesChange, Place, RowsAfter};
+pub use catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 pub use characters::{Characters, Encoding};
 pub use codec::{Codec, Scratch};
 use freshet_types::{CommitRecord, Lsn, Malformed, SourcePosition, TableId};
@@ -67,7 +67,6 @@ pub use polling::readings::{Moment, Readings, SchemaChange, Seen, Sign, Stretch}
 use polling::stretches::Stretches;
 use relation::{Codecs, Relation};
 use rustc_hash::{FxHashMap, FxHashSet};
-use schema::TableSchema;
 pub use sequencer::{Batch, Committed, Sequencer};
 pub use snapshot::{CopySnapshot, SourceSnapshot};
 pub use spill::Spill;
@@ -432,38 +431,6 @@ impl Translator {
         Ok(None)
     }
 
-    /// A change from the physical WAL, by a subtransaction that has not been rolled back. `encode` is called if replicas
-    /// need it. Stored values mean the same whatever has become of their types' labels, so no use of those is noted.
-    fn change_stored(
-        &mut self,
-        subxid: SourceXid,
-        oid: Oid,
-        encode: impl FnOnce(&TableSchema, TableId, &mut Scratch, &mut Vec<u8>) -> Result<()>,
-    ) -> Result<()> {
-        let run_bytes = self.run_bytes();
-        let Translator { log, tables, races, scratch, .. } = self;
-        log.put_away_columns();
-        let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
-        if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
-            return Ok(());
-        }
-        transaction.wake()?;
-        transaction.long_value_by = None;
-        transaction.make_room(run_bytes, &self.budget.spill, log, races);
-        if *is_streamed {
-            transaction.switch_to(subxid);
-            tables.note_writer(log, oid, transaction);
-        }
-        let Some((table, id)) = tables.route(log, oid, transaction) else { return Ok(()) };
-        let Some(id) = transaction.destination(oid, id) else { return Ok(()) };
-        if let Err(why) = encode(&table.schema, id, scratch, transaction.pending_for(id)) {
-            transaction.note(TableEvent::Spoiled(oid, why.to_string()));
-        }
-        scratch.uses.clear();
-        scratch.trim();
-        Ok(())
-    }
-
     /// Voids the latest changes of a streamed transaction, for as long as `has_aborted` holds for those who made them.
     fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) -> Result<()> {
         let transaction = self.streams.get_mut(&xid).expect("it is streamed");
@@ -582,6 +549,9 @@ impl Translator {
     /// a new id, and one whose rows it has put in doubt needs a copy.
     fn redefine_tables(&mut self, transaction: &mut Transaction) {
         let Translator { log, tables, races, .. } = self;
+        if let Some(change) = transaction.catalog_change.take() {
+            tables.apply(log, *change);
+        }
         for event in transaction.events() {
             let oid = match event {
                 TableEvent::Used(reader) => reader.oid,

@@ -62,6 +62,9 @@ pub struct TableSchema {
     pub storage: Option<Storage>,
 }
 
+/// A file's tablespace and number.
+pub type FileId = (Oid, u32);
+
 /// How a table's rows lie in its file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Storage {
@@ -86,7 +89,7 @@ impl TableSchema {
     }
 
     /// Its file's tablespace and number, if its rows are read from the physical WAL.
-    pub fn place(&self) -> Option<(Oid, u32)> {
+    pub fn place(&self) -> Option<FileId> {
         self.storage.as_ref().map(|storage| storage.tablespace).zip(self.file)
     }
 

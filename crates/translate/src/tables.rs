@@ -23,16 +23,16 @@ use std::sync::Arc;
 
 use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
-use freshet_types::{Lsn, Run, TableId, Xid, copy};
+use freshet_types::{Lsn, Run, TableId, Value, Xid, copy};
 use freshet_value::format::parse_printed;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{info, warn};
 
 use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
-use super::catalog_change::{CatalogChange, Object, OverridesChange, Place, RowsAfter};
-use super::pgoutput::Oid;
-use super::schema::{MISSING_BYTES_MAX, Obstacle, TableSchema};
+use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
+use super::pgoutput::{Oid, SourceXid};
+use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::{Sequencer, pack};
 use super::snapshot::CopySnapshot;
 use super::transaction::Transaction;
@@ -87,13 +87,107 @@ impl Default for Tables {
 }
 
 impl Tables {
-    /// Begins a change, which ends once the stream has [advanced](Tables::advance) to its place.
+    /// Makes a change. One that lies [between](Place::Between) two places only begins, and ends once
+    /// the stream has [advanced](Tables::advance) to the second.
     pub fn apply(&mut self, log: &mut Sequencer, CatalogChange { place, objects }: CatalogChange) {
-        let until = place.until;
-        self.next_end = self.next_end.min(until);
-        if !objects.iter().all(|object| matches!(object, Object::AccessPaths(..))) {
-            self.mark_change(log, place);
+        let (Place::Between { after_reading, .. } | Place::InTransaction { after_reading }) = place;
+        let bears_on_queries = !objects.iter().all(|object| matches!(object, Object::AccessPaths(..)));
+        if bears_on_queries {
+            self.outdate_mirror(log, after_reading);
         }
+        match place {
+            Place::Between { until, landmark, .. } => {
+                if bears_on_queries {
+                    landmark.into_iter().for_each(|landmark| log.expect_landmark(landmark));
+                    self.admit_lack_of_tables(log, until);
+                }
+                self.begin_change(log, objects, until);
+            }
+            Place::InTransaction { .. } => self.change_at_once(log, objects),
+        }
+    }
+
+    fn change_at_once(&mut self, log: &mut Sequencer, mut objects: Vec<Object>) {
+        // A new table must be there before it gets its paths.
+        objects.sort_by_key(|object| matches!(object, Object::AccessPaths(..)));
+        for object in objects {
+            match object {
+                Object::Table { schema, rows } => self.redefine(log, schema.oid, Some(*schema), rows),
+                Object::DroppedTable(oid) => self.redefine(log, oid, None, RowsAfter::Kept),
+                Object::AccessPaths(oid, paths) => {
+                    self.coming_paths.remove(&oid);
+                    set_paths(log, oid, paths);
+                }
+                Object::Overrides(change) => match &mut self.coming_overrides {
+                    Some((_, coming)) => {
+                        log.overrides_mut().extend(change.seen);
+                        *coming = change.last;
+                    }
+                    None => *log.overrides_mut() = change.last,
+                },
+                Object::Unnamed => {}
+            }
+            log.put_away_columns();
+        }
+    }
+
+    /// Gives a table its next schema, or drops it, with no transition.
+    fn redefine(&mut self, log: &mut Sequencer, oid: Oid, schema: Option<TableSchema>, rows: RowsAfter) {
+        let known = log.catalog().tables.get(&oid);
+        // The other feeder may have left one that has yet to end.
+        if let Some(until) = known.and_then(|table| Some(table.transition.as_ref()?.until)) {
+            return self.begin_transition(log, oid, schema, rows, until);
+        }
+        let state_before = known.map(Replicated::state);
+        self.unwritten.remove(&oid);
+        let Some(schema) = schema else {
+            self.coming_copies.remove(&oid);
+            self.abandon_copy(log, oid);
+            return log.set_table(oid, None);
+        };
+        if state_before.is_none() {
+            let id = log.new_table_id();
+            log.set_table(oid, Some(Replicated::new(id, schema.clone(), Rows::Stale("it is new".into()))));
+        }
+        if self.take_schema(log, schema, rows) {
+            return;
+        }
+        let table = &log.catalog().tables[&oid];
+        self.has_news |= table.rows != Rows::Current;
+        if state_before != Some(table.state()) {
+            report(table);
+        }
+    }
+
+    /// Gives a table its next schema. Returns whether it has had to give up its rows.
+    fn take_schema(&mut self, log: &mut Sequencer, schema: TableSchema, rows: RowsAfter) -> bool {
+        let (oid, has_file) = (schema.oid, schema.file.is_some());
+        self.coming_copies.remove(&oid);
+        let table = table_mut(log, oid);
+        let doubt = match rows {
+            RowsAfter::Kept => adopt(table, schema, None),
+            RowsAfter::Unknown(reason) => adopt(table, schema, Some(reason)),
+            RowsAfter::Follow(new_rows) => {
+                (table.schema, table.version) = (schema, table.version + 1);
+                self.swap_in(log, oid, new_rows).err()
+            }
+        };
+        doubt.map(|reason| self.give_up_rows(log, oid, Rows::Stale(reason))).is_some() && has_file
+    }
+
+    /// Makes the rows that the committing transaction has brought the table's only ones, or says
+    /// why they cannot be.
+    pub(super) fn swap_in(&mut self, log: &mut Sequencer, oid: Oid, new_rows: NewRows) -> Result<(), String> {
+        let missing = missing_values(&log.catalog().tables[&oid].schema.clone(), new_rows.columns_numbered)?;
+        self.renew(log, oid);
+        self.published_from_birth.remove(&oid);
+        let table = table_mut(log, oid);
+        (table.id, table.rows, table.missing) = (new_rows.id, Rows::Current, missing);
+        Ok(())
+    }
+
+    fn begin_change(&mut self, log: &mut Sequencer, objects: Vec<Object>, until: Lsn) {
+        self.next_end = self.next_end.min(until);
         self.note_new_partitions(log, &objects);
         for object in objects {
             match object {
@@ -126,14 +220,17 @@ impl Tables {
         log.commit_catalog();
     }
 
-    /// Tells replicas that their mirror is out of date, and that until the change ends they may lack a table.
-    fn mark_change(&mut self, log: &mut Sequencer, Place { after_reading, until, landmark }: Place) {
-        landmark.into_iter().for_each(|landmark| log.expect_landmark(landmark));
+    /// Tells replicas that their mirror is out of date.
+    fn outdate_mirror(&mut self, log: &mut Sequencer, after_reading: u64) {
         let mark = log.mark_change();
         match &mut self.unmirrored.get_mut(UNMIRRORED_MAX - 1) {
             Some((last_without, _)) => *last_without = after_reading,
             None => self.unmirrored.push((after_reading, mark)),
         }
+    }
+
+    /// Tells replicas that until a change ends they may lack a table.
+    fn admit_lack_of_tables(&mut self, log: &mut Sequencer, until: Lsn) {
         let coming = self.coming_overrides.take().map_or_else(|| log.catalog().overrides.clone(), |(_, coming)| coming);
         self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..coming }));
         log.overrides_mut().may_lack_tables = true;
@@ -191,16 +288,13 @@ impl Tables {
             table.written_parts.note(from.as_ref().unwrap_or(&table.schema), schema, until);
         }
         table.transition = Some(Transition { from, until, is_drop: schema.is_none(), alterations });
-        let doubt = match schema {
-            Some(schema) if !was_dropped => adopt(table, schema, rows),
-            unchosen_meanwhile => {
-                unchosen_meanwhile.map(|schema| adopt(table, schema, rows));
-                Some("it was not among the chosen tables for a while".into())
-            }
-        };
         self.unwritten.remove(&oid);
-        if let Some(reason) = doubt {
-            self.give_up_rows(log, oid, Rows::Stale(reason));
+        let is_unchosen = was_dropped || schema.is_none();
+        if let Some(schema) = schema {
+            self.take_schema(log, schema, rows);
+        }
+        if is_unchosen {
+            self.give_up_rows(log, oid, Rows::Stale("it was not among the chosen tables for a while".into()));
         }
     }
 
@@ -310,6 +404,11 @@ impl Tables {
         self.copies.get(&oid).map(|copy| copy.followed_by)
     }
 
+    /// Whether a copy of the table is under way that may see this commit.
+    pub(super) fn may_copy_see(&self, oid: Oid, xid: SourceXid, commit_start: Lsn) -> bool {
+        self.copies.get(&oid).is_some_and(|copy| copy.snapshot.sees(xid, commit_start..=commit_start) != Some(false))
+    }
+
     pub fn is_copying(&self, log: &Sequencer, oid: Oid, id: TableId) -> bool {
         self.copies.contains_key(&oid) && log.catalog().tables[&oid].id == id
     }
@@ -330,11 +429,15 @@ impl Tables {
         }
     }
 
-    fn renew(&mut self, log: &mut Sequencer, oid: Oid) -> TableId {
+    fn abandon_copy(&mut self, log: &mut Sequencer, oid: Oid) {
         if let Some(TableCopy { xid, .. }) = self.copies.remove(&oid) {
             log.abort(xid);
             log.commit_small(copy::end(log.catalog().tables[&oid].id));
         }
+    }
+
+    fn renew(&mut self, log: &mut Sequencer, oid: Oid) -> TableId {
+        self.abandon_copy(log, oid);
         let id = self.coming_copies.remove(&oid).unwrap_or_else(|| log.new_table_id());
         let table = table_mut(log, oid);
         table.id = id;
@@ -448,7 +551,7 @@ fn set_paths(log: &mut Sequencer, oid: Oid, paths: Arc<AccessPaths>) {
 }
 
 /// Gives the table its next schema. Returns why its rows cannot be kept, if they cannot.
-fn adopt(table: &mut Replicated, schema: TableSchema, rows: RowsAfter) -> Option<String> {
+fn adopt(table: &mut Replicated, schema: TableSchema, feeders_doubt: Option<String>) -> Option<String> {
     let before = std::mem::replace(&mut table.schema, schema);
     let after = &table.schema;
     table.version += 1;
@@ -459,14 +562,9 @@ fn adopt(table: &mut Replicated, schema: TableSchema, rows: RowsAfter) -> Option
         // The reason for which it is waiting already is the better one.
         return None;
     }
-    for column in after.columns.iter().filter(|column| column.number > before.columns_numbered) {
-        if column.missing.as_ref().is_some_and(|text| text.len() > MISSING_BYTES_MAX) {
-            return Some(format!("its new column {} has a long default", column.name));
-        }
-        match column.missing.as_ref().map(|text| parse_printed(text, column.ty())).transpose() {
-            Ok(missing) => table.missing.extend(missing.map(|value| (column.number, value))),
-            Err(_) => return Some(format!("its new column {} has a default that replicas cannot read", column.name)),
-        }
+    match missing_values(after, before.columns_numbered) {
+        Ok(missing) => table.missing.extend(missing),
+        Err(reason) => return Some(reason),
     }
     table.missing.retain(|&number, _| after.column(number).is_some());
     let (old_labels, new_labels) = (labels(&before), labels(after));
@@ -474,10 +572,21 @@ fn adopt(table: &mut Replicated, schema: TableSchema, rows: RowsAfter) -> Option
         return Some("the name of an enum's label has passed to another".into());
     }
     table.former_labels.extend(old_labels.difference(&new_labels).map(|(_, name)| name.clone()));
-    match rows {
-        RowsAfter::Kept => None,
-        RowsAfter::Unknown(reason) => Some(reason),
+    feeders_doubt
+}
+
+/// What a row that ends with the column `last` holds in the later ones, or why replicas cannot be told.
+fn missing_values(schema: &TableSchema, last: ColumnNumber) -> Result<BTreeMap<ColumnNumber, Value>, String> {
+    let mut values = BTreeMap::new();
+    for column in schema.columns.iter().filter(|column| column.number > last) {
+        let Some(text) = &column.missing else { continue };
+        if text.len() > MISSING_BYTES_MAX {
+            return Err(format!("its new column {} has a long default", column.name));
+        }
+        let unreadable = |_| format!("its new column {} has a default that replicas cannot read", column.name);
+        values.insert(column.number, parse_printed(text, column.ty()).map_err(unreadable)?);
     }
+    Ok(values)
 }
 
 fn labels(schema: &TableSchema) -> BTreeSet<&'static (Oid, String)> {

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use freshet_types::{Checksum, Lsn, SourceCommit, TableId, Xid};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::catalog_change::CatalogChange;
 use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
 use super::ranges::{Ranges, Start};
@@ -72,6 +73,8 @@ pub(super) struct Transaction {
     pub asked_writer: SourceXid,
     /// Those near it that had aborted, sorted. Their rows are still to come, and are not translated.
     pub passed_over: Vec<SourceXid>,
+    /// What it has done to the catalog, if it is committing and that is known exactly.
+    pub catalog_change: Option<Box<CatalogChange>>,
 }
 
 /// What the source has said of a transaction, ahead of the stream.
@@ -123,6 +126,7 @@ impl Transaction {
             long_value_by: None,
             asked_writer: id,
             passed_over: Vec::new(),
+            catalog_change: None,
         }
     }
 

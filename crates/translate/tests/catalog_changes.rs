@@ -64,7 +64,7 @@ fn what_replicas_are_told_adds_up_to_the_whole_catalog() {
                     _ => {}
                 },
                 _ => {
-                    let place = Place { after_reading: step, until: Lsn::MAX, landmark: None };
+                    let place = Place::Between { after_reading: step, until: Lsn::MAX, landmark: None };
                     tables.apply(&mut log, CatalogChange { place, objects: migrate(&mut names, &mut dice) });
                 }
             }

@@ -146,12 +146,24 @@ impl<'a> Ending<'a> {
 
     /// The relations of this database that other sessions must look up again. Zero stands for all of them.
     pub fn invalidated(&self, database: Oid) -> impl Iterator<Item = Oid> + use<'a> {
-        const OF_A_RELATION: u8 = -2_i8 as u8;
-        let listed = self.invalidations.chunks_exact(INVALIDATION_BYTES).filter_map(move |message| {
-            let mut fields = Fields(message);
-            let (kind, of_database, oid) = (fields.u8().ok()?, fields.skip(3).ok()?.u32().ok()?, fields.u32().ok()?);
-            (kind == OF_A_RELATION && of_database == database).then_some(oid)
-        });
-        listed.chain((self.shed_in == Some(database)).then_some(0))
+        relations(self.invalidations, database).chain((self.shed_in == Some(database)).then_some(0))
     }
+}
+
+/// If the record ends a command that has changed a catalog, the relations of this database that it
+/// has changed. Zero stands for all of them.
+pub fn invalidated_by_command<'a>(record: &Record<'a>, database: Oid) -> Option<impl Iterator<Item = Oid> + use<'a>> {
+    (record.manager == manager::TRANSACTION && record.info & kind::MASK == kind::INVALIDATIONS).then(|| {
+        let messages = Fields(record.main_data).list(INVALIDATION_BYTES).ok();
+        relations(messages.unwrap_or_default(), database).chain(messages.is_none().then_some(0))
+    })
+}
+
+fn relations(invalidations: &[u8], database: Oid) -> impl Iterator<Item = Oid> {
+    const OF_A_RELATION: u8 = -2_i8 as u8;
+    invalidations.chunks_exact(INVALIDATION_BYTES).filter_map(move |message| {
+        let mut fields = Fields(message);
+        let (kind, of_database, oid) = (fields.u8().ok()?, fields.skip(3).ok()?.u32().ok()?, fields.u32().ok()?);
+        (kind == OF_A_RELATION && of_database == database).then_some(oid)
+    })
 }

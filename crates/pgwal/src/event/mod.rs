@@ -3,7 +3,7 @@
 mod ending;
 mod heap;
 
-pub use ending::Ending;
+pub use ending::{Ending, invalidated_by_command};
 pub use heap::{Edit, Old, PackedRows, Tid, Tids};
 
 use crate::fields::Fields;

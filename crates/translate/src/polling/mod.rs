@@ -47,11 +47,13 @@ impl Readings {
 
 fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
     let SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone } = change;
-    let place = Place { after_reading: since.number, until, landmark };
+    let place = Place::Between { after_reading: since.number, until, landmark };
     let mut objects = Vec::from_iter(access_paths.into_iter().map(|(oid, paths)| Object::AccessPaths(oid, paths)));
     objects.extend(overrides.map(|change| Object::Overrides(Box::new(change))));
     objects.extend(schemas.into_iter().map(|(oid, schema)| match schema {
-        Some(schema) => Object::Table { rows: judge_rows(log, tables, &schema, &place), schema: Box::new(schema) },
+        Some(schema) => {
+            Object::Table { rows: judge_rows(log, tables, &schema, since.number), schema: Box::new(schema) }
+        }
         None => Object::DroppedTable(oid),
     }));
     objects.extend((!is_of_paths_alone).then_some(Object::Unnamed));
@@ -59,15 +61,15 @@ fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
 }
 
 /// Whether the rows that replicas have of a table, or are being sent by a copy, are right for its next schema.
-fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, place: &Place) -> RowsAfter {
+fn judge_rows(log: &Sequencer, tables: &Tables, next: &TableSchema, after_reading: u64) -> RowsAfter {
     let Some(table) = log.catalog().tables.get(&next.oid) else { return RowsAfter::Unknown("it is new".into()) };
     // Only the clones' columns are unpacked, since a change may be of every table.
     let (before, after) = (table.schema.clone(), next.clone());
     let copy = tables.reading_after_copy(next.oid);
     // A copy takes the table for what it was at the last reading before it.
-    let is_misread = copy.is_some_and(|reading| place.after_reading < reading) && after.columns != before.columns;
+    let is_misread = copy.is_some_and(|reading| after_reading < reading) && after.columns != before.columns;
     // The first reading of a session may be the first since all tables were copied.
-    let may_span_copy = copy.is_some() || place.after_reading == 0;
+    let may_span_copy = copy.is_some() || after_reading == 0;
     if is_misread {
         RowsAfter::Unknown("it was altered just as the last copy began".into())
     } else if may_span_copy && proof::may_have_swapped_labels(&before, &after) {

@@ -25,7 +25,18 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     } else if is_rewritten && !(before.is_listed && after.is_listed) {
         // SET UNLOGGED and SET LOGGED around a load leave the same trace as VACUUM FULL.
         "it has been rewritten, and may have been unlogged meanwhile"
-    } else if before.key != after.key || before.key_oid != after.key_oid && before.logs_whole_rows {
+    } else if before.key_oid != after.key_oid && before.logs_whole_rows {
+        "its key has changed"
+    } else {
+        return doubt_of_values(before, after, is_rewritten);
+    };
+    Some(doubt.into())
+}
+
+/// The part of [`doubt`] that remains when it is known that the table has the same rows, and that
+/// the stream has had all their changes.
+pub fn doubt_of_values(before: &TableSchema, after: &TableSchema, is_rewritten: bool) -> Option<String> {
+    let doubt = if before.key != after.key {
         "its key has changed"
     } else if after.key.is_empty() && !after.is_keyed_by_place() && has_other_whole_rows(before, after) {
         "it has no key, and its columns have changed"
@@ -34,7 +45,8 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     } else if after.stored_and_computed().any(|(column, _)| !was_compared(before, column)) {
         "a stored generated column is new or has been altered, and must be compared with its expression"
     } else {
-        let doubt = |column| column_doubt(before, after, column).map(|why| format!("its column {} {why}", column.name));
+        let doubt =
+            |column| column_doubt(before, column, is_rewritten).map(|why| format!("its column {} {why}", column.name));
         return after.columns.iter().find_map(doubt);
     };
     Some(doubt.into())
@@ -52,8 +64,7 @@ fn has_other_whole_rows(before: &TableSchema, after: &TableSchema) -> bool {
         || !(before.columns_numbered + 1..=after.columns_numbered).all(is_harmless)
 }
 
-fn column_doubt(before: &TableSchema, after: &TableSchema, column: &Attribute) -> Option<&'static str> {
-    let is_rewritten = before.file != after.file;
+fn column_doubt(before: &TableSchema, column: &Attribute, is_rewritten: bool) -> Option<&'static str> {
     let Some(old) = before.column(column.number) else {
         return match column.number <= before.columns_numbered {
             true => Some("was not sent before"),

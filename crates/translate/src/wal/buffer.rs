@@ -6,6 +6,7 @@ use freshet_pgwal::event::{Old, Tids};
 use freshet_pgwal::record::File;
 use freshet_pgwal::tuple::Tuple;
 
+use super::new_files::StepId;
 use crate::pgoutput::SourceXid;
 
 #[derive(Default)]
@@ -28,12 +29,6 @@ pub(super) enum Kind {
     Chunk,
     /// The chunks that have come so far are for a row that never will.
     Withdrawal,
-    /// Of its file.
-    Creation,
-    /// Its file has been given whole pages.
-    Pages,
-    /// In place of a new row it has the oids of tables.
-    Truncation,
 }
 
 pub(super) struct Buffered<'a> {
@@ -41,6 +36,8 @@ pub(super) struct Buffered<'a> {
     pub file: File,
     pub kind: Kind,
     pub tids: Tids,
+    /// What says how to read it, unless the committed catalog does.
+    pub writing: Option<StepId>,
     pub old: Option<Old<'a>>,
     /// Empty unless its kind has one.
     pub new: Tuple<'a>,
@@ -51,6 +48,7 @@ struct Entry {
     file: File,
     kind: Kind,
     tids: Tids,
+    writing: Option<StepId>,
     /// `None` if there is no old row. That lies before the new.
     is_old_whole: Option<bool>,
     new: Range<usize>,
@@ -65,12 +63,12 @@ impl Buffer {
         self.tuples.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
-    pub fn push(&mut self, Buffered { xid, file, kind, tids, old, new }: Buffered) {
+    pub fn push(&mut self, Buffered { xid, file, kind, tids, writing, old, new }: Buffered) {
         old.inspect(|old| self.tuples.extend_from_slice(old.tuple.0));
         let start = self.tuples.len();
         self.tuples.extend_from_slice(new.0);
         let is_old_whole = old.map(|old| old.is_whole);
-        self.entries.push(Entry { xid, file, kind, tids, is_old_whole, new: start..self.tuples.len() });
+        self.entries.push(Entry { xid, file, kind, tids, writing, is_old_whole, new: start..self.tuples.len() });
     }
 
     /// Drops the latest changes, for as long as `is_void` holds for those who made them.
@@ -81,10 +79,10 @@ impl Buffer {
 
     pub fn iter(&self) -> impl Iterator<Item = Buffered<'_>> {
         let mut start = 0;
-        self.entries.iter().map(move |&Entry { xid, file, kind, tids, is_old_whole, ref new }| {
+        self.entries.iter().map(move |&Entry { xid, file, kind, tids, writing, is_old_whole, ref new }| {
             let tuple = Tuple(&self.tuples[std::mem::replace(&mut start, new.end)..new.start]);
             let old = is_old_whole.map(|is_whole| Old { tuple, is_whole });
-            Buffered { xid, file, kind, tids, old, new: Tuple(&self.tuples[new.clone()]) }
+            Buffered { xid, file, kind, tids, writing, old, new: Tuple(&self.tuples[new.clone()]) }
         })
     }
 }

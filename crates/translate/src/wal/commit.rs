@@ -6,11 +6,11 @@ use freshet_types::CommitRecord;
 
 use super::open::Open;
 use super::rows::RowReaders;
-use super::{identity, new_files};
+use super::{identity, verdicts};
 use crate::Result;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::transaction::TableEvent;
-use crate::{Question, Translator, XactStatuses};
+use crate::{CatalogChange, Question, Translator, XactStatuses};
 
 /// Of the source's catalog, from after a commit. Either comes by [`Translator::learn_catalog`].
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +28,8 @@ pub(super) struct Commit {
     /// The relations whose definitions it may have changed. Zero stands for all.
     altered: Vec<Oid>,
     dropped: Vec<File>,
+    /// What it has done to the catalog, if that is known exactly. Set this before its rows are translated.
+    pub change: Option<Box<CatalogChange>>,
 }
 
 impl Commit {
@@ -47,6 +49,7 @@ impl Commit {
             transaction,
             altered,
             dropped,
+            change: None,
         })
     }
 
@@ -77,8 +80,12 @@ impl Commit {
     pub fn translate_rows(&mut self, readers: &mut RowReaders, translator: &mut Translator) -> Result<bool> {
         if !self.is_amid_rows() {
             let Commit { xid, record, ref mut transaction, ref altered, .. } = *self;
-            if !altered.is_empty() {
-                new_files::spare_copies(xid, transaction, altered, &mut translator.log);
+            let Translator { log, tables, .. } = translator;
+            if let Some(change) = &mut self.change {
+                let files = transaction.files.get_or_insert_default();
+                verdicts::judge((xid, record.start), files, &mut change.objects, log, tables);
+            } else {
+                verdicts::spare_copies(xid, transaction, altered, log, tables);
             }
             let is_streamed = transaction.is_streamed;
             translator.take(&if is_streamed {
@@ -92,18 +99,21 @@ impl Commit {
 
     /// Call this once its rows have been translated.
     pub fn finish(self, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
-        let Commit { xid, record, transaction, altered, dropped, .. } = self;
+        let Commit { xid, record, transaction, altered, dropped, change, .. } = self;
         let is_streamed = transaction.is_streamed;
         // It counts as a commit with changes, so that no later session takes it again, when other tables may be known.
-        translator.current.as_mut().expect("it has begun").0.note(TableEvent::Skipped);
+        let Translator { log, tables, current, .. } = translator;
+        let (committing, _) = current.as_mut().expect("it has begun");
+        committing.note(TableEvent::Skipped);
+        if change.is_none() {
+            identity::check(log, tables, &altered, &transaction.updated_without_key);
+            for oid in readers.still_named(&dropped, log) {
+                tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
+            }
+        }
+        committing.catalog_change = change;
         if is_streamed {
             translator.take(&Message::StreamStop)?;
-        }
-
-        let Translator { log, tables, .. } = translator;
-        identity::check(log, tables, &altered, &transaction.updated_without_key);
-        for oid in readers.still_named(&dropped, log) {
-            tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
         }
 
         let message = if is_streamed { Message::StreamCommit(xid, record) } else { Message::Commit(record) };

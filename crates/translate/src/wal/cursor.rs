@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_pgwal::Error;
-use freshet_pgwal::event::{Ending, Event};
+use freshet_pgwal::event::{Ending, Event, invalidated_by_command};
 use freshet_pgwal::pages::Pages;
 use freshet_pgwal::record::File;
 use freshet_types::{CommitRecord, Lsn, Malformed};
@@ -206,6 +206,9 @@ impl Cursor {
         }
         let is_new = record.start >= self.commits_from;
         let is_ours = |file: File| file.database == self.database && file.number >= FIRST_OWN_FILE;
+        if let Some(oids) = invalidated_by_command(&record, self.database) {
+            self.open.note_invalidations(record.xid, oids, &translator.log)?;
+        }
         let Some(event) = event else { return Ok(None) };
         let mut listed = Subxids::default();
         if let Event::Commit(ending) | Event::Abort(ending) = &event {
@@ -218,7 +221,7 @@ impl Cursor {
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
                 let top = self.open.top_of(record.xid)?;
                 if record.xid != 0 && self.scope.has(top) {
-                    self.open.add(top, record.xid, record.start, event, &translator.budget)?;
+                    self.open.add(top, record.xid, record.start, event, translator, None)?;
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {

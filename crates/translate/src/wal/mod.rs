@@ -36,6 +36,8 @@ mod new_files;
 mod open;
 mod rows;
 mod subxids;
+mod truncations;
+mod verdicts;
 
 use bytes::Bytes;
 pub use commit::Awaited;

@@ -1,93 +1,356 @@
-//! A table that is new, or has another file, would be copied. But if the WAL has all that was ever put in its file, then
-//! those are its rows, whatever came before. That covers `TRUNCATE`, a new partition, and the rewrite of a small table.
+//! What one open transaction has done to files, and so which table its rows belong to.
 //!
-//! Which table a file belongs to is known only once its creator has committed. One that has written more than its buffer
-//! holds has been streamed by then, those rows have been skipped as those of an unknown table, and the table is copied after all.
+//! A file that the transaction has created gets a table id of its own. Replicas stage its rows under
+//! that id like any job's, although no definition names it. If the file is a table's at the commit,
+//! the table [takes the id](super::verdicts). If it is nobody's, replicas drop the rows.
+//!
+//! ```text
+//! TRUNCATE t;  COPY t …;      SAVEPOINT s;  ALTER t ALTER n TYPE bigint;  ROLLBACK TO s;  COMMIT
+//! file 7       rows → id 40                 file 9, rows → id 41          41 is cut       t is 40
+//! ```
+//!
+//! `TRUNCATE`, `CREATE TABLE` and an `ALTER TABLE` that rewrites log every row of their files.
+//! `VACUUM FULL`, `CLUSTER` and `SET TABLESPACE` log whole pages instead, which hold the rows that the
+//! table had. Such a file continues the one before it, and shares its id.
+//!
+//! Invariant: each row is read with the schema that its table had when the row was logged, or with
+//! the one at the commit. So a later rollback of DDL cannot make wrong what has been sent.
+//!
+//! The cost is a few hundred bytes for each file, and for each schema under which a table is
+//! written. A transaction that touches no catalog and makes no file has none of this.
 
-use freshet_pgwal::event::oids;
-use rustc_hash::FxHashMap;
+use std::sync::Arc;
 
-use super::buffer::{Buffer, Kind};
-use super::open::Open;
-use crate::catalog::{Alterations, Replicated, Rows};
+use freshet_pgwal::record::File;
+use freshet_types::TableId;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::truncations::Truncations;
+use crate::Sequencer;
 use crate::pgoutput::{Oid, SourceXid};
-use crate::tables::table_mut;
-use crate::{Catalog, Sequencer};
+use crate::schema::{FileId, TableSchema};
 
-/// What a transaction has put in a file that it has created.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Contents {
-    Nothing,
-    Inserts,
-    Changes,
-    /// Whole pages, or rows that a truncation has removed in place.
+/// What a step takes, with its entries in the maps.
+const STEP_BYTES: usize = 192;
+/// The same for a schema, without its columns.
+const SCHEMA_BYTES: usize = 512;
+
+/// The index of one of a transaction's steps.
+pub(super) type StepId = u32;
+
+/// The source's catalog as one open transaction sees it, at the record that is being read.
+pub(crate) trait OpenCatalog {
+    /// `None` while the transaction has not changed the catalog. It differs after each change or rollback.
+    fn version(&self) -> Option<u64>;
+
+    /// The followed table whose rows the file holds. For the transient file of a rewrite, that is
+    /// the table which is being rewritten, and its schema still names the old file.
+    fn table_in_file(&mut self, file: File, log: &Sequencer) -> Option<TableSchema>;
+}
+
+#[derive(Default)]
+pub(super) struct NewFiles {
+    /// In the order of the WAL, each with its subtransaction. A rollback voids a suffix.
+    steps: Vec<(SourceXid, Step)>,
+    files: FxHashMap<FileId, FileSteps>,
+    /// Each table's last truncation.
+    truncated: FxHashMap<Oid, StepId>,
+    /// No truncation of any table comes after this step.
+    last_truncation: Option<StepId>,
+    /// A rollback leaves these, since it cuts every row that they have named.
+    ids: FxHashMap<Contents, TableId>,
+    /// The first step that wrote rows to a created file.
+    first_load: Option<StepId>,
+    pub guesses: Truncations,
+    memory_bytes: usize,
+    /// Steps have gone unrecorded for want of memory, so nothing can be concluded from the others.
+    pub is_incomplete: bool,
+}
+
+enum Step {
+    Created(FileId),
+    Paged(FileId),
+    Truncated { table: Oid, earlier: Option<StepId> },
+    Wrote(Writing),
+}
+
+#[derive(Default)]
+struct FileSteps {
+    is_created: bool,
+    pages: Option<PagesFrom>,
+    writings: Vec<StepId>,
+    /// The versions of the open and the committed catalog at which the last writing was still right.
+    checked_at: Option<(Option<u64>, u64)>,
+}
+
+/// Whose rows are in the pages that a created file has been given.
+#[derive(Clone, Copy)]
+enum PagesFrom {
+    File(FileId),
+    /// The file that its table had before the transaction.
+    CommittedFile,
     Unknown,
 }
 
-/// For a transaction that is committing, before its buffer is translated.
-pub(super) fn spare_copies(xid: SourceXid, transaction: &mut Open, altered: &[Oid], log: &mut Sequencer) {
-    let Open { buffer, subxids, updated_without_key, .. } = transaction;
-    let (created, is_its) =
-        (created_files(buffer, log.catalog()), |writer| writer == xid || subxids.contains(writer) == Ok(true));
-    for &oid in altered {
-        let Some(table @ Replicated { schema, rows: Rows::Stale(_), transition: Some(transition), .. }) =
-            log.catalog().tables.get(&oid)
-        else {
-            continue;
+/// Rows that went to one file under one schema.
+pub(super) struct Writing {
+    file: FileId,
+    /// `None` if the file was no followed table's.
+    pub schema: Option<Arc<TableSchema>>,
+    /// The schema is the open transaction's own, and no guess.
+    pub is_exact: bool,
+    pub target: Target,
+    /// Some of the rows are not inserts, and so rely on the replica identity of their time.
+    pub has_changes: bool,
+    /// Some have left the buffer, and have been sent or skipped.
+    pub has_left: bool,
+    /// The rows are among those that a table has at the commit.
+    pub is_claimed: bool,
+}
+
+/// Where rows go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Target {
+    /// They cannot be sent before the commit. A table that turns out to need them is copied.
+    Withheld,
+    /// No table needs them.
+    Nowhere,
+    /// To the rows that replicas have of the table, or are being sent by a copy.
+    Present,
+    New(TableId),
+}
+
+/// All the rows of a table, which may have moved from file to file.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Contents {
+    /// Those that the table had before the transaction.
+    Committed,
+    /// Those logged since this file was created, or since the table was last truncated. A
+    /// subtransaction that has made a file truncates it in place.
+    Logged { file: FileId, since: Option<StepId> },
+}
+
+/// How a table's file came by its rows.
+pub(super) struct Descent {
+    pub contents: Contents,
+    /// The rows have been moved by whole pages.
+    pub is_moved: bool,
+    /// Those that bear on the contents.
+    pub writings: Vec<StepId>,
+}
+
+/// What is known when a record of the transaction arrives.
+pub(super) struct Sight<'a, 'b> {
+    pub log: &'a mut Sequencer,
+    /// `None` unless the catalog's own rows are being followed.
+    pub catalog: Option<&'a mut (dyn OpenCatalog + 'b)>,
+}
+
+impl NewFiles {
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// Returns `None` if no more steps are recorded.
+    fn push(&mut self, xid: SourceXid, step: Step) -> Option<StepId> {
+        (!self.is_incomplete).then(|| {
+            self.memory_bytes += step.memory_bytes();
+            self.steps.push((xid, step));
+            (self.steps.len() - 1) as StepId
+        })
+    }
+
+    pub fn note_creation(&mut self, xid: SourceXid, file: File) {
+        let file = (file.tablespace, file.number);
+        if self.push(xid, Step::Created(file)).is_some() {
+            self.files.entry(file).or_default().is_created = true;
+            self.guesses.note_creation(file);
+        }
+    }
+
+    pub fn note_truncation(&mut self, xid: SourceXid, table: Oid) {
+        let earlier = self.truncated.get(&table).copied();
+        if let Some(step) = self.push(xid, Step::Truncated { table, earlier }) {
+            self.truncated.insert(table, step);
+            self.last_truncation = Some(step);
+            self.guesses.note_truncation(table);
+        }
+    }
+
+    /// The file has been given whole pages. Most such files are indexes'.
+    pub fn note_pages(&mut self, xid: SourceXid, file: File, Sight { log, catalog }: Sight) {
+        let id = (file.tablespace, file.number);
+        if self.files.get(&id).is_none_or(|steps| !steps.is_created || steps.pages.is_some()) {
+            return;
+        }
+        let from = match catalog.and_then(|catalog| catalog.table_in_file(file, log)?.place()) {
+            Some(earlier) if earlier != id => PagesFrom::File(earlier),
+            // SET TABLESPACE tells the catalog of its file only afterwards.
+            None if self.first_load.is_none() => PagesFrom::CommittedFile,
+            _ => PagesFrom::Unknown,
         };
-        // The schema may be from later. It reads any row of the file, but its key must have held for them too.
-        let has_kept_key = (transition.from.as_ref()).is_some_and(|from| {
-            from.can_stream()
-                && from.is_keyed_by_place() == schema.is_keyed_by_place()
-                && (&from.key, from.key_oid) == (&schema.key, schema.key_oid)
-        });
-        let key_altered_by = schema.storage.iter().map(|it| it.key_altered_by).filter(|_| !schema.key.is_empty());
-        let has_made_key = transition.from.is_none() && key_altered_by.chain([schema.altered_by]).all(is_its);
-        let is_whole = match schema.place().and_then(|place| created.get(&place)) {
-            Some(Contents::Nothing | Contents::Inserts) => {
-                has_kept_key || has_made_key && log.catalog().has_free_name(table)
+        if self.push(xid, Step::Paged(id)).is_some() {
+            self.file_mut(id).pages = Some(from);
+        }
+    }
+
+    /// Returns the writing that a row belongs to. `None` if the committed catalog is to read it.
+    pub fn note_row(&mut self, xid: SourceXid, file: File, is_insert: bool, sight: Sight) -> Option<StepId> {
+        let id = (file.tablespace, file.number);
+        let versions = (sight.catalog.as_ref().and_then(|catalog| catalog.version()), sight.log.catalog_version());
+        let steps = self.files.get(&id);
+        if self.is_incomplete || versions.0.is_none() && steps.is_none_or(|steps| !steps.is_created) {
+            return None;
+        }
+        let last = steps.and_then(|steps| steps.writings.last().copied()).filter(|&last| !self.is_truncated(last));
+        let step = match last {
+            Some(last) if steps.is_some_and(|steps| steps.checked_at == Some(versions)) => last,
+            _ => {
+                let step = self.describe(xid, file, last, sight)?;
+                self.file_mut(id).checked_at = Some(versions);
+                step
             }
-            Some(Contents::Changes) => has_kept_key,
-            Some(Contents::Unknown) | None => false,
         };
-        // It has had a new id since its file changed, and no copy begins during a transition.
-        if is_whole && schema.can_stream() && !transition.is_drop {
-            let Replicated { schema, rows, transition, .. } = table_mut(log, oid);
-            *rows = Rows::Current;
-            let transition = transition.as_mut().expect("it was found in one");
-            transition.from.get_or_insert_with(|| schema.clone());
-            // What was done to its earlier rows no longer matters.
-            transition.alterations = Alterations::NoneYet;
-            updated_without_key.remove(&oid);
+        self.writing_mut(step).has_changes |= !is_insert;
+        Some(step)
+    }
+
+    /// Whether a truncation may have removed the writing's rows.
+    fn is_truncated(&self, step: StepId) -> bool {
+        match &self.writing(step).schema {
+            Some(schema) => self.truncated.get(&schema.oid) > Some(&step),
+            None => self.last_truncation > Some(step),
+        }
+    }
+
+    /// Finds out whose the file is now. Returns the `last` writing if that has not changed.
+    fn describe(&mut self, xid: SourceXid, file: File, last: Option<StepId>, sight: Sight) -> Option<StepId> {
+        let (Sight { log, catalog }, id) = (sight, (file.tablespace, file.number));
+        let is_exact = catalog.is_some();
+        let schema = match catalog {
+            Some(catalog) => catalog.table_in_file(file, log),
+            None => self.guesses.table_in_file(id, log),
+        };
+        if last.is_some_and(|last| self.writing(last).schema.as_deref() == schema.as_ref()) {
+            return last;
+        }
+        let sendable = schema.as_ref().filter(|schema| schema.can_stream() && may_send_early(schema, log));
+        let descent = sendable.and_then(|schema| self.descent(schema.oid, id, log));
+        let target = descent.map_or(Target::Withheld, |descent| self.target(descent.contents, log));
+        let schema = schema.map(|mut schema| {
+            schema.columns.put_away();
+            Arc::new(schema)
+        });
+        let writing =
+            Writing { file: id, schema, is_exact, target, has_changes: false, has_left: false, is_claimed: false };
+        let step = self.push(xid, Step::Wrote(writing))?;
+        self.file_mut(id).writings.push(step);
+        if self.file_mut(id).is_created {
+            self.first_load.get_or_insert(step);
+        }
+        Some(step)
+    }
+
+    /// Traces a file that is this table's back to where its rows began. `None` if that is not known.
+    pub fn descent(&self, table: Oid, mut file: FileId, log: &Sequencer) -> Option<Descent> {
+        let committed = log.catalog().tables.get(&table).and_then(|table| table.schema.place());
+        let (since, mut writings) = (self.truncated.get(&table).copied(), Vec::new());
+        // A polled catalog may name the new file already, which then seems to continue itself.
+        for moves in 0..=self.files.len() {
+            let steps = self.files.get(&file);
+            let all = steps.map_or(&[][..], |steps| &steps.writings);
+            writings.extend(&all[all.partition_point(|&step| Some(step) < since)..]);
+            let contents = match steps.filter(|steps| steps.is_created).map(|steps| steps.pages) {
+                None if Some(file) == committed && since.is_none() => Contents::Committed,
+                Some(None) => Contents::Logged { file, since },
+                None | Some(Some(PagesFrom::Unknown)) => return None,
+                Some(Some(from)) => {
+                    file = if let PagesFrom::File(earlier) = from { earlier } else { committed? };
+                    continue;
+                }
+            };
+            return (!self.is_incomplete).then_some(Descent { contents, is_moved: moves > 0, writings });
+        }
+        None
+    }
+
+    pub fn target(&mut self, contents: Contents, log: &mut Sequencer) -> Target {
+        match contents {
+            Contents::Committed => Target::Present,
+            Contents::Logged { .. } => Target::New(*self.ids.entry(contents).or_insert_with(|| log.new_table_id())),
+        }
+    }
+
+    /// Undoes the latest steps, for as long as `is_void` holds for those who took them.
+    pub fn roll_back(&mut self, is_void: impl Fn(SourceXid) -> bool) {
+        while let Some((_, step)) = self.steps.pop_if(|(xid, _)| is_void(*xid)) {
+            self.memory_bytes -= step.memory_bytes();
+            match step {
+                Step::Created(file) => {
+                    self.files.remove(&file);
+                    self.guesses.forget(file);
+                }
+                Step::Paged(file) => self.file_mut(file).pages = None,
+                Step::Truncated { table, earlier: Some(earlier) } => _ = self.truncated.insert(table, earlier),
+                Step::Truncated { table, earlier: None } => _ = self.truncated.remove(&table),
+                Step::Wrote(writing) => {
+                    let steps = self.file_mut(writing.file);
+                    steps.writings.pop();
+                    steps.checked_at = None;
+                }
+            }
+        }
+        let count = self.steps.len() as StepId;
+        self.first_load.take_if(|first| *first >= count);
+        self.last_truncation = self.last_truncation.min(count.checked_sub(1));
+        self.guesses.roll_back(is_void);
+    }
+
+    fn file_mut(&mut self, file: FileId) -> &mut FileSteps {
+        self.files.entry(file).or_default()
+    }
+
+    pub fn writing(&self, step: StepId) -> &Writing {
+        let (_, Step::Wrote(writing)) = &self.steps[step as usize] else { panic!("step {step} is no writing") };
+        writing
+    }
+
+    pub fn writing_mut(&mut self, step: StepId) -> &mut Writing {
+        let (_, Step::Wrote(writing)) = &mut self.steps[step as usize] else { panic!("step {step} is no writing") };
+        writing
+    }
+
+    /// At the commit, gives up the rows that no table has claimed, of these files and the created ones.
+    pub fn drop_unclaimed(&mut self, former_files: &FxHashSet<FileId>) {
+        for (_, step) in &mut self.steps {
+            if let Step::Wrote(writing @ Writing { is_claimed: false, .. }) = step
+                && (self.files[&writing.file].is_created || former_files.contains(&writing.file))
+            {
+                writing.target = Target::Nowhere;
+            }
         }
     }
 }
 
-/// By tablespace and number.
-fn created_files(buffer: &Buffer, catalog: &Catalog) -> FxHashMap<(Oid, u32), Contents> {
-    let mut created = FxHashMap::default();
-    for change in buffer.iter() {
-        let place = (change.file.tablespace, change.file.number);
-        let written = match change.kind {
-            Kind::Creation => {
-                created.insert(place, Contents::Nothing);
-                continue;
+impl Step {
+    fn memory_bytes(&self) -> usize {
+        match self {
+            Step::Wrote(Writing { schema: Some(schema), .. }) => {
+                STEP_BYTES + SCHEMA_BYTES + schema.columns.packed_bytes()
             }
-            Kind::Truncation => {
-                for place in oids(change.new.0).filter_map(|oid| catalog.tables.get(&oid)?.schema.place()) {
-                    created
-                        .get_mut(&place)
-                        .filter(|it| **it != Contents::Nothing)
-                        .into_iter()
-                        .for_each(|it| *it = Contents::Unknown);
-                }
-                continue;
-            }
-            Kind::Insert | Kind::InsertOfBatch | Kind::Chunk | Kind::Withdrawal => Contents::Inserts,
-            Kind::Update | Kind::HeapOnlyUpdate | Kind::Delete => Contents::Changes,
-            Kind::Pages | Kind::Unreadable => Contents::Unknown,
-        };
-        created.entry(place).and_modify(|contents| *contents = written.max(*contents));
+            _ => STEP_BYTES,
+        }
     }
-    created
+}
+
+/// Whether rows may reach replicas under a schema that has yet to commit. The operator excludes by
+/// name, and a migration often fills a new table or column before it gives that its real name.
+fn may_send_early(schema: &TableSchema, log: &Sequencer) -> bool {
+    let catalog = log.catalog();
+    if catalog.choices.excluded.is_empty() && catalog.choices.excluded_columns.is_empty() {
+        return true;
+    }
+    let Some(committed) = catalog.tables.get(&schema.oid).map(|table| table.schema.clone()) else { return false };
+    let mut sent = schema.columns.iter().filter(|column| !column.is_left_out());
+    sent.all(|column| committed.column(column.number).is_some_and(|known| !known.is_excluded))
 }

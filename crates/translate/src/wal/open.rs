@@ -6,7 +6,7 @@
 //! A transaction that began before the place where this session did is known only in part, and its subtransactions may
 //! be taken for transactions. It ends before any commit that is new, and the record of its end lists them all.
 
-use freshet_pgwal::event::{Edit, Event, Tid, Tids};
+use freshet_pgwal::event::{Edit, Event, Tid, Tids, oids};
 use freshet_pgwal::record::File;
 use freshet_pgwal::tuple::Tuple;
 use freshet_types::{Lsn, Malformed, Restart};
@@ -14,10 +14,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::buffer::{Buffer, Buffered, Kind};
 use super::chunks::Chunks;
+use super::new_files::{NewFiles, OpenCatalog, Sight};
 use super::subxids::Subxids;
 use crate::budget::Scales;
 use crate::pgoutput::{Oid, SourceXid};
-use crate::{Budget, RUN_BYTES, RUN_BYTES_MIN, Translator};
+use crate::{Budget, RUN_BYTES, RUN_BYTES_MIN, Sequencer, Translator};
 use crate::{Interruption, Result};
 
 /// What a subtransaction takes while it is in memory, with the spare room of a map and a list.
@@ -49,6 +50,8 @@ pub(super) struct Open {
     /// Upserts' rows that are neither confirmed nor withdrawn. There are several only if an index's expression writes.
     tentative: Vec<(SourceXid, File, Vec<u8>)>,
     pub buffer: Buffer,
+    /// `None` until it makes a file, or writes a row after it has changed the catalog.
+    pub files: Option<Box<NewFiles>>,
     /// The translator has some of its changes.
     pub is_streamed: bool,
     /// Those that have left the buffer.
@@ -62,9 +65,36 @@ impl Open {
         self.is_streamed || self.buffer.bytes() > 0
     }
 
-    fn add_edit(&mut self, xid: SourceXid, file: File, edit: Edit, tids: Tids) -> Result<(), Malformed> {
+    /// What it takes to know what has been done to files.
+    fn noted_bytes(&self) -> usize {
+        self.files.as_ref().map_or(0, |files| files.memory_bytes())
+    }
+
+    fn add(&mut self, xid: SourceXid, event: Event, sight: Sight) -> Result<(), Malformed> {
+        if let Event::Edit(file, edit, tids) = event {
+            return self.add_edit(xid, file, edit, tids, sight);
+        }
+        let files = self.files.get_or_insert_default();
+        match event {
+            Event::FileCreated(file) => files.note_creation(xid, file),
+            Event::PagesWritten(file) => files.note_pages(xid, file, sight),
+            Event::Truncated(_, tables) => oids(tables).for_each(|table| files.note_truncation(xid, table)),
+            _ => unreachable!("no other event belongs to a transaction"),
+        }
+        Ok(())
+    }
+
+    fn add_edit(&mut self, xid: SourceXid, file: File, edit: Edit, tids: Tids, sight: Sight) -> Result<(), Malformed> {
+        let is_plain = self.files.is_none() && sight.catalog.as_ref().is_none_or(|catalog| catalog.version().is_none());
+        let mut note = |is_insert, sight| self.files.get_or_insert_default().note_row(xid, file, is_insert, sight);
+        let writing = match edit {
+            _ if is_plain => None,
+            Edit::InsertChunk(_) | Edit::InsertTentatively(_) | Edit::Withdraw => None,
+            Edit::Insert(_) | Edit::InsertMany { .. } | Edit::Confirm => note(true, sight),
+            Edit::Update { .. } | Edit::Delete(_) | Edit::Unreadable => note(false, sight),
+        };
         let Open { buffer, tentative, .. } = self;
-        let mut push = |kind, old, new| buffer.push(Buffered { xid, file, kind, tids, old, new });
+        let mut push = |kind, old, new| buffer.push(Buffered { xid, file, kind, tids, writing, old, new });
         let nothing = Tuple(&[]);
         let confirmed;
         match edit {
@@ -72,10 +102,11 @@ impl Open {
             Edit::InsertMany { rows, ends_batch } => {
                 for (offset, row) in rows.offsets().zip(rows) {
                     let tids = Tids { new: Tid { offset, ..tids.new }, ..tids };
-                    buffer.push(Buffered { xid, file, kind: Kind::InsertOfBatch, tids, old: None, new: row? });
+                    let (kind, new) = (Kind::InsertOfBatch, row?);
+                    buffer.push(Buffered { xid, file, kind, tids, writing, old: None, new });
                 }
                 if ends_batch {
-                    buffer.push(Buffered { xid, file, kind: Kind::Withdrawal, tids, old: None, new: nothing });
+                    buffer.push(Buffered { xid, file, kind: Kind::Withdrawal, tids, writing, old: None, new: nothing });
                 }
             }
             Edit::InsertChunk(chunk) => push(Kind::Chunk, None, chunk),
@@ -176,29 +207,40 @@ impl OpenTransactions {
         xid: SourceXid,
         lsn: Lsn,
         event: Event,
-        budget: &Budget,
+        Translator { log, budget, .. }: &mut Translator,
+        catalog: Option<&mut dyn OpenCatalog>,
     ) -> Result<(), Malformed> {
         // With many transactions open, each is streamed sooner.
         let limit = (budget.share_bytes / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
         let open = self.begin(top, lsn);
         let before_bytes = open.buffer.memory_bytes();
-        let mut push = |file, kind, bytes| {
-            open.buffer.push(Buffered { xid, file, kind, tids: Tids::default(), old: None, new: Tuple(bytes) })
-        };
-        match event {
-            Event::FileCreated(file) => push(file, Kind::Creation, &[]),
-            Event::PagesWritten(file) => push(file, Kind::Pages, &[]),
-            Event::Truncated(_, oids) => push(NO_FILE, Kind::Truncation, oids),
-            Event::Edit(file, edit, tids) => open.add_edit(xid, file, edit, tids)?,
-            _ => unreachable!("no other event is buffered"),
+        let noted_bytes = open.noted_bytes();
+        open.add(xid, event, Sight { log, catalog })?;
+        let (is_due, grown_bytes) = (open.buffer.bytes() >= limit, open.buffer.memory_bytes() - before_bytes);
+        if open.noted_bytes() > noted_bytes {
+            let is_full = self.by_xid.values().map(Open::noted_bytes).sum::<usize>() > budget.share_bytes;
+            self.begin(top, lsn).files.get_or_insert_default().is_incomplete |= is_full;
         }
-        if open.buffer.bytes() >= limit {
+        if is_due {
             self.due.push(top);
             return Ok(());
         }
-        let grown_bytes = open.buffer.memory_bytes() - before_bytes;
         let weights = self.by_xid.iter().map(|(&xid, open)| (open.buffer.memory_bytes(), xid));
         self.due = self.buffer_scales.heaviest(grown_bytes, budget.share_bytes, weights);
+        Ok(())
+    }
+
+    /// A command of the subtransaction `xid` has changed these relations.
+    pub fn note_invalidations(
+        &mut self,
+        xid: SourceXid,
+        oids: impl Iterator<Item = Oid>,
+        log: &Sequencer,
+    ) -> Result<()> {
+        let top = self.top_of(xid)?;
+        if let Some(files) = self.by_xid.get_mut(&top).and_then(|open| open.files.as_mut()) {
+            files.guesses.note_invalidations(xid, oids, log);
+        }
         Ok(())
     }
 
@@ -287,9 +329,10 @@ impl OpenTransactions {
         }
         open.tentative.retain(|row| !is_void(row.0));
         open.buffer.roll_back(is_void);
+        open.files.iter_mut().for_each(|files| files.roll_back(is_void));
         if open.has_edits() {
-            let (kind, new) = (Kind::Withdrawal, Tuple(&[]));
-            open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, tids: Tids::default(), old: None, new });
+            let (kind, tids, new) = (Kind::Withdrawal, Tids::default(), Tuple(&[]));
+            open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, tids, writing: None, old: None, new });
         }
         if open.is_streamed {
             translator.roll_back(top, is_void)?;

@@ -1,5 +1,7 @@
 //! From rows as the source stores them to the [`Codec`], by the schemas that the tables have at this place in the stream.
 
+use std::sync::Arc;
+
 use freshet_pgwal::print::Printer;
 use freshet_pgwal::record::File;
 use freshet_pgwal::tuple::{Shape, Stored, Tuple};
@@ -11,10 +13,12 @@ use rustc_hash::FxHashMap;
 
 use super::buffer::{Buffered, Kind};
 use super::chunks::Chunks;
+use super::new_files::Target;
 use super::open::Open;
-use crate::pgoutput::{Datum, Oid, Row};
+use crate::pgoutput::{Datum, Oid, Row, SourceXid};
 use crate::relation::COLUMN_BYTES;
 use crate::schema::{Attribute, MISSING_BYTES_MAX, TableSchema};
+use crate::transaction::{Fate, TableEvent};
 use crate::types::forms;
 use crate::{Codec, Layout, Scratch, Sequencer, Translator};
 use crate::{Interruption, Result};
@@ -25,6 +29,8 @@ pub(super) struct RowReaders {
     catalog_version: Option<u64>,
     /// By tablespace and number. A table's reader is made for its first row.
     files: FxHashMap<(Oid, u32), (Oid, Option<RowReader>)>,
+    /// For the schemas that only open transactions have, by their addresses, which the entries keep taken.
+    own: FxHashMap<usize, (Arc<TableSchema>, RowReader)>,
     /// Of the readers that have been made.
     columns: usize,
 }
@@ -54,13 +60,20 @@ type Expanded = Vec<(usize, Treatment, Vec<u8>)>;
 
 impl RowReaders {
     pub fn new(version: Version) -> RowReaders {
-        RowReaders { version, catalog_version: None, files: FxHashMap::default(), columns: 0 }
+        RowReaders {
+            version,
+            catalog_version: None,
+            files: FxHashMap::default(),
+            own: FxHashMap::default(),
+            columns: 0,
+        }
     }
 
     fn refresh(&mut self, log: &Sequencer) {
         if self.catalog_version.replace(log.catalog_version()) != Some(log.catalog_version()) {
             let schemas = log.catalog().tables.values().map(|table| &table.schema);
             self.files = schemas.filter_map(|schema| Some((schema.place()?, (schema.oid, None)))).collect();
+            self.own.clear();
             self.columns = 0;
         }
     }
@@ -68,7 +81,7 @@ impl RowReaders {
     /// Empties the buffer into the translator's current transaction. Returns false if the frame has filled first.
     pub fn translate(&mut self, open: &mut Open, translator: &mut Translator) -> Result<bool> {
         self.refresh(&translator.log);
-        let Open { buffer, chunks, updated_without_key, .. } = open;
+        let Open { buffer, chunks, files, updated_without_key, .. } = open;
         let (mut rest, mut stopped_after) = (std::mem::take(buffer), None);
         for (index, change) in rest.iter().enumerate().skip(rest.translated) {
             if change.kind == Kind::Chunk {
@@ -78,25 +91,47 @@ impl RowReaders {
             }
             if self.columns * 2 * COLUMN_BYTES > translator.budget.share_bytes {
                 self.files.values_mut().for_each(|(_, reader)| *reader = None);
+                self.own.clear();
                 self.columns = 0;
             }
             let named = self.files.get_mut(&(change.file.tablespace, change.file.number));
-            if let Some((oid, reader)) =
-                named.filter(|_| !matches!(change.kind, Kind::Withdrawal | Kind::Creation | Kind::Pages))
-            {
-                translator.change_stored(change.xid, *oid, |schema, id, scratch, out| {
-                    if change.kind == Kind::Update && change.old.is_none() && !schema.is_keyed_by_place() {
-                        updated_without_key.insert(schema.oid);
+            let mut new_reader = |schema: &TableSchema| {
+                self.columns += usize::from(schema.columns_numbered) + 1;
+                // Only the clone's columns are unpacked.
+                RowReader::new(&schema.clone(), self.version)
+            };
+            let writing = change.writing.zip(files.as_mut()).map(|(step, files)| files.writing_mut(step));
+            match (writing, named) {
+                _ if change.kind == Kind::Withdrawal => {}
+                (None, None) => {}
+                (None, Some((oid, reader))) => {
+                    translator.change_stored(change.xid, *oid, None, |schema, id, scratch, out| {
+                        if relies_on_identity(&change, schema) {
+                            updated_without_key.insert(schema.oid);
+                        }
+                        reader.get_or_insert_with(|| new_reader(schema)).encode(&change, chunks, id, scratch, out)
+                    })?;
+                }
+                (Some(writing), named) => {
+                    writing.has_left = true;
+                    if let (Some(schema), Target::Present | Target::New(_)) = (&writing.schema, writing.target) {
+                        if !writing.is_exact && relies_on_identity(&change, schema) {
+                            updated_without_key.insert(schema.oid);
+                        }
+                        let entry = self.own.entry(Arc::as_ptr(schema).addr());
+                        let (_, reader) = entry.or_insert_with(|| (schema.clone(), new_reader(schema)));
+                        let unseen = if let Target::New(id) = writing.target { Some((&**schema, id)) } else { None };
+                        translator.change_stored(change.xid, schema.oid, unseen, |_, id, scratch, out| {
+                            reader.encode(&change, chunks, id, scratch, out)
+                        })?;
+                    } else if let (Target::Withheld, Some((oid, _))) = (writing.target, named) {
+                        let why = Malformed("a job has written it under a schema that could not be followed");
+                        translator.change_stored(change.xid, *oid, None, |_, _, _, _| Err(unreadable(why)))?;
                     }
-                    let reader = reader.get_or_insert_with(|| {
-                        self.columns += usize::from(schema.columns_numbered);
-                        RowReader::new(schema, self.version)
-                    });
-                    reader.encode(&change, chunks, id, scratch, out)
-                })?;
+                }
             }
             // An update deletes the chunks of its old values after it has inserted the new.
-            if !matches!(change.kind, Kind::InsertOfBatch | Kind::Delete | Kind::Pages) {
+            if !matches!(change.kind, Kind::InsertOfBatch | Kind::Delete) {
                 chunks.clear();
             }
             if translator.log.is_frame_full() {
@@ -116,6 +151,51 @@ impl RowReaders {
         self.refresh(log);
         let named = dropped.iter().filter_map(|file| Some(self.files.get(&(file.tablespace, file.number))?.0));
         named.filter(|oid| log.catalog().tables[oid].transition.as_ref().is_none_or(|it| !it.is_drop)).collect()
+    }
+}
+
+/// Whether the change is right only if the table's replica identity was what the schema says.
+fn relies_on_identity(change: &Buffered, schema: &TableSchema) -> bool {
+    change.kind == Kind::Update && change.old.is_none() && !schema.is_keyed_by_place()
+}
+
+impl Translator {
+    /// Takes a change by a subtransaction that has not been rolled back, and calls `encode` if replicas
+    /// need it. `unseen` has the schema and the id of a file that is not yet the table's.
+    ///
+    /// Stored values mean the same whatever has become of their types' labels, so no use of those is noted.
+    fn change_stored(
+        &mut self,
+        subxid: SourceXid,
+        oid: Oid,
+        unseen: Option<(&TableSchema, TableId)>,
+        encode: impl FnOnce(&TableSchema, TableId, &mut Scratch, &mut Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
+        let run_bytes = self.run_bytes();
+        let Translator { log, tables, races, scratch, .. } = self;
+        log.put_away_columns();
+        let (transaction, is_streamed) = self.current.as_mut().expect("a change comes within a transaction");
+        if transaction.fate == Fate::Aborted || transaction.passed_over.binary_search(&subxid).is_ok() {
+            return Ok(());
+        }
+        transaction.wake()?;
+        transaction.long_value_by = None;
+        transaction.make_room(run_bytes, &self.budget.spill, log, races);
+        if *is_streamed {
+            transaction.switch_to(subxid);
+            if unseen.is_none() {
+                tables.note_writer(log, oid, transaction);
+            }
+        }
+        let routed = unseen.or_else(|| tables.route(log, oid, transaction).map(|(table, id)| (&table.schema, id)));
+        let Some((schema, id)) = routed else { return Ok(()) };
+        let Some(id) = transaction.destination(oid, id) else { return Ok(()) };
+        if let Err(why) = encode(schema, id, scratch, transaction.pending_for(id)) {
+            transaction.note(TableEvent::Spoiled(oid, why.to_string()));
+        }
+        scratch.uses.clear();
+        scratch.trim();
+        Ok(())
     }
 }
 
