@@ -3,6 +3,7 @@
 mod catalog;
 mod catalog_rows;
 mod going_on;
+mod new_files;
 mod no_identity;
 mod opaque;
 mod records;
