@@ -17,6 +17,7 @@ use super::lineage::Lineage;
 use super::pgoutput::Oid;
 use super::protections::{KeptOff, Protections};
 use super::schema::{ColumnNumber, Obstacle, TableSchema};
+use super::table_map::TableMap;
 use super::type_parts::WrittenParts;
 use super::whereabouts::Whereabouts;
 
@@ -46,9 +47,12 @@ pub struct Catalog {
     pub settings_digest: u64,
     /// As replicas have them.
     pub overrides: Overrides,
-    pub tables: BTreeMap<Oid, Replicated>,
+    pub tables: TableMap<Replicated>,
     /// Those of the last index that replicas have.
     pub mirror_pages: BTreeSet<PageId>,
+    /// Of all the [patches](super::catalog_patch) that have led to this version. Zero before the first.
+    #[serde(default)]
+    pub history_digest: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,28 +119,27 @@ impl Catalog {
         self.lineage.is_none() && self.tables.is_empty()
     }
 
-    /// What one more version of it takes, as it is cloned and written.
-    pub fn rough_bytes(&self) -> usize {
-        const TABLE_BYTES: usize = 1024;
-        self.tables.values().map(|table| TABLE_BYTES + table.schema.columns.packed_bytes()).sum()
+    pub fn protections(&self) -> Protections {
+        self.protections_of(self.tables.values())
     }
 
-    pub fn protections(&self) -> Protections {
+    fn protections_of<'a>(&self, tables: impl Iterator<Item = &'a Replicated>) -> Protections {
         let mut kept_off = self.kept_off_before.clone();
-        kept_off.merge(KeptOff::among(self.tables.values().map(|table| &table.schema), &self.choices));
+        kept_off.merge(KeptOff::among(tables.map(|table| &table.schema), &self.choices));
         let server_start = self.lineage.as_ref().map(|lineage| lineage.server_start.clone());
         Protections { choices: self.choices.clone(), kept_off, server_start }
+    }
+
+    /// False if its protections are sure to be those of an `earlier` version. Only the tables that
+    /// differ are looked at.
+    pub fn may_protect_otherwise(&self, earlier: &Catalog) -> bool {
+        let (old, new): (Vec<_>, Vec<_>) = self.tables.since(&earlier.tables).map(|it| (it.old, it.new)).unzip();
+        earlier.protections_of(old.into_iter().flatten()) != self.protections_of(new.into_iter().flatten())
     }
 
     pub fn definitions(&self) -> Vec<Table> {
         let named = by_name(self.tables.values()).into_iter();
         named.map(|(name, table)| table.definition(name, |child| self.tables.get(&child))).collect()
-    }
-
-    /// Whether no other table still holds the name that this one is about to have.
-    pub fn has_free_name(&self, table: &Replicated) -> bool {
-        let name = Some(table.schema.name());
-        self.tables.values().all(|other| other.schema.oid == table.schema.oid || other.held_name() != name)
     }
 }
 
@@ -163,9 +166,10 @@ impl Replicated {
         }
     }
 
-    pub fn put_away_columns(&mut self) {
-        let earlier = self.transition.as_mut().and_then(|transition| transition.from.as_mut());
-        earlier.into_iter().chain([&mut self.schema]).for_each(|schema| schema.columns.put_away());
+    /// Whether a clone would take less memory.
+    pub(super) fn has_unpacked_columns(&self) -> bool {
+        let earlier = self.transition.as_ref().and_then(|transition| transition.from.as_ref());
+        earlier.into_iter().chain([&self.schema]).any(|schema| schema.columns.is_unpacked())
     }
 
     /// The name under which replicas know its rows. It changes only when a transition ends.

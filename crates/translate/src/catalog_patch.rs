@@ -1,8 +1,9 @@
 //! How the [`Catalog`] travels in the stream, so that a decoder which follows another always has the one for its
-//! place there. The source position that ends a frame carries what the frame changed in the catalog's bytes.
+//! place there. The source position that ends a frame carries what the frame changed in the catalog.
 //!
-//! Most changes are to one table, so a patch is one splice: what lies between a common start and a common end.
-//! The bytes of a large catalog are many and much alike, so they are kept, compared and sent in compressed blocks.
+//! A patch has the tables that have changed, and so costs the same among any number of others. For
+//! the rest of the catalog it has one splice of its bytes: what lies between a common start and a
+//! common end. A patch of format 7 is such a splice of the whole catalog.
 
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
@@ -12,9 +13,11 @@ use freshet_types::{Format, Malformed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Replicated};
+use super::pgoutput::Oid;
+use super::table_map::TableMap;
 
-/// A patch must fit in a row. A larger one is left empty, and fails its checksum: its reader then starts over from
+/// A patch must fit in a row. A larger one is left empty, and does not decode: its reader then starts over from
 /// its partner's whole catalog.
 const PACKED_BYTES_MAX: usize = 8 << 20;
 pub const CATALOG_BYTES_MAX: usize = 1 << 30;
@@ -23,6 +26,16 @@ const MISFIT: Malformed = Malformed("a change of the catalog does not fit the ca
 
 #[derive(Serialize, Deserialize)]
 struct Patch {
+    /// Of the catalog before, and of the one after.
+    history_digests: [u64; 2],
+    /// A list of oids, each with its table as it is afterwards. There is no block if that is empty.
+    tables: Vec<Block>,
+    table_count: usize,
+    rest: Splice,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Splice {
     kept_start: usize,
     kept_end: usize,
     between: Vec<Block>,
@@ -47,39 +60,31 @@ impl Block {
     }
 }
 
-/// A catalog's bytes, which are the same on every decoder.
+/// The bytes of a part of a catalog, which are the same on every decoder. They may be many and
+/// much alike, so they are kept in compressed blocks.
 #[derive(Default)]
-pub struct EncodedCatalog {
+struct Encoded {
     blocks: Vec<Block>,
     bytes: usize,
     checksum: Box<Xxh3>,
 }
 
-impl EncodedCatalog {
-    pub fn of(catalog: &Catalog) -> EncodedCatalog {
-        let mut writer = BufWriter::with_capacity(BLOCK_BYTES, EncodedCatalog::default());
-        let written = Format::CATALOG.encode_into(catalog, &mut writer);
+impl Encoded {
+    fn of(value: &impl Serialize) -> Encoded {
+        let mut writer = BufWriter::with_capacity(BLOCK_BYTES, Encoded::default());
+        let written = Format::CATALOG.encode_into(value, &mut writer);
         written.ok().and_then(|()| writer.into_inner().ok()).expect("a catalog is plain data")
     }
 
-    fn of_bytes(bytes: &[u8]) -> EncodedCatalog {
-        let mut encoded = EncodedCatalog::default();
+    /// All of the catalog but its tables.
+    fn of_rest(catalog: &Catalog) -> Encoded {
+        Encoded::of(&Catalog { tables: TableMap::default(), history_digest: 0, ..catalog.clone() })
+    }
+
+    fn of_bytes(bytes: &[u8]) -> Encoded {
+        let mut encoded = Encoded::default();
         encoded.write_all(bytes).expect("writing to memory cannot fail");
         encoded
-    }
-
-    /// Becomes `catalog`, and returns the patch for that, which is empty if nothing has changed.
-    pub fn update(&mut self, catalog: &Catalog) -> Vec<u8> {
-        let old = std::mem::replace(self, EncodedCatalog::of(catalog));
-        if old.checksum.digest128() == self.checksum.digest128() {
-            Vec::new()
-        } else {
-            difference(&old, self, PACKED_BYTES_MAX)
-        }
-    }
-
-    fn patched(&self, patch: &[u8]) -> Result<Catalog, Malformed> {
-        Format::CATALOG.decode(&apply(self, patch)?).ok_or(MISFIT)
     }
 
     fn unpacked(&self) -> impl DoubleEndedIterator<Item = Vec<u8>> {
@@ -96,7 +101,7 @@ impl EncodedCatalog {
     }
 }
 
-impl Write for EncodedCatalog {
+impl Write for Encoded {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.blocks.extend(bytes.chunks(BLOCK_BYTES).map(Block::of));
         self.checksum.update(bytes);
@@ -109,44 +114,94 @@ impl Write for EncodedCatalog {
     }
 }
 
+impl Patch {
+    fn between(old: &Catalog, new: &Catalog) -> Patch {
+        let changed = Vec::from_iter(new.tables.since(&old.tables).map(|difference| (difference.oid, difference.new)));
+        Patch {
+            history_digests: [old.history_digest, new.history_digest],
+            tables: if changed.is_empty() { Vec::new() } else { Encoded::of(&changed).blocks },
+            table_count: new.tables.len(),
+            rest: difference(&Encoded::of_rest(old), &Encoded::of_rest(new)),
+        }
+    }
+}
+
+/// Makes `catalog` the version that follows `sent`, and returns the patch for the stream. That is
+/// empty if nothing has changed.
+pub(super) fn advance(sent: &Catalog, catalog: &mut Catalog) -> Vec<u8> {
+    let mut patch = Patch::between(sent, catalog);
+    if patch.tables.is_empty() && patch.rest.checksum == Encoded::of_rest(sent).checksum.digest() {
+        return Vec::new();
+    }
+    catalog.history_digest = xxh3_64(&Format::NEW.encode(&patch)).max(1);
+    patch.history_digests[1] = catalog.history_digest;
+    let bytes = Format::NEW.encode(&patch);
+    if bytes.len() <= PACKED_BYTES_MAX { bytes } else { Format::NEW.encode(&()) }
+}
+
+/// The patch, of any size, that makes `new` of `old`.
+pub fn between(old: &Catalog, new: &Catalog) -> Vec<u8> {
+    Format::NEW.encode(&Patch::between(old, new))
+}
+
 /// The catalog that `patch` makes of `before`. The patch may be an earlier release's.
 pub fn patched(before: &Catalog, patch: &[u8]) -> Result<Catalog, Malformed> {
-    let base = catalog_patch_base(patch, before);
-    base.map_or_else(|| EncodedCatalog::of(before), |bytes| EncodedCatalog::of_bytes(&bytes)).patched(patch)
+    if let Some(base) = catalog_patch_base(patch, before) {
+        let splice = Format::CATALOG_PATCH.decode(patch).ok_or(MISFIT)?;
+        return Format::CATALOG.decode(&apply(&Encoded::of_bytes(&base), &splice)?).ok_or(MISFIT);
+    }
+    let patch: Patch = Format::NEW.decode(patch).ok_or(MISFIT)?;
+    let rest: Catalog = Format::CATALOG.decode(&apply(&Encoded::of_rest(before), &patch.rest)?).ok_or(MISFIT)?;
+    let (mut tables, mut bytes) = (before.tables.clone(), Vec::new());
+    unpack_into(&mut bytes, &patch.tables)?;
+    if !bytes.is_empty() {
+        let changed: Vec<(Oid, Option<Box<Replicated>>)> = Format::NEW.decode(&bytes).ok_or(MISFIT)?;
+        for (oid, table) in changed {
+            match table {
+                Some(table) => tables.insert(oid, *table),
+                None => tables.remove(&oid),
+            }
+        }
+    }
+    let [base_digest, history_digest] = patch.history_digests;
+    let fits = base_digest == before.history_digest && tables.len() == patch.table_count;
+    if fits { Ok(Catalog { tables, history_digest, ..rest }) } else { Err(MISFIT) }
 }
 
-/// For a reader that has none.
+/// The whole catalog, for a reader that has none.
 pub fn pack_whole(catalog: &Catalog) -> Vec<u8> {
-    difference(&EncodedCatalog::default(), &EncodedCatalog::of(catalog), usize::MAX)
+    between(&Catalog::default(), catalog)
 }
 
+/// Reads what [`pack_whole`] has made.
 pub fn unpack_whole(packed: &[u8]) -> Result<Catalog, Malformed> {
-    EncodedCatalog::default().patched(packed)
+    patched(&Catalog::default(), packed)
 }
 
-fn difference(old: &EncodedCatalog, new: &EncodedCatalog, packed_bytes_max: usize) -> Vec<u8> {
+fn unpack_into(bytes: &mut Vec<u8>, blocks: &[Block]) -> Result<(), Malformed> {
+    for block in blocks {
+        bytes.extend(block.unpack()?);
+        if bytes.len() > CATALOG_BYTES_MAX {
+            return Err(MISFIT);
+        }
+    }
+    Ok(())
+}
+
+fn difference(old: &Encoded, new: &Encoded) -> Splice {
     let kept_start = old.unpacked().flatten().zip(new.unpacked().flatten()).take_while(|(old, new)| old == new).count();
     let ends = old.unpacked().flatten().rev().zip(new.unpacked().flatten().rev());
     let kept_end = ends.take(old.bytes.min(new.bytes) - kept_start).take_while(|(old, new)| old == new).count();
     let mut between = Vec::new();
     new.visit(kept_start..new.bytes - kept_end, |bytes| between.push(Block::of(bytes)));
-    if between.iter().map(|block| block.packed.len()).sum::<usize>() > packed_bytes_max {
-        between.clear();
-    }
-    let patch = Patch { kept_start, kept_end, between, checksum: new.checksum.digest() };
-    Format::CATALOG_PATCH.encode(&patch)
+    Splice { kept_start, kept_end, between, checksum: new.checksum.digest() }
 }
 
-fn apply(old: &EncodedCatalog, patch: &[u8]) -> Result<Vec<u8>, Malformed> {
-    let (patch, mut new): (Patch, _) = (Format::CATALOG_PATCH.decode(patch).ok_or(MISFIT)?, Vec::new());
+fn apply(old: &Encoded, patch: &Splice) -> Result<Vec<u8>, Malformed> {
+    let mut new = Vec::new();
     let end_start = old.bytes.checked_sub(patch.kept_end).filter(|&start| patch.kept_start <= start).ok_or(MISFIT)?;
     old.visit(0..patch.kept_start, |bytes| new.extend_from_slice(bytes));
-    for block in &patch.between {
-        new.extend(block.unpack()?);
-        if new.len() > CATALOG_BYTES_MAX {
-            return Err(MISFIT);
-        }
-    }
+    unpack_into(&mut new, &patch.between)?;
     old.visit(end_start..old.bytes, |bytes| new.extend_from_slice(bytes));
     if xxh3_64(&new) == patch.checksum { Ok(new) } else { Err(MISFIT) }
 }
@@ -156,8 +211,8 @@ mod tests {
     use super::*;
 
     /// In blocks of three bytes.
-    fn encoded(text: &[u8]) -> EncodedCatalog {
-        let mut encoded = EncodedCatalog::default();
+    fn encoded(text: &[u8]) -> Encoded {
+        let mut encoded = Encoded::default();
         text.chunks(3).for_each(|block| encoded.write_all(block).unwrap());
         encoded
     }
@@ -165,11 +220,17 @@ mod tests {
     #[test]
     fn a_patch_turns_its_own_original_into_the_result_and_nothing_else() {
         let texts: [&[u8]; 6] = [b"", b"aa", b"aaaa", b"orders lines", b"orders items lines", b"lines"];
-        let patch = |old, new, packed_bytes_max| difference(&encoded(old), &encoded(new), packed_bytes_max);
+        let patch = |old, new| difference(&encoded(old), &encoded(new));
         for (old, new) in texts.into_iter().flat_map(|old| texts.map(|new| (old, new))) {
-            assert_eq!(apply(&encoded(old), &patch(old, new, 100)).as_deref(), Ok(new));
+            assert_eq!(apply(&encoded(old), &patch(old, new)).as_deref(), Ok(new));
         }
-        assert_eq!(apply(&encoded(b"ORDERS lines"), &patch(texts[3], texts[4], 100)), Err(MISFIT));
-        assert_eq!(apply(&encoded(texts[3]), &patch(texts[3], texts[4], 1)), Err(MISFIT));
+        assert_eq!(apply(&encoded(b"ORDERS lines"), &patch(texts[3], texts[4])), Err(MISFIT));
+    }
+
+    #[test]
+    fn a_patch_that_is_too_large_for_a_row_does_not_apply() {
+        let (empty, pages) = (Catalog::default(), (0..1_000_000_u64).map(|n| xxh3_64(&n.to_le_bytes())));
+        let patch = advance(&empty, &mut Catalog { mirror_pages: pages.collect(), ..Catalog::default() });
+        assert!((1..100).contains(&patch.len()) && patched(&empty, &patch).is_err());
     }
 }

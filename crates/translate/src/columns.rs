@@ -54,6 +54,11 @@ impl Columns {
         UNPACKED.load(Relaxed)
     }
 
+    /// Whether [`Columns::put_away`] would free anything.
+    pub fn is_unpacked(&self) -> bool {
+        self.unpacked.get().is_some()
+    }
+
     pub fn put_away(&mut self) {
         self.unpacked.take();
     }

@@ -12,14 +12,12 @@ use crate::Interruption;
 /// stream, so a change of schema that is still in transition may be one that it never got.
 pub fn enter_timeline(log: &mut Sequencer) {
     forget_coming_landmarks(log);
-    let (passed, mut doubted) = (log.source_position().passed, Vec::new());
-    for (&oid, table) in &mut log.catalog_mut().tables {
-        if let Some(transition) = &mut table.transition {
+    let passed = log.source_position().passed;
+    let in_transition = log.unsettled_tables().filter(|table| table.transition.is_some());
+    for oid in Vec::from_iter(in_transition.map(|table| table.schema.oid)) {
+        if let Some(transition) = log.table_mut(oid).and_then(|table| table.transition.as_mut()) {
             transition.until = transition.until.min(passed);
-            doubted.push(oid);
         }
-    }
-    for oid in doubted {
         Tables::default().recopy(log, oid, "it was altered just before the source failed over".into());
     }
 }
@@ -46,8 +44,11 @@ fn forget_coming_landmarks(log: &mut Sequencer) {
 pub fn disown_rows(log: &mut Sequencer, loss: Loss) -> Interruption {
     let (after, catalog) = (log.began_after(), log.catalog_mut());
     (catalog.is_whole, catalog.lineage, catalog.disowned_after) = (false, None, Some(after));
-    let with_rows = catalog.tables.values_mut().filter(|table| table.schema.file.is_some());
-    with_rows.for_each(|table| table.rows = Rows::Stale(loss.to_string()));
+    for oid in Vec::from_iter(catalog.tables.keys().copied()) {
+        if let Some(table) = catalog.tables.get_mut(&oid).filter(|table| table.schema.file.is_some()) {
+            table.rows = Rows::Stale(loss.to_string());
+        }
+    }
     log.restart_at(Lsn::ZERO);
     let advice = if loss == Loss::Commits { "; if it has failed over, see synchronized_standby_slots" } else { "" };
     Interruption::Recopy(format!("{loss}{advice}"))

@@ -34,14 +34,15 @@ mod sequencer;
 mod snapshot;
 mod spill;
 pub mod system_catalog;
+mod table_map;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod told;
 mod transaction;
 mod transcoder;
 mod type_parts;
 mod types;
-mod untold;
 mod wal;
 pub mod whereabouts;
 
@@ -70,6 +71,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use sequencer::{Batch, Committed, Sequencer};
 pub use snapshot::{CopySnapshot, SourceSnapshot};
 pub use spill::Spill;
+pub use table_map::{Difference, TableMap};
 pub use tables::Tables;
 pub use tables::report;
 pub use transaction::XactStatuses;

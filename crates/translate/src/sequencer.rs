@@ -9,7 +9,7 @@
 //! Each session begins an epoch, which aborts the transactions that the last one left open. The source
 //! sends them again from their start, and they get new ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
 
 use freshet_types::mirror::{Mirror, PageId};
@@ -22,12 +22,12 @@ use freshet_types::{
 };
 
 use super::catalog::{Catalog, Replicated};
-use super::catalog_patch::EncodedCatalog;
+use super::catalog_patch;
 use super::columns::Columns;
 use super::lineage::{Landmark, Lineage};
 use super::pgoutput::{Oid, SourceXid};
-use super::protections::Protections;
-use super::untold::Untold;
+use super::table_map::Difference;
+use super::told::Told;
 
 const OIDS_OF_A_RUN: usize = 1000;
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
@@ -40,7 +40,7 @@ const FRAME_BYTES: usize = 1 << 20;
 pub struct Batch {
     pub frame: Frame,
     pub source_position: SourcePosition,
-    /// If the frame changes it.
+    /// If the frame changes it, or this version takes less memory than the last.
     pub catalog: Option<Catalog>,
     /// The source's transactions whose changes it commits.
     pub committed: Vec<Committed>,
@@ -68,15 +68,18 @@ pub struct Sequencer {
     columns_put_away: usize,
     /// Since the last frame.
     is_catalog_changed: bool,
-    /// `None` if replicas have been told of every change of the catalog.
-    untold: Option<Untold>,
+    /// Columns have been put away since the last frame, which older versions of the catalog still hold.
+    has_put_away: bool,
+    told: Told,
+    /// Replicas have yet to be told of a change of the catalog.
+    is_untold: bool,
     are_overrides_untold: bool,
     untold_mark: Option<Lsn>,
-    /// With the origin, since a replica that begins there has nothing from before.
-    told_protections: Option<(Option<Lsn>, Protections)>,
+    /// The version whose protections replicas have, if this session has sent them any.
+    protected_by: Option<Catalog>,
     has_told_oids: bool,
     /// As of the last frame.
-    sent_catalog: EncodedCatalog,
+    sent_catalog: Catalog,
     committed: Vec<Committed>,
 }
 
@@ -90,18 +93,21 @@ impl Sequencer {
             open,
             after,
             source_position,
-            sent_catalog: EncodedCatalog::of(&catalog),
+            sent_catalog: catalog.clone(),
             catalog,
             catalog_version: 0,
             columns_put_away: 0,
             is_catalog_changed: false,
-            untold: None,
+            has_put_away: false,
+            told: Told::default(),
+            is_untold: false,
             are_overrides_untold: false,
             untold_mark: None,
-            told_protections: None,
+            protected_by: None,
             has_told_oids: false,
             committed,
         };
+        sequencer.told.update(&sequencer.catalog.tables);
         sequencer.append(Record::Epoch { after, kept: Vec::new() });
         sequencer
     }
@@ -194,53 +200,67 @@ impl Sequencer {
         &self.catalog
     }
 
-    /// For a change that may be of any tables. It has all of them cloned and compared.
+    /// For any change of the catalog. Replicas are told of what then differs.
     pub fn catalog_mut(&mut self) -> &mut Catalog {
-        let (untold, catalog) = self.begin_edit();
-        untold.touch_all(catalog);
-        catalog
+        self.catalog_version += 1;
+        (self.is_catalog_changed, self.is_untold) = (true, true);
+        &mut self.catalog
     }
 
     /// For a change of one table. `None` if the catalog does not have it.
     pub fn table_mut(&mut self, oid: Oid) -> Option<&mut Replicated> {
-        let (untold, catalog) = self.begin_edit();
-        untold.touch(catalog, oid);
-        catalog.tables.get_mut(&oid)
+        self.catalog_mut().tables.get_mut(&oid)
     }
 
     /// Adds a table to the catalog, or replaces or removes it.
     pub fn set_table(&mut self, oid: Oid, table: Option<Replicated>) {
-        let (untold, catalog) = self.begin_edit();
-        untold.touch(catalog, oid);
         match table {
-            Some(table) => catalog.tables.insert(oid, table),
-            None => catalog.tables.remove(&oid),
-        };
+            Some(table) => self.catalog_mut().tables.insert(oid, table),
+            None => self.catalog_mut().tables.remove(&oid),
+        }
     }
 
-    /// The caller must touch each table before it changes that.
-    fn begin_edit(&mut self) -> (&mut Untold, &mut Catalog) {
-        self.catalog_version += 1;
-        self.is_catalog_changed = true;
-        (self.untold.get_or_insert_default(), &mut self.catalog)
+    /// The tables that are in transition or lack their rows, and perhaps some that have just changed.
+    pub fn unsettled_tables(&self) -> impl Iterator<Item = &Replicated> {
+        let untold = self.catalog.tables.since(&self.told.tables).map(|difference| difference.oid);
+        let oids = BTreeSet::from_iter(self.told.unsettled.iter().copied().chain(untold));
+        oids.into_iter().filter_map(|oid| self.catalog.tables.get(&oid))
+    }
+
+    /// Whether no other table still holds, on the replicas, the name that this one is about to have.
+    pub fn has_free_name(&self, table: &Replicated) -> bool {
+        let (name, others) = (Some(table.schema.name()), self.told.namesakes(table));
+        let mut others = others.filter(|&oid| oid != table.schema.oid).filter_map(|oid| self.catalog.tables.get(&oid));
+        others.all(|other| other.held_name() != name)
     }
 
     /// Call this now and then, and it keeps few of the catalog's columns unpacked.
+    #[inline]
     pub fn put_away_columns(&mut self) {
         if Columns::unpacked_so_far().wrapping_sub(self.columns_put_away) > UNPACKED_COLUMNS_MAX {
             self.columns_put_away = Columns::unpacked_so_far();
-            self.catalog.tables.values_mut().for_each(Replicated::put_away_columns);
+            self.replace_unpacked_tables();
+        }
+    }
+
+    /// Versions of the catalog share their tables, so unpacked columns go only once all have let go.
+    fn replace_unpacked_tables(&mut self) {
+        let unpacked = self.catalog.tables.values().filter(|table| table.has_unpacked_columns());
+        for table in Vec::from_iter(unpacked.cloned()) {
+            self.catalog.tables.insert(table.schema.oid, table);
+            self.catalog_version += 1;
+            self.has_put_away = true;
         }
     }
 
     pub fn overrides_mut(&mut self) -> &mut Overrides {
         self.are_overrides_untold = true;
-        &mut self.begin_edit().1.overrides
+        &mut self.catalog_mut().overrides
     }
 
     /// The tables or views are changing here, so the [`Mirror`] that replicas have is out of date.
     pub fn mark_change(&mut self) -> Lsn {
-        self.begin_edit();
+        self.catalog_mut();
         *self.untold_mark.insert(self.next)
     }
 
@@ -251,36 +271,41 @@ impl Sequencer {
 
     /// Replicas have been sent these pages. The next mirror removes those that it does not use.
     pub fn note_mirror_pages(&mut self, pages: impl IntoIterator<Item = PageId>) {
-        self.begin_edit().1.mirror_pages.extend(pages);
+        self.catalog_mut().mirror_pages.extend(pages);
     }
 
     /// Its pages have been committed.
     pub fn commit_mirror(&mut self, mirror: &Mirror) {
-        let former = replace(&mut self.begin_edit().1.mirror_pages, mirror.pages());
+        let former = replace(&mut self.catalog_mut().mirror_pages, mirror.pages());
         self.commit_changes(&[mirror.to_changes(&former)]);
     }
 
     /// The changes that bring the replicas' catalog up to ours. They must be committed together, in this frame.
     /// Each is packed as it is made, since there may be one for every table.
     pub fn catalog_changes(&mut self) -> Vec<Run> {
-        let Some(untold) = self.untold.take() else { return Vec::new() };
+        if !take(&mut self.is_untold) {
+            return Vec::new();
+        }
         let change = |op, name: &str, row: &[u8]| {
             let mut bytes = Vec::new();
             Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row }.encode(&mut bytes);
             pack(&bytes)
         };
         let mut tables = Vec::new();
-        untold.compare_definitions(&self.catalog, |name, table| {
+        self.told.compare_definitions(&self.catalog.tables, |name, table| {
             tables.push(match table {
                 Some(table) => change(Op::Update, name, &table.to_catalog_row()),
                 None => change(Op::Delete, name, &[]),
             });
         });
-        let oids = self.oid_changes(&untold);
+        let oids = self.oid_changes();
+        self.told.update(&self.catalog.tables);
         let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
-        let protections = (self.catalog.origin, self.catalog.protections());
-        let are_new = self.told_protections.as_ref() != Some(&protections);
-        let protections = are_new.then(|| self.told_protections.insert(protections).1.to_change());
+        // A replica that begins at a new origin has nothing from before.
+        let catalog = &self.catalog;
+        let differ = |told: Catalog| told.origin != catalog.origin || catalog.may_protect_otherwise(&told);
+        let are_new = self.protected_by.replace(catalog.clone()).is_none_or(differ);
+        let protections = are_new.then(|| catalog.protections().to_change());
         let others = overrides.into_iter().chain(protections).chain(self.untold_mark.take().map(Mirror::mark));
         tables.extend(others.chain(oids.chunks(OIDS_OF_A_RUN).map(<[_]>::concat)).map(|changes| pack(&changes)));
         tables
@@ -288,11 +313,10 @@ impl Sequencer {
 
     /// The changes that tell replicas the oid of each table id that is new. The first call tells them all, since a
     /// stream that an earlier release began has none.
-    fn oid_changes(&mut self, untold: &Untold) -> Vec<Vec<u8>> {
+    fn oid_changes(&mut self) -> Vec<Vec<u8>> {
         let (mut gone, mut new) = (Vec::new(), Vec::new());
-        for oid in untold.touched(&self.catalog) {
-            let told = untold.told(&self.catalog, oid).map(|table| table.id);
-            let now = self.catalog.tables.get(&oid).map(|table| table.id);
+        for Difference { oid, old, new: table } in self.catalog.tables.since(&self.told.tables) {
+            let [told, now] = [old, table].map(|table| table.map(|table| table.id));
             if told != now {
                 gone.extend(told.map(|id| Mirror::store_table_oid(id, None)));
                 new.extend(now.map(|id| Mirror::store_table_oid(id, Some(oid))));
@@ -308,7 +332,7 @@ impl Sequencer {
 
     #[inline]
     pub fn commit_catalog(&mut self) {
-        if self.untold.is_none() {
+        if !self.is_untold {
             return;
         }
         let runs = self.catalog_changes();
@@ -364,7 +388,7 @@ impl Sequencer {
     pub fn add_settings(&mut self, xid: Xid, settings: &DatabaseSettings) {
         const ROWS_OF_A_RUN: usize = 100;
         let changes = settings.to_changes();
-        self.begin_edit().1.settings_digest = digest(&changes);
+        self.catalog_mut().settings_digest = digest(&changes);
         let runs: Vec<_> = changes.chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
         self.add_changes(xid, &runs);
     }
@@ -447,10 +471,17 @@ impl Sequencer {
     pub fn finish_frame(&mut self) -> Batch {
         self.commit_catalog();
         self.put_away_columns();
-        let patch = if self.is_catalog_changed { self.sent_catalog.update(&self.catalog) } else { Vec::new() };
+        let mut patch = Vec::new();
+        if take(&mut self.is_catalog_changed) {
+            patch = catalog_patch::advance(&self.sent_catalog, &mut self.catalog);
+        }
+        let catalog = (take(&mut self.has_put_away) || !patch.is_empty()).then(|| self.catalog.clone());
+        if let Some(catalog) = &catalog {
+            self.told.update(&catalog.tables);
+            self.protected_by.iter_mut().chain([&mut self.sent_catalog]).for_each(|kept| *kept = catalog.clone());
+        }
         self.commit_small(self.source_position.to_changes(&patch));
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish_in_memory();
-        let catalog = take(&mut self.is_catalog_changed).then(|| self.catalog.clone());
         Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }
     }
 

@@ -299,7 +299,7 @@ impl Tables {
     }
 
     fn end_transitions(&mut self, log: &mut Sequencer, lsn: Lsn) {
-        let in_transition = log.catalog().tables.values().filter_map(|table| Some((table, table.transition.as_ref()?)));
+        let in_transition = log.unsettled_tables().filter_map(|table| Some((table, table.transition.as_ref()?)));
         let (mut ending, mut lasting): (Vec<_>, Vec<_>) = in_transition.partition(|(_, it)| it.until <= lsn);
         self.next_end = lasting.iter().map(|(_, transition)| transition.until).min().unwrap_or(Lsn::MAX);
         // A table cannot take its new name while another still holds that.
@@ -453,7 +453,7 @@ impl Tables {
         let is_due = table.rows != Rows::Current && !self.copies.contains_key(&oid) && !self.unwritten.contains(&oid);
         is_due
             && table.schema.can_stream()
-            && (table.transition.is_none() || self.is_published_from_birth(oid) && log.catalog().has_free_name(table))
+            && (table.transition.is_none() || self.is_published_from_birth(oid) && log.has_free_name(table))
     }
 
     /// If so, its copy need not wait for any writer whose rows the stream has yet to bring.
@@ -487,8 +487,8 @@ impl Tables {
         self.copies.insert(oid, TableCopy { xid, snapshot, followed_by });
         if self.published_from_birth.remove(&oid) {
             // Its writers have not been waited for, and only its parent remembers what became of its types since they began.
-            let mut tables = log.catalog().tables.values();
-            let parent = tables.find(|table| table.schema.children.iter().any(|&(child, _)| child == oid));
+            let is_parent = |table: &&Replicated| table.schema.children.iter().any(|&(child, _)| child == oid);
+            let parent = log.catalog().tables.values().find(is_parent);
             let written_parts = parent.map(|parent| parent.written_parts.clone());
             table_mut(log, oid).written_parts = written_parts.unwrap_or_default();
         }
@@ -538,8 +538,8 @@ impl Tables {
 
 /// Has the definitions that an earlier release sent go out again, if they lack excluded columns' names.
 fn name_excluded_columns(log: &mut Sequencer) {
-    let lacking = log.catalog().tables.iter().filter(|(_, table)| !table.names_excluded_columns);
-    for oid in Vec::from_iter(lacking.map(|(&oid, _)| oid)) {
+    let lacking = log.unsettled_tables().filter(|table| !table.names_excluded_columns);
+    for oid in Vec::from_iter(lacking.map(|table| table.schema.oid)) {
         table_mut(log, oid).names_excluded_columns = true;
     }
 }

@@ -4,9 +4,11 @@
 use std::collections::BTreeMap;
 
 use freshet_translate::schema::TableSchema;
-use freshet_translate::{Catalog, CatalogChange, Object, Place, Rows, RowsAfter, Sequencer, Tables};
+use freshet_translate::{
+    Catalog, CatalogChange, Object, Place, Replicated, Rows, RowsAfter, Sequencer, Tables, catalog_patch,
+};
 use freshet_types::change::positioned;
-use freshet_types::{Lsn, Op, SourcePosition, Table, TableId};
+use freshet_types::{Format, Lsn, Op, SourcePosition, Table, TableId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -56,7 +58,7 @@ fn what_replicas_are_told_adds_up_to_the_whole_catalog() {
         for step in 0..100 {
             let oid = dice.random_range(0..TABLES);
             match dice.random_range(0..10) {
-                0 => drop(log.catalog_mut().tables.remove(&oid)),
+                0 => log.catalog_mut().tables.remove(&oid),
                 1 => log.table_mut(oid).into_iter().for_each(|table| table.rows = Rows::Current),
                 // Ends a transition, as `Tables::advance` would, but leaves the telling to this test.
                 2..6 => match log.table_mut(oid).and_then(|table| table.transition.take()) {
@@ -74,5 +76,31 @@ fn what_replicas_are_told_adds_up_to_the_whole_catalog() {
                 assert_eq!(replica, whole.collect(), "seed {seed}, step {step}");
             }
         }
+    }
+}
+
+#[test]
+fn patches_add_up_to_the_catalog_and_are_as_small_as_their_changes() {
+    const MANY: u32 = 3000;
+    let table = |oid| {
+        let schema = TableSchema { oid, table: format!("t{oid}"), ..Default::default() };
+        Replicated::new(TableId(oid.into()), schema, Rows::Current)
+    };
+    let first = Catalog { tables: (0..MANY).map(|oid| (oid, table(oid))).collect(), ..Catalog::default() };
+    let mut partners = catalog_patch::unpack_whole(&catalog_patch::pack_whole(&first)).unwrap();
+    let mut log = Sequencer::new(Lsn::FIRST, Lsn::FIRST, SourcePosition::default(), first);
+    let mut dice = StdRng::seed_from_u64(1);
+    for version in 1..200 {
+        for oid in [(); 3].map(|()| dice.random_range(0..MANY + 500)) {
+            log.set_table(oid + 1, None);
+            log.set_table(oid, Some(Replicated { version, ..table(oid) }));
+        }
+        let last = log.finish_frame().frame.records().unwrap().pop().unwrap();
+        let freshet_types::Record::Commit { changes, .. } = last.record else { panic!("it is no source position") };
+        let patch = SourcePosition::note_in(&changes).unwrap();
+        assert!(patch.len() < 1000, "{} bytes", patch.len());
+        partners = catalog_patch::patched(&partners, patch).unwrap();
+        assert!(Format::CATALOG.encode(&partners) == Format::CATALOG.encode(log.catalog()));
+        assert!(catalog_patch::patched(&partners, patch).is_err(), "a patch fits only its own catalog");
     }
 }

@@ -1,13 +1,9 @@
 //! A decoder's files: the stream, and the catalog that goes with its end. With the source position that ends the
 //! commit log, that is all that a decoder knows of the source, whether it made the stream or took it from another.
 //!
-//! A catalog is written before the frame that brings it into force, beside the one that it replaces. So
-//! wherever a crash cuts the commit log, the file has the catalog for that place.
-//!
-//! Its protections are written once more, outside the stream's directory, where they stay if the stream is emptied.
+//! The catalog's protections are written once more, outside the stream's directory, where they stay if the stream is emptied.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use freshet_decoder::{Durability, Shell, Sorter};
 use freshet_env::Env;
@@ -17,17 +13,15 @@ use freshet_translate::Catalog;
 use freshet_translate::protections::Protections;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
 
+pub(super) use super::saved_catalog::CatalogVersion;
+use super::saved_catalog::SavedCatalog;
 use crate::session::Shown;
 
-const CATALOG_FILE: &str = "catalog";
 const PROTECTIONS_FILE: &str = "protections";
-
-/// A catalog, and the position from which it holds.
-pub(super) type CatalogVersion = (Lsn, Arc<Catalog>);
 
 pub(super) struct Files {
     env: Env,
-    catalog_path: PathBuf,
+    saved: SavedCatalog,
     protections_path: PathBuf,
     /// Those that we have written there.
     protections: Option<Protections>,
@@ -46,23 +40,13 @@ impl Files {
             return Ok(None);
         };
         let Some(frame) = last_frame(&stream)? else { return Ok(None) };
-        let versions = control::read::<Vec<(Lsn, Catalog)>>(&shell.env, &shell.dir().join(CATALOG_FILE))?;
-        let versions = versions
-            .ok_or_else(|| Fault::Setup("this directory has followed a Freshet primary; give --data another".into()))?;
-        let has_later = versions.iter().any(|&(from, _)| from > stream.received());
-        let Some((_, catalog)) = versions.into_iter().rfind(|&(from, _)| from <= stream.received()) else {
-            return Ok(None);
-        };
+        let Some(saved) = SavedCatalog::open(&shell.env, &shell.dir(), stream.received())? else { return Ok(None) };
         if stream.holdings().whole < stream.received() {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));
         }
         let source_position = Some(source_position_ending(&frame)?);
-        let catalog = (Lsn::ZERO, catalog.into());
-        // Or a version whose frame was lost would come into force as the log passed it. A full disk may take no other write.
-        if has_later {
-            write_catalog(shell, &catalog)?;
-        }
-        Ok(Some(Files::assemble(shell, stream, catalog, source_position)))
+        let catalog = (Lsn::ZERO, saved.last.1.clone());
+        Ok(Some(Files { catalog, ..Files::assemble(shell, stream, saved, source_position) }))
     }
 
     pub fn create(
@@ -72,22 +56,17 @@ impl Files {
         catalog: CatalogVersion,
     ) -> Result<Files, Fault> {
         let stream = Stream::create(&shell.env, &shell.dir(), shell.stream_options(), database, at)?;
-        write_catalog(shell, &catalog)?;
-        Ok(Files::assemble(shell, stream, catalog, None))
+        let saved = SavedCatalog::create(&shell.env, &shell.dir(), catalog)?;
+        Ok(Files::assemble(shell, stream, saved, None))
     }
 
-    fn assemble(
-        shell: &Shell,
-        stream: Stream,
-        catalog: CatalogVersion,
-        source_position: Option<SourcePosition>,
-    ) -> Files {
-        let (env, catalog_path) = (shell.env.clone(), shell.dir().join(CATALOG_FILE));
+    fn assemble(shell: &Shell, stream: Stream, saved: SavedCatalog, source_position: Option<SourcePosition>) -> Files {
+        let (env, catalog) = (shell.env.clone(), saved.last.clone());
         // A partner may have gone on without the end of this log.
         stream.withhold();
         let sorter = shell.offer(&stream, stream.received());
         let protections_path = shell.options.data.join(PROTECTIONS_FILE);
-        Files { env, catalog_path, protections_path, protections: None, stream, sorter, catalog, source_position }
+        Files { env, saved, protections_path, protections: None, stream, sorter, catalog, source_position }
     }
 
     /// Whether a session could go on from here, and a partner take it over.
@@ -140,21 +119,18 @@ impl Files {
         source_position: SourcePosition,
     ) -> Result<(), Fault> {
         if !catalogs.is_empty() {
-            let versions = [&self.catalog].into_iter().chain(&catalogs).map(|(from, catalog)| (from, &**catalog));
-            control::write(&self.env, &self.catalog_path, &versions.collect::<Vec<_>>())?;
+            let (from, in_force) = self.catalog.clone();
+            self.saved.extend((from.max(self.stream.received()), in_force), &catalogs)?;
         }
-        if !catalogs.is_empty() || self.protections.is_none() {
-            self.keep_protections(&catalogs.last().unwrap_or(&self.catalog).1.clone())?;
+        let latest = catalogs.last().unwrap_or(&self.catalog).1.clone();
+        if self.protections.is_none() || !catalogs.is_empty() && latest.may_protect_otherwise(&self.catalog.1) {
+            self.keep_protections(&latest)?;
         }
         self.sorter.sort(frames, Durability::Beforehand).await?;
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
         self.source_position = Some(source_position);
         Ok(())
     }
-}
-
-fn write_catalog(shell: &Shell, (from, catalog): &CatalogVersion) -> Result<(), Fault> {
-    control::write(&shell.env, &shell.dir().join(CATALOG_FILE), &vec![(from, &**catalog)])
 }
 
 pub(super) fn source_position_ending(frame: &Frame) -> Result<SourcePosition, Fault> {

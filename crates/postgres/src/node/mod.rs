@@ -23,6 +23,7 @@ mod recopy;
 mod release_gate;
 mod released;
 mod rivals;
+mod saved_catalog;
 mod serving;
 mod takeover;
 mod verify;

@@ -26,7 +26,10 @@ impl Released {
 
     pub fn extend(&mut self, Batch { frame, source_position, catalog, committed }: Batch) {
         if let Some(catalog) = catalog {
-            return *self = Released::new(catalog, source_position.passed, frame.end);
+            if catalog.history_digest != self.catalog.history_digest {
+                return *self = Released::new(catalog, source_position.passed, frame.end);
+            }
+            self.catalog = catalog;
         }
         (self.passed, self.end) = (source_position.passed, frame.end);
         self.commits.extend(committed);

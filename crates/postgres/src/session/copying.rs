@@ -150,7 +150,7 @@ async fn copy_tables(
     }
     let lineage = history::lineage(&mut outlet.sql, landmark).await?;
     let catalog = log.catalog_mut();
-    (catalog.tables, catalog.is_whole, catalog.lineage) = (tables, true, Some(lineage));
+    (catalog.tables, catalog.is_whole, catalog.lineage) = (tables.into_iter().collect(), true, Some(lineage));
     catalog.kept_off_before.0.clear();
     // A replica that begins with this copy has none of them.
     catalog.mirror_pages.clear();

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_translate::{Batch, Budget, Catalog, Sequencer};
+use freshet_translate::{Batch, Budget, Sequencer};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
@@ -33,7 +33,7 @@ pub(super) struct Outlet {
     pub current_at: Option<Instant>,
     position_limit: PositionLimit,
     origins: OriginHold,
-    /// For frames, with their catalogs, that have left and are not yet durable. A larger one travels alone.
+    /// For frames that have left and are not yet durable. A larger one travels alone.
     memory: Arc<Semaphore>,
     memory_bytes: usize,
     deliveries: mpsc::Sender<Delivery>,
@@ -72,8 +72,7 @@ impl Outlet {
         let batch = log.finish_frame();
         self.position_limit.cover(&mut self.sql, batch.frame.end).await?;
         let is_wide = batch.frame.payload.len() > self.memory_bytes.max(NARROW_FRAME_BYTES_MAX);
-        let bytes = batch.frame.payload.len() + batch.catalog.as_ref().map_or(0, Catalog::rough_bytes);
-        let bytes = bytes.min(self.memory_bytes) as u32;
+        let bytes = batch.frame.payload.len().min(self.memory_bytes) as u32;
         let _memory = self.memory.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed");
         let sent = self.deliveries.send(Delivery { batch, current_at: self.current_at.take(), _memory }).await;
         sent.map_err(|_| stopping())?;

@@ -154,7 +154,7 @@ impl<'a> TableCopies<'a> {
     async fn look(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
         let now = Instant::now();
         let Translator { log, tables, .. } = &*translator;
-        let awaited = log.catalog().tables.values().filter(|table| tables.awaits_copy(log, table));
+        let awaited = log.unsettled_tables().filter(|table| tables.awaits_copy(log, table));
         let awaited: BTreeMap<Oid, _> = awaited.map(|table| (table.schema.oid, (table.id, table.version))).collect();
         self.waiting.retain(|oid, waiting| awaited.get(oid) == Some(&waiting.since));
         self.not_before.retain(|_, due| *due > now);

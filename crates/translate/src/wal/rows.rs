@@ -20,13 +20,14 @@ use crate::relation::COLUMN_BYTES;
 use crate::schema::{Attribute, MISSING_BYTES_MAX, TableSchema};
 use crate::transaction::{Fate, TableEvent};
 use crate::types::forms;
-use crate::{Codec, Layout, Scratch, Sequencer, Translator};
+use crate::{Codec, Layout, Replicated, Scratch, Sequencer, TableMap, Translator};
 use crate::{Interruption, Result};
 
 pub(super) struct RowReaders {
     version: Version,
     /// Of the catalog that the rest was made from.
     catalog_version: Option<u64>,
+    tables: TableMap<Replicated>,
     /// By tablespace and number. A table's reader is made for its first row.
     files: FxHashMap<(Oid, u32), (Oid, Option<RowReader>)>,
     /// For the schemas that only open transactions have, by their addresses, which the entries keep taken.
@@ -63,6 +64,7 @@ impl RowReaders {
         RowReaders {
             version,
             catalog_version: None,
+            tables: TableMap::default(),
             files: FxHashMap::default(),
             own: FxHashMap::default(),
             columns: 0,
@@ -71,10 +73,16 @@ impl RowReaders {
 
     fn refresh(&mut self, log: &Sequencer) {
         if self.catalog_version.replace(log.catalog_version()) != Some(log.catalog_version()) {
-            let schemas = log.catalog().tables.values().map(|table| &table.schema);
-            self.files = schemas.filter_map(|schema| Some((schema.place()?, (schema.oid, None)))).collect();
-            self.own.clear();
-            self.columns = 0;
+            let (earlier, tables) = (&self.tables, &log.catalog().tables);
+            // Two tables may have swapped their files, so all the old ones go first.
+            for (oid, file) in tables.since(earlier).filter_map(|it| Some((it.oid, it.old?.schema.place()?))) {
+                if self.files.get(&file).is_some_and(|&(owner, _)| owner == oid) {
+                    self.files.remove(&file);
+                }
+            }
+            let new = tables.since(earlier).filter_map(|it| Some((it.new?.schema.place()?, (it.oid, None))));
+            self.files.extend(new);
+            self.tables = tables.clone();
         }
     }
 

@@ -163,7 +163,7 @@ pub(super) fn spare_copies(xid: SourceXid, open: &mut Open, altered: &[Oid], log
         });
         let key_altered_by = schema.storage.iter().map(|it| it.key_altered_by).filter(|_| !schema.key.is_empty());
         let has_made_key = key_altered_by.chain([schema.altered_by]).all(is_its);
-        let has_key = has_kept_key || has_made_key && !has_changes && log.catalog().has_free_name(table);
+        let has_key = has_kept_key || has_made_key && !has_changes && log.has_free_name(table);
         if !has_key || !schema.can_stream() || transition.is_drop {
             continue;
         }
