@@ -98,7 +98,10 @@ impl TaskAccess {
 
     /// Cuts short the steps under way, and waits for them.
     pub fn revoke(&self) {
-        self.0.read().iter().for_each(|shared| shared.engine.stop());
+        if let Some(shared) = &*self.0.read() {
+            shared.engine.stop();
+            *shared.indexes.may_probes_write.lock() = false;
+        }
         self.0.write().take();
     }
 

@@ -52,7 +52,8 @@ fn live_versions(runs: &[Covering]) -> u64 {
 fn plan(shared: &Shared, table: TableId, kept: &KeptIndex) -> Option<Vec<Covering>> {
     // A run that is not awaited has had its segments named, so the set that is taken next has any that are left.
     let mut useless = kept.runs();
-    useless.retain(|run| run.awaited.strong_count() == 0);
+    let is_named = |run: &SegmentRun| shared.engine.manifest.set().get(run.members[0].segment).is_some();
+    useless.retain(|run| run.awaited.strong_count() == 0 || is_named(run));
     let coverage = kept.coverage(table, &shared.engine.manifest.set());
     useless.retain(|run| !coverage.runs.iter().any(|covering| Arc::ptr_eq(&covering.run, run)));
     kept.edit([], |run| run.run.file().is_damaged() || useless.iter().any(|useless| Arc::ptr_eq(useless, run)));

@@ -21,8 +21,15 @@ pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
     // Under this lock, a segment that another thread has just finished is no longer lacking.
     let mut building = of_table.building.lock();
     let (set, transactions) = (engine.manifest.set(), visibility.transactions.load());
+    let is_shown = |number: &u64| set.get(*number).is_some_and(|piece| piece.committed_by(&transactions).is_some());
     let mut lacking = BTreeMap::<u64, Vec<Arc<KeptIndex>>>::new();
-    for kept in of_table.kept() {
+    // The indexes that queries are waiting for go first, though their segments are then read twice.
+    let (probed, idle): (Vec<_>, _) = of_table.kept().into_iter().partition(|kept| indexes.is_in_use(kept));
+    let is_lacking = |kept: &Arc<KeptIndex>| {
+        kept.coverage(table, &set).lacking.iter().any(|it| is_shown(it) && !building.contains(it))
+    };
+    let all = if probed.iter().any(is_lacking) { probed } else { [probed, idle].concat() };
+    for kept in all {
         for &number in kept.coverage(table, &set).lacking.iter().filter(|number| !building.contains(number)) {
             lacking.entry(number).or_default().push(kept.clone());
         }
@@ -31,7 +38,7 @@ pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
     let pieces = lacking.keys().filter_map(|&number| set.get(number));
     let wanted = pieces.filter(|piece| !matches!(status(piece), Some(TransactionStatus::Aborted(_))));
     // Segments that show already go first.
-    let Some(piece) = wanted.min_by_key(|piece| status(piece) == Some(TransactionStatus::Open)).cloned() else {
+    let Some(piece) = wanted.min_by_key(|piece| !is_shown(&piece.number)).cloned() else {
         return Ok(false);
     };
     building.insert(piece.number);
@@ -43,6 +50,16 @@ pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
     of_table.building.lock().remove(&piece.number);
     indexes.for_merges.push(table);
     engine.manifest.damage.note(outcome).map(|()| true)
+}
+
+/// Makes one run on the thread of a probe that would otherwise scan the segment. That costs it little
+/// more, and every other probe less. One probe does so at a time, which bounds the memory.
+pub fn index_for_probe(shared: &Shared, piece: &Piece, kept: &Arc<KeptIndex>) -> Result<(), Fault> {
+    let may_write = shared.indexes.may_probes_write.lock();
+    if !*may_write {
+        return Err(Fault::Stopping);
+    }
+    if kept.has_run_of(piece.number) { Ok(()) } else { index_from_file(shared, piece, std::slice::from_ref(kept)) }
 }
 
 fn index_from_file(shared: &Shared, piece: &Piece, kept: &[Arc<KeptIndex>]) -> Result<(), Fault> {

@@ -29,8 +29,6 @@ const SHEETS_JOINED: usize = 4;
 const GROWTH_KEYS_MIN: u64 = 64 << 10;
 /// One step of a rescan visits at most so many rows, even if none of them shows.
 const STEP_ROWS_MAX: usize = 256 << 10;
-/// An index's part of the log is kept sorted for so many ticks after its last probe.
-const SORTED_AHEAD_TICKS: u64 = 100;
 /// Every start has to read the engine's rows again. So beyond this many, writes pay for a fold, each
 /// as much as scanning so many rows does.
 const UNFOLDED_KEYS_MAX: u64 = 1 << 20;
@@ -83,8 +81,7 @@ impl Upkeep<'_> {
 
     fn sort_ahead(&self, log: &Log) {
         let indexes = &self.shared.indexes;
-        let since = indexes.tick.load(Relaxed).saturating_sub(SORTED_AHEAD_TICKS);
-        for kept in self.of_table.kept().iter().filter(|kept| kept.probed_at.load(Relaxed) > since) {
+        for kept in self.of_table.kept().iter().filter(|kept| indexes.is_in_use(kept)) {
             log.list.position(kept.id).inspect(|&position| _ = log.sort(position, indexes.budget.logs_bytes));
         }
     }

@@ -12,8 +12,8 @@ const WORKING_BYTES_MIN: u64 = 16 << 10;
 const LOGS_BYTES_MAX: u64 = 128 << 20;
 /// The first probe of an index that has been idle sorts one log, so this bounds its wait.
 const ONE_LOG_BYTES_MAX: u64 = 2 << 20;
-const SORTER_BYTES_MAX: u64 = 16 << 20;
-const BUILDERS_MAX: u64 = 4;
+const SORTER_BYTES_MAX: u64 = 12 << 20;
+const BUILDERS_MAX: u64 = 6;
 
 /// The shares of a store's memory, in bytes.
 #[derive(Clone, Copy)]
@@ -37,8 +37,8 @@ impl Budget {
     pub fn new(memory_bytes: u64) -> Budget {
         let (cache_bytes, building_bytes) = (memory_bytes / CACHE_SHARE, memory_bytes / BUILDING_SHARE);
         let logs_bytes = (memory_bytes / LOGS_SHARE).clamp(WORKING_BYTES_MIN, LOGS_BYTES_MAX);
-        // One more thread makes sheets.
-        let threads = (building_bytes / (2 * SORTER_BYTES_MAX)).clamp(2, BUILDERS_MAX + 1);
+        // One more thread makes sheets, and one probe may be making a run.
+        let threads = (building_bytes / (2 * SORTER_BYTES_MAX)).clamp(3, BUILDERS_MAX + 2);
         let sorter_bytes = (building_bytes / (2 * threads)).clamp(WORKING_BYTES_MIN, SORTER_BYTES_MAX);
         Budget {
             cache_bytes: cache_bytes - cache_bytes / MARKS_SHARE,
@@ -46,7 +46,7 @@ impl Budget {
             logs_bytes: logs_bytes as usize,
             one_log_bytes: (logs_bytes / 8).min(ONE_LOG_BYTES_MAX) as usize,
             sorter_bytes: sorter_bytes as usize,
-            builders: threads as usize - 1,
+            builders: threads as usize - 2,
             rest_bytes: memory_bytes.saturating_sub(cache_bytes + 2 * logs_bytes + 2 * threads * sorter_bytes),
         }
     }

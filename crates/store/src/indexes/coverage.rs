@@ -82,6 +82,11 @@ impl KeptIndex {
         drop(runs);
     }
 
+    /// Whether any run has this segment among its members.
+    pub fn has_run_of(&self, segment: u64) -> bool {
+        self.runs.read().all.iter().rev().any(|run| run.members.iter().any(|member| member.segment == segment))
+    }
+
     /// Every run, whether or not it covers anything.
     pub fn runs(&self) -> Vec<Arc<SegmentRun>> {
         self.runs.read().all.clone()

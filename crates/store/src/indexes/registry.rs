@@ -29,6 +29,8 @@ use crate::segments::{Manifest, Piece};
 
 /// The indexer looks at a log each time that it has grown by this much.
 const LOG_STEP_BYTES: usize = 32 << 10;
+/// An index is in use for so many ticks after its last probe.
+const IN_USE_TICKS: u64 = 100;
 
 /// All of one store's indexes.
 pub struct Indexes {
@@ -49,6 +51,8 @@ pub struct Indexes {
     pub redefined: Mutex<BTreeSet<Vec<u8>>>,
     /// The tables with no index that have had a segment sealed since then.
     pub sealed: Mutex<BTreeSet<TableId>>,
+    /// Held by the one probe that may be making a run. It turns false once the directory may be another's.
+    pub may_probes_write: Mutex<bool>,
     dir: PathBuf,
     tables: RwLock<BTreeMap<TableId, Arc<TableIndexes>>>,
     /// The names of an earlier process's files, for indexes that nobody has asked for yet.
@@ -124,6 +128,7 @@ impl Indexes {
             for_merges: Arc::default(),
             redefined: Mutex::default(),
             sealed: Mutex::default(),
+            may_probes_write: Mutex::new(true),
             dir: dir.to_owned(),
             tables: RwLock::default(),
             unclaimed: Mutex::new(unclaimed),
@@ -132,6 +137,16 @@ impl Indexes {
 
     pub fn table(&self, table: TableId) -> Option<Arc<TableIndexes>> {
         self.tables.read().get(&table).cloned()
+    }
+
+    /// Whether an index has been probed in the last few seconds.
+    pub fn is_in_use(&self, kept: &KeptIndex) -> bool {
+        kept.probed_at.load(Relaxed) > self.tick.load(Relaxed).saturating_sub(IN_USE_TICKS)
+    }
+
+    /// What knows all of a table's keys in the engine, if anything does.
+    pub fn recent_keys(&self, table: TableId) -> Option<Arc<Recent>> {
+        self.tables.read().get(&table).map(|table| table.recent()).filter(|recent| !recent.covered.indexes.is_empty())
     }
 
     /// At most `count` of the tables that have indexes, from the first after `after`.
@@ -251,7 +266,7 @@ impl Indexes {
             kept.edit([SegmentRun { awaited: Arc::downgrade(&piece.segment), ..run }], |_| false);
             Ok(())
         };
-        indexes.iter().try_for_each(write).map_err(self.failed())
+        indexes.iter().filter(|kept| !kept.has_run_of(piece.number)).try_for_each(write).map_err(self.failed())
     }
 
     /// Turns a failure to read or write a run into a fault.

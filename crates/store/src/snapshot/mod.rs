@@ -3,6 +3,7 @@
 mod columns;
 mod probe;
 mod scan;
+mod settled;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use freshet_types::{
 use self::columns::SnapshotColumns;
 use self::probe::{Prober, Sources};
 use self::scan::RowScan;
+use self::settled::SettledRows;
 use crate::combine::{self, Count};
 use crate::engine::{Access, Engine};
 use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
@@ -187,6 +189,11 @@ impl Snapshot {
 
     fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
         let mut target = Target::new(table, key, Lsn::MAX);
+        if let Some(mut settled) = SettledRows::new(self, table)
+            && let Some(versions) = settled.cursor_for(self, key)
+        {
+            return self.row_through(versions, &mut target);
+        }
         let (mut recent, flush_boundary) = self.shared.read_recent(table);
         if self.find(&mut recent, &mut target)?.is_some_and(|position| position > flush_boundary) {
             let version = Stored::decode(recent.cursor.entry()?.expect("the cursor is at a version"))?;
@@ -242,7 +249,11 @@ impl View for Snapshot {
 
     fn finder(&self, table: TableId) -> Finder<'_> {
         let (mut passing, mut caching, mut count) = (None, None, 0);
+        let mut settled = SettledRows::new(self, table);
         Box::new(move |key| {
+            if let Some(versions) = settled.as_mut().and_then(|settled| settled.cursor_for(self, key)) {
+                return Ok(self.row_through(versions, &mut Target::new(table, key, Lsn::MAX))?);
+            }
             count += 1;
             let reading = match count % KEYS_FOR_ONE_CACHED {
                 0 => caching.get_or_insert_with(|| self.read(Access::Row)),

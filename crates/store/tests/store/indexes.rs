@@ -185,6 +185,22 @@ fn many_segments_have_few_runs_and_a_damaged_run_is_made_again() {
     });
 }
 
+#[test]
+fn a_probe_makes_the_runs_that_it_lacks_and_marks_what_it_finds_replaced() {
+    // Nothing here waits, so the indexer gets no turn but for the one at the start.
+    rig::simulated(1, async |rig| {
+        let (mut feeder, index) = (Feeder::new(rig.with_segments(4096).create()), on_places(&[1]));
+        until("the table is logged", || is_built(&feeder.store.snapshot(), TABLE, &index)).await;
+        feeder.load(0..20);
+        assert_eq!([0, 2000, 0].map(|waste_max| feeder.count(&index, 7, waste_max)), [None, Some(20), Some(20)]);
+
+        let before = feeder.store.snapshot();
+        feeder.apply(rows(Op::Update, (0..20).map(|at| at * 100 + 7), |_| 8));
+        assert_eq!([2, 20, 2].map(|waste_max| feeder.count(&index, 7, waste_max)), [None, Some(0), Some(0)]);
+        assert_eq!(read(&before, TABLE, &index, equal_to(7), 0).unwrap().len(), 20);
+    });
+}
+
 /// As in a queue of jobs: each row is pending for a moment, and a worker keeps asking for those that are.
 #[test]
 fn stale_entries_do_not_pile_up_under_endless_updates() {

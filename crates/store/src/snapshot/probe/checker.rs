@@ -97,10 +97,9 @@ impl Checker {
             return Ok(Verdict::Marked);
         }
         let cursor = cursor_of(&mut self.cursors, piece);
-        // A seek has the next moves share their pages.
-        cursor.count_below(&[])?;
-        cursor.go_to(number)?;
+        cursor.seek_number(number)?;
         let head @ Head { key, position, op, .. } = cursor.head().expect("a run has only its segments' numbers");
+        assert!(!op.is_counted(), "a later version replaces this one, which is not so where versions are summed");
         match status_of(&mut self.statuses, head) {
             _ if *key < piece.from[..] => return Ok(Verdict::Hidden),
             VersionStatus::Void => {
@@ -129,8 +128,7 @@ impl Checker {
         }
         let cursor = cursor_of(&mut self.cursors, piece);
         if cursor.number() != Some(number) {
-            cursor.count_below(&[])?;
-            cursor.go_to(number)?;
+            cursor.seek_number(number)?;
         }
         cursor.row()?.clone_into(&mut self.row);
         Ok(Verdict::Shown { times: 1 })
@@ -176,6 +174,9 @@ impl Checker {
             let (summary, lowest) = (piece.summary(), if piece.number < owner { position } else { position + 1 });
             let is_only_version = piece.number == owner && summary.is_plain;
             if is_only_version || *summary.positions.end() < lowest || !sources.may_show(summary.staged_by) {
+                continue;
+            }
+            if piece.number != owner && !piece.segment.may_hold_key(&self.key)? {
                 continue;
             }
             let cursor = cursor_of(&mut self.cursors, &piece);

@@ -29,9 +29,12 @@ use self::checker::{Checker, Verdict};
 pub use self::sources::Sources;
 use super::Snapshot;
 use crate::engine::Access;
+use crate::indexer::index_for_probe;
 use crate::indexes::{Log, entries_of, storable_entries_of};
 use crate::layout::{self, Stored};
 
+/// A probe makes runs for at most so many versions, since it cannot be cancelled meanwhile.
+const INDEXED_VERSIONS_MAX: u64 = 1 << 20;
 /// A probe holds at most this much in candidates that no index has sorted for it.
 const LOOSE_BYTES_MAX: usize = 4 << 20;
 /// However well they compress, no more than a version's worth of the engine is in this many bytes.
@@ -103,7 +106,7 @@ impl Prober {
             self.open.take_if(|open| !open.sources.is_complete());
         }
         let open = self.open.get_or_insert_with(|| {
-            let sources = Arc::new(Sources::capture(snapshot, *table, &read.index));
+            let sources = Arc::new(complete_sources(snapshot, *table, read));
             let (candidates, checker) = (Candidates::new(sources.clone()), Checker::new(sources.clone()));
             Open { sources, candidates, checker, entries: Entries::default(), waste: 0, repeats: 0 }
         });
@@ -113,6 +116,17 @@ impl Prober {
         }
         open.advance(read, probe)
     }
+}
+
+/// Takes a probe's sources, after making the runs that they lack if the probe can afford that.
+fn complete_sources(snapshot: &Snapshot, table: TableId, read: &IndexRead) -> Sources {
+    let sources = Sources::capture(snapshot, table, &read.index);
+    // A segment whose run cannot be made is scanned, and that reports any damage.
+    let make_runs = || sources.lacking().all(|piece| index_for_probe(&snapshot.shared, piece, &sources.kept).is_ok());
+    if (1..=read.waste_max.min(INDEXED_VERSIONS_MAX)).contains(&sources.lacking_versions()) && make_runs() {
+        return Sources::capture(snapshot, table, &read.index);
+    }
+    sources
 }
 
 impl IndexScan for Prober {
@@ -169,7 +183,7 @@ impl Open {
     fn begin(&mut self, read: &IndexRead, probe: &Probe, unindexed: &mut u64) -> Result<(), Stop> {
         let (sources, mut loose) = (self.sources.clone(), Loose::default());
         (self.waste, self.repeats) = (*unindexed, 0);
-        self.add_waste(read, sources.lacking().map(|piece| piece.summary().versions).sum())?;
+        self.add_waste(read, sources.lacking_versions())?;
         if sources.recent.is_none() {
             self.scan_engine(read, probe, &mut loose)?;
         }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_segments::index_runs::{IndexRun, PrefixHash};
-use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexId};
+use freshet_types::index::{EntryRange, Index, IndexEstimate};
 use freshet_types::{KeyRange, TableId, Xid};
 
 use crate::Snapshot;
 use crate::engine::Access;
-use crate::indexes::{Coverage, Covering, KeyedEntry, Log, Recent, Sheet};
+use crate::indexes::{Coverage, Covering, KeptIndex, KeyedEntry, Log, Recent, Sheet};
 use crate::layout;
 use crate::segments::{Piece, SegmentSet};
 use crate::shared::{Shared, VersionCursor};
@@ -26,7 +26,7 @@ const COUNTED_ENTRIES_MAX: usize = 1024;
 pub struct Sources {
     pub(super) snapshot: Snapshot,
     pub(super) table: TableId,
-    index: IndexId,
+    pub(super) kept: Arc<KeptIndex>,
     pub(super) transactions: Arc<TransactionTable>,
     /// `None` if the engine's rows are not indexed.
     pub(super) recent: Option<Arc<Recent>>,
@@ -62,15 +62,14 @@ impl Sources {
             indexes.for_sheets.push(table);
         }
         let (snapshot, coverage) = (snapshot.clone(), kept.coverage(table, &set));
-        Sources { snapshot, table, index: kept.id, transactions, recent, are_logs_sorted, set, coverage }
+        Sources { snapshot, table, kept, transactions, recent, are_logs_sorted, set, coverage }
     }
 
     /// What a probe of `ranges` would find. A run that cannot be read counts as not indexed.
     pub fn estimate(&self, ranges: &[EntryRange]) -> IndexEstimate {
-        let lacking: u64 = self.lacking().map(|piece| piece.summary().versions).sum();
         let in_engine =
             self.recent.as_ref().map_or_else(|| 1 + self.unindexed_engine_bytes() / ENGINE_BYTES_FOR_A_VERSION, |_| 0);
-        let mut estimate = IndexEstimate { candidates: 0, unindexed: lacking + in_engine };
+        let mut estimate = IndexEstimate { candidates: 0, unindexed: self.lacking_versions() + in_engine };
         let of_segments = self.runs().map(|(_, it)| (&it.run.run, it.live_versions as f64 / it.versions() as f64));
         for (run, live_share) in of_segments.chain(self.sheets().map(|(_, run)| (run, 1.0))) {
             match count_entries(run, ranges) {
@@ -95,6 +94,11 @@ impl Sources {
     pub(super) fn lacking(&self) -> impl Iterator<Item = &Arc<Piece>> {
         let pieces = self.coverage.lacking.iter().filter_map(|&number| self.set.get(number));
         pieces.filter(|piece| self.may_show(piece.summary().staged_by))
+    }
+
+    /// How many versions the [lacking](Sources::lacking) segments have.
+    pub(super) fn lacking_versions(&self) -> u64 {
+        self.lacking().map(|piece| piece.summary().versions).sum()
     }
 
     /// False only if the snapshot shows no version of the key outside `set`.
@@ -130,13 +134,13 @@ impl Sources {
     pub(super) fn sheet(&self, index: usize) -> (&Arc<Sheet>, &IndexRun) {
         let sheet =
             self.recent.as_ref().and_then(|recent| recent.all_sheets().nth(index)).expect("there is such a sheet");
-        (sheet, &sheet.runs[sheet.list.position(self.index).expect("the index is covered")])
+        (sheet, &sheet.runs[sheet.list.position(self.kept.id).expect("the index is covered")])
     }
 
     /// Each log, with this index's position in its list.
     pub(super) fn logs(&self) -> impl Iterator<Item = (&Arc<Log>, usize)> {
         let logs = self.recent.iter().flat_map(|recent| &recent.logs);
-        logs.map(|log| (log, log.list.position(self.index).expect("the index is covered")))
+        logs.map(|log| (log, log.list.position(self.kept.id).expect("the index is covered")))
     }
 
     /// False only if the snapshot sees nothing that this transaction staged.
