@@ -49,6 +49,7 @@ pub use node::start_decoder;
 pub use preflight::failover::failover_risks;
 pub use preflight::front_end::{choose_front_end, wal_obstacle};
 pub use preflight::{check, may_fail_migrations, opaque_columns, refused_columns, roles_to_trust, wal_advice};
+pub use publication::identities::identity_statement;
 pub use slot::claim::check_is_free;
 pub use slot::remove;
 
@@ -69,6 +70,8 @@ pub struct Source {
     pub excluded_columns: Vec<ColumnName>,
     /// Whether tables with row security are replicated, although replicas know no policies.
     pub ignores_row_security: bool,
+    /// Whether the decoder may give a replica identity to a table that `pgoutput` could not follow without.
+    pub sets_replica_identity: bool,
     /// What earlier settings kept off the replicas, and these need not.
     pub lifted: Vec<String>,
     /// The columns among those. They are replicated unless `excluded_columns` names them.

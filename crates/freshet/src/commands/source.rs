@@ -106,6 +106,14 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             for (table, obstacle) in set_aside.iter().filter_map(|(table, it)| Some((table, it.as_ref()?))) {
                 println!("  {table}, because {}: {}", obstacle.reason, obstacle.remedy);
             }
+            let obstacles = set_aside.iter().filter_map(|(_, obstacle)| obstacle.as_ref());
+            let statements: Vec<_> = obstacles.filter_map(freshet_postgres::identity_statement).collect();
+            if !statements.is_empty() {
+                println!(
+                    "These give tables a replica identity. With --set-replica-identity the decoder runs them, on tables that its user owns:"
+                );
+                statements.iter().for_each(|statement| println!("  {statement};"));
+            }
             println!("{}", front_end_advice(&source, &choice).await);
             if freshet_postgres::may_fail_migrations(&source).await? {
                 println!(

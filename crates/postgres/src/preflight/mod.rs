@@ -20,7 +20,7 @@ use postgres_protocol::escape::escape_literal;
 use crate::connection::{Connection, array, in_time, wal};
 use crate::copy::as_owner;
 use crate::copy::planned_code::PlannedCode;
-use crate::publication::{self, publication_names};
+use crate::publication::{self, identities, publication_names};
 use crate::slot::{ownership, slot_names};
 use crate::walsender::prober;
 use crate::{FrontEnd, Interruption, Result, Selection, Source, catalog};
@@ -145,7 +145,11 @@ pub(crate) async fn check_tables(
     precedent: &Precedent,
     is_first: bool,
 ) -> Result<Vec<TableSchema>> {
-    let tables = catalog::schemas_keeping_off(sql, source, precedent).await?;
+    let mut tables = catalog::schemas_keeping_off(sql, source, precedent).await?;
+    if identities::give(sql, source, &tables).await? {
+        drop(tables);
+        tables = catalog::schemas_keeping_off(sql, source, precedent).await?;
+    }
     let mut problems = publication_problems(sql, source).await?;
     problems.extend(misspellings(source, &tables).into_iter().filter(|_| is_first));
     verdict(problems).map(|()| tables)

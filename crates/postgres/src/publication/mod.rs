@@ -12,6 +12,7 @@
 //! oid, since we may have been given it before. Any that a restore has [brought back](publication_names) is kept empty.
 
 pub(crate) mod event_triggers;
+pub(crate) mod identities;
 mod lock_holders;
 pub(crate) mod publication_names;
 
@@ -285,6 +286,17 @@ pub(crate) async fn create(sql: &mut Connection, source: &Source, tables: &BTree
 /// Publishes each table that can be followed, and withdraws each that no longer can. `unpublished` is told of those that the
 /// source refuses, or that stay locked.
 pub(crate) async fn maintain(
+    source: &Source,
+    tables: watch::Receiver<BTreeMap<Oid, TableSchema>>,
+    unpublished: &Mutex<BTreeMap<Oid, Rows>>,
+) -> Result<Infallible> {
+    tokio::select! {
+        never = identities::maintain(source, tables.clone()) => match never {},
+        ended = keep_up(source, tables, unpublished) => ended,
+    }
+}
+
+async fn keep_up(
     source: &Source,
     mut tables: watch::Receiver<BTreeMap<Oid, TableSchema>>,
     unpublished: &Mutex<BTreeMap<Oid, Rows>>,

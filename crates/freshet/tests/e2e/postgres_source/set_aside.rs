@@ -56,6 +56,39 @@ async fn a_table_with_no_identity_is_not_published_and_every_view_gives_the_stat
 }
 
 #[tokio::test]
+async fn the_decoder_gives_tables_an_identity_only_when_it_is_asked_to() {
+    let tables = r#"CREATE TABLE visits (page int); INSERT INTO visits VALUES (1), (1); CREATE TABLE private (n int);
+        CREATE TABLE "it's; odd" (a int NOT NULL); CREATE UNIQUE INDEX "an index" ON "it's; odd" (a);
+        CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
+        CREATE TABLE silent (id int PRIMARY KEY); ALTER TABLE silent REPLICA IDENTITY NOTHING"#;
+    let flags = [PGOUTPUT, ["--exclude", "private"]].concat();
+    let mut trio = Trio::start_with(tables, &flags).await;
+    let check =
+        output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]).args(flags));
+    assert_mentions(&check, &[r#"  ALTER TABLE public."it's; odd" REPLICA IDENTITY USING INDEX "an index";"#]);
+    let identities = "SELECT string_agg(relreplident::text, '' ORDER BY relname) FROM pg_class
+                      WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace";
+    assert_eq!(trio.run(identities).await, ["dddnd"]);
+
+    let reader = trio.begin("TABLE visits").await;
+    trio.decoder.flags.push("--set-replica-identity".into());
+    trio.decoder.restart().await;
+    trio.wait_on_source(&format!("({identities}) = 'fiddd'")).await;
+    trio.run("UPDATE visits SET page = 2").await;
+    sql(&reader, "COMMIT; CREATE TABLE welcome AS SELECT 1 AS n").await;
+    for table in ["visits", "welcome"] {
+        trio.assert_returns(table).await;
+    }
+    assert_eq!(trio.run(identities).await, ["fiddff"]);
+
+    trio.decoder.wipe();
+    trio.run("CREATE TABLE zero AS SELECT 0 AS n").await;
+    trio.decoder.restart().await;
+    trio.assert_returns("zero").await;
+    assert_eq!(trio.copies_of("zero"), 0, "it came with the copy of all tables");
+}
+
+#[tokio::test]
 async fn a_row_that_is_too_large_sets_its_table_aside_until_it_is_gone() {
     let trio = Trio::start(&format!("{ORDERS} {NOTES}")).await;
     // The second is more than the decoder will even read.
