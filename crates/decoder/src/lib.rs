@@ -28,7 +28,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use freshet_env::{Env, Listener, Priority};
-use freshet_net::peer::{self, Broken, Link, Message, RETRY_PAUSE, Request, STALE_AFTER, Service, WhileBehind};
+use freshet_net::peer::{self, Broken, Link, Message, RETRY_PAUSE, Reach, Request, STALE_AFTER, Service, WhileBehind};
 use freshet_net::status::NodeStatus;
 use freshet_stream::{Stream, base_backup, lanes};
 use freshet_types::{DatabaseId, Fault, Lsn, Tip};
@@ -131,8 +131,16 @@ impl Node {
     }
 
     async fn ask_position(&self, database: DatabaseId, tip: Tip, hops: u8) -> Result<Tip, Broken> {
-        peer::ask_position(&self.shell.env, self.voters.best_informed()?, database, tip, hops, WhileBehind::GiveUp)
-            .await
+        peer::ask_position(
+            &self.shell.env,
+            self.voters.best_informed()?,
+            database,
+            tip,
+            hops,
+            Reach::Source,
+            WhileBehind::GiveUp,
+        )
+        .await
     }
 }
 
@@ -158,7 +166,7 @@ impl Service for Node {
             Request::BaseBackup => {
                 base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), link).await
             }
-            Request::Position { tip, hops } => {
+            Request::Position { tip, hops, .. } => {
                 let position = self.ask_position(stream()?.database(), tip, hops).await?;
                 link.sender.send(&Message::Tip(position)).await
             }

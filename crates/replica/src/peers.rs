@@ -48,9 +48,9 @@ impl Service for Node {
                 // The receiver will refuse a damaged base backup and ask again, so we had better know too.
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)
             }
-            Request::Position { tip, hops } => {
+            Request::Position { tip, hops, reach } => {
                 let relay = WhileBehind::Relay(&mut link.sender);
-                let position = upstreams::ask_position(self, stream.database(), tip, hops, relay).await?;
+                let position = upstreams::ask_position(self, stream.database(), tip, hops, reach, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::Watch { .. } => {

@@ -151,7 +151,7 @@ impl Samples {
                 Freshness::Stale(format!("It cannot hear from the primary: {why}."))
             }
             _ if self.decoders_lag > bound => Freshness::Stale(format!(
-                "It cannot hear from the primary: its decoder has not caught up with the source in {:.1?}.",
+                "Its decoder has not caught up with the source in {:.1?}, or cannot prove that it has.",
                 self.decoders_lag
             )),
             _ if self.have_ceased => Freshness::Stale("It has stopped following the primary.".into()),

@@ -8,7 +8,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use freshet_net::peer::{self, Broken, WhileBehind};
+use freshet_net::peer::{self, Broken, Reach, WhileBehind};
 use freshet_store::Store;
 use freshet_types::SourcePosition;
 use futures::future::join_all;
@@ -37,7 +37,9 @@ async fn keep_asking(node: &Node, address: &str) -> Infallible {
     loop {
         let outdated = (*node.database.lock()).zip(*node.outdated.lock());
         if let Some((database, tip)) = outdated {
-            match peer::ask_position(&node.env, address, database, tip, HOPS_MAX, WhileBehind::GiveUp).await {
+            match peer::ask_position(&node.env, address, database, tip, HOPS_MAX, Reach::Source, WhileBehind::GiveUp)
+                .await
+            {
                 Ok(position) if position.term == tip.term => *node.proven_at.lock() = Instant::now(),
                 Ok(_) | Err(Broken::Peer(_)) => {}
                 Err(_) => node.parts.write().end_stopgap(),

@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_env::{Priority, Task, WorkerPool};
-use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE, WhileBehind};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE, Reach, WhileBehind};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream, role_names};
@@ -258,12 +258,12 @@ impl Attempt {
 }
 
 /// Waits for a decoder that lags, and calls `note_lag` each time that it says so.
-async fn ask_position(node: &Node, stream: &Stream, note_lag: impl Fn() + Sync) -> Result<Tip, Broken> {
-    upstreams::ask_position(node, stream.database(), stream.tip(), HOPS_MAX, WhileBehind::Wait(&note_lag)).await
+async fn ask_position(node: &Node, stream: &Stream, reach: Reach, note_lag: impl Fn() + Sync) -> Result<Tip, Broken> {
+    upstreams::ask_position(node, stream.database(), stream.tip(), HOPS_MAX, reach, WhileBehind::Wait(&note_lag)).await
 }
 
 async fn sample_positions(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
-    let ask = || ask_position(&node, &stream, || node.staleness.note_lag());
+    let ask = || ask_position(&node, &stream, Reach::Primary, || node.staleness.note_lag());
     node.staleness.sample(&*node.env.clock, &store, ask).await
 }
 
@@ -296,7 +296,8 @@ async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Resul
         }
     };
     let ask = async |tip| {
-        let answer = upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX, WhileBehind::GiveUp).await;
+        let answer =
+            upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX, Reach::Source, WhileBehind::GiveUp).await;
         if let Err(overruled @ Broken::Overruled(_)) = &answer {
             stream.fail(Fault::Diverged(overruled.to_string()));
             std::future::pending::<()>().await;
@@ -323,7 +324,7 @@ async fn resume_once_disowned(node: &Node, store: &Store) -> Infallible {
 async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible {
     let (target, asked) = loop {
         let asked = node.env.clock.moment();
-        if let Ok(target) = ask_position(node, stream, || ()).await {
+        if let Ok(target) = ask_position(node, stream, Reach::Source, || ()).await {
             let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
             if store.has_applied(target) && !node.source_history.is_withdrawn(target) {
                 break (target, asked);

@@ -33,6 +33,7 @@ pub enum Request {
     Position {
         tip: Tip,
         hops: u8,
+        reach: Reach,
     },
     /// A copy of the nearest store.
     BaseBackup,
@@ -81,6 +82,15 @@ impl Request {
         use Request::*;
         matches!(self, Wal(_) | Commits { .. } | Spools { .. } | BaseBackup | VoterBaseBackup | Group { is_bulk: true })
     }
+}
+
+/// Whose position is wanted, where the source is a standby of PostgreSQL. Anywhere else the two are the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// The standby's, beyond which no replica has ever been.
+    Source,
+    /// That of the standby's primary.
+    Primary,
 }
 
 /// A decoder that asks for the primary's log.

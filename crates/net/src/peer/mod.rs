@@ -12,7 +12,7 @@ use std::time::Duration;
 use freshet_env::{Connection, Env};
 use freshet_types::{DatabaseId, Fault, Tip};
 pub use link::{Link, Receiver, Sender};
-pub use message::{Message, Refusal, Request, WalReader};
+pub use message::{Message, Reach, Refusal, Request, WalReader};
 pub use partner::{PartnerReply, PartnerRequest};
 pub use payload::{Border, Holdings, Manifest, ProgressReport, RouteId, Sum, Summed, VoterReport, Vouch};
 pub use server::{Service, refer, serve};
@@ -128,10 +128,11 @@ pub async fn ask_position(
     database: DatabaseId,
     tip: Tip,
     hops: u8,
+    reach: Reach,
     mut while_behind: WhileBehind<'_>,
 ) -> Result<Tip, Broken> {
     let hops = hops.checked_sub(1).ok_or_else(|| Broken::Peer("the upstreams form a loop with no primary".into()))?;
-    let (mut link, _) = dial(env, address, Some(database), Request::Position { tip, hops }).await?;
+    let (mut link, _) = dial(env, address, Some(database), Request::Position { tip, hops, reach }).await?;
     loop {
         match (link.receiver.receive(2 * STALE_AFTER).await?, &mut while_behind) {
             (Message::Tip(position), _) => return Ok(position),

@@ -50,9 +50,9 @@ impl Host {
             "SELECT json_build_object(
                  'timeline', {},
                  'has_slot', EXISTS (SELECT FROM pg_replication_slots AS slot
-                                     WHERE slot_name = {} AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true'))",
+                                     WHERE slot_name IN ({}, {}, {}) AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true'))",
             wal::PRIMARYS_TIMELINE,
-            escape_literal(slot)
+            escape_literal(slot), wal::physical_slot(slot, false), wal::physical_slot(slot, true)
         );
         within(ANSWER_TIMEOUT, sql.ask(&query)).await
     }

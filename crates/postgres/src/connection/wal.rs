@@ -3,6 +3,7 @@
 use freshet_pgwal::Version;
 use freshet_translate::WalFormat;
 use freshet_types::{Lsn, Malformed};
+use postgres_protocol::escape::escape_literal;
 
 use super::Connection;
 use crate::{Interruption, Result, Source};
@@ -27,9 +28,16 @@ pub(crate) const PRIMARYS_TIMELINE: &str =
     "CASE WHEN NOT pg_is_in_recovery() THEN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END";
 
 /// SQL for the rows of `pg_replication_slots` that logical senders wait for. One that is missing is all NULLs.
-pub(crate) const AWAITED_SLOTS: &str =
-    "regexp_split_to_table(lower(nullif(current_setting('synchronized_standby_slots', true), '')), ',') AS name
+/// A standby may have its primary's setting, which means nothing there.
+pub(crate) const AWAITED_SLOTS: &str = "regexp_split_to_table(CASE WHEN NOT pg_is_in_recovery()
+         THEN lower(nullif(current_setting('synchronized_standby_slots', true), '')) END, ',') AS name
      LEFT JOIN pg_replication_slots ON slot_name = btrim(name, ' \"')";
+
+/// SQL for the [name](crate::slot::slot_names) of the physical slot that goes with `--slot`, in the current database.
+pub(crate) fn physical_slot(slot: &str, is_selective: bool) -> String {
+    let (name, kind) = (escape_literal(slot), if is_selective { "sel" } else { "wal" });
+    format!("(SELECT left({name}, 48) || '_{kind}_' || oid FROM pg_database WHERE datname = current_database())")
+}
 
 /// SQL for how far commits may be passed on. A physical sender waits for no standby, so that is left to us.
 pub(crate) fn releasable(source: &Source) -> String {

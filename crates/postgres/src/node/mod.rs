@@ -203,6 +203,7 @@ impl FrontEnd for Node {
     fn describe(&self, status: &mut NodeStatus) {
         let (phase, followed) = (*self.status.phase.lock(), self.followed.lock().clone());
         let is_held_back = self.status.slot.is_held_back.load(Relaxed);
+        let standby_lag = self.status.slot.standby_lag.borrow().map_or(0.0, |lag| lag.apparent.as_secs_f64());
         status.cause = match phase {
             Phase::Connecting if followed.is_some() => {
                 let filling = self.usable.lock().is_none().then(|| "taking the stream from its partner".into());
@@ -225,6 +226,9 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
+            Phase::Streaming if standby_lag > HELD_BACK_SECONDS => Some(format!(
+                "the source is a standby, and is itself {standby_lag:.0} s behind; see its replay, and its link to its primary"
+            )),
             Phase::Streaming => None,
         };
         status.duty = match &followed {

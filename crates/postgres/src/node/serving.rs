@@ -7,12 +7,13 @@
 //!
 //! A decoder that stands by leaves that choice, and every question for the source, to the active one.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_net::peer;
 use freshet_net::peer::{
-    Broken, Link, Message, ProgressReport, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
+    Broken, Link, Message, ProgressReport, Reach, Request, SILENCE_MAX, STALE_AFTER, Service, WhileBehind,
 };
 use freshet_stream::{Stream, base_backup, lanes, role_names};
 use freshet_types::{Comparison, DatabaseId, Tip};
@@ -54,9 +55,9 @@ impl Service for Node {
             Request::BaseBackup if let Some(active) = &followed => {
                 base_backup::relay(&self.shell.env, active, stream()?.database(), link).await
             }
-            Request::Position { tip, hops } if let Some(active) = &followed => {
+            Request::Position { tip, hops, reach } if let Some(active) = &followed => {
                 let (database, relay) = (stream()?.database(), WhileBehind::Relay(&mut link.sender));
-                let position = peer::ask_position(&self.shell.env, active, database, tip, hops, relay).await?;
+                let position = peer::ask_position(&self.shell.env, active, database, tip, hops, reach, relay).await?;
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::Verify | Request::Recopy(_) if let Some(active) = &followed => {
@@ -65,14 +66,14 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
-            Request::Position { tip, .. } => {
-                let (asked, mut current_at) = (Some(Instant::now()), self.current_at.subscribe());
+            Request::Position { tip, reach, .. } => {
+                let mut caught_up = pin!(self.catch_up_with(Instant::now(), reach));
                 // A new question would have a later moment, which a steady lag would never reach either.
                 loop {
                     if self.has_gone_on_without(&stream()?, tip) {
                         return Err(Broken::Overruled(self.timeline().unwrap_or_default()));
                     }
-                    if timeout(STALE_AFTER, current_at.wait_for(|&at| at >= asked)).await.is_ok() {
+                    if timeout(STALE_AFTER, &mut caught_up).await.is_ok() {
                         break;
                     }
                     if self.status.proved_term.lock().is_none() {
@@ -112,6 +113,17 @@ impl Service for Node {
 }
 
 impl Node {
+    /// Returns once every commit from before this moment has been released.
+    async fn catch_up_with(&self, moment: Instant, reach: Reach) {
+        let (mut current_at, mut standby) = (self.current_at.subscribe(), self.status.slot.standby_lag.subscribe());
+        let _ = current_at.wait_for(|&at| at >= Some(moment)).await;
+        if reach == Reach::Primary && standby.borrow().is_some() {
+            let _ = standby.wait_for(|lag| lag.is_none_or(|lag| lag.proved_through >= Some(moment))).await;
+            let replayed_by = Instant::now();
+            let _ = current_at.wait_for(|&at| at >= Some(replayed_by)).await;
+        }
+    }
+
     /// While our own term lasts nobody has more of the log than we, so a tip beyond ours is of a lost history too.
     pub(super) fn has_gone_on_without(&self, stream: &Stream, theirs: Tip) -> bool {
         let ours = stream.tip();

@@ -166,8 +166,11 @@ async fn try_reading(sql: &mut Connection, source: &Source) -> Result<Option<Str
         FROM pg_create_physical_replication_slot('freshet_trial_' || pg_backend_pid(), false, true)";
     let mut replication = Connection::for_replication(&source.server).await?;
     let timeline = in_time(wal::identify(&mut replication)).await?.timeline;
-    let (format, from) = (wal::format(sql).await?, wal::inserted(sql).await?);
-    in_time(wal::push(sql, 0)).await?;
+    let (format, mut from) = (wal::format(sql).await?, wal::inserted(sql).await?);
+    if !in_time(wal::push(sql, 0)).await? {
+        // A standby can write no record, but it keeps that of its last checkpoint.
+        from = sql.ask::<String>("SELECT to_json(checkpoint_lsn) FROM pg_control_checkpoint()").await?.parse()?;
+    }
     let trial = async {
         replication.execute(MAKE_A_SLOT).await?;
         let mut sender = Sender::physical(replication, "", timeline, from).await?;

@@ -21,7 +21,8 @@ WITH called (signature) AS (
         'pg_get_keywords(', 'aclexplode(', 'has_any_column_privilege(', 'has_column_privilege(',
         'has_database_privilege(', 'has_schema_privilege(', 'has_table_privilege(', 'current_setting(', 'set_config('
     ] || CASE WHEN $READS_WAL THEN ARRAY['pg_copy_physical_replication_slot(', 'pg_create_physical_replication_slot(']
-              ELSE ARRAY['pg_stat_get_replication_slot('] END)
+              ELSE ARRAY['pg_stat_get_replication_slot('] END
+      || CASE WHEN pg_is_in_recovery() THEN ARRAY['pg_last_xact_replay_timestamp(', 'pg_stat_get_wal_receiver('] END)
 ), read (name) AS (
     SELECT unnest(ARRAY[
         'pg_am', 'pg_attrdef', 'pg_attribute', 'pg_auth_members', 'pg_cast', 'pg_class', 'pg_collation', 'pg_constraint',
@@ -30,7 +31,8 @@ WITH called (signature) AS (
         'pg_publication_namespace', 'pg_publication_rel', 'pg_range', 'pg_replication_origin', 'pg_replication_slots',
         'pg_rewrite', 'pg_roles', 'pg_settings', 'pg_stat_activity', 'pg_stat_replication', 'pg_statistic_ext',
         'pg_opclass', 'pg_partitioned_table', 'pg_policy', 'pg_trigger', 'pg_ts_config',
-        'pg_timezone_names', 'pg_type', CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END
+        'pg_timezone_names', 'pg_type', CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END,
+        CASE WHEN pg_is_in_recovery() THEN 'pg_stat_wal_receiver' END
     ])
 )
 SELECT to_json(ARRAY(

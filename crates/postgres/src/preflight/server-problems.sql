@@ -20,7 +20,7 @@ LEFT JOIN (VALUES (14, 19), (15, 14), (16, 10), (17, 6)) AS floors (major, least
         'it is a standby, where Freshet can make no publication: make one on the primary, and give --publication'
     ), (
         pg_is_in_recovery() AND NOT current_setting('hot_standby_feedback')::bool,
-        'its primary''s vacuum would ruin our slot: run ALTER SYSTEM SET hot_standby_feedback = on, and reload'
+        'its primary''s vacuum would ruin our slot or our copies: run ALTER SYSTEM SET hot_standby_feedback = on, and reload'
     ), (
         -- From 19, a primary at the level `replica` logs what decoding needs for as long as it has a logical slot.
         CASE WHEN current_setting('effective_wal_level', true) IS NULL THEN current_setting('wal_level') <> 'logical'

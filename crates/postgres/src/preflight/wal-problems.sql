@@ -1,9 +1,6 @@
 -- What keeps --read wal from following this server, beyond what keeps any decoder.
 SELECT to_json(ARRAY(SELECT advice FROM (VALUES
     (
-        pg_is_in_recovery(),
-        'it is a standby, whose WAL Freshet does not read: give --source the primary, or use --read pgoutput'
-    ), (
         -- From 19 a logical slot raises the level by itself, but ours is physical.
         current_setting('effective_wal_level', true) IS NOT NULL AND current_setting('wal_level') = 'replica',
         'wal_level is not logical: run ALTER SYSTEM SET wal_level = logical, and restart the server'

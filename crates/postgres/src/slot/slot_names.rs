@@ -6,6 +6,7 @@
 use freshet_translate::pgoutput::Oid;
 use postgres_protocol::escape::escape_literal;
 
+use crate::connection::wal;
 use crate::{FrontEnd, Source};
 
 /// SQL for the name that our flags give the slot.
@@ -17,8 +18,7 @@ pub(crate) fn name_in_sql(source: &Source, front_end: FrontEnd) -> String {
 }
 
 pub(crate) fn physical_in_sql(source: &Source, is_selective: bool) -> String {
-    let (name, kind) = (escape_literal(&source.slot), if is_selective { "sel" } else { "wal" });
-    format!("(SELECT left({name}, 48) || '_{kind}_' || oid FROM pg_database WHERE datname = current_database())")
+    wal::physical_slot(&source.slot, is_selective)
 }
 
 /// SQL for whether a row of `pg_replication_slots` has the name that any flags would give the slot.

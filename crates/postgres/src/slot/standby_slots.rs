@@ -45,7 +45,8 @@ pub(crate) async fn keep(source: &Source, name: &str, durable: &watch::Receiver<
             sleep(PERIOD).await;
         }
     };
-    join_all(others(source).filter(|_| source.reads_wal()).map(persist)).await;
+    // A decoder that follows a standby knows it by its slot, and stays with it.
+    join_all(others(source).filter(|_| source.reads_wal() && !source.server.wants_standby()).map(persist)).await;
     std::future::pending().await
 }
 

@@ -11,6 +11,7 @@ pub(crate) mod long_defaults;
 pub(crate) mod new_fields;
 pub(crate) mod prober;
 pub(crate) mod sender_room;
+mod standby_lag;
 pub(crate) mod xact_status;
 
 use std::collections::VecDeque;

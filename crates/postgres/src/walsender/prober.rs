@@ -13,11 +13,12 @@ use freshet_env::{Env, Task};
 use freshet_translate::SourceSnapshot;
 use freshet_types::{Lsn, Timestamp};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tracing::warn;
 
 use super::sender_room::SenderRoom;
+use super::standby_lag::{Marks, StandbyLag};
 use crate::catalog::SNAPSHOT;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, wal};
@@ -39,6 +40,7 @@ pub(crate) struct Probe {
     /// No earlier than that moment either.
     pub snapshot: SourceSnapshot,
     pub instant: Instant,
+    /// For the heartbeat. On a standby it is earlier by that server's own lag.
     pub time: Timestamp,
 }
 
@@ -50,6 +52,8 @@ pub(crate) struct SlotStatus {
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
     pub is_held_back: AtomicBool,
     pub sender_room: SenderRoom,
+    /// `None` unless its server is a standby.
+    pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
     held_at: Mutex<Option<Instant>>,
 }
@@ -84,6 +88,30 @@ pub(crate) async fn run(
     if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
         claim::stand_for(&mut sql, source, holder).await?;
     }
+    let marks = Marks::new();
+    let is_standby = sql.ask("SELECT to_json(pg_is_in_recovery())").await?;
+    slot.standby_lag.send_replace(if is_standby { marks.measure(&mut sql).await? } else { None });
+    let mut standby_lag = slot.standby_lag.subscribe();
+    let while_a_standby = async {
+        tokio::select! {
+            biased;
+            _ = standby_lag.wait_for(Option::is_none) => {}
+            never = marks.ask_the_primary(source) => match never {},
+        }
+        Ok(())
+    };
+    Ok(tokio::try_join!(keep_probing(env, source, sql, probes, slot, holder, &marks), while_a_standby)?.0)
+}
+
+async fn keep_probing(
+    env: &Env,
+    source: &Source,
+    mut sql: Connection,
+    probes: mpsc::Sender<Probe>,
+    slot: &SlotStatus,
+    holder: Option<u32>,
+    marks: &Marks,
+) -> Result<Infallible> {
     let segment_bytes = wal::segment_bytes(&mut sql).await?;
     let has_idle_timeout = "SELECT to_json(current_setting('idle_replication_slot_timeout', true) IS NOT NULL)";
     let may_lose_idle_slot: bool = sql.ask(has_idle_timeout).await?;
@@ -101,7 +129,12 @@ pub(crate) async fn run(
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
     let mut sender_seen_at = Instant::now();
     loop {
-        let (instant, time) = (Instant::now(), env.clock.now());
+        let (instant, mut time) = (Instant::now(), env.clock.now());
+        if slot.standby_lag.borrow().is_some() {
+            let lag = marks.measure(&mut sql).await?;
+            time.0 = time.0.saturating_sub(lag.map_or(0, |lag| lag.apparent.as_micros() as u64));
+            slot.standby_lag.send_replace(lag);
+        }
         let (inserted, flushed, retained, is_held, snapshot, is_named): (String, String, Option<u64>, bool, _, bool) =
             sql.ask(&query).await?;
         if is_named && holder.is_some() {

@@ -67,6 +67,7 @@ mod slot;
 mod slots_out_of_reach;
 mod source_definitions;
 mod source_settings;
+mod standby_source;
 mod steady_lag;
 mod switchover;
 mod table_copies;

@@ -56,9 +56,14 @@ async fn a_flood_of_half_open_connections_keeps_no_one_out() {
     }
     // The peer ports are full, and each handshake has seconds yet: this call gets in only if one makes way.
     let env = secured_env(&cluster);
-    peer::dial(&env, &cluster.decoder.peer_address, None, Request::Position { tip: Default::default(), hops: 2 })
-        .await
-        .unwrap();
+    peer::dial(
+        &env,
+        &cluster.decoder.peer_address,
+        None,
+        Request::Position { tip: Default::default(), hops: 2, reach: peer::Reach::Source },
+    )
+    .await
+    .unwrap();
     cluster.replicates(1).await;
     sql(&held, "COMMIT").await;
     all_cut_off(elsewhere).await;

@@ -85,7 +85,6 @@ async fn after_a_failover_the_rows_that_the_standby_never_got_are_given_up() {
     let mut standby = postgres.standby().await;
     let mut trio = Trio::reading_wal_of(postgres).await;
     let url = standby.url();
-    assert_mentions(&error_of(freshet().args(["source", "check", "--read", "wal", "--source", &url])), &["standby"]);
     standby.crash();
     trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
     trio.assert_streamed("orders").await;

@@ -1,0 +1,106 @@
+//! A source that is itself a standby: its physical WAL, and its own lag.
+
+use std::time::Duration;
+
+use freshet_net::status::Role;
+use tokio::time::sleep;
+use tokio_postgres::error::SqlState;
+
+use super::promises::{PGOUTPUT, WAL};
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::{Node, Postgres, sql, wait_for};
+
+async fn servers() -> (Postgres, Postgres) {
+    let mut primary = Postgres::start_at_least(16, &["wal_level=logical", "log_connections=on"]).await;
+    let ticks = "CREATE TABLE ticks (id serial PRIMARY KEY); CREATE PUBLICATION reports FOR TABLE orders, ticks";
+    sql(&primary.connect().await, &format!("{ORDERS} {ticks}")).await;
+    let standby = primary.standby().await;
+    standby.wait_until_streamed_from(&primary).await;
+    (primary, standby)
+}
+
+async fn follow(postgres: Postgres, hosts: &str, flags: &[&str]) -> Trio {
+    let url = format!("postgres://freshet@{hosts}/postgres?target_session_attrs=standby");
+    let mut decoder = Node::new(Role::Decoder, &[&["--source", &url], flags].concat());
+    decoder.restart().await;
+    Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
+}
+
+/// Stops the standby's replay for a while. A commit that it lacks must show as lag, and fail a bound on staleness.
+async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
+    let (on_standby, bounded) =
+        (standby.connect().await, "SET max_staleness = '2s'; SELECT id FROM orders WHERE id = -1");
+    let reader = trio.replica.connect().await;
+    wait_for("a bounded read", async || reader.simple_query(bounded).await.ok()).await;
+
+    sql(&on_standby, "SELECT pg_wal_replay_pause()").await;
+    let state = "SELECT pg_get_wal_replay_pause_state()";
+    wait_for("replay to pause", async || (sql(&on_standby, state).await == ["paused"]).then_some(())).await;
+    trio.run("INSERT INTO orders VALUES (-1)").await;
+    trio.decoder.wait_until("blames the standby", |it| it.cause.iter().any(|it| it.contains("is a standby"))).await;
+    trio.replica.restart().await;
+    trio.replica.wait_until("shows the lag", |status| status.lag_seconds > Some(3.0)).await;
+    let reader = trio.replica.connect().await;
+    assert!(sql(&reader, "SELECT id FROM orders WHERE id = -1").await.is_empty());
+    assert_eq!(reader.simple_query(bounded).await.unwrap_err().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+
+    sql(&on_standby, "SELECT pg_wal_replay_resume()").await;
+    wait_for("a bounded read", async || reader.simple_query(bounded).await.ok()).await;
+    assert_eq!(sql(&reader, "RESET max_staleness; SELECT id FROM orders WHERE id = -1").await, ["-1"]);
+    trio.replica.wait_until("shows no lag", |status| status.lag_seconds < Some(1.0)).await;
+}
+
+#[tokio::test]
+async fn a_standbys_lag_behind_an_idle_primary_counts() {
+    for front_end in [PGOUTPUT, WAL] {
+        let (primary, standby) = servers().await;
+        let hosts = format!("{},{}", primary.address, standby.address);
+        let mut trio = follow(primary, &hosts, &[front_end, ["--publication", "reports"]].concat()).await;
+        assert_its_lag_counts(&mut trio, &standby).await;
+    }
+}
+
+#[tokio::test]
+async fn a_standbys_wal_is_followed_through_its_promotion_and_its_primary_never_hears_of_that() {
+    let (primary, mut standby) = servers().await;
+    let writer = primary.connect().await;
+    tokio::spawn(async move {
+        while writer
+            .batch_execute("INSERT INTO ticks DEFAULT VALUES; COMMIT; SELECT pg_log_standby_snapshot()")
+            .await
+            .is_ok()
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+    let mut trio = follow(primary, &standby.address, &["--read", "auto"]).await;
+    assert_its_lag_counts(&mut trio, &standby).await;
+
+    let job = trio.begin(&format!("SAVEPOINT a; {} ROLLBACK TO a; {}", many_orders(0), many_orders(50_000))).await;
+    trio.wait_for_staging().await;
+    standby.restart().await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("orders").await;
+    trio.run("ALTER TABLE orders ADD luck float8 DEFAULT random(); CREATE TABLE visits AS SELECT 1 AS page").await;
+    trio.run("VACUUM FULL visits").await;
+    trio.assert_returns("orders").await;
+    trio.assert_returns("visits").await;
+    let _lost = trio.begin(&many_orders(100_000)).await;
+    trio.wait_for_staging().await;
+    assert!(!trio.postgres.log().contains("application_name=freshet"));
+
+    trio.postgres.crash();
+    sql(&standby.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    std::mem::swap(&mut trio.postgres, &mut standby);
+    assert!(trio.postgres.log().contains("application_name=freshet"));
+    for id in [100_000, 100_001] {
+        trio.run(&format!("INSERT INTO orders VALUES ({id}); UPDATE visits SET page = {id}")).await;
+        for table in ["orders", "visits", "ticks"] {
+            trio.assert_same(table).await;
+        }
+        trio.decoder.restart().await;
+    }
+    assert_eq!(trio.read("SET max_staleness = '60s'; SELECT page FROM visits").await, ["100001"]);
+    assert_eq!(trio.run("SELECT slot_type FROM pg_replication_slots").await, ["physical"]);
+    assert_eq!(trio.decoder.log().matches("the copy is whole").count(), 1);
+}

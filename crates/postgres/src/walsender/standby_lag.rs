@@ -1,0 +1,160 @@
+//! How far a source that is itself a standby is behind its primary.
+//!
+//! A *mark* says that the primary's WAL ended at some place no earlier than some moment. Once the standby has
+//! replayed that far, it has every commit from before that moment.
+//!
+//! | Marks come from | If | By whose clock |
+//! |---|---|---|
+//! | asking the primary | the URL names it | ours |
+//! | `pg_stat_wal_receiver` | it does not, and the user may read all statistics | the primary's and the standby's |
+//! | the last commit that was replayed | it does not | the same |
+//!
+//! An idle primary that cannot be asked gives few marks or none, and cannot be told from one that is cut off.
+//! Then nothing is proved, so `max_staleness` refuses. The lag that is shown is none, while the standby's receiver runs.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_types::Lsn;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+
+use crate::connection::{Connection, hosts, in_time, wal};
+use crate::{Result, Source};
+
+const PERIOD: Duration = Duration::from_millis(50);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// With more, every other one is forgotten.
+const MARKS_MAX: usize = 4096;
+/// A standby that has received nothing for this long seems to have an idle primary.
+const IDLE_AFTER: Duration = Duration::from_millis(250);
+
+/// What is known of a standby at one probe.
+#[derive(Clone, Copy)]
+pub(crate) struct StandbyLag {
+    /// It has every commit that its primary had made by this moment.
+    pub proved_through: Option<Instant>,
+    /// For people: how far behind it seems to be.
+    pub apparent: Duration,
+}
+
+/// The marks that the standby has yet to pass.
+pub(super) struct Marks(Mutex<State>);
+
+struct State {
+    /// Oldest first, and so in the order of their places.
+    ahead: VecDeque<(Lsn, Instant)>,
+    proved_through: Option<Instant>,
+    /// The latest moment with which it has seemed current.
+    seemed_current_at: Option<Instant>,
+    has_primary_answered: bool,
+    /// How far it has received, and since when.
+    received: (Lsn, Instant),
+}
+
+/// What a standby says of itself. Places are in bytes, and ages in seconds.
+#[derive(Deserialize)]
+struct Replay {
+    replayed: u64,
+    received: u64,
+    is_receiving: bool,
+    commit_age: Option<f64>,
+    /// The end of the primary's WAL in its last message, and the age of that.
+    heard: Option<(u64, f64)>,
+}
+
+impl Marks {
+    pub fn new() -> Marks {
+        let (ahead, proved_through, seemed_current_at, has_primary_answered) = Default::default();
+        let received = (Lsn::ZERO, Instant::now());
+        Marks(Mutex::new(State { ahead, proved_through, seemed_current_at, has_primary_answered, received }))
+    }
+
+    /// `None` if the server is not a standby.
+    pub async fn measure(&self, sql: &mut Connection) -> Result<Option<StandbyLag>> {
+        const QUERY: &str = "SELECT json_build_object(
+                'replayed', pg_last_wal_replay_lsn() - '0/0',
+                'received', coalesce(pg_last_wal_receive_lsn() - '0/0', 0),
+                'is_receiving', EXISTS (SELECT FROM pg_stat_wal_receiver),
+                'commit_age', extract(epoch FROM clock_timestamp() - last_commit),
+                'heard', (SELECT json_build_array(latest_end_lsn - '0/0', extract(epoch FROM
+                                     clock_timestamp() - least(last_msg_send_time, last_msg_receipt_time)))
+                          FROM pg_stat_wal_receiver WHERE status = 'streaming' AND latest_end_lsn IS NOT NULL
+                              -- A receiver that starts sets both times to the present, before it has heard anything.
+                              AND last_msg_send_time <> last_msg_receipt_time))
+            FROM pg_last_xact_replay_timestamp() AS last_commit WHERE pg_is_in_recovery()";
+        let asked = Instant::now();
+        Ok(sql.ask::<Option<Replay>>(QUERY).await?.map(|replay| self.0.lock().take(&replay, asked)))
+    }
+
+    /// Takes marks from the primary, if the URL may name it.
+    pub async fn ask_the_primary(&self, source: &Source) -> Infallible {
+        while source.server.hosts().len() > 1 {
+            let _ = self.ask_one_primary(source).await;
+            sleep(RETRY_PAUSE).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Returns if that is on another timeline than the one we follow, where its places would mean nothing.
+    async fn ask_one_primary(&self, source: &Source) -> Result<()> {
+        let mut primary = hosts::connect_to_primary(&source.server).await?;
+        let query = format!("SELECT json_build_array({}, {}, {})", wal::INSERTED, wal::FLUSHED, wal::PRIMARYS_TIMELINE);
+        let (segment_bytes, mut last_end) = (wal::segment_bytes(&mut primary).await?, Lsn::ZERO);
+        loop {
+            let asked = Instant::now();
+            let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
+            self.0.lock().has_primary_answered = true;
+            if timeline != Some(source.seen.note_timeline(None)) {
+                return Ok(());
+            }
+            // A standby is sent only what is flushed, and an open transaction's last records may not be for long.
+            if flushed.parse::<Lsn>()? < last_end {
+                in_time(wal::push(&mut primary, 0)).await?;
+            }
+            last_end = wal::end_of_last_record(inserted.parse()?, segment_bytes);
+            self.0.lock().add(last_end, asked);
+            sleep(PERIOD).await;
+        }
+    }
+}
+
+impl State {
+    /// A place before the last is no mark: a keepalive has only how far its sender has come.
+    fn add(&mut self, end: Lsn, at: Instant) {
+        if self.ahead.back().is_some_and(|&(last, _)| last > end) {
+            return;
+        }
+        self.ahead.pop_back_if(|&mut (last, _)| last == end);
+        if self.ahead.len() == MARKS_MAX {
+            self.ahead = self.ahead.iter().copied().step_by(2).collect();
+        }
+        self.ahead.push_back((end, at));
+    }
+
+    fn take(&mut self, replay: &Replay, asked: Instant) -> StandbyLag {
+        let (replayed, received) = (Lsn(replay.replayed), Lsn(replay.received));
+        if self.received.0 != received {
+            self.received = (received, asked);
+        }
+        if !self.has_primary_answered {
+            let ago = |seconds: f64| asked.checked_sub(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
+            self.proved_through = self.proved_through.max(replay.commit_age.and_then(ago));
+            if let Some((end, Some(at))) = replay.heard.map(|(end, age)| (Lsn(end), ago(age))) {
+                self.add(end, at);
+            }
+            if replay.is_receiving && replayed >= received && asked - self.received.1 >= IDLE_AFTER {
+                self.seemed_current_at = Some(asked);
+            }
+        }
+        while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| end <= replayed) {
+            self.proved_through = self.proved_through.max(Some(at));
+        }
+        // With nothing to go by, it has been behind since we began to look.
+        let current_at = self.seemed_current_at.max(self.proved_through).unwrap_or(asked);
+        self.seemed_current_at = Some(current_at);
+        StandbyLag { proved_through: self.proved_through, apparent: asked.saturating_duration_since(current_at) }
+    }
+}
