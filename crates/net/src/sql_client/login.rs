@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::error::LoginError;
 use super::password_file;
 use super::settings::{Binding, Host, Settings, Target};
-use super::transport::{Link, Socket, Transport};
+use super::transport::{Link, Socket, TcpHandle, Transport};
 
 /// The most that one message of a login may take. libpq allows an error 30,000 bytes.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
@@ -40,6 +40,8 @@ type Result<T> = std::result::Result<T, LoginError>;
 pub struct Session {
     pub socket: Box<dyn Socket>,
     pub link: Link,
+    /// `None` for a Unix socket.
+    pub tcp: Option<TcpHandle>,
     /// The settings that the server reported at the login.
     reports: BTreeMap<String, String>,
 }
@@ -57,13 +59,13 @@ pub(super) struct Login<'a> {
 
 impl Login<'_> {
     /// Logs in over `transport`.
-    pub async fn run(&self, Transport { socket, link, end_point }: Transport) -> Result<Session> {
+    pub async fn run(&self, Transport { socket, link, tcp, end_point }: Transport) -> Result<Session> {
         let Settings { user, options, application_name, .. } = self.settings;
         let mut packet = BTreeMap::from([("user", user.as_str()), ("database", self.database)]);
         packet.extend(options.as_deref().map(|options| ("options", options)));
         packet.extend(application_name.as_deref().map(|name| ("application_name", name)));
         packet.extend(self.parameters.iter().copied());
-        let mut session = Session { socket, link, reports: BTreeMap::new() };
+        let mut session = Session { socket, link, tcp, reports: BTreeMap::new() };
         session.send(|out| frontend::startup_message(packet, out)).await?;
         self.authenticate(&mut session, end_point).await?;
         session.await_ready().await?;

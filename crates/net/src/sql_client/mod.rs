@@ -29,4 +29,4 @@ pub use server::Server;
 pub use settings::Target;
 pub use syntax::is_connection_string;
 pub use tls::Verified;
-pub use transport::{Link, Socket};
+pub use transport::{Link, Socket, TcpHandle};

@@ -19,6 +19,7 @@ use openssl::ssl::{
 use openssl::x509::store::X509Lookup;
 use openssl::x509::verify::X509VerifyFlags;
 use openssl::x509::{X509Ref, X509VerifyResult};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_openssl::SslStream;
 
@@ -29,6 +30,7 @@ use super::parameters::Parameters;
 const SYSTEM: &str = "system";
 /// PostgreSQL's name in ALPN, after its length.
 const PROTOCOL: &[u8] = b"\x0apostgresql";
+const READ_BYTES: usize = 64 << 10;
 /// From the oldest.
 const VERSIONS: [(&str, SslVersion); 4] = [
     ("TLSv1", SslVersion::TLS1),
@@ -83,7 +85,7 @@ pub(super) struct TlsSettings {
 
 /// A connection whose handshake is over, and whose certificate has passed its checks.
 pub(super) struct Encrypted {
-    pub stream: SslStream<TcpStream>,
+    pub stream: SslStream<BufReader<TcpStream>>,
     pub verified: Verified,
     /// The hash of the certificate, to which SCRAM can bind a login.
     pub end_point: Option<Vec<u8>>,
@@ -249,6 +251,8 @@ impl TlsSettings {
         if self.sends_name && !name.is_empty() && name.parse::<IpAddr>().is_err() {
             ssl.set_hostname(name).map_err(|why| failed(reason(&why)))?;
         }
+        // OpenSSL reads twice for each record, and a walsender makes a record of each row.
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
         let mut stream = SslStream::new(ssl, socket).map_err(|why| failed(reason(&why)))?;
         let has_authority = context.verify_mode().contains(SslVerifyMode::PEER);
         if let Err(why) = Pin::new(&mut stream).connect().await {

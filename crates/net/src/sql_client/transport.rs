@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,16 @@ impl Link {
     }
 }
 
+/// A second descriptor of a TCP socket, beneath any TLS. The connection stays open for as long as this is kept.
+pub struct TcpHandle(OwnedFd);
+
+impl TcpHandle {
+    /// Sets `SO_RCVBUF`. The kernel never again sizes the buffer by itself.
+    pub fn fix_receive_buffer(&self, bytes: usize) -> io::Result<()> {
+        Ok(sockopt::set_socket_recv_buffer_size(&self.0, bytes)?)
+    }
+}
+
 /// One of the places that a host leads to.
 pub(super) enum Address {
     Tcp(SocketAddr),
@@ -47,6 +58,8 @@ pub(super) enum Address {
 pub(super) struct Transport {
     pub socket: Box<dyn Socket>,
     pub link: Link,
+    /// `None` for a Unix socket.
+    pub tcp: Option<TcpHandle>,
     /// See [`Encrypted::end_point`].
     pub end_point: Option<Vec<u8>>,
 }
@@ -61,7 +74,7 @@ impl Transport {
     ) -> Result<Transport, LoginError> {
         let address = match address {
             Address::Tcp(address) => address,
-            Address::Unix(path) => return Ok(Transport::plain(open_unix(settings, path).await?, true)),
+            Address::Unix(path) => return Ok(Transport::plain(open_unix(settings, path).await?, true, None)),
         };
         let is_local = address.ip().to_canonical().is_loopback();
         let mut socket = TcpStream::connect(address).await?;
@@ -69,15 +82,16 @@ impl Transport {
         keep_alive(&socket, &settings.keepalives).map_err(|why| {
             LoginError::Setup(format!("a keepalives setting or tcp_user_timeout is out of range: {why}"))
         })?;
+        let tcp = Some(TcpHandle(socket.as_fd().try_clone_to_owned()?));
         if !asks_for_tls {
-            return Ok(Transport::plain(socket, is_local));
+            return Ok(Transport::plain(socket, is_local, tcp));
         }
         if !settings.tls.is_direct {
             socket.write_u64(TLS_REQUEST).await?;
             // Exactly one byte is read, so that nothing sent in plain can pass for encrypted.
             match socket.read_u8().await? {
                 b'S' => {}
-                b'N' if settings.tls.mode < SslMode::Require => return Ok(Transport::plain(socket, is_local)),
+                b'N' if settings.tls.mode < SslMode::Require => return Ok(Transport::plain(socket, is_local, tcp)),
                 b'N' => return Err(LoginError::Tls(format!("the server has no TLS; see {}", settings.tls.demand()))),
                 // Its text is not shown, since anyone on the way could have written it.
                 b'E' => return Err(io::Error::other("the server sent an error in place of TLS; see its log").into()),
@@ -89,11 +103,11 @@ impl Transport {
         let context = tokio::task::spawn_blocking(move || shared.tls.context()).await.map_err(io::Error::from)?;
         let context = context.map_err(|why| LoginError::Setup(format!("{why:#}")))?;
         let Encrypted { stream, verified, end_point } = settings.tls.encrypt(&context, socket, name).await?;
-        Ok(Transport { socket: Box::new(stream), link: Link { is_local, tls: Some(verified) }, end_point })
+        Ok(Transport { socket: Box::new(stream), link: Link { is_local, tls: Some(verified) }, tcp, end_point })
     }
 
-    fn plain(socket: impl Socket + 'static, is_local: bool) -> Transport {
-        Transport { socket: Box::new(socket), link: Link { is_local, tls: None }, end_point: None }
+    fn plain(socket: impl Socket + 'static, is_local: bool, tcp: Option<TcpHandle>) -> Transport {
+        Transport { socket: Box::new(socket), link: Link { is_local, tls: None }, tcp, end_point: None }
     }
 }
 

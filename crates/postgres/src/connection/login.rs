@@ -89,6 +89,7 @@ pub(super) async fn start(server: &Server, replication: &str, kept: &[&str]) -> 
     })?;
     let mut connection = Connection::over(session.socket);
     connection.link = Some(session.link);
+    connection.tcp = session.tcp.filter(|_| replication == "database");
     debug!(%server, link = ?connection.link, "logged in to the source");
     Ok(connection)
 }

@@ -12,7 +12,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use freshet_net::sql_client::{Link, Server, Socket};
+use freshet_net::sql_client::{Link, Server, Socket, TcpHandle};
 use freshet_translate::Transcoder;
 use freshet_translate::pgoutput::{self, Datum, data_row};
 use freshet_types::Malformed;
@@ -45,6 +45,8 @@ pub(crate) struct Connection {
     socket: KeptAlive,
     /// Whether the server is local, and how far its certificate was checked. `None` if there was no login.
     pub link: Option<Link>,
+    /// Only of a replication connection over TCP.
+    pub tcp: Option<TcpHandle>,
     input: BytesMut,
     /// How much of an oversized message has yet to arrive, and be dropped.
     unwanted_bytes: usize,
@@ -108,6 +110,7 @@ impl Connection {
         Connection {
             socket: KeptAlive::new(socket),
             link: None,
+            tcp: None,
             input: BytesMut::new(),
             unwanted_bytes: 0,
             transcoder: None,

@@ -229,6 +229,11 @@ impl FrontEnd for Node {
             Phase::Streaming if standby_lag > HELD_BACK_SECONDS => Some(format!(
                 "the source is a standby, and is itself {standby_lag:.0} s behind; see its replay, and its link to its primary"
             )),
+            Phase::Streaming if self.status.slot.is_sender_the_limit.load(Relaxed) => Some(
+                "the source's one sender is decoding as fast as it can; \
+                 use --read wal if the server allows it, or else follow fewer tables, or slow the largest jobs"
+                    .into(),
+            ),
             Phase::Streaming => None,
         };
         status.duty = match &followed {

@@ -235,7 +235,7 @@ impl<'a> Slot<'a> {
             long_defaults::load(&mut self.connection, self.source).await?;
         }
         self.connection.take_over_conversion().await?;
-        Sender::start(self.connection, [start].into()).await
+        Sender::logical(self.connection, start).await
     }
 }
 

@@ -6,12 +6,16 @@
 //! After a message that is larger than all that may wait, nothing is read until the translator has done with it.
 
 use std::mem::take;
-use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_types::Lsn;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
 
+use super::pacing::Stamp;
 use crate::Result;
 use crate::connection::Connection;
 
@@ -19,6 +23,18 @@ use crate::connection::Connection;
 const WAITING_BYTES_MAX: usize = 4 << 20;
 /// Beyond any message of the physical WAL, whose reader may keep one until the next has come.
 const WIDE_BYTES_MIN: usize = 2 << 20;
+/// TLS gives one record at a time, so one step goes on reading what has arrived until it has this much.
+const STEP_BYTES: usize = 64 << 10;
+
+/// What [`Gatherer::step`] has done.
+pub(super) enum Step {
+    /// `stamp` has the furthest place in those messages, and the time of the last.
+    Read { bytes: usize, stamp: Stamp },
+    /// It has handed over a batch, or has stopped waiting.
+    Other,
+    /// The sender has come to the end of a timeline, or is shutting down.
+    Stopped,
+}
 
 pub(crate) struct Gatherer {
     batches: mpsc::Sender<Vec<Bytes>>,
@@ -29,6 +45,7 @@ pub(crate) struct Gatherer {
     waiting_bytes_max: usize,
     /// It ends when that message is dropped.
     wide: Option<oneshot::Receiver<()>>,
+    paused_until: Option<Instant>,
 }
 
 struct Watched {
@@ -45,12 +62,17 @@ impl AsRef<[u8]> for Watched {
 impl Gatherer {
     pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
         let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
-        let (queued_bytes, gathered, gathered_bytes, wide) = Default::default();
-        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, wide }, arrived)
+        let (queued_bytes, gathered, gathered_bytes, wide, paused_until) = Default::default();
+        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, wide, paused_until }, arrived)
     }
 
     pub fn is_full(&self) -> bool {
         self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max || self.wide.is_some()
+    }
+
+    /// Reads nothing for this long. Batches are still handed over.
+    pub(super) fn pause(&mut self, time: Duration) {
+        self.paused_until = (!time.is_zero()).then(|| Instant::now() + time);
     }
 
     fn watch(&mut self, message: Bytes) -> Bytes {
@@ -59,8 +81,8 @@ impl Gatherer {
         Bytes::from_owner(Watched { message, _held })
     }
 
-    /// Reads once, or hands over a batch. Loses nothing if it is cancelled. Breaks where the sender has stopped.
-    pub(crate) async fn step(&mut self, connection: &mut Connection) -> Result<ControlFlow<()>> {
+    /// Reads once, or hands over a batch. Loses nothing if it is cancelled.
+    pub(super) async fn step(&mut self, connection: &mut Connection) -> Result<Step> {
         let is_full = self.is_full();
         let mut next = tokio::select! {
             biased;
@@ -71,28 +93,38 @@ impl Gatherer {
                 if !self.gathered.is_empty() {
                     room.send(take(&mut self.gathered));
                 }
-                return Ok(ControlFlow::Continue(()));
+                return Ok(Step::Other);
             }
             Some(_) = OptionFuture::from(self.wide.as_mut()) => {
                 self.wide = None;
-                return Ok(ControlFlow::Continue(()));
+                return Ok(Step::Other);
             }
-            message = connection.receive(), if !is_full => Some(message?),
+            Some(()) = OptionFuture::from(self.paused_until.map(sleep_until)) => {
+                self.paused_until = None;
+                return Ok(Step::Other);
+            }
+            message = connection.receive(), if !is_full && self.paused_until.is_none() => Some(message?),
         };
+        let (mut bytes, mut stamp) = (0, Stamp { lsn: Lsn::ZERO, sent_at: 0 });
         while let Some((tag, body)) = next {
             match tag {
                 b'd' => {
+                    bytes += body.len();
+                    stamp = Stamp::of(&body).map_or(stamp, |last| Stamp { lsn: last.lsn.max(stamp.lsn), ..last });
                     self.gathered_bytes += size_of::<Bytes>() + body.len();
                     let message =
                         if body.len() > self.waiting_bytes_max.max(WIDE_BYTES_MIN) { self.watch(body) } else { body };
                     self.gathered.push(message);
                 }
-                b'c' | b'C' => return Ok(ControlFlow::Break(())),
+                b'c' | b'C' => return Ok(Step::Stopped),
                 _ => {}
             }
-            next = connection.buffered()?;
+            next = match bytes < STEP_BYTES && !self.is_full() {
+                true => connection.receive().now_or_never().transpose()?,
+                false => connection.buffered()?,
+            };
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(Step::Read { bytes, stamp })
     }
 }
 
@@ -112,14 +144,14 @@ mod tests {
         for _ in 0..sent {
             assert!(!gatherer.is_full());
             theirs.write_all(&message).await.unwrap();
-            assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
+            assert!(!matches!(gatherer.step(&mut connection).await.unwrap(), Step::Stopped));
             if arrived.is_empty() {
-                assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
+                assert!(!matches!(gatherer.step(&mut connection).await.unwrap(), Step::Stopped));
             }
         }
         assert!(gatherer.is_full());
         assert_eq!(arrived.try_recv().unwrap().len(), 1);
-        assert!(gatherer.step(&mut connection).await.unwrap().is_continue());
+        assert!(!matches!(gatherer.step(&mut connection).await.unwrap(), Step::Stopped));
         assert_eq!(arrived.try_recv().unwrap().len(), sent - 1);
     }
 }

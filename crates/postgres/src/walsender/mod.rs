@@ -9,6 +9,7 @@
 pub(crate) mod gatherer;
 pub(crate) mod long_defaults;
 pub(crate) mod new_fields;
+mod pacing;
 pub(crate) mod prober;
 pub(crate) mod sender_room;
 mod standby_lag;
@@ -16,6 +17,8 @@ pub(crate) mod xact_status;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use freshet_env::Env;
@@ -27,20 +30,37 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::connection::{Connection, SILENCE_MAX, in_time, wal};
 use crate::{Interruption, Result};
-use gatherer::Gatherer;
+use gatherer::{Gatherer, Step};
+use pacing::{Pacer, Read};
 use prober::{PERIOD, SlotStatus};
+
+/// Reports slow down to this while the sender is silent. Each one sets back the timer after which the source's kernel
+/// would send into a window that is nearly shut, so a quick succession could keep it waiting for ever (journal/89).
+const REPORT_GAP_MAX: Duration = Duration::from_millis(500);
 
 /// A connection that has begun to stream.
 pub(crate) struct Sender {
     connection: Connection,
     /// A physical sender stops at the end of each timeline. These commands have it go on with the next.
     to_come: VecDeque<String>,
+    /// Only a logical sender needs one. A physical one sends large pieces by itself.
+    pacer: Option<Pacer>,
 }
 
 impl Sender {
-    pub(crate) async fn start(mut connection: Connection, mut commands: VecDeque<String>) -> Result<Sender> {
+    async fn start(mut connection: Connection, mut commands: VecDeque<String>) -> Result<Sender> {
         connection.execute(&commands.pop_front().expect("one command starts it")).await?;
-        Ok(Sender { connection, to_come: commands })
+        Ok(Sender { connection, to_come: commands, pacer: None })
+    }
+
+    /// `command` starts `pgoutput`.
+    pub(crate) async fn logical(mut connection: Connection, command: String) -> Result<Sender> {
+        if let Some(tcp) = connection.tcp.take()
+            && in_time(is_near(&mut connection)).await?
+        {
+            tcp.fix_receive_buffer(pacing::RECEIVE_BUFFER_BYTES)?;
+        }
+        Ok(Sender { pacer: Some(Pacer::new(Instant::now())), ..Sender::start(connection, [command].into()).await? })
     }
 
     /// It begins at the start of the page that `from` is in, which may be on an ancestor of the server's `timeline`.
@@ -94,6 +114,22 @@ impl Sender {
     }
 }
 
+/// Whether the link is short. A busy machine makes some round trips slow, so any one of several may show it.
+async fn is_near(connection: &mut Connection) -> Result<bool> {
+    const TRIES: usize = 8;
+    if connection.link.is_some_and(|link| link.is_local) {
+        return Ok(true);
+    }
+    for _ in 0..TRIES {
+        let asked = Instant::now();
+        connection.execute("").await?;
+        if asked.elapsed() <= pacing::ROUND_TRIP_MAX {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Passes on the sender's messages, and confirms what is `durable`.
 ///
 /// Until that moves, the slot stays at `start`. What an earlier session left may be of another history than this
@@ -109,6 +145,7 @@ pub(crate) async fn run(
     let (mut report_due, mut heard) = (Instant::now(), Instant::now());
     let inherited = durable.borrow().needed_from();
     let (mut confirmed, mut next, mut next_known_at) = (start, start, Instant::now());
+    slot.received.store(0, Relaxed);
     loop {
         tokio::select! {
             biased;
@@ -119,18 +156,26 @@ pub(crate) async fn run(
                     next_known_at = Instant::now();
                 }
                 report(&mut sender.connection, confirmed, env.clock.now()).await?;
-                report_due = Instant::now() + PERIOD;
                 if gatherer.is_full() {
                     heard = Instant::now();
                 } else if heard.elapsed() > 2 * SILENCE_MAX {
                     return Err(Interruption::Reconnect("its sender has gone silent".into()));
                 }
+                report_due = Instant::now() + (heard.elapsed() / 2).clamp(PERIOD, REPORT_GAP_MAX);
             }
             stepped = gatherer.step(&mut sender.connection) => {
-                if stepped?.is_break() {
-                    in_time(sender.go_on()).await?;
-                }
                 heard = Instant::now();
+                report_due = report_due.min(heard + PERIOD);
+                match (stepped?, &mut sender.pacer) {
+                    (Step::Stopped, _) => in_time(sender.go_on()).await?,
+                    (_, Some(pacer)) if gatherer.is_full() => pacer.read_freely(heard),
+                    (Step::Read { bytes, stamp }, Some(pacer)) => {
+                        let received = slot.received.fetch_max(stamp.lsn.0, Relaxed).max(stamp.lsn.0);
+                        let is_behind = received < slot.flushed_earlier.load(Relaxed);
+                        gatherer.pause(pacer.pause_after(Read { at: heard, bytes, sent_at: stamp.sent_at, is_behind }));
+                    }
+                    _ => {}
+                }
             }
         }
     }

@@ -28,6 +28,8 @@ use crate::{Interruption, Result, Source};
 pub(crate) const PERIOD: Duration = Duration::from_millis(50);
 /// Between two looks at what the sender is waiting for.
 const SENDER_PERIOD: Duration = Duration::from_secs(1);
+/// A sender that mostly waits for us may well be at work at one look.
+const BUSY_LOOKS_MIN: u32 = 2;
 /// The first warning is at this much, and each further one at twice the last.
 const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 
@@ -51,6 +53,12 @@ pub(crate) struct SlotStatus {
     pub retained_bytes: AtomicU64,
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
     pub is_held_back: AtomicBool,
+    /// Its logical sender has been working, and over a second behind, at each of the last looks.
+    pub is_sender_the_limit: AtomicBool,
+    /// The furthest place in the WAL that its logical sender has named.
+    pub(super) received: AtomicU64,
+    /// How far the WAL was flushed at the probe before the last.
+    pub(super) flushed_earlier: AtomicU64,
     pub sender_room: SenderRoom,
     /// `None` unless its server is a standby.
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
@@ -127,7 +135,7 @@ async fn keep_probing(
         name = slot::name_in_sql(source, source.front_end()),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
-    let mut sender_seen_at = Instant::now();
+    let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
     loop {
         let (instant, mut time) = (Instant::now(), env.clock.now());
         if slot.standby_lag.borrow().is_some() {
@@ -151,6 +159,7 @@ async fn keep_probing(
         if flushed < last_inserted || is_stopped_at_a_page {
             wal::push(&mut sql, 0).await?;
         }
+        slot.flushed_earlier.store(last_flushed.0, Relaxed);
         (last_inserted, last_flushed) = (inserted, flushed);
         if instant - sender_seen_at > SENDER_PERIOD {
             let waiting = match source.reads_wal() {
@@ -166,7 +175,10 @@ async fn keep_probing(
             if let Some(holder) = holder.filter(|_| may_lose_idle_slot) {
                 slot::keep_in_use(&mut sql, source, holder).await?;
             }
-            sender_seen_at = instant;
+            let is_behind = !source.reads_wal() && slot.received.load(Relaxed) < flushed_then.0;
+            busy_looks = if is_behind && is_working(&mut sql, holder.unwrap_or(0)).await? { busy_looks + 1 } else { 0 };
+            slot.is_sender_the_limit.store(busy_looks >= BUSY_LOOKS_MIN, Relaxed);
+            (sender_seen_at, flushed_then) = (instant, flushed);
         }
         slot.retained_bytes.store(retained, Relaxed);
         wal_limit::check(source, retained)?;
@@ -179,6 +191,12 @@ async fn keep_probing(
         }
         tokio::time::sleep(PERIOD).await;
     }
+}
+
+/// Whether a process is computing or reading its disk, and not waiting for its client, a lock or more WAL.
+async fn is_working(sql: &mut Connection, process: u32) -> Result<bool> {
+    let working = format!("pg_stat_get_activity({process}) WHERE coalesce(wait_event_type, 'IO') = 'IO'");
+    sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM {working}))")).await
 }
 
 /// Decides when the WAL that we hold is worth a warning.
