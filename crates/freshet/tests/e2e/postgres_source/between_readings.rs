@@ -3,6 +3,7 @@
 use rustix::process::{Pid, Signal, kill_process};
 use tokio_postgres::error::SqlState;
 
+use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::{assert_mentions, freshet, output_of, sql};
 
@@ -229,7 +230,7 @@ async fn schemas_that_swap_their_names_and_swap_back_show_no_state_that_the_sour
 /// Before 18, the sender fails at that update whenever it comes to it.
 #[tokio::test]
 async fn a_publication_that_had_another_name_for_a_while_does_not_stop_the_stream_for_good() {
-    let trio = Trio::start(ORDERS).await;
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     let name = trio.publication().await;
     let away = format!(r#"ALTER PUBLICATION "{name}" RENAME TO other"#);
     let back = format!(r#"ALTER PUBLICATION other RENAME TO "{name}""#);

@@ -22,7 +22,7 @@ async fn assert_refused_until_computed_afresh(trio: &Trio) {
 
 #[tokio::test]
 async fn a_stored_column_that_was_given_another_type_is_right_or_refused() {
-    let trio = Trio::start(SHARES).await;
+    let trio = Trio::start_with(SHARES, &PGOUTPUT).await;
     trio.assert_same("shares").await;
     trio.run(RETYPE).await;
     assert_refused_until_computed_afresh(&trio).await;
@@ -117,7 +117,7 @@ async fn with_the_optional_trigger_a_virtual_column_makes_no_update_fail() {
         CREATE TABLE parent (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parent DEFAULT;
         ALTER TABLE part REPLICA IDENTITY FULL; INSERT INTO parent VALUES (1)";
     sql(&postgres.connect().await, tables).await;
-    let mut decoder = decoder_at(&postgres.address, &[]);
+    let mut decoder = decoder_at(&postgres.address, &PGOUTPUT);
     decoder.restart().await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     trio.assert_same("parent").await;

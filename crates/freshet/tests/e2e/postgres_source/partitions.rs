@@ -54,7 +54,7 @@ async fn a_job_that_fills_a_new_partition_streams_and_the_parent_answers_meanwhi
 #[tokio::test]
 async fn a_partition_that_was_changed_while_it_was_out_of_the_publication_is_copied() {
     let schema = format!("{VOYAGES} CREATE PUBLICATION reports FOR TABLE voyages");
-    let trio = Trio::start_with(&schema, &["--publication", "reports"]).await;
+    let trio = Trio::start_with(&schema, &["--read", "pgoutput", "--publication", "reports"]).await;
     trio.run(
         "ALTER TABLE voyages DETACH PARTITION day1; UPDATE day1 SET miles = miles * 100;
          ALTER TABLE voyages ATTACH PARTITION day1 FOR VALUES IN (1)",

@@ -106,7 +106,7 @@ async fn generated_columns_have_the_sources_values_and_never_make_an_update_fail
     trio.run("UPDATE documents SET views = 0").await;
     let (others, words) = ("SELECT id, score FROM documents ORDER BY 1", "SELECT words FROM documents ORDER BY id");
     assert_eq!(trio.read(others).await, trio.run(others).await);
-    if trio.run("SELECT current_setting('server_version_num')::int >= 180000").await == ["t"] {
+    if super::reads_wal() || trio.run("SELECT current_setting('server_version_num')::int >= 180000").await == ["t"] {
         return assert_eq!(trio.read(words).await, trio.run(words).await);
     }
     let refusal = trio.replica.connect().await.simple_query(words).await.unwrap_err();

@@ -112,7 +112,7 @@ async fn a_byte_that_is_no_character_sets_its_table_aside_until_it_is_gone() {
             &format!("{ORDERS} {NOTES} CREATE TABLE menu (id int PRIMARY KEY, entrée text)"),
         )
         .await;
-        let mut decoder = decoder_at(&postgres.address, &[]);
+        let mut decoder = decoder_at(&postgres.address, &PGOUTPUT);
         decoder.restart().await;
         let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
 

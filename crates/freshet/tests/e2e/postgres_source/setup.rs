@@ -125,7 +125,8 @@ async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
 async fn an_existing_publication_says_what_to_replicate_and_is_left_as_it_was() {
     let lines = "CREATE TABLE lines (id int PRIMARY KEY); INSERT INTO lines VALUES (1);";
     let schema = format!("{ORDERS} {lines} CREATE PUBLICATION \"Reports\" FOR TABLE orders");
-    let mut trio = Trio::start_with(&schema, &["--publication", "Reports", "--slot", "east"]).await;
+    let mut trio =
+        Trio::start_with(&schema, &["--read", "pgoutput", "--publication", "Reports", "--slot", "east"]).await;
     trio.run("INSERT INTO orders VALUES (1)").await;
     trio.assert_same("orders").await;
     assert!(trio.replica.connect().await.simple_query("SELECT * FROM lines").await.is_err());

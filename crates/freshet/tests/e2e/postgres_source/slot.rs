@@ -78,7 +78,7 @@ async fn a_decoder_with_a_full_disk_confirms_nothing_and_loses_nothing() {
 /// A commit that waits for a synchronous standby has been sent, but is still in progress for other sessions.
 #[tokio::test]
 async fn while_a_commit_is_in_doubt_nothing_is_confirmed_and_the_sender_still_hears_from_us() {
-    let trio = Trio::start(ORDERS).await;
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     let job = trio.begin(&format!("SAVEPOINT a; {}", many_orders(0))).await;
     let set_standby = async |name: &str| {
         trio.run(&format!("ALTER SYSTEM SET synchronous_standby_names = '{name}'")).await;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{decoder_at, source_with};
+use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Node, sql, wait_for, within};
 
 const LAG: Duration = Duration::from_secs(3);
@@ -48,6 +49,30 @@ async fn carry(mut decoder: TcpStream, source: String, lags: Arc<AtomicBool>) ->
         ended = up => ended,
         ended = async { tokio::try_join!(take, give) } => ended.map(drop),
     }
+}
+
+/// The publication's one table is small, so the decoder has little to do while the sender works through the other.
+#[tokio::test]
+async fn status_says_when_the_sources_sender_is_the_limit() {
+    let schema = format!("{ORDERS} CREATE TABLE other (n int); CREATE PUBLICATION reports FOR TABLE orders");
+    let trio = Trio::start_with(&schema, &["--read", "pgoutput", "--publication", "reports"]).await;
+    let sender = Pid::from_raw(trio.run("SELECT pid FROM pg_stat_replication").await[0].parse().unwrap()).unwrap();
+    // A sender that is stopped in the midst of its work looks like one that is very slow.
+    wait_for("the sender to be caught at work", async || {
+        kill_process(sender, Signal::STOP).unwrap();
+        trio.run("INSERT INTO other SELECT generate_series(1, 200000)").await;
+        kill_process(sender, Signal::CONT).unwrap();
+        sleep(Duration::from_millis(10)).await;
+        kill_process(sender, Signal::STOP).unwrap();
+        trio.run("INSERT INTO orders SELECT count(*) FROM orders").await;
+        trio.run("SELECT 1 FROM pg_stat_activity WHERE backend_type = 'walsender' AND wait_event IS NULL").await.pop()
+    })
+    .await;
+    let status = trio.decoder.wait_until("says why", |it| it.cause.iter().any(|it| it.contains("one sender"))).await;
+    kill_process(sender, Signal::CONT).unwrap();
+    assert!(status.ready);
+    trio.assert_same("orders").await;
+    trio.decoder.wait_until("has caught up", |status| status.cause.is_none()).await;
 }
 
 #[tokio::test]

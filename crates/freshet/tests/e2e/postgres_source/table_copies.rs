@@ -2,6 +2,7 @@
 
 use tokio_postgres::error::SqlState;
 
+use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::{assert_mentions, sql, wait_for};
 
@@ -10,7 +11,7 @@ const LINES: &str = "CREATE TABLE lines (id int PRIMARY KEY, n int);";
 /// `ALTER PUBLICATION` does not wait for the writer, whose first row is never sent.
 #[tokio::test]
 async fn a_copy_waits_for_those_who_wrote_the_table_before_it_was_published_and_so_do_queries() {
-    let trio = Trio::start(ORDERS).await;
+    let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     let job_elsewhere = trio.begin(&many_orders(100)).await;
     trio.decoder.pause();
     trio.run(LINES).await;
@@ -70,7 +71,7 @@ async fn a_user_who_owns_only_some_tables_follows_those_and_the_others_once_it_m
          CREATE TABLE wages (id int PRIMARY KEY); ALTER TABLE wages OWNER TO ann, ENABLE ROW LEVEL SECURITY;
          CREATE TABLE scratch (n int)"
     );
-    let mut trio = Trio::start_as("ann", &schema, &["--exclude", "scratch"]).await;
+    let mut trio = Trio::start_as("ann", &schema, &["--read", "pgoutput", "--exclude", "scratch"]).await;
     trio.run(&format!(
         "{LINES} ALTER TABLE lines OWNER TO bob; INSERT INTO lines VALUES (1); INSERT INTO orders VALUES (1)"
     ))

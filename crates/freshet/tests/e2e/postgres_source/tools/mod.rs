@@ -20,8 +20,10 @@ const PSQL_COMMANDS: &str = r"\d; \d+ orders; \d customers; \d+ events; \d event
 
 /// The URLs of the source and of the replica, which are alike but for the port.
 async fn shop() -> (Trio, [String; 2]) {
-    let trio = Trio::start(SHOP).await;
-    trio.catch_up(&trio.replica).await;
+    let publication = if super::reads_wal() { "CREATE PUBLICATION described" } else { "" };
+    let trio = Trio::start(&format!("{SHOP}; {publication}")).await;
+    // A transaction cannot wait for the first mirror of the catalog, as a lone statement does.
+    trio.read("SELECT count(*) FROM pg_extension").await;
     let urls =
         [&trio.postgres.address, &trio.replica.sql_address].map(|at| format!("postgres://freshet@{at}/postgres"));
     (trio, urls)
