@@ -30,6 +30,11 @@ pub trait FrontEnd: Service {
 
     /// Adds what the shell cannot know: the upstream, and why the node is not ready.
     fn describe(&self, status: &mut NodeStatus);
+
+    /// For a node that is ready and lags: the cause in plain words, if it is known to lie with the source.
+    fn why_behind(&self) -> Option<String> {
+        None
+    }
 }
 
 pub enum StreamEnd {
@@ -75,6 +80,9 @@ impl Decoder {
         status.ready = status.cause.is_none();
         let is_behind = status.ready && status.lag_seconds > Some(NOTABLE_LAG_SECONDS);
         status.holdup = is_behind.then_some(Holdup::Arrival);
+        if is_behind {
+            status.cause = self.front_end.why_behind();
+        }
         status
     }
 

@@ -203,7 +203,6 @@ impl FrontEnd for Node {
     fn describe(&self, status: &mut NodeStatus) {
         let (phase, followed) = (*self.status.phase.lock(), self.followed.lock().clone());
         let is_held_back = self.status.slot.is_held_back.load(Relaxed);
-        let standby_lag = self.status.slot.standby_lag.borrow().map_or(0.0, |lag| lag.apparent.as_secs_f64());
         status.cause = match phase {
             Phase::Connecting if followed.is_some() => {
                 let filling = self.usable.lock().is_none().then(|| "taking the stream from its partner".into());
@@ -226,14 +225,6 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
-            Phase::Streaming if standby_lag > HELD_BACK_SECONDS => Some(format!(
-                "the source is a standby, and is itself {standby_lag:.0} s behind; see its replay, and its link to its primary"
-            )),
-            Phase::Streaming if self.status.slot.is_sender_the_limit.load(Relaxed) => Some(
-                "the source's one sender is decoding as fast as it can; \
-                 use --read wal if the server allows it, or else follow fewer tables, or slow the largest jobs"
-                    .into(),
-            ),
             Phase::Streaming => None,
         };
         status.duty = match &followed {
@@ -253,6 +244,21 @@ impl FrontEnd for Node {
         status.source_silence_seconds = self.vouch.age(&*self.shell.env.clock).map(|age| age.as_secs_f64());
         status.upstream = followed.or_else(|| Some(self.source_name()));
         status.totals.base_backups = self.copies.load(Relaxed);
+    }
+
+    fn why_behind(&self) -> Option<String> {
+        let slot = Some(&self.status.slot).filter(|slot| slot.is_held())?;
+        let standby_lag = slot.standby_lag.borrow().map_or(0, |lag| lag.apparent.as_secs());
+        if standby_lag > 0 {
+            return Some(format!(
+                "the source is a standby, and is itself {standby_lag} s behind; see its replay, and its link to its primary"
+            ));
+        }
+        slot.is_sender_the_limit.load(Relaxed).then(|| {
+            "the source's one sender is decoding as fast as it can; \
+             use --read wal if the server allows it, or else follow fewer tables, or slow the largest jobs"
+                .into()
+        })
     }
 }
 

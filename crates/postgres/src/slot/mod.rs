@@ -21,6 +21,7 @@ use freshet_types::{DatabaseId, Lsn, Malformed};
 use postgres_protocol::escape::escape_identifier;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time, wal};
 use crate::walsender::{Sender, long_defaults};
 use crate::{FrontEnd, Interruption, Result, Source, publication};
@@ -219,7 +220,15 @@ impl<'a> Slot<'a> {
     pub async fn start_physical(mut self, from: Lsn) -> Result<Sender> {
         let physical = name_in_sql(self.source, FrontEnd::Wal);
         let name: String = self.connection.ask(&format!("SELECT to_json({physical})")).await?;
-        Sender::physical(self.connection, &format!("SLOT {}", escape_identifier(&name)), self.timeline, from).await
+        let is_standby: bool = self.connection.ask("SELECT to_json(pg_is_in_recovery())").await?;
+        let mut sender =
+            Sender::physical(self.connection, &format!("SLOT {}", escape_identifier(&name)), self.timeline, from)
+                .await?;
+        if is_standby {
+            let server = &self.source.server;
+            sender.replay = Some(Connection::for_sql(server).await?.repeat_if_lost(Reopener::new(server)));
+        }
+        Ok(sender)
     }
 
     /// The connection goes on to carry every transaction that commits at `from` or later, unless the slot

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::pacing::Stamp;
+use super::replay_gate::ReplayGate;
 use crate::Result;
 use crate::connection::Connection;
 
@@ -46,6 +47,8 @@ pub(crate) struct Gatherer {
     /// It ends when that message is dropped.
     wide: Option<oneshot::Receiver<()>>,
     paused_until: Option<Instant>,
+    /// For the physical WAL of a standby.
+    pub(super) gate: Option<ReplayGate>,
 }
 
 struct Watched {
@@ -62,12 +65,19 @@ impl AsRef<[u8]> for Watched {
 impl Gatherer {
     pub fn new(share_bytes: usize) -> (Gatherer, mpsc::Receiver<Vec<Bytes>>) {
         let ((batches, arrived), waiting_bytes_max) = (mpsc::channel(1), WAITING_BYTES_MAX.min(share_bytes));
-        let (queued_bytes, gathered, gathered_bytes, wide, paused_until) = Default::default();
-        (Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, wide, paused_until }, arrived)
+        let (queued_bytes, gathered, gathered_bytes, wide, paused_until, gate) = Default::default();
+        (
+            Gatherer { batches, queued_bytes, gathered, gathered_bytes, waiting_bytes_max, wide, paused_until, gate },
+            arrived,
+        )
     }
 
     pub fn is_full(&self) -> bool {
-        self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max || self.wide.is_some()
+        self.queued_bytes + self.gathered_bytes >= self.waiting_bytes_max || self.wide.is_some() || self.is_held_back()
+    }
+
+    fn is_held_back(&self) -> bool {
+        self.gate.as_ref().is_some_and(ReplayGate::is_holding)
     }
 
     /// Reads nothing for this long. Batches are still handed over.
@@ -103,12 +113,19 @@ impl Gatherer {
                 self.paused_until = None;
                 return Ok(Step::Other);
             }
+            Some(message) = OptionFuture::from(self.gate.as_mut().filter(|it| it.is_holding()).map(ReplayGate::release)) => {
+                self.gathered_bytes += size_of::<Bytes>() + message.len();
+                self.gathered.push(message);
+                return Ok(Step::Other);
+            }
             message = connection.receive(), if !is_full && self.paused_until.is_none() => Some(message?),
         };
         let (mut bytes, mut stamp) = (0, Stamp { lsn: Lsn::ZERO, sent_at: 0 });
         while let Some((tag, body)) = next {
             match tag {
                 b'd' => {
+                    let admitted = if let Some(gate) = &mut self.gate { gate.admit(body) } else { Some(body) };
+                    let Some(body) = admitted else { break };
                     bytes += body.len();
                     stamp = Stamp::of(&body).map_or(stamp, |last| Stamp { lsn: last.lsn.max(stamp.lsn), ..last });
                     self.gathered_bytes += size_of::<Bytes>() + body.len();

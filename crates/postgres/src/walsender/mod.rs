@@ -11,6 +11,7 @@ pub(crate) mod long_defaults;
 pub(crate) mod new_fields;
 mod pacing;
 pub(crate) mod prober;
+mod replay_gate;
 pub(crate) mod sender_room;
 mod standby_lag;
 pub(crate) mod xact_status;
@@ -24,6 +25,7 @@ use bytes::{BufMut, Bytes};
 use freshet_env::Env;
 use freshet_pgwal::pages::Pages;
 use freshet_types::{Lsn, SourcePosition, Timestamp};
+use futures::future::OptionFuture;
 use postgres_protocol::message::frontend::{self, CopyData};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -33,6 +35,7 @@ use crate::{Interruption, Result};
 use gatherer::{Gatherer, Step};
 use pacing::{Pacer, Read};
 use prober::{PERIOD, SlotStatus};
+use replay_gate::ReplayGate;
 
 /// Reports slow down to this while the sender is silent. Each one sets back the timer after which the source's kernel
 /// would send into a window that is nearly shut, so a quick succession could keep it waiting for ever (journal/89).
@@ -45,12 +48,14 @@ pub(crate) struct Sender {
     to_come: VecDeque<String>,
     /// Only a logical sender needs one. A physical one sends large pieces by itself.
     pacer: Option<Pacer>,
+    /// To the same server, if that is a standby and [`run`] must pass on only what it has replayed.
+    pub replay: Option<Connection>,
 }
 
 impl Sender {
     async fn start(mut connection: Connection, mut commands: VecDeque<String>) -> Result<Sender> {
         connection.execute(&commands.pop_front().expect("one command starts it")).await?;
-        Ok(Sender { connection, to_come: commands, pacer: None })
+        Ok(Sender { connection, to_come: commands, pacer: None, replay: None })
     }
 
     /// `command` starts `pgoutput`.
@@ -135,6 +140,22 @@ async fn is_near(connection: &mut Connection) -> Result<bool> {
 /// Until that moves, the slot stays at `start`. What an earlier session left may be of another history than this
 /// source's, and a slot that is confirmed can no longer be asked.
 pub(crate) async fn run(
+    env: &Env,
+    mut sender: Sender,
+    start: Lsn,
+    mut gatherer: Gatherer,
+    durable: watch::Receiver<SourcePosition>,
+    slot: &SlotStatus,
+) -> Result<Infallible> {
+    let (gate, watching_replay) = sender.replay.take().map(ReplayGate::new).unzip();
+    gatherer.gate = gate;
+    tokio::select! {
+        Some(ended) = OptionFuture::from(watching_replay) => ended,
+        ended = exchange(env, sender, start, gatherer, durable, slot) => ended,
+    }
+}
+
+async fn exchange(
     env: &Env,
     mut sender: Sender,
     start: Lsn,
