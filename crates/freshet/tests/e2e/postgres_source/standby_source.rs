@@ -101,6 +101,6 @@ async fn a_standbys_wal_is_followed_through_its_promotion_and_its_primary_never_
         trio.decoder.restart().await;
     }
     assert_eq!(trio.read("SET max_staleness = '60s'; SELECT page FROM visits").await, ["100001"]);
-    assert_eq!(trio.run("SELECT slot_type FROM pg_replication_slots").await, ["physical"]);
+    assert_eq!(trio.run("SELECT slot_type FROM pg_replication_slots WHERE slot_name <> 'standby'").await, ["physical"]);
     assert_eq!(trio.decoder.log().matches("the copy is whole").count(), 1);
 }

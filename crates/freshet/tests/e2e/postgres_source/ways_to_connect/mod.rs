@@ -1,6 +1,7 @@
 //! Ways to connect, each tried with psql and with a decoder. The decoder reaches the same server, as
 //! the same user and with the same TLS, or it refuses and names the setting.
 
+mod backlogs;
 mod pooler;
 mod site;
 
