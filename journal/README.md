@@ -203,6 +203,10 @@ The protocol that Raft replaced, whose code is gone:
 - [201](201-a-catalog-for-the-wal.md) Files, columns and keys, with no catalog of the time
 - [202](202-reading-a-job-again.md) After a restart, a job is read again beside new commits
 - [203](203-judging-the-wal.md) Judging the second front end
+- [303](303-choosing-the-front-end.md) Choosing the front end
+- [304](304-rows-known-by-their-places.md) Rows that are known by their places
+- [305](305-delayed-reads.md) Delayed reads
+- [306](306-a-standby-as-the-source.md) The WAL of a standby, and its own lag
 - [262](262-indexes-and-bounds.md) Replicas learn the source's indexes and partition bounds
 - [263](263-one-form-for-catalog-changes.md) One form for changes of the catalog
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
