@@ -10,7 +10,7 @@ Both executors already turn conditions into ranges of a primary key's bytes. The
 partition key, and the bounds are encoded in the same way. So there is no third analyser of conditions, and ranges and lists share one binary
 search. The default partition is read only if the ranges touch a gap, or may hold a NULL. A hash needs the whole key, which is decoded again.
 
-The price is that a key must compare as its bytes do. Expressions, enums, floats, and ranges of text under a linguistic collation are not pruned, and `IS NULL` prunes nothing.
+The price is that a key must compare as its bytes do. Expressions, floats, and ranges of enums or of text under a linguistic collation are not pruned, and `IS NULL` prunes nothing.
 
 - **The sorted bounds** are kept in the decoded definition, so they last exactly as long as it does.
 - **A plan holds no partition.** It rests on the parent's columns, and plans a partition when a run first comes to it, keeping 128. A plan for each
@@ -19,7 +19,7 @@ The price is that a key must compare as its bytes do. Expressions, enums, floats
 - **So a partition that is being copied is met only while running.** A query's columns are now announced just before its first row, so that it can still wait and start again.
 - **Order.** Ranges are read in turn if the order is the key's. Otherwise up to 128 are merged, and one with no fitting index is sorted.
 - **A lookup that cannot prune** may probe 2,048 partitions before it becomes a report.
-- **Hashes** of text differ on a big-endian server. The decoder asks for one known hash, and passes on no hash bounds if that differs. No such server was tried.
+- **Hashes** of text differ on a big-endian server. The decoder passes on no hash bounds of such a one. None was tried.
 
 ## What it gains
 

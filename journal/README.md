@@ -114,6 +114,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [255](255-short-plans.md) Short plans, run by row
 - [283](283-from-as-a-tree.md) FROM as a tree
 - [284](284-pruning-partitions.md) Pruning partitions
+- [285](285-the-cost-of-each-query.md) What each short query costs beside its rows
 - [233](233-arms-in-turn.md) The arms of `UNION ALL` in turn, only where that can show
 - [234](234-fences.md) Fences that only conditions which cannot fail pass
 - [235](235-versions-and-encodings.md) What differs among PostgreSQL's versions and encodings

@@ -40,6 +40,7 @@ fn operator_class(ty: Type) -> Option<&'static str> {
         Type::Date => "date_ops",
         Type::Timestamp => "timestamp_ops",
         Type::TimestampTz => "timestamptz_ops",
+        Type::Enum(_) => "enum_ops",
         Type::Uuid => "uuid_ops",
         _ => return None,
     })
@@ -47,7 +48,8 @@ fn operator_class(ty: Type) -> Option<&'static str> {
 
 fn compares_as_bytes(part: &KeyPart, ty: Type, strategy: Strategy, locale: &Locale) -> bool {
     if !matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_)) {
-        return true;
+        // An enum's value is its label's oid, which says nothing of its order.
+        return !matches!(ty, Type::Enum(_)) || strategy == Strategy::List;
     }
     let derivation = part.collation.as_deref().map_or(Derivation::Default, Derivation::implicit);
     let is_utf8 = locale.conventions.encoding == Encoding::Utf8;

@@ -5,12 +5,17 @@ use std::sync::{Arc, OnceLock};
 use freshet_types::memo::Memo;
 use freshet_types::{Fault, RefusedColumn, Table, TableId, TableState, Xid};
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Holds only tables that exist, so it is no larger than the catalog.
+/// Clients choose the names, so only so many that mean nothing are remembered.
+const ABSENT_NAMES_MAX: usize = 4096;
+
+/// Apart from `absent`, it holds only tables that exist, and so is no larger than the catalog.
 #[derive(Default)]
 pub struct Definitions {
     tables: RwLock<FxHashMap<String, Arc<Table>>>,
+    /// Names that no table has. A search path such as `"$user", public` tries one for each table of each query.
+    absent: RwLock<FxHashSet<String>>,
     /// The tables that are being copied, each with the transaction that does it.
     pub copies: OnceLock<Vec<(TableId, Xid)>>,
     pub memo: Memo,
@@ -28,6 +33,17 @@ impl Definitions {
         if let Some(table) = self.tables.read().get(name) {
             return Ok(Some(table.clone()));
         }
-        Ok(read()?.map(|table| self.tables.write().entry(name.to_owned()).or_insert(table).clone()))
+        if self.absent.read().contains(name) {
+            return Ok(None);
+        }
+        let Some(table) = read()? else {
+            let mut absent = self.absent.write();
+            if absent.len() == ABSENT_NAMES_MAX {
+                absent.clear();
+            }
+            absent.insert(name.to_owned());
+            return Ok(None);
+        };
+        Ok(Some(self.tables.write().entry(name.to_owned()).or_insert(table).clone()))
     }
 }

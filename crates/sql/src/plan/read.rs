@@ -1,5 +1,7 @@
 //! A query that is planned to run by row, or the EXPLAIN of one.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use async_trait::async_trait;
 use freshet_types::database::View;
 use freshet_types::{Lsn, SqlResult, Type, Value};
@@ -14,6 +16,10 @@ use super::{Tag, refuse, subquery};
 use crate::scalar::SetSource;
 use crate::statement::{Context, OutputColumn, RowSink};
 
+/// After so many runs in a row have been given up, the next is made among the long statements. A
+/// wasted budget costs as much as a hundred short queries, which should not queue behind it.
+const GIVEN_UP_IN_A_ROW_MAX: u32 = 2;
+
 pub struct Read {
     plan: RowPlan,
     sets: Vec<SetSource>,
@@ -21,6 +27,8 @@ pub struct Read {
     pub parameters: Vec<Option<Type>>,
     pub columns: Vec<OutputColumn>,
     explanation: Option<Explanation>,
+    /// How many of the last runs, by any session, have been given up for a report.
+    given_up_in_a_row: AtomicU32,
 }
 
 struct Explanation {
@@ -45,7 +53,7 @@ impl Read {
         // A report takes such a parameter for text, and clients rely on that.
         refuse(&[(matches!(plan, RowPlan::Short(_)) && parameters.contains(&None), "a parameter of no type here")])?;
         let columns = explain.map_or(columns, Explain::columns);
-        Ok(Read { plan, sets, tables: reads, parameters, columns, explanation })
+        Ok(Read { plan, sets, tables: reads, parameters, columns, explanation, given_up_in_a_row: 0.into() })
     }
 
     /// `None` if the statement must be run as a report instead. Nothing has then been sent.
@@ -67,11 +75,20 @@ impl Read {
                 select.execute(execution.scope(&sets), execution, sink).await
             }
             RowPlan::Short(plan) => {
+                let given_up = self.given_up_in_a_row.load(Relaxed);
+                if given_up >= GIVEN_UP_IN_A_ROW_MAX {
+                    execution.pause().await?;
+                }
                 let view = execution.view().await?;
                 let sets = subquery::sets(&self.sets, execution).await;
                 let Ok(rows) = sets.and_then(|sets| plan.run(&view, execution.scope(&sets))) else {
+                    self.given_up_in_a_row.store(given_up.saturating_add(1), Relaxed);
                     return execution.context.interrupt.check().map(|()| None);
                 };
+                // Every thread reads the plan, so it is not written without need.
+                if given_up > 0 {
+                    self.given_up_in_a_row.store(0, Relaxed);
+                }
                 sink.describe(&self.columns);
                 let sent = if rows.is_empty() { Ok(()) } else { execution.send(&rows, None, sink).await };
                 sent.map(|()| Tag::counted("SELECT", rows.len() as u64))

@@ -55,7 +55,16 @@ impl Answers {
     pub async fn at(source_url: &str, trio: &Trio, statements: &[&str]) -> Answers {
         trio.catch_up(&trio.replica).await;
         let answer = async |url: &str| wait_for("an answer", async || ask(url, statements).await).await;
-        let (source, replica) = (answer(source_url).await.unwrap(), answer(&trio.replica.url()).await);
+        let (source, mut replica) = (answer(source_url).await.unwrap(), answer(&trio.replica.url()).await);
+        // A query that was run by row must not be wrong as a report either, which it becomes when its tables grow.
+        if let ([query], Ok(_)) = (statements, &replica)
+            && let Some(Ok(plan)) = ask(&trio.replica.url(), &[&format!("EXPLAIN {query}")]).await
+            && !plan.concat().contains("Exec")
+            && let Some(Ok(rows)) = ask(&trio.replica.url(), &["SET enable_nestloop = off", query]).await
+            && rows != source
+        {
+            replica = Ok(rows);
+        }
         Answers { query: statements.join("; "), source, replica }
     }
 

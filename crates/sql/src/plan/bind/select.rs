@@ -2,7 +2,9 @@
 
 use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::format::oid::named_kind;
-use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions};
+use sqlparser::ast::{
+    self, FunctionArg, FunctionArgExpr, SelectItem, SelectItemQualifiedWildcardKind, WildcardAdditionalOptions,
+};
 
 use super::{Block, Level, QueryBinder};
 use crate::namespace::Reference;
@@ -10,7 +12,8 @@ use crate::plan::order::{SortKey, named_output};
 use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
-use crate::plan::tree::{NODES_MAX, Query};
+use crate::plan::source::{is_named, plain_call};
+use crate::plan::tree::{Joined, NODES_MAX, Query, Source};
 use crate::plan::walk::is_same;
 use crate::scalar::{Expr, Purpose, Typed, alias_name, output_name};
 use crate::statement::check_width;
@@ -21,7 +24,9 @@ impl QueryBinder<'_> {
     pub(super) fn select(&mut self, clauses: &Clauses<'_>) -> SqlResult<Block> {
         self.levels.push(Level::default());
         self.tables(clauses.from)?;
-        let items = self.with_aggregates(|binder| binder.items(clauses.items))?;
+        let unnested = self.unnested_item(clauses)?;
+        let has_set = unnested.is_some();
+        let items = unnested.map_or_else(|| self.with_aggregates(|binder| binder.items(clauses.items)), Ok)?;
         let conditions = self.conditions(clauses.filter)?;
         let having = self.with_aggregates(|binder| binder.conditions(clauses.having))?;
         let sorted = self.outputs_or_exprs(clauses.order.iter().map(|key| &key.expr), &items)?;
@@ -35,7 +40,10 @@ impl QueryBinder<'_> {
         let grouping = self.grouping(clauses.groups, clauses.having.map(|_| having), &items, &shown)?;
         let distinct = clauses.is_distinct.then(|| self.distinct(&items, distinct_on, &sorted)).transpose()?;
         let Level { tables, mut filter, windows, .. } = self.levels.pop().expect("it was pushed above");
-        refuse(&[(grouping.is_some() && !windows.is_empty(), "a window over groups here")])?;
+        refuse(&[
+            (grouping.is_some() && !windows.is_empty(), "a window over groups here"),
+            (has_set && (grouping.is_some() || !windows.is_empty()), "unnest after groups or windows here"),
+        ])?;
         filter.extend(conditions);
         let query = Query { tables, filter, grouping, windows, distinct, ..Query::default() };
         let block = Block { query: self.ordered_and_cut(query, clauses, sorted)?, items };
@@ -65,6 +73,28 @@ impl QueryBinder<'_> {
         }
         query.outputs = items.iter().map(|item| item.value.expr.clone()).collect();
         Ok(Block { query, items })
+    }
+
+    /// The select list of a subquery that is just `unnest(array)`, which is bound as a join with that function.
+    fn unnested_item(&mut self, clauses: &Clauses<'_>) -> SqlResult<Option<Vec<Item>>> {
+        let ([item], [], [_, _, ..]) = (clauses.items, clauses.distinct_on, &self.levels[..]) else { return Ok(None) };
+        let call = plain_call(item).filter(|(function, ..)| is_named(function, "unnest"));
+        let Some((_, [FunctionArg::Unnamed(FunctionArgExpr::Expr(array))], alias)) = call else { return Ok(None) };
+        // The elements of one row must come together, and so the function's loop must be the innermost.
+        refuse(&[(self.level().tables.len() > 1, "unnest after a join here")])?;
+        self.function("unnest", &[array], false, None)?;
+        if let [table, Joined { source: Source::Arrays(arrays), .. }] =
+            &self.levels.last().expect("it is a query's").tables[..]
+        {
+            refuse(&[(
+                table.source.table().is_none() || !self.needs(arrays).reads(table),
+                "unnest of this array here",
+            )])?;
+        }
+        let names = &mut self.level().names;
+        let (_, column) = (names.relations.pop(), names.columns.pop().expect("it has just been added"));
+        let Item { name, value } = column.used(&mut self.slots)?;
+        Ok(Some(vec![Item { name: alias.map_or(name, Into::into), value }]))
     }
 
     fn items(&mut self, items: &[SelectItem]) -> SqlResult<Vec<Item>> {

@@ -170,7 +170,8 @@ impl QueryBinder<'_> {
         )])
     }
 
-    fn function(
+    /// Joins a set-returning function to the current level.
+    pub(super) fn function(
         &mut self,
         name: &str,
         arguments: &[&ast::Expr],

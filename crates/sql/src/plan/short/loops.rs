@@ -39,6 +39,8 @@ pub struct Loops {
     pub sorts: bool,
     /// Whether the query's one aggregate is a `min` or `max` that the first row settles.
     pub needs_one_row: bool,
+    /// Whether the outputs have subqueries, and are computed only for the rows that a sort and a LIMIT leave.
+    pub defers_outputs: bool,
     /// About how many rows the innermost loop gives.
     pub rows: f64,
     /// About how many rows all the loops read.
@@ -141,7 +143,10 @@ impl<'a> Planner<'a> {
             };
             cost += rows;
         }
-        Ok(Loops { first_conditions, steps, sorts, needs_one_row, rows, cost })
+        let keys = query.order.iter().map(|key| &key.value).chain(query.distinct.iter().flatten());
+        let can_defer = sorts && query.is_cut() && !query.gathers() && self.needs(keys).subqueries.is_empty();
+        let defers_outputs = can_defer && !query.output_subqueries.is_empty();
+        Ok(Loops { first_conditions, steps, sorts, needs_one_row, defers_outputs, rows, cost })
     }
 
     /// Whether a query of one table filters or sorts a source's list of choices, such as its

@@ -67,6 +67,7 @@ pub struct Nest<'a> {
 struct Gathered<'a> {
     keys: Fields<'a>,
     distinct: Fields<'a>,
+    /// If the outputs are deferred, the slots that they will be made of.
     outputs: Fields<'a>,
 }
 
@@ -111,22 +112,26 @@ impl<'a> Run<'a> {
         }
         let end = skip.saturating_add(take.min(wanted));
         let order = if loops.sorts { &query.order[..] } else { &[] };
+        let stops_early = loops.needs_one_row || end < usize::MAX && !loops.sorts && !query.gathers();
+        let nest = Nest { query, loops, stops_early, rows_max: end };
         let (mut rows, mut seen) = (Vec::new(), BTreeSet::new());
         let mut is_first = |key| query.distinct.is_none() || seen.insert(Key(key));
         let mut output = |run: &mut Run<'a>| {
             if query.gathers() {
                 run.scope.context.interrupt.check()?;
             }
-            run.answer_subqueries(&query.output_subqueries)?;
+            if !loops.defers_outputs {
+                run.answer_subqueries(&query.output_subqueries)?;
+            }
             let distinct = run.fields(query.distinct.as_deref().unwrap_or_default().iter())?;
             if loops.sorts || is_first(distinct) {
                 let keys = run.fields(order.iter().map(|key| &key.value))?;
-                rows.push(Gathered { keys, distinct, outputs: run.fields(query.outputs.iter())? });
+                let outputs =
+                    if loops.defers_outputs { run.save_slots(nest)? } else { run.fields(query.outputs.iter())? };
+                rows.push(Gathered { keys, distinct, outputs });
             }
             Ok(loops.sorts || rows.len() < end)
         };
-        let stops_early = loops.needs_one_row || end < usize::MAX && !loops.sorts && !query.gathers();
-        let nest = Nest { query, loops, stops_early, rows_max: end };
         match &query.grouping {
             Some(grouping) => self.each_group(nest, grouping, &mut output)?,
             None if query.gathers() => self.each_windowed_row(nest, &mut output)?,
@@ -136,7 +141,16 @@ impl<'a> Run<'a> {
             rows.sort_by(|left, right| compare_rows(order, left.keys, right.keys));
             rows.retain(|row| is_first(row.distinct));
         }
-        Ok(rows.into_iter().take(end).skip(skip).map(|row| row.outputs).collect())
+        let outputs = |Gathered { outputs, .. }| {
+            if !loops.defers_outputs {
+                return Ok(outputs);
+            }
+            self.scope.context.interrupt.check()?;
+            self.restore_slots(nest, outputs);
+            self.answer_subqueries(&query.output_subqueries)?;
+            self.fields(query.outputs.iter())
+        };
+        rows.into_iter().take(end).skip(skip).map(outputs).collect()
     }
 
     /// Begins to read one table, by the values that the slots have now.

@@ -32,3 +32,5 @@ WITH RECURSIVE ring AS ((SELECT g.* FROM goods g WHERE id = 1) UNION (SELECT g.*
 SELECT p.id, w.* FROM purchases p LEFT JOIN wrappings w ON w.id = p.id WHERE p.id < 4 ORDER BY 1
 SELECT * FROM red_wrappings WHERE id < 5 AND colour = CAST('red'::text AS public.colour)
 WITH unused AS (VALUES (1)) SELECT id, name FROM goods WHERE id = 2
+SELECT name FROM goods WHERE id IN (SELECT unnest(ARRAY[gift_id, gift_id + 1]) FROM purchases WHERE id IN (8, 9)) ORDER BY 1
+SELECT id, (SELECT sum(n) FROM lines WHERE purchase_id = p.id) FROM purchases p WHERE id < 3000 ORDER BY gift_id, total DESC LIMIT 3 OFFSET 2

@@ -24,7 +24,7 @@ const fn hashed(name: &'static str, ty: &'static str, value: &'static str) -> La
     Layout { name, key: (ty, value), by: "HASH (k)", bounds: THIRDS }
 }
 
-const LAYOUTS: [Layout; 14] = [
+const LAYOUTS: [Layout; 15] = [
     Layout {
         name: "ranges",
         key: INT,
@@ -64,6 +64,12 @@ const LAYOUTS: [Layout; 14] = [
         key: ("varchar(9)", "'w' || {}"),
         by: "LIST (k)",
         bounds: &["FOR VALUES IN ('w4', 'w12')", "DEFAULT", "FOR VALUES IN ('w3', 'w-1')"],
+    },
+    Layout {
+        name: "labels",
+        key: ("label", "('l' || {})::public.label"),
+        by: "LIST (k)",
+        bounds: &["FOR VALUES IN ('l4', 'l12')", "DEFAULT", "FOR VALUES IN ('l3')"],
     },
     hashed("by_int", "smallint", "{}"),
     hashed("by_bigint", "bigint", "{} * 3000000000"),
@@ -122,6 +128,8 @@ impl Layout {
 
 async fn partitioned() -> Pair {
     let pair = Pair::start().await;
+    let labels = Vec::from_iter((-4..=30).rev().map(|number| format!("'l{number}'"))).join(", ");
+    pair.change(&format!("CREATE TYPE label AS ENUM ({labels})")).await;
     pair.change(&String::from_iter(LAYOUTS.iter().map(Layout::definition))).await;
     pair
 }
