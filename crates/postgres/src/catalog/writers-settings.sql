@@ -1,4 +1,4 @@
--- A part of expression.sql: whether the tree in `adbin` prints a value in a way that depends on a session's settings, although
+-- A part of generated-texts.sql: whether the tree in `adbin` prints a value in a way that depends on a session's settings, although
 -- PostgreSQL calls that immutable. The functions are `||` with any type, quote_literal and quote_nullable, and quote_ident.
 adbin::text ~ ':funcid 1282 ' OR EXISTS (
     WITH tokens AS (

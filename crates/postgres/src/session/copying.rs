@@ -73,6 +73,7 @@ pub(super) async fn copy(
     // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
     let unread = Mailbox::default();
     let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;
+    unread.readings.lock().changes.clear();
     let copied = tokio::select! {
         copied = copy_tables(session, slot, log, outlet, settings) => copied,
         Err(interruption) = poller.run() => Err(interruption),

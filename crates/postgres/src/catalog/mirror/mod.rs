@@ -37,6 +37,8 @@ const REST_FACTOR: u32 = 2;
 const IDLE_REST_FACTOR: u32 = 15;
 /// Only the first reading of a large catalog, or one after a change of much of it, would earn a longer rest.
 const REST_MAX: Duration = Duration::from_secs(3);
+/// While nothing changes, the pause between two digests of all rows is this many times as long as one takes.
+const DIGEST_PAUSE_FACTOR: u32 = 40;
 const DIGEST_PAUSE_MIN: Duration = Duration::from_secs(1);
 const DIGEST_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// After a reading that was cut short.
@@ -139,7 +141,7 @@ impl<'a> MirrorReader<'a> {
                 break;
             }
             self.shards.confirm();
-            pause = asked.elapsed() * IDLE_REST_FACTOR;
+            pause = asked.elapsed() * DIGEST_PAUSE_FACTOR;
         }
         Ok(())
     }

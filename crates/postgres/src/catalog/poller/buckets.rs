@@ -17,6 +17,7 @@
 //! - A relation that is being made is locked, so it is watched before it shows. One that is made
 //!   later has a higher oid, unless the server's counter has wrapped around. Then nothing is watched.
 
+use std::collections::BTreeSet;
 use std::mem::{replace, take};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -51,6 +52,8 @@ const OID_CHECK_PAUSE: Duration = Duration::from_secs(60);
 
 struct Bucket {
     oids: RangeInclusive<Oid>,
+    /// Those that its statement names, in order.
+    relations: Vec<Oid>,
     parsed_at: ParsedAt,
     /// How many more readings must compare its digest.
     readings_due: u8,
@@ -134,8 +137,9 @@ impl Buckets {
         }
         let Some(last) = last else { return Ok(()) };
         // The last bucket is made anew, so that there are not many small ones.
-        let mut statements =
-            Vec::from_iter(self.buckets.pop().map(|_| format!("DEALLOCATE bucket_{}", self.buckets.len())));
+        if self.buckets.pop().is_some() {
+            in_time(sql.execute(&format!("DEALLOCATE bucket_{}", self.buckets.len()))).await?;
+        }
         let first = self.first_scanned();
         let locked = format!(
             "SELECT to_json(ARRAY(SELECT relation::int8 FROM pg_locks
@@ -145,14 +149,41 @@ impl Buckets {
         oids.extend(relations.range(first..=last).map(|(&oid, _)| oid));
         oids.sort_unstable();
         oids.dedup();
-        for oids in oids.chunks(BUCKET_RELATIONS) {
-            statements.push(prepare(&format!("bucket_{}", self.buckets.len()), oids.iter().copied()));
-            let oids = self.first_scanned()..=oids[oids.len() - 1];
-            self.buckets.push(Bucket { oids, parsed_at: ParsedAt::new(), readings_due: 0 });
+        for relations in oids.chunks(BUCKET_RELATIONS) {
+            let oids = self.first_scanned()..=relations[relations.len() - 1];
+            self.buckets.push(Bucket {
+                oids,
+                relations: relations.into(),
+                parsed_at: ParsedAt::new(),
+                readings_due: 0,
+            });
+            self.prepare(sql, self.buckets.len() - 1).await?;
         }
-        // The next reading finds the new ones touched, and so covers the time since this one's snapshot.
-        self.has_word = true;
-        in_time(sql.execute(&statements.join("; "))).await.map(drop)
+        Ok(())
+    }
+
+    /// Watches those of these relations that have turned up within a bucket's range. One does if it
+    /// commits between a reading's snapshot and that reading's look at the locks.
+    pub async fn take_in(&mut self, sql: &mut Connection, relations: &BTreeSet<Oid>) -> Result<()> {
+        for number in 0..self.buckets.len() {
+            let Bucket { oids, relations: named, .. } = &mut self.buckets[number];
+            let new: Vec<_> = relations.range(oids.clone()).filter(|oid| named.binary_search(oid).is_err()).collect();
+            if !new.is_empty() {
+                named.extend(new);
+                named.sort_unstable();
+                in_time(sql.execute(&format!("DEALLOCATE bucket_{number}"))).await?;
+                self.prepare(sql, number).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each gets a message of its own, since a prepared statement keeps all the text that it came in.
+    async fn prepare(&mut self, sql: &mut Connection, number: usize) -> Result<()> {
+        let bucket = &mut self.buckets[number];
+        // The next reading finds it touched, and so covers the time since this one's snapshot.
+        (bucket.parsed_at, self.has_word) = (ParsedAt::new(), true);
+        in_time(sql.execute(&prepare(&format!("bucket_{number}"), bucket.relations.iter().copied()))).await.map(drop)
     }
 
     async fn can_watch(&mut self, sql: &mut Connection) -> Result<bool> {

@@ -66,7 +66,7 @@ const IDLE_FACTOR: u32 = 8;
 const GLANCES_MAX: Duration = Duration::from_millis(500);
 /// Once replicas have been stuck, all of the catalog's entries are counted for this long.
 const FULL_COUNT_FOR: Duration = Duration::from_secs(30);
-/// A reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
+/// After any sign, a reading that ends this late counts as a change, since a table may have been made and dropped meanwhile.
 const AWAY_AFTER: Duration = Duration::from_millis(100);
 
 /// The source's WAL just after a reading's snapshot: where it ends, the size of its files, and whether it is a standby's.
@@ -315,6 +315,10 @@ impl<'a> CatalogPoller<'a> {
         sign = sign.max(found.sign);
         let overrides = found.overrides.filter(|read| *read != self.overrides);
         self.deliver(Taken { flushed: flushed.parse()?, snapshot, after, sign }, overrides, probed).await?;
+        // The mirror has more than the stream does, such as roles' memberships.
+        if found.sign.is_some() {
+            self.mailbox.changed.notify_one();
+        }
         Ok(found.sign.is_some())
     }
 
@@ -362,7 +366,7 @@ impl<'a> CatalogPoller<'a> {
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
         let timeline = self.timeline.through(flushed).await?;
         let mut change = None;
-        let has_been_away = self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
+        let has_been_away = sign.is_some() && self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
         let is_of_paths_alone = self.tables.undelivered.is_empty() && overrides.is_none() && !has_been_away;
         if !is_of_paths_alone || !self.tables.undelivered_paths.is_empty() {
             let until = wal::inserted(&mut self.sql).await?;

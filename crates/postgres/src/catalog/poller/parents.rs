@@ -24,6 +24,9 @@ use crate::connection::Connection;
 /// Answers with a [`ParsedAt`] for all parents together. It must run in a transaction that began after the snapshot.
 pub(crate) const PROBE: &str = "EXECUTE parents";
 
+/// A prepared statement keeps all the text of the message that it came in.
+const STATEMENTS_AT_ONCE: usize = 32;
+
 /// When the source last parsed a statement.
 pub(crate) type ParsedAt = String;
 
@@ -45,16 +48,19 @@ impl ParentWatch {
         if parents.iter().eq(self.each.keys()) {
             return Ok(());
         }
-        let mut statements = vec!["DEALLOCATE parents".to_owned(), prepare("parents", parents.iter().copied())];
+        sql.execute(&format!("DEALLOCATE parents; {}", prepare("parents", parents.iter().copied()))).await?;
         let gone = self.each.extract_if(.., |oid, _| !parents.contains(oid));
-        statements.extend(gone.map(|(oid, _)| format!("DEALLOCATE parent_{oid}")));
+        let mut statements: Vec<_> = gone.map(|(oid, _)| format!("DEALLOCATE parent_{oid}")).collect();
         for &oid in parents {
             self.each.entry(oid).or_insert_with(|| {
                 statements.push(prepare(&format!("parent_{oid}"), [oid]));
                 ParsedAt::new()
             });
         }
-        sql.execute(&statements.join("; ")).await.map(drop)
+        for statements in statements.chunks(STATEMENTS_AT_ONCE) {
+            sql.execute(&statements.join("; ")).await?;
+        }
+        Ok(())
     }
 
     /// Call this once for each reading, after its snapshot, with the answer to [`PROBE`].

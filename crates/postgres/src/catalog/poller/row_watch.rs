@@ -155,6 +155,7 @@ impl RowWatch {
         ranges.into_iter().for_each(|oids| digests.extend(self.relations.extract_if(oids, |_, _| true)));
         let changed = replace_digests(&mut digests, read);
         self.relations.extend(digests);
+        self.buckets.take_in(sql, &changed).await?;
         Ok(changed)
     }
 
