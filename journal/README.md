@@ -210,6 +210,9 @@ The protocol that Raft replaced, whose code is gone:
 - [306](306-a-standby-as-the-source.md) The WAL of a standby, and its own lag
 - [262](262-indexes-and-bounds.md) Replicas learn the source's indexes and partition bounds
 - [263](263-one-form-for-catalog-changes.md) One form for changes of the catalog
+- [293](293-judging-tables-in-rust.md) Tables are judged in Rust, over the catalog's rows
+- [294](294-a-cheap-poller.md) A poller that costs the same in any catalog
+- [295](295-the-mirror-in-shards.md) The mirror is read in shards
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
 - [232](232-defaults-that-the-decoders-user-hides.md) Defaults that the decoder's own user hides
 - [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again
