@@ -46,7 +46,7 @@ pub struct Tally {
     pub same: u64,
     /// Those of `same` whose answers were not empty.
     pub same_with_rows: u64,
-    /// In the keyed schedule, how many queries the replica ran to their end by row.
+    /// How many queries the replica ran to their end by row.
     pub by_row: u64,
     /// Those of `by_row` whose plans have an index.
     pub by_index: u64,

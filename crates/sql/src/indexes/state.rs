@@ -11,7 +11,7 @@ use freshet_value::locale::Locale;
 use super::node::{Fate, Indexes, TableIndexes};
 
 /// An index with more rows than this still to enter is called unfinished.
-const UNINDEXED_ROWS_MAX: u64 = 20_000;
+const UNINDEXED_ROWS_MAX: u64 = 5000;
 /// A status names no more indexes than this.
 const PROBLEMS_SHOWN: usize = 3;
 

@@ -11,6 +11,7 @@ use super::bind::{BoundQuery, bind};
 use super::execution::Execution;
 use super::explain::Explain;
 use super::reads::TableRead;
+use super::select::Select;
 use super::short::{Planning, RowPlan, ShortPlan};
 use super::{Tag, refuse, subquery};
 use crate::scalar::SetSource;
@@ -69,11 +70,7 @@ impl Read {
 
     async fn run(&self, execution: &mut Execution<'_>, sink: &mut dyn RowSink) -> SqlResult<Option<Tag>> {
         let outcome = match &self.plan {
-            RowPlan::Streamed(select) => {
-                sink.describe(&self.columns);
-                let sets = subquery::sets(&self.sets, execution).await?;
-                select.execute(execution.scope(&sets), execution, sink).await
-            }
+            RowPlan::Streamed(select) => return self.stream(select, execution, sink).await,
             RowPlan::Short(plan) => {
                 let given_up = self.given_up_in_a_row.load(Relaxed);
                 if given_up >= GIVEN_UP_IN_A_ROW_MAX {
@@ -83,7 +80,9 @@ impl Read {
                 let sets = subquery::sets(&self.sets, execution).await;
                 let Ok(rows) = sets.and_then(|sets| plan.run(&view, execution.scope(&sets))) else {
                     self.given_up_in_a_row.store(given_up.saturating_add(1), Relaxed);
-                    return execution.context.interrupt.check().map(|()| None);
+                    execution.context.interrupt.check()?;
+                    let Some(select) = &plan.streamed else { return Ok(None) };
+                    return Box::pin(self.stream(select, execution, sink)).await;
                 };
                 // Every thread reads the plan, so it is not written without need.
                 if given_up > 0 {
@@ -94,6 +93,18 @@ impl Read {
                 sent.map(|()| Tag::counted("SELECT", rows.len() as u64))
             }
         };
+        execution.finish(outcome, sink).await.map(Some)
+    }
+
+    async fn stream(
+        &self,
+        select: &Select,
+        execution: &mut Execution<'_>,
+        sink: &mut dyn RowSink,
+    ) -> SqlResult<Option<Tag>> {
+        sink.describe(&self.columns);
+        let sets = subquery::sets(&self.sets, execution).await?;
+        let outcome = select.execute(execution.scope(&sets), execution, sink).await;
         execution.finish(outcome, sink).await.map(Some)
     }
 

@@ -54,16 +54,13 @@ impl Answers {
 
     pub async fn at(source_url: &str, trio: &Trio, statements: &[&str]) -> Answers {
         trio.catch_up(&trio.replica).await;
-        let answer = async |url: &str| wait_for("an answer", async || ask(url, statements).await).await;
-        let (source, mut replica) = (answer(source_url).await.unwrap(), answer(&trio.replica.url()).await);
-        // A query that was run by row must not be wrong as a report either, which it becomes when its tables grow.
-        if let ([query], Ok(_)) = (statements, &replica)
-            && let Some(Ok(plan)) = ask(&trio.replica.url(), &[&format!("EXPLAIN {query}")]).await
-            && !plan.concat().contains("Exec")
-            && let Some(Ok(rows)) = ask(&trio.replica.url(), &["SET enable_nestloop = off", query]).await
-            && rows != source
-        {
-            replica = Ok(rows);
+        let answer =
+            async |url: &str, statements: &[&str]| wait_for("an answer", async || ask(url, statements).await).await;
+        let (source, mut replica) =
+            (answer(source_url, statements).await.unwrap(), answer(&trio.replica.url(), statements).await);
+        // Small tables are read by row, and a report of them must be right too.
+        if replica.as_ref() == Ok(&source) {
+            replica = answer(&trio.replica.url(), &[&["SET enable_nestloop = off"], statements].concat()).await;
         }
         Answers { query: statements.join("; "), source, replica }
     }

@@ -9,7 +9,7 @@ use freshet_types::index::{EntryRange, Index, Probe};
 
 use super::budget::too_long;
 use super::path::{Leg, Path, Sequence};
-use super::way::Way;
+use super::way::{SMALL_TABLE_ROWS, Way};
 use crate::indexes::rows_within;
 use crate::memory::Tally;
 use crate::plan::access::Keys;
@@ -22,8 +22,6 @@ const FEW_ROWS: f64 = 16.0;
 const PAGE_ROWS: f64 = 25.0;
 /// A row that is not indexed yet is scanned, for this share of what fetching one costs.
 const UNINDEXED_COST: f64 = 0.02;
-/// If no index can be used, a table of up to so many rows is read whole.
-const SCANNED_ROWS_MAX: f64 = 2000.0;
 
 /// A path with one execution's values.
 pub struct Opened<'a> {
@@ -83,7 +81,7 @@ impl<'a> Chooser<'a, '_> {
     }
 
     fn last_resort(&self) -> SqlResult<Choice<'a>> {
-        let best = self.open(&self.way.paths[0])?.filter(|it| self.estimate(&it.reads) <= SCANNED_ROWS_MAX);
+        let best = self.open(&self.way.paths[0])?.filter(|it| self.estimate(&it.reads) <= SMALL_TABLE_ROWS);
         Ok(Choice { best: best.ok_or_else(too_long)?, narrowest: None })
     }
 

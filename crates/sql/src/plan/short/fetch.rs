@@ -1,5 +1,7 @@
 //! Fetches the rows of one opened path from the store, and charges the run's budget for that.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bumpalo::Bump;
@@ -23,6 +25,8 @@ const SCANNED_PER_FETCHED: f64 = 100.0;
 /// The most rows, and bytes of them, by which indexes can raise a run's budget. It never lets go of its thread.
 const EXTRA_ROWS_MAX: usize = 60_000;
 const EXTRA_BYTES_PER_ROW: usize = 64;
+/// Each holds a few pages that no pool counts, and a run may go through thousands of partitions.
+const IDLE_SCANS_MAX: usize = 16;
 
 /// What all the readers of one run share.
 pub struct Store<'a> {
@@ -32,16 +36,31 @@ pub struct Store<'a> {
     pub(super) scope: Scope<'a>,
     pub(super) arena: &'a Bump,
     /// An inner loop seeks its scan again for each outer row.
-    scans: Vec<KeptScan<'a>>,
+    idle_scans: Option<IdleScans>,
     /// By how many rows the budget has been raised.
     extra_rows: usize,
 }
 
-struct KeptScan<'a> {
-    search: &'a Search,
-    scan: Box<dyn IndexScan>,
-    /// How many probes it has been given.
-    probes: usize,
+/// Scans that no read is using, each with the address of its search, which outlasts the run.
+/// The last is the most recent.
+type IdleScans = Rc<RefCell<Vec<(*const Search, Box<dyn IndexScan>)>>>;
+
+/// A scan that becomes idle again when its read is dropped, which may be before its end.
+pub struct BorrowedScan {
+    search: *const Search,
+    /// `None` only while it is dropped.
+    scan: Option<Box<dyn IndexScan>>,
+    idle: IdleScans,
+}
+
+impl Drop for BorrowedScan {
+    fn drop(&mut self) {
+        let mut idle = self.idle.borrow_mut();
+        if idle.len() == IDLE_SCANS_MAX {
+            idle.remove(0);
+        }
+        idle.extend(self.scan.take().map(|scan| (self.search, scan)));
+    }
 }
 
 /// A row in the run's arena.
@@ -55,17 +74,13 @@ pub struct Fetched<'a> {
 /// A read that has begun.
 pub enum Fetch {
     Keys(Feed),
-    /// A kept scan, and the number of this probe of it.
-    Probe {
-        scan: usize,
-        number: usize,
-    },
+    Probe(BorrowedScan),
 }
 
 impl<'a> Store<'a> {
     /// Rows that are read from `view` are copied to `arena`.
     pub fn new(view: &'a Arc<dyn View>, scope: Scope<'a>, arena: &'a Bump) -> Store<'a> {
-        Store { view, wide_rows: view.wide_rows(), scope, arena, scans: Vec::new(), extra_rows: 0 }
+        Store { view, wide_rows: view.wide_rows(), scope, arena, idle_scans: None, extra_rows: 0 }
     }
 
     /// Raises the budget to about what a report would spend on scanning `table`, as it has no indexes.
@@ -96,19 +111,15 @@ impl<'a> Store<'a> {
             self.raise_budget(&way.table, budget);
         }
         budget.lookups.spend(lookups)?;
-        let scan = match self.scans.iter().rposition(|kept| std::ptr::eq(kept.search, search)) {
-            Some(scan) => scan,
-            None => {
-                let read = IndexRead { index: search.index.clone(), places: way.places.clone(), waste_max: WASTE_MAX };
-                let scan = self.view.scan_index(table, read).ok_or_else(too_long)?;
-                self.scans.push(KeptScan { search, scan, probes: 0 });
-                self.scans.len() - 1
-            }
+        let idle = self.idle_scans.get_or_insert_default().clone();
+        let kept = idle.borrow_mut().extract_if(.., |(other, _)| std::ptr::eq(*other, search)).next();
+        let new = || {
+            let read = IndexRead { index: search.index.clone(), places: way.places.clone(), waste_max: WASTE_MAX };
+            self.view.scan_index(table, read)
         };
-        let kept = &mut self.scans[scan];
-        kept.scan.seek(probe);
-        kept.probes += 1;
-        Ok(Fetch::Probe { scan, number: kept.probes })
+        let mut scan = kept.map(|(_, scan)| scan).or_else(new).ok_or_else(too_long)?;
+        scan.seek(probe);
+        Ok(Fetch::Probe(BorrowedScan { search, scan: Some(scan), idle }))
     }
 
     /// The next row of a read. `None` at its end.
@@ -133,10 +144,8 @@ impl<'a> Store<'a> {
                     Fed::Skipped => {}
                     Fed::End => return Ok(None),
                 },
-                Fetch::Probe { scan, number } => {
-                    let kept = &mut self.scans[*scan];
-                    assert_eq!(kept.probes, *number, "a loop is not opened again within itself");
-                    return match kept.scan.next()? {
+                Fetch::Probe(borrowed) => {
+                    return match borrowed.scan.as_mut().expect("it has not been dropped").next()? {
                         Found::Row { key, row } => keep(key, row),
                         Found::End => Ok(None),
                         Found::GaveUp => Err(too_long()),

@@ -267,10 +267,10 @@ impl Feed {
         }
     }
 
-    /// Whether it goes through a whole table.
+    /// Whether it goes through a whole table that may be large.
     pub fn is_full_scan(&self) -> bool {
         match self {
-            Feed::Table(way) => way.is_full_scan(),
+            Feed::Table(way) => way.is_full_scan() && !way.is_small(),
             Feed::Partitions(partitions) => partitions.sample.is_full_scan(),
             Feed::Queries(_) | Feed::Computed { .. } => false,
         }

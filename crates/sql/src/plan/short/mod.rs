@@ -1,5 +1,5 @@
-//! Short plans: queries that reach every table by its key, and run a row at a time on the
-//! session's thread.
+//! Short plans: queries that reach every table by its key or an index, and run a row at a time on
+//! the session's thread.
 //!
 //! ```text
 //! tree ─loops→ the order of the tables, and the way into each ─run→ all the rows ─→ the client
@@ -50,6 +50,8 @@ pub struct ShortPlan {
     subqueries: Vec<Loops>,
     /// Whether the query, as it was written, reads one stored table and nothing else.
     is_one_table: bool,
+    /// The same query by its key alone. If there is one, a run that is too long starts again as this.
+    pub streamed: Option<Box<Select>>,
 }
 
 /// How a query is run by row.
@@ -85,7 +87,7 @@ impl ShortPlan {
         let wanted = |subquery: &Subquery| if let Usage::Exists = subquery.usage { Wanted::One } else { Wanted::All };
         let subqueries =
             tree.subqueries.iter().map(|it| planner.loops(&it.query, wanted(it))).collect::<SqlResult<_>>()?;
-        Ok(ShortPlan { tree, loops, subqueries, is_one_table })
+        Ok(ShortPlan { tree, loops, subqueries, is_one_table, streamed: None })
     }
 
     /// About how many rows a run reads.
@@ -110,13 +112,18 @@ impl ShortPlan {
             }
             return Ok(RowPlan::Short(Box::new(self)));
         };
-        let Query { filter, offset, limit, .. } = self.tree.query;
-        let filter = (!filter.is_empty()).then(|| Expr::And(filter.into_iter().map(|it| it.expr).collect()));
+        let Query { filter, offset, limit, .. } = &self.tree.query;
+        let filter = (!filter.is_empty()).then(|| Expr::And(filter.iter().map(|it| it.expr.clone()).collect()));
         let select = Select::of_table(table, access, filter, items);
-        Ok(RowPlan::Streamed(Box::new(match self.loops.needs_one_row {
+        let select = Box::new(match self.loops.needs_one_row {
             true => select.first_or_null(),
-            false => select.within(offset, limit),
-        })))
+            false => select.within(offset.clone(), limit.clone()),
+        });
+        let may_use_index = matches!(&self.loops.steps[0].feed, Feed::Table(way) if way.has_other_paths());
+        Ok(match may_use_index && check_can_start_again(&self.tree).is_ok() {
+            true => RowPlan::Short(Box::new(ShortPlan { streamed: Some(select), ..self })),
+            false => RowPlan::Streamed(select),
+        })
     }
 
     /// The outputs in terms of the table's row, if the plan is one loop that holds nothing back.

@@ -109,7 +109,7 @@ impl<'a> Reader<'a> {
                     self.fetch.insert(store.begin(self.way, read, budget)?)
                 }
             };
-            if matches!(fetch, Fetch::Probe { .. }) && budget.rows.check(1).is_err() {
+            if matches!(fetch, Fetch::Probe(_)) && budget.rows.check(1).is_err() {
                 store.raise_budget(&self.way.table, budget);
             }
             let wants_key = is_union || self.narrowest.is_some() || !self.earlier_keys.is_empty();

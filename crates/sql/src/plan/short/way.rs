@@ -8,11 +8,12 @@
 
 use std::sync::Arc;
 
-use freshet_types::Table;
+use freshet_types::{KeyRange, Table};
 use freshet_value::compare::Comparison;
 
 use super::path::{Leg, Path, Sequence};
 pub use super::path::{Planning, Target};
+use crate::indexes::rows_within;
 use crate::plan::access::Access;
 use crate::plan::order::{SortKey, key_direction};
 use crate::plan::walk::each_column;
@@ -21,6 +22,8 @@ use crate::scalar::Expr;
 
 /// Indexes are not matched against more conditions than this, since that takes more than linear time.
 const CONDITIONS_MAX: usize = 128;
+/// If nothing narrows it, a table of up to so many rows is read whole.
+pub const SMALL_TABLE_ROWS: f64 = 1000.0;
 
 /// How a [`Reader`](super::reader::Reader) finds the rows of one table.
 pub struct Way {
@@ -39,6 +42,7 @@ pub struct Way {
     /// Whether the plan counts on a unique index to give no second row.
     pub(super) counts_on_one_row: bool,
     pub(super) stops_early: bool,
+    is_small: bool,
 }
 
 impl Way {
@@ -61,6 +65,13 @@ impl Way {
         }
         outer_slots.sort_unstable();
         outer_slots.dedup();
+        let is_small = context.plans.indexes.is_some()
+            && paths.iter().all(|path| path.used.is_empty())
+            && rows_within(target.planning.view, table, &KeyRange::default()) <= SMALL_TABLE_ROWS;
+        if is_small {
+            // It may grow, so it only comes before other tables that would have to be read whole.
+            paths[0].rows /= 2.0;
+        }
         let (table, candidates, order) = (table.clone(), Vec::new(), Vec::new());
         let mut way = Way {
             table,
@@ -72,6 +83,7 @@ impl Way {
             places: None,
             counts_on_one_row: false,
             stops_early: false,
+            is_small,
         };
         way.find_candidates();
         way
@@ -99,6 +111,11 @@ impl Way {
     /// Whether nothing narrows it.
     pub fn is_full_scan(&self) -> bool {
         self.paths.iter().all(|path| path.used.is_empty())
+    }
+
+    /// Whether it is a full scan that costs less than to start a report, as the table is now.
+    pub fn is_small(&self) -> bool {
+        self.is_small
     }
 
     /// The expressions that are evaluated when the way is opened.
@@ -166,9 +183,16 @@ impl Way {
         access
     }
 
-    /// The keys to read, if the way goes by the primary key alone, and so can be streamed.
+    /// The keys to read, if the way can go by the primary key alone, and so can be streamed.
     pub fn key_access(&self) -> Option<Access> {
-        (self.candidates == [0]).then(|| self.access().clone())
+        let by_key = &self.paths[0];
+        let is_in_order = !matches!(by_key.sequence, Sequence::Sorted) && !self.counts_on_one_row;
+        (is_in_order && !(by_key.used.is_empty() && self.has_other_paths())).then(|| self.access().clone())
+    }
+
+    /// Whether some execution may do better than to go by the primary key alone.
+    pub fn has_other_paths(&self) -> bool {
+        self.candidates != [0]
     }
 
     /// The way's line in EXPLAIN.
