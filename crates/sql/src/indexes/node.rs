@@ -74,8 +74,11 @@ impl Indexes {
             return known;
         }
         let context = self.context_for(locale);
+        // A key is not searched by the start of a pattern.
+        let is_for_patterns =
+            |index: &SourceIndex| index.keys.iter().any(|key| key.operator_class.ends_with("_pattern_ops"));
         let fate = |definition: &SourceIndex| match bind::bind(definition, table, &context) {
-            Ok(index) if is_served_by_key(&index, table) => Fate::ServedByKey,
+            Ok(index) if is_served_by_key(&index, table) && !is_for_patterns(definition) => Fate::ServedByKey,
             _ if self.choices.skips(table, definition) => Fate::Skipped,
             Ok(_) if !table.children.is_empty() && !table.indexes.contains(definition) => {
                 Fate::Unsupported("its table has partitions; name those, as in \"orders_*\"".to_owned())

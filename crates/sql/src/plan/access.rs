@@ -8,11 +8,12 @@
 use freshet_types::{KeyRange, SqlResult, Table, TableId, Type, Value, WideRows, key};
 use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
+use freshet_value::generic::Generic;
 use freshet_value::locale::Locale;
 
 use super::walk::conjuncts;
 use crate::memory::{Tally, footprint};
-use crate::scalar::{Expr, Scope};
+use crate::scalar::{Expr, Scope, elements_of};
 
 /// Lists on several columns multiply. Past this, the later column is left to the filter.
 const COMBINATIONS_MAX: usize = 1 << 16;
@@ -37,6 +38,8 @@ enum Candidates {
     One(Expr),
     List(Vec<Expr>),
     Set(usize),
+    /// Those of an array.
+    Elements(Expr),
 }
 
 /// Ascending and distinct.
@@ -133,7 +136,7 @@ impl Access {
     /// The expressions that [`Access::keys`] evaluates.
     pub fn values(&self) -> impl Iterator<Item = &Expr> {
         let leading = self.leading.iter().flat_map(|(_, candidates)| match candidates {
-            Candidates::One(value) => std::slice::from_ref(value),
+            Candidates::One(value) | Candidates::Elements(value) => std::slice::from_ref(value),
             Candidates::List(values) => &values[..],
             Candidates::Set(_) => &[],
         });
@@ -211,6 +214,10 @@ impl Candidates {
         let (count, bytes) = match self {
             Candidates::One(_) => (1, size_of::<Value>()),
             Candidates::List(values) => (values.len(), values.len() * size_of::<Value>()),
+            Candidates::Elements(array) => {
+                let values = elements_of(array, scope).unwrap_or_default();
+                (values.len(), values.iter().map(footprint).sum())
+            }
             Candidates::Set(set) => {
                 let values = scope.sets[*set].values();
                 (values.len(), values.iter().map(footprint).sum())
@@ -240,6 +247,7 @@ impl Candidates {
         let parts: SqlResult<Vec<_>> = match self {
             Candidates::One(value) => evaluate(std::slice::from_ref(value)),
             Candidates::List(values) => evaluate(values),
+            Candidates::Elements(array) => Ok(elements_of(array, scope)?.iter().filter_map(part).collect()),
             Candidates::Set(set) => Ok(scope.sets[*set].values().iter().filter_map(part).collect()),
         };
         let mut parts = parts?;
@@ -313,6 +321,16 @@ fn equality(condition: &Expr, column: usize, is_known: IsKnown<'_>) -> Option<Ex
 fn list(condition: &Expr, column: usize, is_known: IsKnown<'_>) -> Option<Candidates> {
     match condition {
         Expr::In { value, set } if is_column(value, column) => Some(Candidates::Set(*set)),
+        Expr::Generic(call, operands)
+            if call.function == (Generic::Quantified { comparison: Comparison::Equal, is_all: false })
+                && call.collation.is_none()
+                && call.types[0].key_is_exact()
+                && !matches!(call.types[0], Type::Char(_))
+                && is_column(&operands[0], column)
+                && is_known(&operands[1]) =>
+        {
+            Some(Candidates::Elements(operands[1].clone()))
+        }
         Expr::Or(options) => {
             options.iter().map(|option| equality(option, column, is_known)).collect::<Option<_>>().map(Candidates::List)
         }

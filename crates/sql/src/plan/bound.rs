@@ -98,7 +98,7 @@ impl Bound {
     }
 
     /// `None` unless the statement is a query of tables that can be run by row.
-    fn read(
+    pub fn read(
         statement: &Statement,
         declared: &[Option<Type>],
         context: &Context,
@@ -139,6 +139,11 @@ impl Bound {
     /// Whether it rests on nothing but its statement, and what [`Bound::is_current`] checks.
     pub fn is_shareable(&self) -> bool {
         !self.has_subqueries && !matches!(self.action, Action::Analytical | Action::Ddl)
+    }
+
+    /// Whether the query engine is to run it.
+    pub fn is_analytical(&self) -> bool {
+        matches!(self.action, Action::Analytical)
     }
 
     /// Whether it can be run without its statement's syntax tree.

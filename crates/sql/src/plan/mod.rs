@@ -232,7 +232,20 @@ impl Plan {
             true => None,
             false => Some(Box::pin(self.bind_again(table, &mut execution)).await?),
         };
-        latest.as_deref().unwrap_or(&self.first).execute(&self.statement, &mut execution, sink).await
+        let bound = latest.as_deref().unwrap_or(&self.first);
+        let by_row = if bound.is_analytical() { self.now_by_row(&execution) } else { None };
+        by_row.as_deref().unwrap_or(bound).execute(&self.statement, &mut execution, sink).await
+    }
+
+    /// For a query that was planned as a report: a short plan, if a new index has made one possible.
+    /// Trying costs far less than the report, which is planned at each execution anyway.
+    fn now_by_row(&self, execution: &Execution<'_>) -> Option<Arc<Bound>> {
+        let latest = self.latest.lock().clone();
+        latest.filter(|it| !it.is_analytical() && it.is_current(&None, execution)).or_else(|| {
+            let declared: Vec<_> = self.signature.parameters.iter().copied().map(Some).collect();
+            let bound = Bound::read(&self.statement, &declared, execution.context, execution.taken_view())?;
+            (bound.signature().ok()? == self.signature).then(|| self.latest.lock().insert(Arc::new(bound)).clone())
+        })
     }
 
     async fn bind_again(&self, table: Option<Arc<Table>>, execution: &mut Execution<'_>) -> SqlResult<Arc<Bound>> {

@@ -38,6 +38,11 @@ impl Generator<'_> {
         if self.chance(12) {
             conditions.push(format!("{}.id {}", outer.alias, self.expand("«> 3|< 9|% 2 = 0|% 500 = 1|> 9000»")));
         }
+        for condition in &mut conditions {
+            if self.chance(12) {
+                *condition = format!("({} IS NULL OR {condition})", self.expand("«1|1|NULL»"));
+            }
+        }
         let (mut from, mut ids) = (outer.from.clone(), vec![outer.rows.columns[0].clone()]);
         let can_join = |other: &&Index| {
             !other.table.is_long() && outer.rows.columns.iter().any(|column| column.family == other.keys[0].family)
@@ -139,7 +144,8 @@ impl Generator<'_> {
         let ([a, b, c], ty, key) = ([(); 3].map(|()| self.sought(key, known)), &key.family.ty, table.value(key).sql);
         match self.dice.random_range(0..100) {
             0..20 => format!("{key} = {a}"),
-            20..25 => format!("{a} = {key}"),
+            20..22 => format!("{key} = coalesce({}, {key})", self.pick(&[&*a, "NULL"])),
+            22..25 => format!("{a} = {key}"),
             // The value of one of the table's own rows is sure to be found.
             25..55 => {
                 let (from, alias, id) = (&table.from, &table.alias, self.expand("«0..9»"));

@@ -61,6 +61,11 @@ impl Used {
         self.0 >> position.min(127) & 1 == 1
     }
 
+    /// Those of its conditions that come before `position`.
+    pub fn before(self, position: usize) -> Used {
+        Used(self.0 & ((1 << position.min(127)) - 1))
+    }
+
     /// Whether it has none.
     pub fn is_empty(self) -> bool {
         self.0 == 0

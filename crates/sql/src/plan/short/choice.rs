@@ -90,6 +90,11 @@ impl<'a> Chooser<'a, '_> {
         if !self.scope.context.allows_index_scans && path.uses_index() {
             return Ok(None);
         }
+        for condition in &path.unless {
+            if condition.holds(&self.scope)? {
+                return Ok(None);
+            }
+        }
         let mut reads = Vec::with_capacity(path.legs.len());
         for leg in path.legs.iter().rev() {
             match leg {

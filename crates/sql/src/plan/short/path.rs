@@ -5,17 +5,20 @@ use std::sync::Arc;
 
 use freshet_types::Table;
 use freshet_types::database::View;
+use freshet_value::compare::Comparison;
 
 use crate::indexes::TableIndexes;
 use crate::plan::access::{Access, IsKnown};
 use crate::plan::search::{OPTIONS_MAX, Ordered, Search, Used};
-use crate::plan::walk::{conjuncts, each_part};
+use crate::plan::walk::{conjuncts, each_part, is_same};
 use crate::quote::quote_name;
 use crate::scalar::Expr;
 use crate::statement::Context;
 
 /// Plans are kept while tables grow, so every table is planned as though it had this many rows.
 const TABLE_ROWS: f64 = 1e6;
+/// Each optional condition has every index matched again.
+const OPTIONAL_MAX: usize = 16;
 
 /// The session and the snapshot for which a plan is made.
 #[derive(Clone, Copy)]
@@ -35,7 +38,8 @@ pub struct Target<'a> {
     pub planning: Planning<'a>,
 }
 
-#[derive(Clone)]
+/// Some reads that together find all of a target's rows.
+#[derive(Default)]
 pub struct Path {
     /// The path has each row that any of these finds, once.
     pub legs: Vec<Leg>,
@@ -44,23 +48,59 @@ pub struct Path {
     /// About how many rows it has for typical values.
     pub rows: f64,
     pub sequence: Sequence,
+    /// An execution for which any of these is true cannot take it.
+    pub unless: Vec<Expr>,
 }
 
-#[derive(Clone)]
+/// One read of a path.
 pub enum Leg {
     Key(Access),
     Index(Search),
 }
 
 /// How a path's rows get into the order that its way has promised.
-#[derive(Clone)]
+#[derive(Default)]
 pub enum Sequence {
     /// None has been promised.
+    #[default]
     Any,
     ByKey,
     ByIndex(Ordered),
     /// They are all read first, and sorted.
     Sorted,
+}
+
+/// A condition that a parameter can switch off, such as `$1 IS NULL OR id > $1`.
+struct Optional {
+    /// Among the target's conditions.
+    position: usize,
+    condition: Expr,
+    /// Any of these switches it off.
+    unless: Vec<Expr>,
+}
+
+impl Optional {
+    fn of(position: usize, condition: &Expr, is_known: IsKnown<'_>) -> Option<Optional> {
+        let (unless, mut rest): (Vec<_>, Vec<_>) = match condition {
+            Expr::Or(options) if options.len() <= OPTIONAL_MAX => options.iter().cloned().partition(is_known),
+            // `column = coalesce($1, column)`
+            Expr::Compare { comparison: Comparison::Equal, operands }
+                if let [column, Expr::Coalesce(values)] = &**operands
+                    && let [value, otherwise] = &values[..]
+                    && is_same(column, otherwise)
+                    && is_known(value) =>
+            {
+                let operands = Box::new([column.clone(), value.clone()]);
+                (
+                    vec![Expr::IsNull(Box::new(value.clone()))],
+                    vec![Expr::Compare { comparison: Comparison::Equal, operands }],
+                )
+            }
+            _ => return None,
+        };
+        let condition = if rest.len() > 1 { Expr::Or(rest) } else { rest.pop()? };
+        (!unless.is_empty()).then_some(Optional { position, condition, unless })
+    }
 }
 
 impl Path {
@@ -74,7 +114,7 @@ impl Path {
         for index in indexes.iter().flat_map(|indexes| indexes.kept()) {
             if let Some(search) = Search::plan(index, table, first, conditions, is_known) {
                 let (used, rows) = (search.used, search.typical_rows(planning.view, table, TABLE_ROWS));
-                paths.push(Path { legs: vec![Leg::Index(search)], used, rows, sequence: Sequence::Any });
+                paths.push(Path { legs: vec![Leg::Index(search)], used, rows, ..Path::default() });
             }
         }
         paths
@@ -95,7 +135,7 @@ impl Path {
                 used.add(position);
             }
         }
-        Path { used, rows: access.guessed_rows(TABLE_ROWS), legs: vec![Leg::Key(access)], sequence: Sequence::Any }
+        Path { used, rows: access.guessed_rows(TABLE_ROWS), legs: vec![Leg::Key(access)], ..Path::default() }
     }
 
     /// If the condition at `position` is an OR, and each option has a narrow path, the union of those.
@@ -104,7 +144,7 @@ impl Path {
         if options.len() > OPTIONS_MAX {
             return None;
         }
-        let mut union = Path { legs: Vec::new(), used: Used::default(), rows: 0.0, sequence: Sequence::Any };
+        let mut union = Path::default();
         union.used.add(position);
         for option in options {
             let (mut conditions, mut own) = (conjuncts(option), Used::default());
@@ -117,6 +157,42 @@ impl Path {
             union.rows += best.rows;
         }
         Some(union)
+    }
+
+    /// The paths that are open to an execution in which some optional conditions apply: each of them
+    /// by itself, and all together.
+    pub fn each_optional(target: &Target<'_>, indexes: Option<&TableIndexes>) -> Vec<Path> {
+        let conditions = target.conditions.iter().enumerate();
+        let all: Vec<_> =
+            conditions.filter_map(|(at, it)| Optional::of(at, it, target.is_known)).take(OPTIONAL_MAX).collect();
+        let mut paths = Vec::new();
+        for applied in all.chunks(1).chain((all.len() > 1).then_some(&all[..])) {
+            let (mut conditions, mut origins) = (target.conditions.to_vec(), Vec::new());
+            for optional in applied {
+                for conjunct in conjuncts(&optional.condition) {
+                    origins.push((conditions.len(), optional));
+                    conditions.push(conjunct);
+                }
+            }
+            for mut path in Path::each_simple(&Target { conditions: &conditions, ..*target }, indexes) {
+                let used = path.used;
+                path.used = used.before(target.conditions.len());
+                origins.iter().filter(|(at, _)| used.has(*at)).for_each(|(_, it)| path.used.add(it.position));
+                path.unless = applied.iter().flat_map(|optional| optional.unless.clone()).collect();
+                paths.extend(applied.iter().all(|optional| path.used.has(optional.position)).then_some(path));
+            }
+        }
+        paths
+    }
+
+    /// The expressions that are evaluated when it is opened.
+    pub fn values(&self) -> impl Iterator<Item = &Expr> {
+        self.legs.iter().flat_map(Leg::values).chain(&self.unless)
+    }
+
+    fn is_conditional(&self) -> bool {
+        !self.unless.is_empty()
+            || self.legs.iter().any(|leg| matches!(leg, Leg::Index(search) if search.is_conditional()))
     }
 
     /// The search, if the path goes by one index.
@@ -136,14 +212,13 @@ impl Path {
 
     /// Whether every execution can use it, and will find one row at most.
     pub fn finds_one_row(&self) -> bool {
-        self.search().is_some_and(|search| search.finds_one_row() && !search.is_conditional())
+        self.search().is_some_and(Search::finds_one_row) && !self.is_conditional()
     }
 
     /// Whether this path is as good as `other` for any values, so that no execution need weigh that.
     pub fn supersedes(&self, other: &Path) -> bool {
-        let is_conditional = self.legs.iter().any(|leg| matches!(leg, Leg::Index(search) if search.is_conditional()));
         self.finds_one_row()
-            || !is_conditional && self.used.includes(other.used) && self.sortedness() >= other.sortedness()
+            || !self.is_conditional() && self.used.includes(other.used) && self.sortedness() >= other.sortedness()
     }
 
     /// How many of the sort keys its rows come by.
@@ -170,8 +245,7 @@ impl Path {
 }
 
 impl Leg {
-    /// The expressions that are evaluated when it is opened.
-    pub fn values(&self) -> Vec<&Expr> {
+    fn values(&self) -> Vec<&Expr> {
         match self {
             Leg::Key(access) => access.values().collect(),
             Leg::Index(search) => search.values(),

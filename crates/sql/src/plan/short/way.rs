@@ -52,15 +52,16 @@ impl Way {
         let indexes = context.plans.indexes.as_ref().filter(|_| conditions.len() <= CONDITIONS_MAX);
         let indexes = indexes.map(|indexes| indexes.of(table, &context.locale));
         let mut paths = Path::each_simple(target, indexes.as_deref());
-        if indexes.as_ref().is_some_and(|it| it.kept().next().is_some()) && paths[0].rows > 1.0 {
+        if indexes.is_some() && paths[0].rows > 1.0 {
             for position in 0..conditions.len() {
                 if !paths.iter().any(|path| path.used.has(position)) {
                     paths.extend(Path::union(position, target, indexes.as_deref()));
                 }
             }
+            paths.extend(Path::each_optional(target, indexes.as_deref()));
         }
         let mut outer_slots = Vec::new();
-        for value in paths.iter().flat_map(|path| &path.legs).flat_map(Leg::values) {
+        for value in paths.iter().flat_map(Path::values) {
             each_column(value, |slot| outer_slots.push(slot));
         }
         outer_slots.sort_unstable();
@@ -120,7 +121,7 @@ impl Way {
 
     /// The expressions that are evaluated when the way is opened.
     pub fn values(&self) -> impl Iterator<Item = &Expr> {
-        self.paths.iter().flat_map(|path| &path.legs).flat_map(Leg::values)
+        self.paths.iter().flat_map(Path::values)
     }
 
     /// Says which columns the statement names. The others may then be read as NULL.
@@ -149,10 +150,11 @@ impl Way {
         }
         for (path, ordered) in self.paths.iter_mut().zip(by_index) {
             path.sequence = ordered.map_or(Sequence::Sorted, Sequence::ByIndex);
-        }
-        if let (Some((descending, _)), Leg::Key(access)) = (by_key, &mut self.paths[0].legs[0]) {
-            access.descending = descending;
-            self.paths[0].sequence = Sequence::ByKey;
+            if let [Leg::Key(access)] = &mut path.legs[..]
+                && let Some((descending, _)) = key_direction(promised, &self.table, self.first, access)
+            {
+                (access.descending, path.sequence) = (descending, Sequence::ByKey);
+            }
         }
         (self.order, self.stops_early) = (promised.to_vec(), stops_early);
         self.find_candidates();

@@ -21,3 +21,7 @@ by_tags: SELECT id FROM tickets WHERE tags @> '{all,t17}' ORDER BY id
 by_tags: SELECT count(*) FROM tickets WHERE tags && '{t1,t2}'
 by_facts: SELECT id FROM tickets WHERE facts @> '{"lot": {"n": 17.0}}' ORDER BY id
 by_facts: SELECT count(*) FROM tickets WHERE facts ? 'k5'
+-- Conditions that a parameter can switch off.
+by_owner: SELECT id FROM tickets WHERE (7 IS NULL OR owner_id = 7) AND (NULL IS NULL OR opened > now()) ORDER BY id
+by_owner: SELECT id FROM tickets WHERE owner_id = coalesce(NULL, owner_id) AND (1 = 0 OR id > 9000) ORDER BY id LIMIT 3
+by_owner: SELECT p.id FROM tickets t JOIN people p ON p.id = ANY (ARRAY[t.id] || 5) WHERE owner_id = 7 ORDER BY 1
