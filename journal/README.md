@@ -290,3 +290,5 @@ The protocol that Raft replaced, whose code is gone:
 - [270](270-the-applications-load.md) A load that looks like an application, and how it checks its answers
 - [271](271-outside-checks-after-the-last-fixes.md) The outside checks, repeated after the last fixes
 - [312](312-row-pages.md) Row pages beside a segment's columns
+- [278](278-what-an-index-means.md) What an index means on a replica
+- [279](279-choosing-an-index.md) Choosing an index at each execution

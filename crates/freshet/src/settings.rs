@@ -114,7 +114,11 @@ fn flags_from_file(path: &Path, text: &str, verb: &Command, given: &ArgMatches) 
             Value::Boolean(on) if is_switch(arg) => flags.extend(on.then(|| format!("--{long}").into())),
             value => {
                 let wrong = || anyhow!("{file}: set `{name}` to a string, a number or a list of them");
-                flags.push(format!("--{long}={}", as_word(value).ok_or_else(wrong)?).into());
+                // A flag whose values may have commas of their own is repeated instead.
+                let is_repeated = matches!(arg.get_action(), ArgAction::Append) && arg.get_value_delimiter().is_none();
+                for value in value.as_array().filter(|_| is_repeated).map_or(std::slice::from_ref(value), |all| all) {
+                    flags.push(format!("--{long}={}", as_word(value).ok_or_else(wrong)?).into());
+                }
             }
         }
     }

@@ -1,0 +1,44 @@
+# Choosing an index at each execution
+
+## The problem
+
+[Short plans](255-short-plans.md) are kept and shared, and literals are lifted out of them. So a plan never sees its values. PostgreSQL
+plans again for each set of values until a generic plan seems as good, and needs the values for three things: uneven keys, the predicates
+of partial indexes, and conditions such as `$1 IS NULL OR owner = $1`.
+
+## Options
+
+- **Plan each execution,** as PostgreSQL does. That costs more than most of these queries.
+- **One index for each plan, from the source's statistics.** Wrong for the one tenant that has half the rows. And `pg_stats` holds values
+  of columns that may be excluded.
+- **Keep the alternatives, and ask the store.** Taken. The others were not built.
+
+## The design
+
+A way into a table keeps every path that no other supersedes: one that uses all of another's conditions, and gives as much of the order.
+Most ways are left with one, and ask for no estimate. Otherwise the store counts each path's entries for these values, and the asking ends
+at the first with 16 or fewer.
+
+- **Guards.** What PostgreSQL proves of constants is checked at each execution: that the predicate holds of `$1`, that `$2` is the
+  constant in the index's expression, that an optional condition is on.
+- **A way keeps its promise of order on every path,** by sorting if it must. So the loops around it are planned once.
+- **An ordered read may be a bad bet.** `WHERE state = 'late' ORDER BY id LIMIT 10` goes by the key if many rows are late, and they may all
+  be at the far end. Once it has read as many rows as the narrowest path has in all, it turns to that, and leaves out the rows that it has given.
+  So it reads at most twice what that path would, as long as both fit the budget.
+- **A wide range is given up after 128 rows,** when the store is first asked for its size. Asking at once would tax every small probe.
+  This serves ranges of keys too, which used to be read for 4,096 rows.
+- **An index raises the budget** by a hundredth of the table, up to 60,000 rows, since the report that would follow scans everything.
+  This is a stopgap: such a run holds its thread, and past the bound there is a cliff. Reports should read through indexes.
+- **Joins are ordered from a sample:** seven rows of the table, and the index's count for the keys of each.
+- **A table of up to about 1,000 rows needs no index.** Applications search such tables freely, and a report costs milliseconds to start.
+
+## What failed
+
+At first a query that had any index among its paths was no longer streamed. `WHERE id > $1 AND state = $2 ORDER BY id LIMIT 10000` then
+passed the budget and became a scan of the rest of the table, for each batch. Now it starts again as the stream that it was.
+
+A statement that was prepared as a report stayed one for ever, since such a plan watches no table. Indexes reach a new replica after its
+tables do, so an early client would never have used them. Each execution of a report now tries for a short plan first.
+
+Reading small tables by row took most tests' queries away from the reports. The differential tool, and the tests that compare with the
+source, now ask both executors.
