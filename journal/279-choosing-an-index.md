@@ -29,6 +29,7 @@ at the first with 16 or fewer.
   This serves ranges of keys too, which used to be read for 4,096 rows.
 - **An index raises the budget** by a hundredth of the table, up to 60,000 rows, since the report that would follow scans everything.
   This is a stopgap: such a run holds its thread, and past the bound there is a cliff. Reports should read through indexes.
+- **A skip scan** lists up to 32 values of one column that has no condition, by a probe for each. It is tried only if all else has 500 rows.
 - **Joins are ordered from a sample:** seven rows of the table, and the index's count for the keys of each.
 - **A table of up to about 1,000 rows needs no index.** Applications search such tables freely, and a report costs milliseconds to start.
 
@@ -39,6 +40,9 @@ passed the budget and became a scan of the rest of the table, for each batch. No
 
 A statement that was prepared as a report stayed one for ever, since such a plan watches no table. Indexes reach a new replica after its
 tables do, so an early client would never have used them. Each execution of a report now tries for a short plan first.
+
+A path that used a part of an `OR` counted as using all of it. In `(org = 4 AND name > 'c') OR (org = 4 AND name = 'x') ORDER BY name` the wide
+index on `name` thus superseded the narrow one on `org`. Such a path now supersedes none.
 
 Reading small tables by row took most tests' queries away from the reports. The differential tool, and the tests that compare with the
 source, now ask both executors.

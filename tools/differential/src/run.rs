@@ -131,7 +131,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
 /// If the replica runs the query by row, asks it again as a report, and without indexes if it uses any.
 async fn ask_in_other_ways(pair: &Pair, query: &Query, tally: &RefCell<Tally>, place: &str) -> Result<()> {
     let Some(plan) = pair.plan_by_row(query).await? else { return Ok(()) };
-    let has_index = plan.contains("Index Scan");
+    let has_index = plan.contains("Index S");
     tally.borrow_mut().by_row += 1;
     tally.borrow_mut().by_index += u64::from(has_index);
     for setting in ["enable_nestloop"].into_iter().chain(has_index.then_some("enable_indexscan")) {

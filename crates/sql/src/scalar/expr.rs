@@ -17,6 +17,7 @@ use freshet_value::typing::is_integer;
 use super::{Function, PolymorphicCall, Volatility, functions};
 use crate::statement::Context;
 
+/// Its `Debug` form must show all that its value depends on, since an [index](crate::indexes)'s id digests that.
 #[derive(Clone, Debug)]
 pub enum Expr {
     Constant(Value),

@@ -113,6 +113,9 @@ impl Generator<'_> {
                 rest @ [_, ..] if self.chance(80) => self.limit(table, rest, known),
                 _ => "true".to_owned(),
             });
+            if equal_keys > 0 && keys.len() > 1 && self.chance(20) {
+                conditions.remove(self.dice.random_range(0..equal_keys));
+            }
         }
         if let Some((key, test)) = predicate {
             match self.dice.random_range(0..100) {
@@ -179,6 +182,7 @@ impl Generator<'_> {
             },
             (55..65, _) => format!("{key} BETWEEN {a} AND {b}"),
             (65..72, _) => format!("({key} < {a} OR {key} >= {b})"),
+            (78..82, _) => format!("NOT ({key} {comparison} {a})"),
             (72..78, _) => format!("{key} IS NOT NULL"),
             _ => format!("{key} {comparison} {a}"),
         }

@@ -142,6 +142,16 @@ impl Matcher<'_> {
             Expr::Not(negated) if let Expr::IsNull(value) = &**negated => {
                 self.side(part, value).map(|_| Bound::NotNull)
             }
+            Expr::Not(negated) if let Expr::Compare { comparison, operands } = &**negated => {
+                let comparison = match comparison {
+                    Comparison::Less => Comparison::GreaterOrEqual,
+                    Comparison::LessOrEqual => Comparison::Greater,
+                    Comparison::Greater => Comparison::LessOrEqual,
+                    Comparison::GreaterOrEqual => Comparison::Less,
+                    Comparison::Equal | Comparison::NotEqual => return None,
+                };
+                self.bound(part, &Expr::Compare { comparison, operands: operands.clone() })
+            }
             Expr::Call(function, arguments) if part.form == Form::Plain => {
                 let bound = match (function.name, &arguments[..]) {
                     ("~~", [_, Expr::Constant(Value::Text(pattern)), _]) if pattern.starts_with(['%', '_']) => {

@@ -27,6 +27,7 @@ use freshet_value::compare::Comparison;
 use self::guard::Guard;
 use self::matching::Matcher;
 pub use self::ordering::Ordered;
+pub use self::ranges::Contents;
 use self::terms::{Bound, Containment, Needle};
 use super::access::IsKnown;
 use super::walk::{conjuncts, is_same};
@@ -85,6 +86,8 @@ pub struct Search {
     constant_parts: usize,
     /// The conditions that narrow it.
     pub used: Used,
+    /// Whether it uses only a part of one of those, which is an OR.
+    pub is_loose: bool,
 }
 
 #[derive(Clone)]
@@ -101,6 +104,15 @@ struct Branch {
     leading: Vec<Vec<Needle>>,
     /// On the part after those.
     bounds: Vec<Bound>,
+    /// One of the first parts that may have any value. It has no needles.
+    skipped: Option<usize>,
+}
+
+/// A branch for each option of an OR.
+struct Split {
+    branches: Vec<Branch>,
+    /// Whether some option has a condition that its branch does not use.
+    is_loose: bool,
 }
 
 impl Search {
@@ -114,19 +126,20 @@ impl Search {
         is_known: IsKnown<'_>,
     ) -> Option<Search> {
         let mut matcher = Matcher { index, first, is_known, guards: Vec::new() };
-        let (mut used, mut constant_parts) = (Used::default(), 0);
+        let (mut used, mut constant_parts, mut is_loose) = (Used::default(), 0, false);
         for required in &index.predicate {
             used.add(matcher.implying(required, table, conditions)?);
         }
         let sought = if index.kind == Kind::Sorted {
-            let plain = Branch::plan(&mut matcher, conditions, &mut used);
+            let plain = Branch::default().extended(&mut matcher, conditions, &mut used);
             constant_parts = plain.leading.iter().take_while(|needles| Needle::is_one(needles)).count();
             let split = conditions.iter().enumerate().find_map(|(position, condition)| {
                 Some((position, plain.split_at(condition, &mut matcher, conditions)?))
             });
-            Sought::Branches(split.map_or(vec![plain], |(position, branches)| {
+            Sought::Branches(split.map_or(vec![plain], |(position, split)| {
                 used.add(position);
-                branches
+                is_loose = split.is_loose;
+                split.branches
             }))
         } else {
             let mut found = conditions.iter().enumerate();
@@ -134,12 +147,32 @@ impl Search {
             used.add(position);
             Sought::Tokens(containment)
         };
-        Some(Search { index: index.clone(), first, sought, guards: matcher.guards, constant_parts, used })
+        Some(Search { index: index.clone(), first, sought, guards: matcher.guards, constant_parts, used, is_loose })
+    }
+
+    /// If no condition limits the next part, but one limits the part after that: a search that goes
+    /// through each value of the former, as PostgreSQL 18's skip scan does.
+    pub fn skipping(&self, conditions: &[&Expr], is_known: IsKnown<'_>) -> Option<Search> {
+        let Sought::Branches(branches) = &self.sought else { return None };
+        let [branch] = &branches[..] else { return None };
+        if !branch.bounds.is_empty() || branch.leading.len() + 2 > self.index.parts.len() {
+            return None;
+        }
+        let mut matcher = Matcher { index: &self.index, first: self.first, is_known, guards: self.guards.clone() };
+        let (mut branch, mut used) = (Branch { skipped: Some(branch.leading.len()), ..branch.clone() }, self.used);
+        branch.leading.push(Vec::new());
+        let sought = Sought::Branches(vec![branch.extended(&mut matcher, conditions, &mut used)]);
+        (used != self.used).then(|| Search { index: self.index.clone(), sought, guards: matcher.guards, used, ..*self })
+    }
+
+    /// Whether it has to ask the store for the values of one part.
+    pub fn skips(&self) -> bool {
+        matches!(&self.sought, Sought::Branches(branches) if branches[0].skipped.is_some())
     }
 
     /// Whether some executions cannot use it.
     pub fn is_conditional(&self) -> bool {
-        !self.guards.is_empty() || matches!(self.sought, Sought::Tokens(_))
+        !self.guards.is_empty() || matches!(self.sought, Sought::Tokens(_)) || self.skips()
     }
 
     /// Whether it asks for one whole key of a unique index.
@@ -156,7 +189,7 @@ impl Search {
         match &self.sought {
             Sought::Tokens(containment) => values.push(&containment.value),
             Sought::Branches(branches) => {
-                for Branch { leading, bounds } in branches {
+                for Branch { leading, bounds, .. } in branches {
                     values.extend(leading.iter().flatten().filter_map(Needle::value));
                     values.extend(bounds.iter().filter_map(Bound::value));
                 }
@@ -173,7 +206,7 @@ impl Search {
         if self.used.is_empty() {
             return table_rows;
         }
-        let rows = |Branch { leading, bounds }: &Branch| {
+        let rows = |Branch { leading, bounds, .. }: &Branch| {
             let has_nulls = leading.iter().flatten().any(Needle::may_be_null);
             let sampled = || self.index.statistics.rows_per_key(self.index.clone(), leading.len(), view, table);
             let per_key = match leading.len() {
@@ -192,41 +225,45 @@ impl Search {
 }
 
 impl Branch {
-    /// Matches conditions to the parts in order: values for as long as they last, and then bounds.
-    fn plan(matcher: &mut Matcher<'_>, conditions: &[&Expr], used: &mut Used) -> Branch {
-        let mut branch = Branch::default();
-        for part in &matcher.index.parts {
+    /// Matches conditions to the next parts in order: values for as long as they last, and then bounds.
+    fn extended(mut self, matcher: &mut Matcher<'_>, conditions: &[&Expr], used: &mut Used) -> Branch {
+        for part in &matcher.index.parts[self.leading.len()..] {
             let lists = conditions.iter().enumerate().filter_map(|(at, it)| Some((at, matcher.needles(part, it)?)));
             if let Some((position, needles)) = lists.min_by_key(|(_, needles)| !Needle::is_one(needles)) {
                 used.add(position);
-                branch.leading.push(needles);
+                self.leading.push(needles);
                 continue;
             }
             for (position, condition) in conditions.iter().enumerate() {
                 if let Some(bound) = matcher.bound(part, condition) {
                     used.add(position);
-                    branch.bounds.push(bound);
+                    self.bounds.push(bound);
                 }
             }
             break;
         }
-        branch
+        self
     }
 
     /// If `condition` is an OR of which every option narrows this branch, a branch for each.
-    fn split_at(&self, condition: &Expr, matcher: &mut Matcher<'_>, conditions: &[&Expr]) -> Option<Vec<Branch>> {
+    fn split_at(&self, condition: &Expr, matcher: &mut Matcher<'_>, conditions: &[&Expr]) -> Option<Split> {
         let Expr::Or(options) = condition else { return None };
         if !(1..=OPTIONS_MAX).contains(&options.len()) {
             return None;
         }
         let tie = tie_after(&options[0], conditions);
         let narrowness = |branch: &Branch| (branch.leading.len(), branch.bounds.len());
+        let mut is_loose = false;
         let narrowed = |(number, option): (usize, &Expr)| {
             let own = conjuncts(option).into_iter().chain(tie.as_ref().filter(|_| number > 0));
             let all: Vec<_> = conditions.iter().copied().chain(own).collect();
-            Some(Branch::plan(matcher, &all, &mut Used::default())).filter(|it| narrowness(it) > narrowness(self))
+            let mut used = Used::default();
+            let branch = Branch::default().extended(matcher, &all, &mut used);
+            is_loose |= !(conditions.len()..all.len()).all(|position| used.has(position));
+            Some(branch).filter(|it| narrowness(it) > narrowness(self))
         };
-        options.iter().enumerate().map(narrowed).collect()
+        let branches = options.iter().enumerate().map(narrowed).collect::<Option<_>>()?;
+        Some(Split { branches, is_loose })
     }
 }
 

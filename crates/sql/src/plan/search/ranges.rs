@@ -8,7 +8,7 @@ use freshet_value::cast::{Coercion, cast};
 use freshet_value::compare::Comparison;
 use freshet_value::locale::Locale;
 
-use super::terms::{Bound, Containment, Needle, Side};
+use super::terms::{Bound, Containment, Side};
 use super::{Branch, Ordered, Search, Sought};
 use crate::indexes::{Appended, Kind, Part, Tokenizer};
 use crate::scalar::Scope;
@@ -19,12 +19,25 @@ const RANGES_MAX: usize = 4096;
 const TOKENS_MAX: usize = 8;
 const DAY_MICROS: i64 = 86_400_000_000;
 
-/// Says about how many entries a range has.
-pub type Weigh<'a> = &'a dyn Fn(&EntryRange) -> u64;
+/// What a search may ask of an index's entries before it has its probe.
+pub trait Contents {
+    /// About how many entries the ranges have.
+    fn entries_within(&self, search: &Search, ranges: &[EntryRange]) -> f64;
+
+    /// The distinct starts, up to and including the part with this number, of the entries in `ranges`.
+    /// `None` if they are many.
+    fn starts(&self, search: &Search, ranges: Vec<EntryRange>, part: usize) -> SqlResult<Option<Vec<Vec<u8>>>>;
+}
+
+/// The starts of entries, each of so many whole parts.
+struct Prefixes {
+    all: Vec<Vec<u8>>,
+    parts: usize,
+}
 
 impl Search {
     /// The probe for the values in `scope`, in no order. `None` if the index cannot serve those.
-    pub fn probe(&self, scope: &Scope<'_>, weigh: Weigh<'_>) -> SqlResult<Option<Probe>> {
+    pub fn probe(&self, scope: &Scope<'_>, contents: &dyn Contents) -> SqlResult<Option<Probe>> {
         for guard in &self.guards {
             if !guard.holds(&self.index, scope)? {
                 return Ok(None);
@@ -32,11 +45,14 @@ impl Search {
         }
         let branches = match &self.sought {
             Sought::Branches(branches) => branches,
-            Sought::Tokens(containment) => return self.probe_of_tokens(containment, scope, weigh),
+            Sought::Tokens(containment) => return self.probe_of_tokens(containment, scope, contents),
         };
         let mut ranges = Vec::new();
         for branch in branches {
-            self.add_ranges(branch, scope, &mut ranges)?;
+            let Some(prefixes) = self.prefixes(branch, branch.leading.len(), scope, Some(contents))? else {
+                return Ok(None);
+            };
+            self.add_ranges(branch, prefixes, scope, &mut ranges)?;
             if ranges.len() > RANGES_MAX {
                 return Ok(None);
             }
@@ -48,8 +64,8 @@ impl Search {
     pub fn direct(&self, probe: &mut Probe, ordered: &Ordered, scope: &Scope<'_>) -> SqlResult<Option<Probe>> {
         probe.order = if ordered.is_backward { Order::Descending } else { Order::Ascending };
         let (Sought::Branches(branches), true) = (&self.sought, ordered.moves_nulls) else { return Ok(None) };
-        let (constants, _) = self.prefixes(&branches[0].leading[..self.constant_parts], scope)?;
-        let Some(constants) = constants.first() else { return Ok(None) };
+        let constants = self.prefixes(&branches[0], self.constant_parts, scope, None)?;
+        let Some(constants) = constants.as_ref().and_then(|it| it.all.first()) else { return Ok(None) };
         let boundary = self.index.parts[self.constant_parts].null_boundary(constants);
         let within = |limits: KeyRange| {
             let mut ranges = probe.ranges.clone();
@@ -64,8 +80,14 @@ impl Search {
         Ok((!second.is_empty()).then(|| Probe { ranges: second, order: probe.order, ..Probe::default() }))
     }
 
-    fn add_ranges(&self, branch: &Branch, scope: &Scope<'_>, ranges: &mut Vec<EntryRange>) -> SqlResult<()> {
-        let (prefixes, parts) = self.prefixes(&branch.leading, scope)?;
+    fn add_ranges(
+        &self,
+        branch: &Branch,
+        prefixes: Prefixes,
+        scope: &Scope<'_>,
+        ranges: &mut Vec<EntryRange>,
+    ) -> SqlResult<()> {
+        let Prefixes { all: prefixes, parts } = prefixes;
         let bounds = if parts == branch.leading.len() { &branch.bounds[..] } else { &[] };
         'prefixes: for prefix in prefixes {
             if bounds.is_empty() {
@@ -85,10 +107,25 @@ impl Search {
         Ok(())
     }
 
-    /// Every combination of the first parts' values, and how many parts those are.
-    fn prefixes(&self, leading: &[Vec<Needle>], scope: &Scope<'_>) -> SqlResult<(Vec<Vec<u8>>, usize)> {
+    /// Every combination of the values of the branch's first `parts` parts, or of fewer if those are
+    /// too many. `None` if a skipped part's values cannot be listed.
+    fn prefixes(
+        &self,
+        branch: &Branch,
+        parts: usize,
+        scope: &Scope<'_>,
+        contents: Option<&dyn Contents>,
+    ) -> SqlResult<Option<Prefixes>> {
         let mut prefixes = vec![Vec::new()];
-        for (number, (needles, part)) in leading.iter().zip(&self.index.parts).enumerate() {
+        for (number, (needles, part)) in branch.leading[..parts].iter().zip(&self.index.parts).enumerate() {
+            if branch.skipped == Some(number) {
+                let ranges = disjoint(prefixes.into_iter().map(EntryRange::equal_to).collect());
+                let Some(starts) = contents.map_or(Ok(None), |it| it.starts(self, ranges, number))? else {
+                    return Ok(None);
+                };
+                prefixes = starts;
+                continue;
+            }
             let mut longer = Vec::new();
             for needle in needles {
                 needle.each_value(scope, &mut |value| {
@@ -103,11 +140,11 @@ impl Search {
                 })?;
             }
             if longer.len() > RANGES_MAX {
-                return Ok((prefixes, number));
+                return Ok(Some(Prefixes { all: prefixes, parts: number }));
             }
             prefixes = longer;
         }
-        Ok((prefixes, leading.len()))
+        Ok(Some(Prefixes { all: prefixes, parts }))
     }
 
     /// The entries that a bound admits, among those that begin with `prefix`. `None` if it admits none.
@@ -152,7 +189,12 @@ impl Search {
         Ok(rounded.map(|rounded| Appended { is_whole: false, ..part.append_key((&rounded).into(), out) }))
     }
 
-    fn probe_of_tokens(&self, asked: &Containment, scope: &Scope<'_>, weigh: Weigh<'_>) -> SqlResult<Option<Probe>> {
+    fn probe_of_tokens(
+        &self,
+        asked: &Containment,
+        scope: &Scope<'_>,
+        contents: &dyn Contents,
+    ) -> SqlResult<Option<Probe>> {
         let (value, mut tokens) = (asked.value.value(scope)?, Vec::new());
         let take = &mut |token: &[u8]| tokens.extend((tokens.len() <= RANGES_MAX).then(|| token.to_vec()));
         let mut tokenizer = Tokenizer { part: asked.part as u8, locale: self.index.locale(), take };
@@ -178,7 +220,8 @@ impl Search {
         }
         tokens.truncate(TOKENS_MAX);
         if tokens.len() > 1 {
-            tokens.sort_by_cached_key(|token| std::cmp::Reverse(weigh(&EntryRange::equal_to(token.clone()))));
+            let rows = |token: &Vec<u8>| contents.entries_within(self, &[EntryRange::equal_to(token.clone())]) as u64;
+            tokens.sort_by_cached_key(|token| std::cmp::Reverse(rows(token)));
         }
         // Rows with no entry contain an empty value too.
         Ok(tokens.pop().map(|rarest| Probe {

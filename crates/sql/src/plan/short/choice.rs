@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use freshet_types::SqlResult;
 use freshet_types::database::View;
-use freshet_types::index::{EntryRange, Index, Probe};
+use freshet_types::index::{Entries, EntryRange, Found, Index, IndexRead, Order, Probe};
+use freshet_types::{SqlResult, key};
 
 use super::budget::too_long;
 use super::path::{Leg, Path, Sequence};
@@ -13,7 +13,7 @@ use super::way::{SMALL_TABLE_ROWS, Way};
 use crate::indexes::rows_within;
 use crate::memory::Tally;
 use crate::plan::access::Keys;
-use crate::plan::search::Search;
+use crate::plan::search::{Contents, Search};
 use crate::scalar::Scope;
 
 /// Reading so few rows costs about as much as asking for another estimate.
@@ -22,6 +22,12 @@ const FEW_ROWS: f64 = 16.0;
 const PAGE_ROWS: f64 = 25.0;
 /// A row that is not indexed yet is scanned, for this share of what fetching one costs.
 const UNINDEXED_COST: f64 = 0.02;
+/// A skip scan goes through so many values at most. Finding each is a probe, so it is tried only
+/// if every other path has many rows.
+const SKIPPED_VALUES_MAX: usize = 32;
+const ROWS_WORTH_SKIPPING: f64 = 500.0;
+/// How many stale or unindexed versions it may look at for each value.
+const SKIP_WASTE_MAX: u64 = 10_000;
 
 /// A path with one execution's values.
 pub struct Opened<'a> {
@@ -57,6 +63,12 @@ impl<'a> Chooser<'a, '_> {
     pub fn choose(&self) -> SqlResult<Choice<'a>> {
         let (way, mut weighed) = (self.way, Vec::new());
         for (number, &path) in way.candidates.iter().enumerate() {
+            let will_do = |(rows, other): &(f64, Opened<'_>)| {
+                *rows < ROWS_WORTH_SKIPPING || way.stops_early && other.path.is_ordered()
+            };
+            if way.paths[path].search().is_some_and(Search::skips) && weighed.iter().any(will_do) {
+                continue;
+            }
             let Some(mut opened) = self.open(&way.paths[path])? else { continue };
             let is_only = weighed.is_empty() && number + 1 == way.candidates.len();
             if is_only || opened.path.search().is_some_and(Search::finds_one_row) {
@@ -103,8 +115,7 @@ impl<'a> Chooser<'a, '_> {
                     reads.push(Read::Keys { keys, descending: access.descending });
                 }
                 Leg::Index(search) => {
-                    let weigh = |range: &EntryRange| self.entries_within(search, std::slice::from_ref(range)) as u64;
-                    let Some(mut probe) = search.probe(&self.scope, &weigh)? else { return Ok(None) };
+                    let Some(mut probe) = search.probe(&self.scope, self)? else { return Ok(None) };
                     if let Sequence::ByIndex(ordered) = &path.sequence {
                         let second = search.direct(&mut probe, ordered, &self.scope)?;
                         reads.extend(second.map(|probe| Read::Probe(search, probe)));
@@ -127,10 +138,35 @@ impl<'a> Chooser<'a, '_> {
         };
         reads.iter().map(rows).sum()
     }
+}
 
+impl Contents for Chooser<'_, '_> {
     fn entries_within(&self, search: &Search, ranges: &[EntryRange]) -> f64 {
         let index: Arc<dyn Index> = search.index.clone();
         let estimate = self.view.estimate_index(self.way.table.id, &index, ranges);
         estimate.map_or(f64::INFINITY, |it| it.candidates as f64 + it.unindexed as f64 * UNINDEXED_COST)
+    }
+
+    fn starts(&self, search: &Search, mut ranges: Vec<EntryRange>, part: usize) -> SqlResult<Option<Vec<Vec<u8>>>> {
+        let read = IndexRead { index: search.index.clone(), places: None, waste_max: SKIP_WASTE_MAX };
+        let Some(mut scan) = self.view.scan_index(self.way.table.id, read) else { return Ok(None) };
+        let (mut starts, mut entries) = (Vec::new(), Entries::default());
+        while starts.len() <= SKIPPED_VALUES_MAX {
+            scan.seek(Probe { ranges: ranges.clone(), order: Order::Ascending, ..Probe::default() });
+            entries.clear();
+            match scan.next()? {
+                Found::Row { row, .. } if search.index.entries(row, &mut entries).is_ok() => {}
+                Found::End => return Ok(Some(starts)),
+                _ => break,
+            }
+            let Some(start) = entries.iter().next().and_then(|entry| entry.prefixes().nth(part)) else { break };
+            let next = key::successor(start).expect("a value begins with a small byte");
+            ranges.retain(|range| range.entries.end.as_ref().is_none_or(|end| *end > next));
+            if let Some(range) = ranges.first_mut().filter(|range| range.entries.start < next) {
+                range.entries.start = next;
+            }
+            starts.push(start.to_vec());
+        }
+        Ok(None)
     }
 }

@@ -114,7 +114,15 @@ impl Path {
         for index in indexes.iter().flat_map(|indexes| indexes.kept()) {
             if let Some(search) = Search::plan(index, table, first, conditions, is_known) {
                 let (used, rows) = (search.used, search.typical_rows(planning.view, table, TABLE_ROWS));
+                let skipping = search.skipping(conditions, is_known);
                 paths.push(Path { legs: vec![Leg::Index(search)], used, rows, ..Path::default() });
+                // It may turn out impossible, so it is weighed last, and no join is ordered by it.
+                paths.extend(skipping.map(|it| Path {
+                    used: it.used,
+                    rows: TABLE_ROWS * 0.95,
+                    legs: vec![Leg::Index(it)],
+                    ..Path::default()
+                }));
             }
         }
         paths
@@ -217,8 +225,12 @@ impl Path {
 
     /// Whether this path is as good as `other` for any values, so that no execution need weigh that.
     pub fn supersedes(&self, other: &Path) -> bool {
+        let is_loose = self.legs.len() > 1 || self.search().is_some_and(|search| search.is_loose);
         self.finds_one_row()
-            || !self.is_conditional() && self.used.includes(other.used) && self.sortedness() >= other.sortedness()
+            || !self.is_conditional()
+                && !is_loose
+                && self.used.includes(other.used)
+                && self.sortedness() >= other.sortedness()
     }
 
     /// How many of the sort keys its rows come by.
@@ -256,7 +268,8 @@ impl Leg {
         let direction = |is_backward| if is_backward { " Backward" } else { "" };
         match self {
             Leg::Index(search) => {
-                format!("Index Scan{} using {}{on}", direction(is_backward), quote_name(&search.index.name))
+                let kind = if search.skips() { "Index Skip Scan" } else { "Index Scan" };
+                format!("{kind}{} using {}{on}", direction(is_backward), quote_name(&search.index.name))
             }
             Leg::Key(access) => {
                 let key = table.primary_key.iter().take(access.key_columns());

@@ -18,6 +18,7 @@ const DESK: &str = "
     CREATE INDEX by_owner ON tickets (owner_id, opened DESC);
     CREATE INDEX by_time ON tickets (opened, id);
     CREATE INDEX by_state ON tickets (state) WHERE state <> 'done';
+    CREATE INDEX by_kind ON tickets ((id % 5) DESC, cost);
     CREATE INDEX by_tags ON tickets USING gin (tags);
     CREATE INDEX by_facts ON tickets USING gin (facts);
     CREATE INDEX by_blocks ON tickets USING brin (cost);

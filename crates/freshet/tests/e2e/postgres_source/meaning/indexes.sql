@@ -25,3 +25,6 @@ by_facts: SELECT count(*) FROM tickets WHERE facts ? 'k5'
 by_owner: SELECT id FROM tickets WHERE (7 IS NULL OR owner_id = 7) AND (NULL IS NULL OR opened > now()) ORDER BY id
 by_owner: SELECT id FROM tickets WHERE owner_id = coalesce(NULL, owner_id) AND (1 = 0 OR id > 9000) ORDER BY id LIMIT 3
 by_owner: SELECT p.id FROM tickets t JOIN people p ON p.id = ANY (ARRAY[t.id] || 5) WHERE owner_id = 7 ORDER BY 1
+-- Each index serves only a part of the OR, and the one that has the order is far too wide.
+by_owner: SELECT id FROM tickets WHERE owner_id = 7 AND opened > '2025-01-01' OR owner_id = 9 AND opened > '2025-01-02' ORDER BY opened, id LIMIT 30
+by_kind: SELECT id FROM tickets WHERE cost = 2.25 ORDER BY 1
