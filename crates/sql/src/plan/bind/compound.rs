@@ -12,7 +12,7 @@ use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
 use crate::plan::tree::{Admits, NODES_MAX, Query, Source};
-use crate::scalar::Typed;
+use crate::scalar::{Expr, Typed};
 use crate::statement::check_width;
 
 impl QueryBinder<'_> {
@@ -63,6 +63,13 @@ impl QueryBinder<'_> {
 
     fn union(&mut self, [mut left, mut right]: [Block; 2], quantifier: SetQuantifier) -> SqlResult<Block> {
         refuse(&[(left.items.len() != right.items.len(), "a UNION of different widths")])?;
+        // PostgreSQL has already made text of a literal that its arm sorts or groups by.
+        let is_key = |Block { query, .. }: &Block, item: &Item| {
+            let groups = query.grouping.iter().flat_map(|grouping| &grouping.keys);
+            item.value.ty.is_none() && query.order.iter().map(|key| &key.value).chain(groups).any(Expr::is_fixed)
+        };
+        let has_literal_key = [&left, &right].iter().any(|arm| arm.items.iter().any(|item| is_key(arm, item)));
+        refuse(&[(has_literal_key, "a literal as a key in a UNION here")])?;
         for (ours, theirs) in left.items.iter_mut().zip(&mut right.items) {
             self.unify(&mut [&mut ours.value, &mut theirs.value], "UNION")?;
         }
