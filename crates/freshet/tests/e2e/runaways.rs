@@ -104,6 +104,8 @@ async fn a_query_that_is_hard_to_plan_holds_up_nobody_and_ends_with_its_timeout(
     let pair = Pair::start(Budgets::default(), &[(Setting::Processors, 2)]).await;
     pair.write("CREATE TABLE t (v int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     let (other, analysts) = (pair.replica.connect().await, join_all((0..3).map(|_| pair.replica.connect())).await);
+    // It is a report that is hard to plan. By row, so small a table would be answered at once.
+    join_all(analysts.iter().map(|analyst| sql(analyst, "SET enable_nestloop = off"))).await;
     let guarded = format!("SELECT sum(v) FROM t WHERE {} > 0", nested("CASE WHEN v > 0 THEN (@) / v END", 22, "v"));
     let others = "FROM pg_stat_activity WHERE query LIKE 'SELECT sum%' AND state = 'active'";
     let cancel = async {
@@ -124,7 +126,10 @@ async fn a_query_that_is_hard_to_plan_holds_up_nobody_and_ends_with_its_timeout(
         "(SELECT stddev(@)::int FROM t)",
         "((@, 1) IN ((v, 1), (v, 2)))::int",
     ] {
-        let _ = rows_or_refusal(&other, &format!("SELECT {} FROM t", nested(form, 24, "v"))).await;
+        for by_row in ["off", "on"] {
+            sql(&other, &format!("SET enable_nestloop = {by_row}")).await;
+            let _ = rows_or_refusal(&other, &format!("SELECT {} FROM t", nested(form, 24, "v"))).await;
+        }
     }
     assert_goes_idle(&pair.replica).await;
 }
