@@ -46,3 +46,26 @@ index on `name` thus superseded the narrow one on `org`. Such a path now superse
 
 Reading small tables by row took most tests' queries away from the reports. The differential tool, and the tests that compare with the
 source, now ask both executors.
+
+## What it gains, and what is left
+
+One run on an idle machine with 10 million orders, at `449396b3`, which has indexes and the store's row pages but no skip scans or small
+tables. The geometric mean of our rate over a standby's rose from 0.007 to 0.57. The parts were not timed by themselves.
+
+| Prepared query | Our processor time, µs | The standby's |
+|---|--:|--:|
+| By e-mail | 145 | 100 |
+| A customer's latest 20 | 249 | 148 |
+| A page of 50, by time | 542 | 148 |
+| A tenant's last 30 days | 1,363 | 387 |
+| `jsonb @>` | 544 | 732 |
+| A count of about 1,000 rows | 3,220 | 234 |
+
+The count fetches every row, where PostgreSQL reads only its index. To do the same, the store must know that a version still shows without
+reading its key. That has not been tried.
+
+Of 48 forms of query from applications, these still become reports although PostgreSQL is quick: an order by an enum or a collated `citext`,
+`<<` of networks, `min` with `max`, a page of groups, and an `OFFSET` of thousands. So does one that needs a predicate with an enum's label.
+
+The differential tool's `indexed` schedule ran two seeds in each of two locales: 25,600 comparisons, 5,600 queries whose plans had an index,
+and none wrong.
