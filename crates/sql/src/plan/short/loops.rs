@@ -7,13 +7,11 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
 
-use freshet_types::{KeyRange, SqlError, SqlResult, Table, Value};
+use freshet_types::{SqlError, SqlResult, Value};
 
 use super::partitions::Partitions;
 use super::way::{Planning, Target, Way};
-use crate::indexes::rows_within;
 use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Condition, Fold, Joined, Needs, Query, Slot, Source, Tree};
@@ -25,7 +23,6 @@ use crate::scalar::{Expr, Volatility};
 const FEEDS_MAX: usize = 2000;
 /// For a LIMIT that is a parameter.
 const LIMIT_GUESS: f64 = 25.0;
-const SMALL_TABLE_ROWS_MAX: f64 = 1000.0;
 const ELEMENTS_GUESS: f64 = 10.0;
 /// How many rows a loop is taken to read, in the query's order, until enough have passed a filter.
 const ROWS_UNTIL_LIMIT_GUESS: f64 = 250.0;
@@ -130,8 +127,7 @@ impl<'a> Planner<'a> {
         let is_in_order = !sorts && !query.gathers();
         let takes_first = needs_one_row || is_in_order && wanted == Wanted::One;
         let may_scan = is_in_order && is_limited
-            || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed)
-            || wanted == Wanted::Streamed && self.lists_small_table(query);
+            || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed);
         refuse(&[(steps.iter().skip(may_scan.into()).any(|step| step.feed.is_full_scan()), "a search here")])?;
 
         let (mut rows, mut cost) = (1.0, 0.0);
@@ -147,14 +143,6 @@ impl<'a> Planner<'a> {
         let can_defer = sorts && query.is_cut() && !query.gathers() && self.needs(keys).subqueries.is_empty();
         let defers_outputs = can_defer && !query.output_subqueries.is_empty();
         Ok(Loops { first_conditions, steps, sorts, needs_one_row, defers_outputs, rows, cost })
-    }
-
-    /// Whether a query of one table filters or sorts a source's list of choices, such as its
-    /// currencies. Should the table grow, its kept plan only wastes a budget before each report.
-    fn lists_small_table(&self, query: &Query) -> bool {
-        let Planning { context, view } = self.planning;
-        let is_small = |table: &Arc<Table>| rows_within(view, table, &KeyRange::default()) <= SMALL_TABLE_ROWS_MAX;
-        context.has_source() && !query.gathers() && query.tables[0].source.table().is_some_and(is_small)
     }
 
     fn next_step(&self, partial: &mut Partial<'_>) -> SqlResult<Step> {
