@@ -15,7 +15,10 @@ tuples both come from that, so no code tests the server's version: a column that
 | Layout | For 50,000 tables | |
 |---|---|---|
 | A map from each object to its packed rows | 45 to 55 MB, estimated | About ten allocations for a table. Not built |
-| **One sorted map, in pages of 2 to 4 kB under LZ4** | Under 24 bytes for a column of a wide table, by a test | A look-up decompresses one page |
+| **One sorted map, in pages of 2 to 4 kB under LZ4** | Not measured by itself | A look-up decompresses one page |
+
+Under LZ4 alone, a decoder behind 255,000 columns took 65 MB of its 64. So a page that lies within one table gets zstd.
+In a trial of the map alone, that took a column from 17 bytes to 9, and a look-up there from 1 µs to 11.
 
 The same map holds an index of what each row mentions: its type, its parent, its file, its name. So "which tables does this
 change bear on" is a walk from the changed rows, and a new partition affects its parent but no sibling. An open transaction's

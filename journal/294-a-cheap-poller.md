@@ -20,7 +20,7 @@ reading lists those locks, and counts their holders as still running.
 |---|---|
 | Assume that a few milliseconds are enough | A paused backend would cost a wrong row |
 | List the locks only for a commit whose record is long | `Begin` does not tell that length, and the rows are translated before `Commit` comes |
-| **List them at each reading, at most 60 times a second** | `pg_locks` holds up writers while it copies the lock table, hence the longer pause |
+| **List them at each reading, at most 50 times a second** | `pg_locks` holds up writers while it copies the lock table, hence the longer pause |
 
 **New relations** are found by the scan, which needs their oids to be higher than the buckets'. One that is uncommitted when its
 bucket is made is found among the locks. One that commits just then is in neither list, and was at first never watched. The
@@ -46,3 +46,8 @@ and 200 transactions a second. Lag is in seconds, as median and worst.
 | Tables | No DDL | Temporary tables and `ANALYZE` | An `ALTER` every 2 s |
 |---|--:|--:|--:|
 | 10,000, before those two fixes | 0.021, 0.25 | 0.026, 0.54 | 0.022, 0.36 |
+| 50,000 | 0.020, 0.07 | 0.027, 0.81 | 0.021, 0.32 |
+
+At 50,000 tables and no DDL, the poller's process took 0.12 of the source's cores and 60 MB, the sender 0.07, and the rest 0.03.
+That is over the aim of 0.2, so the pause was then raised from 16 ms to 20, which was not measured. Five temporary tables and
+two `ANALYZE`s a second add 0.14 cores, since each has all buckets run. The decoder held about 220 MB, but 281 at its start.

@@ -118,5 +118,5 @@ fn a_default_that_was_read_as_text_follows_its_label_through_a_swap() {
 fn a_column_takes_a_few_bytes() {
     let mut catalog = catalog_of(&[]);
     (0..120).for_each(|number| catalog.load(&table(20_000 + 10 * number, &[23; 1500])));
-    assert!(catalog.bytes() < 24 * 120 * 1500, "{} bytes", catalog.bytes());
+    assert!(catalog.bytes() < 12 * 120 * 1500, "{} bytes", catalog.bytes());
 }

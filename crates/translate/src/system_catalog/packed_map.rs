@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 const PAGE_BYTES: usize = 2 << 10;
 /// What a page takes beside its bytes: its entry in the tree, and its allocation's header and slack.
 const PAGE_OVERHEAD_BYTES: usize = 128;
+/// So much of a key tells its catalog and its object.
+const OBJECT_BYTES: usize = 5;
+const ZSTD_LEVEL: i32 = 1;
 
 /// Keys compare as their bytes do.
 pub(super) type Key = [u8; 13];
@@ -80,7 +83,7 @@ impl PackedMap {
         while let Some(&first) = plain.first_chunk() {
             let mut rest = if plain.len() < 2 * PAGE_BYTES { &[] } else { plain };
             while plain.len() - rest.len() < PAGE_BYTES && take_entry(&mut rest).is_some() {}
-            let page = lz4_flex::block::compress_prepend_size(&plain[..plain.len() - rest.len()]);
+            let page = compress(&plain[..plain.len() - rest.len()], !rest.is_empty());
             self.bytes += page.len() + PAGE_OVERHEAD_BYTES;
             self.pages.insert(first, page.into());
             plain = rest;
@@ -88,8 +91,27 @@ impl PackedMap {
     }
 }
 
+/// A page within one object, such as a wide table, is seldom read by itself. If it `is_full`, and so
+/// is not being added to, it gets zstd, which is slower and half the size. The last byte tells which.
+fn compress(plain: &[u8], is_full: bool) -> Vec<u8> {
+    let is_of_one_object = is_full && entries(plain).all(|(key, _)| plain.starts_with(&key[..OBJECT_BYTES]));
+    let mut page = match is_of_one_object {
+        true => zstd::bulk::compress(plain, ZSTD_LEVEL).expect("compression into memory"),
+        false => lz4_flex::block::compress_prepend_size(plain),
+    };
+    page.push(is_of_one_object.into());
+    page
+}
+
 fn decompress(page: &[u8]) -> Vec<u8> {
-    lz4_flex::block::decompress_size_prepended(page).expect("it was compressed here")
+    let plain = match page.split_last().expect("a page is not empty") {
+        (0, page) => lz4_flex::block::decompress_size_prepended(page).ok(),
+        (_, page) => {
+            let bytes = zstd::zstd_safe::get_frame_content_size(page).ok().flatten();
+            bytes.and_then(|bytes| zstd::bulk::decompress(page, bytes as usize).ok())
+        }
+    };
+    plain.expect("it was compressed here")
 }
 
 fn append(page: &mut Vec<u8>, key: Key, value: &[u8]) {

@@ -55,7 +55,7 @@ use stirrings::Stirrings;
 /// large catalog costs lag here and not a core of the source's.
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 /// With buckets, each reading lists the source's locks, which holds up its writers for some microseconds.
-const PAUSE_MIN_WITH_BUCKETS: Duration = Duration::from_millis(16);
+const PAUSE_MIN_WITH_BUCKETS: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 const PAUSE_FACTOR: u32 = 3;
 /// A reading that looked for changes in vain, as after a temporary table, lengthens the pause to at most this.
