@@ -288,6 +288,9 @@ The protocol that Raft replaced, whose code is gone:
 - [248](248-printing-stored-values.md) Printing stored values of every type
 - [249](249-jsonb-timestamps-and-floats.md) Three slow conversions: `jsonb`, timestamps and floats
 - [270](270-the-applications-load.md) A load that looks like an application, and how it checks its answers
+- [272](272-runs-beside-segments.md) Index runs beside segments
+- [273](273-indexing-recent-rows.md) Indexing the rows that are in RocksDB: blind entries, or a log in memory
+- [274](274-what-probes-spent.md) What probes spent their time on
 - [271](271-outside-checks-after-the-last-fixes.md) The outside checks, repeated after the last fixes
 - [312](312-row-pages.md) Row pages beside a segment's columns
 - [278](278-what-an-index-means.md) What an index means on a replica

@@ -43,6 +43,12 @@ pub struct Checker {
     statuses: StatusLookup,
     wide_rows: Option<Arc<WideRows>>,
     present: Option<Present>,
+    /// `None` until they are wanted, and then `None` within if the table's segments have changed.
+    memtables: Option<Option<Memtables>>,
+    /// How many segments' versions have been checked, and whether any was stale. Marks cost a lock, so
+    /// after the first they are read only by a probe that has met such.
+    versions_checked: u64,
+    has_met_stale: bool,
     /// By their segments' numbers, with the last to be used last.
     cursors: Vec<(u64, Box<Cursor>)>,
     target: Target,
@@ -57,6 +63,13 @@ struct Present {
     is_engine_alone: bool,
 }
 
+/// The engine's memtables beside the probe's segments. A row that is found there needs no seek in any file.
+struct Memtables {
+    versions: VersionCursor,
+    /// They have each of the engine's versions above this position.
+    flush_boundary: Lsn,
+}
+
 impl Checker {
     pub fn new(sources: Arc<Sources>) -> Checker {
         let (statuses, (cursors, target, key, row)) =
@@ -66,6 +79,9 @@ impl Checker {
             sources,
             statuses,
             present: None,
+            memtables: None,
+            versions_checked: 0,
+            has_met_stale: false,
             cursors,
             target,
             key,
@@ -75,7 +91,7 @@ impl Checker {
 
     /// Lets go of the engine's memtables and files, and of segments' pages.
     pub fn rest(&mut self) {
-        self.present = None;
+        (self.present, self.memtables) = (None, None);
         self.cursors.clear();
     }
 
@@ -84,7 +100,11 @@ impl Checker {
         let sources = self.sources.clone();
         match place {
             Some(Place { segment, number }) => {
-                self.check_version(&sources, sources.set.get(segment).expect("it is one of the probe's"), number)
+                let piece = sources.set.get(segment).expect("it is one of the probe's");
+                let verdict = self.check_version(&sources, piece, number)?;
+                self.versions_checked += 1;
+                self.has_met_stale |= matches!(verdict, Verdict::Stale | Verdict::Marked);
+                Ok(verdict)
             }
             None => self.check_key(&sources, key),
         }
@@ -92,7 +112,8 @@ impl Checker {
 
     fn check_version(&mut self, sources: &Sources, piece: &Piece, number: u32) -> Result<Verdict, Fault> {
         let (replaced, lsn) = (&sources.snapshot.shared.indexes.replaced, sources.snapshot.pin.lsn);
-        if piece.wasted_steps.load(Relaxed) > 0 && replaced.is_marked(piece.number, number, lsn) {
+        let reads_marks = self.has_met_stale || self.versions_checked == 0;
+        if reads_marks && piece.wasted_steps.load(Relaxed) > 0 && replaced.is_marked(piece.number, number, lsn) {
             piece.wasted_steps.fetch_add(1, Relaxed);
             return Ok(Verdict::Marked);
         }
@@ -139,6 +160,10 @@ impl Checker {
             return Ok(Verdict::Wide);
         }
         key.clone_into(&mut self.key);
+        if let Some(position) = self.fetch_from_memtables(sources)? {
+            let is_owner = self.rival(sources, position, u64::MAX)?.is_none();
+            return Ok(if is_owner { Verdict::Shown { times: 1 } } else { Verdict::Stale });
+        }
         let (Some(position), _) = self.find(sources)? else { return Ok(Verdict::Stale) };
         if self.rival(sources, position, u64::MAX)?.is_some() {
             return Ok(Verdict::Stale);
@@ -150,6 +175,25 @@ impl Checker {
         }
         version.row.clone_into(&mut self.row);
         Ok(Verdict::Shown { times: 1 })
+    }
+
+    /// Fetches the engine's newest version of the key that shows, if that is a whole row in the memtables.
+    fn fetch_from_memtables(&mut self, sources: &Sources) -> Result<Option<Lsn>, Fault> {
+        let Sources { snapshot, table, .. } = sources;
+        let open = || {
+            let versions = sources.engine_beside_segments(Access::RecentRow)?;
+            Some(Memtables { versions, flush_boundary: snapshot.shared.visibility.flush_boundary.level() })
+        };
+        let Some(Memtables { versions, flush_boundary }) = self.memtables.get_or_insert_with(open) else {
+            return Ok(None);
+        };
+        self.target.move_to_key(*table, &self.key);
+        if snapshot.find(versions, &mut self.target)? <= Some(*flush_boundary) {
+            return Ok(None);
+        }
+        let version = Stored::decode(versions.cursor.entry()?.expect("the cursor is at a version"))?;
+        version.row.clone_into(&mut self.row);
+        Ok(is_whole_row(version.op).then_some(version.position))
     }
 
     /// The position of the key's newest version that shows, and whether only the engine was asked.
