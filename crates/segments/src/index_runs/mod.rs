@@ -21,8 +21,6 @@ mod filter;
 mod merge;
 mod run;
 mod sorter;
-#[cfg(test)]
-mod tests;
 mod tree;
 
 pub use block::ENTRY_BYTES_MAX;

@@ -1,11 +1,14 @@
+//! Writing, searching, merging and damaging index runs.
+
 use std::collections::BTreeSet;
 
 use freshet_env::Env;
+use freshet_segments::index_runs::{
+    Appender, ENTRY_BYTES_MAX, IndexRun, PrefixHash, RunFiles, RunMerge, RunReader, RunSorter,
+};
 use freshet_types::KeyRange;
 use freshet_types::index::Entries;
 use rand::prelude::*;
-
-use super::*;
 
 type Items = Vec<(Vec<u8>, u32)>;
 
