@@ -7,7 +7,8 @@ No change here was timed by itself, so the shares say only what each could gain 
 thread made runs for the first four seconds, while the sessions computed the same entries again and again. One answer took
 5.6 s, and 8% of the queries were dropped. Making a run costs little more than scanning, so now one probe makes it and the
 others wait for that. Builders also take the indexes that are being probed first, and no longer give way to reports.
-A second run, on a machine several times as crowded, had a worst answer of 16 s, so this is not yet shown to be enough.
+Two later runs, on a machine two to four times as crowded, had worst answers of 16 and 3.1 s, and worst lags of 4.6 and 4.3 s
+against 1.2. In the second of them the stager got at most a third of a core. So the gain, and its cost in lag, are not yet shown.
 
 **RocksDB was an eighth of the sessions' time** in that run, and must be asked even to prove that it has nothing newer. Sheets
 and logs know all of a table's keys there, so their filters now answer that, for reads by key too.
