@@ -213,6 +213,8 @@ The protocol that Raft replaced, whose code is gone:
 - [293](293-judging-tables-in-rust.md) Tables are judged in Rust, over the catalog's rows
 - [294](294-a-cheap-poller.md) A poller that costs the same in any catalog
 - [295](295-the-mirror-in-shards.md) The mirror is read in shards
+- [288](288-the-catalog-from-the-wal.md) The catalog's rows, from the WAL
+- [289](289-commits-that-wait-for-nothing.md) Commits that wait for nothing
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
 - [232](232-defaults-that-the-decoders-user-hides.md) Defaults that the decoder's own user hides
 - [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again

@@ -64,7 +64,7 @@ use new_fields::FieldAnswers;
 pub use new_fields::{FieldCounts, Fields};
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
-pub use polling::readings::{Moment, Readings, SchemaChange, Seen, Sign, Stretch};
+pub use polling::readings::{Moment, OverridesReading, Readings, SchemaChange, Seen, Sign, Stretch};
 use polling::stretches::Stretches;
 use relation::{Codecs, Relation};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -117,6 +117,7 @@ pub struct Translator {
     /// The feeder of the tables.
     pub readings: Readings,
     stretches: Stretches,
+    pace: following::Pace,
     relations: FxHashMap<Oid, Relation>,
     codecs: Codecs,
     /// The sender has sent every commit up to here in the source's WAL.
@@ -155,6 +156,7 @@ impl Translator {
             tables,
             readings: Readings::default(),
             stretches,
+            pace: Default::default(),
             relations,
             codecs: Codecs::default(),
             sent,
@@ -207,15 +209,21 @@ impl Translator {
     }
 
     pub fn learn_catalog(&mut self, readings: &mut Readings) {
+        self.pace.take_from(readings);
         self.readings.take_from(readings);
         self.log.follow_timeline(readings.timeline.unwrap_or(0));
         self.first_snapshot.get_or_insert_with(|| readings.latest.snapshot.clone());
         self.pass();
     }
 
-    /// Whether a later reading of the catalog would move the source position on.
+    /// Whether a later reading of the catalog would move the source position on, or let a mirror be read.
     pub fn lacks_reading(&self) -> bool {
-        self.sent > self.readings.latest.flushed
+        self.sent > self.releasable() || self.pace.unseen.first_change().is_some()
+    }
+
+    /// How far in the source's WAL commits may be passed on.
+    fn releasable(&self) -> Lsn {
+        if self.pace.is_free() { Lsn::MAX } else { self.readings.latest.flushed }
     }
 
     /// Whether the log shows every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
@@ -227,12 +235,16 @@ impl Translator {
             return lsn < shown;
         }
         let (passed, readings) = (self.log.source_position().passed, &self.readings);
-        lsn < passed || lsn == passed && readings.changes.is_empty() && readings.latest.snapshot.sees_all_of(snapshot)
+        let is_read = || readings.changes.is_empty() && readings.latest.snapshot.sees_all_of(snapshot);
+        lsn < passed || lsn == passed && (self.pace.is_following || is_read())
     }
 
     /// Starts a copy of the table from a snapshot that was taken since the last message, and before the reading of
     /// the catalog with this number. `None` if the snapshot misses a transaction of which changes have gone by.
     pub fn begin_copy(&mut self, oid: Oid, snapshot: CopySnapshot, followed_by: u64) -> Option<TableId> {
+        if !self.pace.unseen.are_seen_by(&snapshot) {
+            return None;
+        }
         let open = self.streams.values().chain(self.current.iter().map(|(transaction, _)| transaction));
         self.tables.begin_copy(&mut self.log, oid, snapshot, followed_by, open)
     }
@@ -245,7 +257,7 @@ impl Translator {
 
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
     fn pass(&mut self) {
-        let flushed = self.readings.latest.flushed;
+        let flushed = self.releasable();
         let lsn =
             if self.log.catalog().choices.reads_wal { self.last_record_end(flushed) } else { self.sent.min(flushed) };
         self.advance(lsn, |moment| lsn <= moment.flushed);
@@ -265,13 +277,14 @@ impl Translator {
     fn advance(&mut self, lsn: Lsn, is_covered_by: impl Fn(&Moment) -> bool) {
         self.stretches.enter(&mut self.log, &mut self.readings, &is_covered_by);
         self.readings.feed(&mut self.log, &mut self.tables, &is_covered_by);
+        self.pass_readings_of_overrides(lsn);
         self.tables.advance(&mut self.log, lsn);
         self.stretches.leave(&mut self.log, lsn);
     }
 
     /// Brings the tables to where they stand at this commit. False if the catalog must first be read again.
     fn approach_commit(&mut self, xid: SourceXid, commit_start: Lsn) -> bool {
-        let is_read = self.readings.latest.follows(xid, commit_start);
+        let is_read = self.pace.is_following || self.readings.latest.follows(xid, commit_start);
         if is_read {
             self.advance(commit_start, |moment| moment.follows(xid, commit_start));
             if !self.log.catalog().choices.reads_wal {

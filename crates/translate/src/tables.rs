@@ -394,6 +394,16 @@ impl Tables {
         log.commit_mirror(&Mirror { covers, ..mirror });
     }
 
+    /// Whether every change that has begun has ended.
+    pub(super) fn is_settled(&self) -> bool {
+        self.next_end == Lsn::MAX && self.coming_overrides.is_none()
+    }
+
+    /// The overrides that replicas will have once every change has ended.
+    pub(super) fn last_overrides<'a>(&'a self, log: &'a Sequencer) -> &'a Overrides {
+        self.coming_overrides.as_ref().map_or(&log.catalog().overrides, |(_, coming)| coming)
+    }
+
     /// Whether a table may have come to await a copy since the last call.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_news)

@@ -1,22 +1,27 @@
 //! A PostgreSQL source's physical WAL. The input is read as it is, as one stored value of each type, and as the insides
 //! of records, which are given their headers here. Those are translated, and the frame that results must be well formed.
+//! They are also replayed as if their file were a catalog's.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use freshet_pgwal::event::Event;
 use freshet_pgwal::pages::{PAGE_BYTES, Pages};
 use freshet_pgwal::print::{Currency, Form, Part, Printer};
 use freshet_pgwal::tuple::Shape;
 use freshet_pgwal::{Version, toast, value};
+use freshet_translate::following::{CatalogLayout, CatalogReading, Follower};
 use freshet_translate::schema::{Attribute, Storage, TableSchema};
 use freshet_translate::{
-    Catalog, Moment, Replicated, Rows, Sequencer, SourceSnapshot, Translator, WalFormat, WalLane, WalReader,
+    Budget, Catalog, Encoding, Moment, Replicated, Rows, Sequencer, SourceSnapshot, Translator, WalFormat, WalLane,
+    WalReader,
 };
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::wire::{Cursor, put_counted};
 use freshet_types::{Lsn, SourcePosition, TableId, Type, crc32c};
 use freshet_value::format::types;
+use serde_json::json;
 
 use crate::Target;
 
@@ -73,13 +78,31 @@ fn samples() -> Vec<Vec<u8>> {
         heap(8, 0x50, &[], &[0, 0]),
         end(8, 0x00),
     ];
-    let mut counted = Vec::new();
-    records.iter().for_each(|record| put_counted(&mut counted, record));
+    // A page with one tuple at its end, whose image leaves out all between that and its line pointer.
+    let named = [&[2, 0, 0, 0, 24, 0, 1, 0, 0, 0][..], &short(b"abc")].concat();
+    let image = [&words(&[0, 0, 0, 28, 0, 0, 8160 | 1 << 15 | 32 << 17, 8])[..], &[0; 14], &named].concat();
+    let of_catalog = [
+        [&[0, 0xb0, 0, 0, 0x10, 0, 0, 60, 0, 28, 0, 1][..], &words(&FILE), &[0; 4], &image].concat(),
+        heap(8, 0x00, &named, &[2, 0, 0]),
+        heap(8, 0x70, &named[6..], &[1, 0]),
+        heap(8, 0x20, &[4, 0, 1, 0, 2, 0, 0, 0, 24, 0, 9, b'x', b'y'], &[0, 0, 0, 0, 1, 0, 0, 0x60, 0, 0, 0, 0, 3, 0]),
+        heap(8, 0x10, &[], &[0, 0, 0, 0, 3, 0, 0, 0]),
+        [&[8, 0, 7, 255, 28][..], &words(&[FILE[1], FILE[0], 512, 0, 1, 1259, 7])].concat(),
+        end(8, 0x00),
+    ];
+    let [counted, of_catalog] = [&records[..], &of_catalog].map(|records| {
+        let mut counted = Vec::new();
+        records.iter().for_each(|record| put_counted(&mut counted, record));
+        counted
+    });
     let stored = OPAQUE_SAMPLES.lines().map(|line| {
         let hex = line.split(' ').next_back().expect("a line ends with its bytes");
         (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
     });
-    [page_of(Cursor(&counted)), counted, numeric.into(), jsonb, array, compressed].into_iter().chain(stored).collect()
+    [page_of(Cursor(&counted)), counted, of_catalog, numeric.into(), jsonb, array, compressed]
+        .into_iter()
+        .chain(stored)
+        .collect()
 }
 
 /// Values as PostgreSQL has stored them: on each line a type, and the bytes in hex.
@@ -140,8 +163,40 @@ fn read(input: &[u8]) {
         assert!(printer.print(input).map_or(0, |text| text.len()) <= ROW_BYTES_MAX);
     }
     let _ = toast::decompress(input);
-    translate(input);
-    translate(&page_of(Cursor(input)));
+    for wal in [input, &page_of(Cursor(input))] {
+        translate(wal);
+        LAYOUTS.iter().for_each(|layout| follow(wal, layout));
+    }
+}
+
+/// [`FILE`] as that of `pg_class`, of `pg_authid` and of a catalog's TOAST table.
+static LAYOUTS: LazyLock<[CatalogLayout; 3]> = LazyLock::new(|| {
+    let column = |(name, bytes)| json!({"name": name, "shape": {"bytes": bytes, "alignment": 4}});
+    let columns = [("oid", 4), ("relname", -1), ("rolname", -1), ("relpartbound", -1), ("relacl", -1)].map(column);
+    [1259, 1260, 0].map(|oid| {
+        let relation =
+            json!({"oid": oid, "is_shared": false, "is_toast": oid == 0, "file": FILE[2], "columns": columns});
+        let layout =
+            json!({"redo": 0, "tablespace": FILE[0], "database": FILE[1], "relations": [relation], "next_xid": 3});
+        serde_json::from_value(layout).unwrap()
+    })
+});
+
+fn follow(wal: &[u8], layout: &CatalogLayout) {
+    let mut follower = Follower::new(layout, &Encoding::Utf8, &Budget { share_bytes: 256, ..Budget::default() });
+    let (catalog, snapshot, used_by_views) = Default::default();
+    follower.learn(CatalogReading { catalog, snapshot, until: Lsn::ZERO, used_by_views });
+    let mut pages = Pages::new(version(), SEGMENT_BYTES, FIRST_RECORD);
+    pages.push(Pages::page_of(FIRST_RECORD), Bytes::copy_from_slice(wal)).unwrap();
+    while let Ok(Some(record)) = pages.next_record()
+        && follower.read(&record, || Ok(record.top_xid.unwrap_or(record.xid))).is_ok()
+    {
+        match Event::of(&record) {
+            Ok(Some(Event::Commit(ending))) => drop(follower.commit(ending.xid)),
+            Ok(Some(Event::Abort(ending))) => follower.abort(&[ending.xid]),
+            _ => {}
+        }
+    }
 }
 
 fn translate(wal: &[u8]) {

@@ -95,7 +95,7 @@ pub(crate) async fn schemas_and_overrides(
 }
 
 /// A judge that knows the texts of all tables, and their oids.
-async fn prepare_to_judge_all(
+pub(crate) async fn prepare_to_judge_all(
     sql: &mut Connection,
     source: &Source,
     precedent: &Precedent,

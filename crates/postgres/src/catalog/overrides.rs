@@ -67,6 +67,13 @@ impl OverrideWatch {
     }
 }
 
+/// All overrides but the namesakes, which follow from the catalog's rows.
+pub(crate) async fn read_printed(sql: &mut Connection) -> Result<Overrides> {
+    let mut overrides =
+        Overrides { views: read_views(sql, "true").await?.into_values().collect(), ..Overrides::default() };
+    read_routines(sql, &mut overrides).await.map(|()| overrides)
+}
+
 async fn read_routines(sql: &mut Connection, overrides: &mut Overrides) -> Result<()> {
     let parts = [include_str!("overloads.sql"), include_str!("casts.sql"), include_str!("own-collations.sql")];
     let query = format!("SELECT json_build_array(({}))", parts.join("), ("));

@@ -9,11 +9,13 @@
 
 mod copying;
 mod jobs;
+mod joining;
 mod origins;
 mod outlet;
 mod passing;
 mod proofs;
 mod sender_failures;
+mod side_readings;
 mod streaming;
 mod table_copies;
 mod wal_feed;
@@ -61,6 +63,7 @@ use crate::walsender::gatherer::Gatherer;
 use crate::walsender::prober::{self, Probe, SlotStatus};
 use crate::{FrontEnd, Interruption, Result, Source, preflight};
 use sender_failures::SenderFailures;
+use side_readings::SideReadings;
 use streaming::{Reader, Streaming};
 use table_copies::TableCopies;
 use wal_feed::WalFeed;
@@ -390,7 +393,8 @@ impl Session {
         let failures = &self.status.sender_failures;
         let (position, mut translator) = (log.source_position(), Translator::within(self.status.budget.clone(), log));
         let (connection, reader) = if self.source.reads_wal() {
-            let (connection, feed) = WalFeed::start(self, slot, &mut outlet.sql, position, confirmed).await?;
+            let (connection, feed) =
+                WalFeed::start(self, slot, &mut outlet.sql, position, confirmed, &currency).await?;
             (connection, Reader::Wal(feed.into()))
         } else {
             self.status.slot.sender_room.give(&mut slot.connection, &self.source, slot.holder).await?;
@@ -404,7 +408,16 @@ impl Session {
         let (changes, changed_settings) = mpsc::channel(1);
         let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());
         let copies = TableCopies::new(&self.env, &self.source, &mailbox);
-        let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox };
+        let handed_over = &Notify::new();
+        let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox, handed_over };
+        let reading_catalog = async {
+            tokio::select! {
+                // The poller must deliver nothing more.
+                biased;
+                () = handed_over.notified() => SideReadings::run(&self.source, &mailbox).await,
+                ended = poller.run() => ended,
+            }
+        };
         tokio::select! {
             Err(ended) = walsender::run(&self.env, connection, confirmed, gatherer, self.durable.clone(), &self.status.slot) => {
                 Err(failures.note(ended))
@@ -412,7 +425,7 @@ impl Session {
             ended = failures.wait_until_passed(&self.source, self.durable.clone()) => ended,
             ended = streaming.run(reader, arrived, probed, changed_settings, mirrored) => ended,
             ended = mirror.run(&self.status.mirror) => ended,
-            ended = poller.run() => ended,
+            ended = reading_catalog => ended,
             never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             never = leftovers.keep_dropping() => match never {},
             ended = settings.run(&self.source, &currency, changes) => ended,

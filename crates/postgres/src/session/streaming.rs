@@ -3,12 +3,15 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_translate::pgoutput::{Message, Parser};
 use freshet_translate::{Awaited, Question, Translator, WalLane, WalNeed};
 use freshet_types::settings::DatabaseSettings;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
+use tracing::info;
 
 use super::proofs::Proofs;
 use super::table_copies::TableCopies;
@@ -19,6 +22,9 @@ use crate::catalog::mirror::Mirrored;
 use crate::catalog::poller::Mailbox;
 use crate::walsender::prober::Probe;
 use crate::walsender::{new_fields, xact_status};
+
+/// While the stream lags by more than this, there is a [side reading](super::side_readings) as often.
+const LAG_UNREAD_MAX: Duration = Duration::from_millis(500);
 
 /// What makes sense of the sender's messages.
 pub(super) enum Reader {
@@ -41,6 +47,8 @@ pub(super) struct Streaming<'a> {
     pub translator: Translator,
     pub outlet: Outlet,
     pub mailbox: &'a Mailbox,
+    /// The catalog comes from the WAL from now on, and the poller must stop.
+    pub handed_over: &'a Notify,
 }
 
 impl Streaming<'_> {
@@ -52,7 +60,7 @@ impl Streaming<'_> {
         mut changed_settings: mpsc::Receiver<DatabaseSettings>,
         mut mirrored: mpsc::Receiver<Mirrored>,
     ) -> Result<Infallible> {
-        let (mut awaited, mut waiting_mirror) = (None::<Probe>, None);
+        let (mut awaited, mut waiting_mirror, mut asked_at) = (None::<Probe>, None, Instant::now());
         let mut proofs =
             Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
         loop {
@@ -77,19 +85,24 @@ impl Streaming<'_> {
                 self.translator.log.commit_settings(&settings);
             }
             self.translator.log.commit_changes(page.as_slice());
-            self.translator.learn_catalog(&mut self.mailbox.readings.lock());
+            let slot = &self.session.status.slot;
+            self.translator.learn_probe(slot.snapshot.lock().take().as_ref(), slot.awaits_no_standby());
+            self.learn_catalog();
             match &mut reader {
                 Reader::Pgoutput(parser) => {
                     let messages = batch.iter().map(|bytes| Ok(parser.parse(bytes)?)).collect::<Result<Vec<_>>>()?;
                     self.translate(&messages).await?;
                 }
-                Reader::Wal(feed) => self.translate_wal(feed, batch).await?,
+                Reader::Wal(feed) => {
+                    self.translate_wal(feed, batch).await?;
+                    self.join(feed).await?;
+                }
             }
             if self.translator.lacks_reading() {
                 self.mailbox.wanted.notify_one();
             }
 
-            let Streaming { session, translator, outlet, copies, mailbox } = &mut self;
+            let Streaming { session, translator, outlet, copies, mailbox, .. } = &mut self;
             session.status.jobs.look(translator, &mut outlet.sql).await?;
             if let Some(copied) = copied {
                 copies.take(copied, translator, &mut outlet.sql).await?;
@@ -109,13 +122,21 @@ impl Streaming<'_> {
             if awaited.as_ref().is_some_and(|probe| probe.lsn == translator.log.source_position().passed) {
                 mailbox.wanted.notify_one();
             }
-            let passed = translator.log.source_position().passed;
+            let (passed, mut is_reading_due) = (translator.log.source_position().passed, false);
             if let Some(index) =
                 waiting_mirror.take_if(|it| it.until <= passed && translator.readings.has_reached(it.after))
             {
                 translator.log.note_mirror_pages(index.stored);
                 translator.tables.commit_mirror(&mut translator.log, index.mirror, index.after);
                 let _ = index.committed.send(());
+                is_reading_due = true;
+            }
+            is_reading_due |=
+                awaited.as_ref().is_some_and(|probe| probe.instant.max(asked_at).elapsed() > LAG_UNREAD_MAX);
+            if is_reading_due && translator.is_following_catalog() {
+                asked_at = Instant::now();
+                mailbox.has_catalog_changed.store(true, Relaxed);
+                mailbox.wanted.notify_one();
             }
             proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();
@@ -140,6 +161,7 @@ impl Streaming<'_> {
         let mut messages = messages.into_iter();
         loop {
             match feed.reader.read(&mut self.translator) {
+                Ok(WalNeed::Catalog(Awaited::Texts)) => feed.fetch_texts(&mut self.outlet.sql).await?,
                 Ok(WalNeed::Catalog(awaited)) => {
                     self.mailbox.has_catalog_changed.fetch_or(awaited == Awaited::Reading, Relaxed);
                     self.await_reading().await?;
@@ -209,7 +231,31 @@ impl Streaming<'_> {
         mailbox.wanted.notify_one();
         outlet.send_unless_empty(&mut translator.log).await?;
         outlet.meanwhile(&mut translator.log, mailbox.filled.notified()).await?;
-        translator.learn_catalog(&mut mailbox.readings.lock());
+        self.learn_catalog();
+        Ok(())
+    }
+
+    fn learn_catalog(&mut self) {
+        let before = self.translator.readings.latest.number;
+        self.translator.learn_catalog(&mut self.mailbox.readings.lock());
+        if self.translator.is_following_catalog() && self.translator.readings.latest.number > before {
+            self.mailbox.changed.notify_one();
+        }
+    }
+
+    /// Goes on toward taking the catalog from the WAL, unless it comes from there already.
+    async fn join(&mut self, feed: &mut WalFeed) -> Result<()> {
+        if self.translator.is_following_catalog() {
+            return Ok(());
+        }
+        feed.join(self.session, &self.translator, &mut self.outlet.sql).await?;
+        // The poller runs in this task, so it delivers nothing between these steps.
+        self.learn_catalog();
+        feed.hand_over(&mut self.translator);
+        if self.translator.is_following_catalog() {
+            info!("the catalog is taken from the WAL from now on");
+            self.handed_over.notify_one();
+        }
         Ok(())
     }
 }

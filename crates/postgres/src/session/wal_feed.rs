@@ -1,22 +1,40 @@
-//! The [`WalReader`] and its second connection, which carries the backlog until that has caught up.
+//! The [`WalReader`] and its second connection. That carries the backlog until it has caught up, and
+//! then the catalogs' pages for [joining](super::joining).
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_env::{Priority, Task};
-use freshet_translate::{WalLane, WalReader};
+use freshet_translate::{Translator, WalLane, WalReader};
 use freshet_types::{Lsn, SourcePosition};
+use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 use tracing::{info, warn};
 
-use super::Session;
+use super::joining::{Circumstances, Joining, Step};
+use super::{Session, SessionStatus};
+use crate::catalog::texts;
 use crate::connection::{Connection, wal};
 use crate::slot::Slot;
 use crate::walsender::gatherer::Gatherer;
 use crate::walsender::{self, Sender};
 use crate::{Interruption, Result};
 
+/// Before another attempt at joining. It doubles.
+const REJOIN_PAUSE_MIN: Duration = Duration::from_millis(250);
+const REJOIN_PAUSE_MAX: Duration = Duration::from_secs(600);
+
 pub(super) struct WalFeed {
     pub reader: WalReader,
     backlog: Option<Backlog>,
+    status: Arc<SessionStatus>,
+    circumstances: Circumstances,
+    joining: Option<Joining>,
+    /// Before the next attempt.
+    join_pause: Duration,
+    /// It has arrived, and has not been taken.
+    step: Option<Result<Step>>,
 }
 
 struct Backlog {
@@ -28,13 +46,14 @@ struct Backlog {
 }
 
 impl WalFeed {
-    /// Also returns the slot's connection, which carries the live lane.
+    /// Also returns the slot's connection, which carries the live lane. `currency` is the schemas' `lc_monetary`.
     pub async fn start(
         session: &Session,
         slot: Slot<'_>,
         sql: &mut Connection,
         position: SourcePosition,
         confirmed: Lsn,
+        currency: &str,
     ) -> Result<(Sender, WalFeed)> {
         let is_job_running = match position.restart.and_then(|restart| restart.latest_old_xid) {
             Some(xid) => wal::is_running(sql, xid).await?,
@@ -43,7 +62,10 @@ impl WalFeed {
         let (mut backlog_start, mut backlog) = (WalReader::backlog_start(position, confirmed, is_job_running), None);
         if let Some(from) = backlog_start {
             match slot.start_beside(from).await {
-                Ok(sender) => backlog = Some(Backlog::start(session, sender, from)),
+                Ok(sender) => {
+                    info!(%from, "reading the open jobs again, beside new commits");
+                    backlog = Some(Backlog::start(session, sender, from));
+                }
                 Err(why) => {
                     warn!("commits must wait until the open jobs have been read again, for lack of a sender: {why}");
                     backlog_start = None;
@@ -51,28 +73,85 @@ impl WalFeed {
             }
         }
         let reader = WalReader::new(wal::format(sql).await?, position, confirmed, backlog_start);
-        Ok((slot.start_physical(reader.live_from()).await?, WalFeed { reader, backlog }))
+        let circumstances = Circumstances { timeline: slot.timeline, currency: currency.into() };
+        let sender = slot.start_physical(reader.live_from()).await?;
+        Ok((
+            sender,
+            WalFeed {
+                reader,
+                backlog,
+                status: session.status.clone(),
+                circumstances,
+                joining: None,
+                join_pause: Duration::ZERO,
+                step: None,
+            },
+        ))
     }
 
     /// Gives the reader the next message of the backlog, if one has arrived.
     pub fn push_backlog(&mut self) -> Result<bool> {
-        if self.backlog.take_if(|_| !self.reader.has_backlog()).is_some() {
+        if self.backlog.take_if(|_| !self.reader.has_backlog()).is_some() && self.joining.is_none() {
             info!("the open jobs have been read again");
         }
         let Some(message) = self.backlog.as_mut().and_then(|backlog| backlog.messages.next()) else { return Ok(false) };
         Ok(self.reader.push(WalLane::Backlog, message).map(|()| true)?)
     }
 
-    /// Call this only once [`WalFeed::push_backlog`] has no more. Loses nothing if it is cancelled.
+    /// Waits for more of the backlog, or for a step of joining. Call this only once
+    /// [`WalFeed::push_backlog`] has no more. Loses nothing if it is cancelled.
     pub async fn await_backlog(&mut self) -> Result<()> {
-        let Some(backlog) = self.backlog.as_mut().filter(|_| self.reader.takes_backlog()) else {
-            return std::future::pending().await;
-        };
+        let backlog = self.backlog.as_mut().filter(|_| self.reader.takes_backlog());
+        let joining = self.joining.as_mut().filter(|_| self.step.is_none());
         tokio::select! {
-            Some(messages) = backlog.arrived.recv() => backlog.messages = messages.into_iter(),
-            ended = &mut backlog.ended => {
-                return Err(ended.unwrap_or_else(|_| Interruption::Reconnect("the decoder is stopping".into())));
+            Some(arrived) = OptionFuture::from(backlog.map(Backlog::receive)) => match arrived {
+                Err(why) if self.joining.is_some() => (self.backlog, self.step) = (None, Some(Err(why))),
+                arrived => arrived.map_err(|why| self.status.sender_failures.note(why))?,
+            },
+            Some(Some(step)) = OptionFuture::from(joining.map(|it| it.steps.recv())) => self.step = Some(step),
+            else => std::future::pending().await,
+        }
+        Ok(())
+    }
+
+    /// Takes joining a step further, unless the catalog comes from the WAL already. All that has arrived
+    /// must have been translated.
+    pub async fn join(&mut self, session: &Session, translator: &Translator, sql: &mut Connection) -> Result<()> {
+        if self.joining.is_none() && !self.reader.has_backlog() {
+            self.joining = Some(Joining::start(session, self.circumstances.clone(), self.join_pause));
+        }
+        match (self.reader.take_failure_to_join().map(Err).or(self.step.take()), self.reader.feeder()) {
+            (Some(Ok(Step::Begin(begun))), _) => {
+                let (from, (follower, sender)) = (begun.0.redo_point(), *begun);
+                self.reader.join(follower);
+                self.backlog = self.reader.has_backlog().then(|| Backlog::start(session, sender, from));
             }
+            (Some(Ok(Step::Wait(snapshot))), Some(feeder)) => feeder.follower.expect_reading_after(&snapshot),
+            (Some(Ok(Step::Read(read))), Some(feeder)) => feeder.learn(read.0, read.1, translator.log.catalog()),
+            (Some(Err(why)), _) => {
+                if self.join_pause.is_zero() || self.join_pause == REJOIN_PAUSE_MAX {
+                    info!("the catalog is polled for now, and not taken from the WAL: {why}");
+                }
+                self.reader.stop_joining();
+                (self.backlog, self.joining) = (None, None);
+                self.join_pause = (self.join_pause * 2).clamp(REJOIN_PAUSE_MIN, REJOIN_PAUSE_MAX);
+            }
+            _ => {}
+        }
+        self.fetch_texts(sql).await
+    }
+
+    /// Has the feeder take the poller's place if it can, as [`WalReader::hand_over`] says.
+    pub fn hand_over(&mut self, translator: &mut Translator) {
+        self.reader.hand_over(translator);
+        self.joining.take_if(|_| translator.is_following_catalog());
+    }
+
+    /// Has the server print the expressions that the feeder lacks. Usually there are none.
+    pub async fn fetch_texts(&mut self, sql: &mut Connection) -> Result<()> {
+        while let Some(feeder) = self.reader.feeder().filter(|feeder| !feeder.wanted_texts().is_empty()) {
+            let outcome = texts::read(sql, feeder.wanted_texts()).await;
+            sql.settle(outcome).await?.into_iter().for_each(|texts| feeder.learn_texts(texts));
         }
         Ok(())
     }
@@ -80,18 +159,26 @@ impl WalFeed {
 
 impl Backlog {
     fn start(Session { env, status, .. }: &Session, sender: Sender, from: Lsn) -> Backlog {
-        info!(%from, "reading the open jobs again, beside new commits");
         let ((gatherer, arrived), (end, ended), task_env) =
             (Gatherer::new(status.budget.share_bytes), oneshot::channel(), env.clone());
-        let status = status.clone();
         let _task = env.spawn("backlog", Priority::Normal, async move {
             // It has no slot, so what it confirms means nothing.
             let (_, unmoving) = watch::channel(SourcePosition::default());
             let Err(interruption) =
                 walsender::run(&task_env, sender, from, gatherer, unmoving, &Default::default()).await;
-            let _ = end.send(status.sender_failures.note(interruption));
+            let _ = end.send(interruption);
             Ok(())
         });
         Backlog { messages: Vec::new().into_iter(), arrived, ended, _task }
+    }
+
+    async fn receive(&mut self) -> Result<()> {
+        tokio::select! {
+            Some(messages) = self.arrived.recv() => self.messages = messages.into_iter(),
+            ended = &mut self.ended => {
+                return Err(ended.unwrap_or_else(|_| Interruption::Reconnect("the decoder is stopping".into())));
+            }
+        }
+        Ok(())
     }
 }

@@ -21,10 +21,9 @@ use super::tuples::{KeptTuple, Tuples};
 use crate::budget::Budget;
 use crate::characters::Encoding;
 use crate::interruption::{Interruption, Result};
-use crate::pgoutput::SourceXid;
+use crate::pgoutput::{Oid, SourceXid};
 use crate::snapshot::SourceSnapshot;
 use crate::system_catalog::{Row, SystemTable, View};
-use crate::wal::chunks::Chunks;
 
 /// Open transactions' changes may take two shares of the budget, or this. 5,000 new tables take about 4 MB.
 const PENDING_BYTES_MIN: usize = 8 << 20;
@@ -39,6 +38,7 @@ pub struct Follower {
     prepared: FxHashSet<SourceXid>,
     /// Earlier records are passed over.
     redo_point: Lsn,
+    default_tablespace: Oid,
     pending_bytes_max: usize,
     records_unweighed: u32,
 }
@@ -59,6 +59,7 @@ impl Follower {
             transactions: Transactions::new(layout.next_xid as SourceXid),
             prepared: FxHashSet::default(),
             redo_point: Lsn(layout.redo.unwrap_or(0)),
+            default_tablespace: layout.tablespace,
             pending_bytes_max: PENDING_BYTES_MIN.max(2 * budget.share_bytes),
             records_unweighed: 0,
         }
@@ -77,6 +78,15 @@ impl Follower {
     /// Promises that the reading will be from after this snapshot, which frees memory.
     pub fn expect_reading_after(&mut self, snapshot: &SourceSnapshot) {
         self.transactions.expect_reading_after(snapshot);
+    }
+
+    pub(super) fn default_tablespace(&self) -> Oid {
+        self.default_tablespace
+    }
+
+    /// The committed catalog, which may be empty or ahead of the WAL.
+    pub(super) fn view(&self) -> View<'_> {
+        self.transactions.view()
     }
 
     /// The committed catalog, if it is known exactly at `end`. That is the end of the last record.
@@ -112,7 +122,10 @@ impl Follower {
         if let Some(redo_point) = record.redo_point() {
             self.tuples.forget_before(redo_point);
         }
-        if let Some(map) = record.relation_map()? {
+        // The layout has the outcome of any earlier rewrite, and the pages of a file between two may not be known.
+        if let Some(map) = record.relation_map()?
+            && !self.transactions.is_in_reading(top()?)
+        {
             map.files.into_iter().for_each(|(oid, number)| self.files.note_mapping(map.database, oid, number));
         }
         Ok(())
@@ -153,8 +166,8 @@ impl Follower {
             (Contents::Rows(table), change) => {
                 self.take_images(record, file, table)?;
                 let changed = change.map(|change| self.replay(record, file, table, change)).transpose()?;
-                for versions in changed.into_iter().flatten() {
-                    self.note_rows(table, is_wanted.then_some((top, record.xid)), versions)?;
+                for versions in changed.into_iter().flatten().filter(|_| is_wanted) {
+                    self.note_rows(table, (top, record.xid), versions)?;
                 }
             }
             (Contents::Chunks, Some(HeapChange::Insert(chunks))) if is_wanted => {
@@ -235,20 +248,20 @@ impl Follower {
         Ok(changed)
     }
 
-    /// `by` is the transaction and its subtransaction, unless the reading has their changes.
-    fn note_rows(&mut self, table: SystemTable, by: Option<(SourceXid, SourceXid)>, versions: Versions) -> Result<()> {
-        if by.is_none() && table != SystemTable::PgClass {
-            return Ok(());
-        }
-        let chunks = by.map(|(top, _)| std::mem::take(&mut self.transactions.writes(top).chunks));
-        let chunks: Chunks = chunks.unwrap_or_default();
+    /// `by` is the transaction and its subtransaction.
+    fn note_rows(
+        &mut self,
+        table: SystemTable,
+        by @ (top, _): (SourceXid, SourceXid),
+        versions: Versions,
+    ) -> Result<()> {
+        let chunks = std::mem::take(&mut self.transactions.writes(top).chunks);
         let read =
             |kept: &KeptTuple, earlier| self.readers[&table].read(kept.xmin, Tuple(&kept.bytes), &chunks, earlier);
         let mut new = versions.new.as_ref().map(|kept| read(kept, None)).transpose()?;
         if let Some(Row::PgClass(class)) = new.as_ref().map(|new| &new.row) {
             self.files.note_class(class);
         }
-        let Some(by @ (top, _)) = by else { return Ok(()) };
         let old = versions.old.map(|kept| read(&kept, None)).transpose()?.map(|old| old.row);
         let earlier;
         if let Some(kept) = &versions.new

@@ -26,7 +26,8 @@ pub struct CatalogLayout {
     /// The redo point of the last checkpoint. `None` without `full_page_writes`.
     pub redo: Option<u64>,
     database: Oid,
-    tablespace: Oid,
+    /// The database's default.
+    pub(super) tablespace: Oid,
     relations: Vec<Relation>,
     /// From this one on, transactions began after the redo point, and after the files were looked up.
     pub next_xid: u64,

@@ -1,7 +1,10 @@
 -- A CatalogLayout, for the catalogs whose oids are $CATALOGS. The arguments are computed in order, and a transaction's
 -- age() counts from the first call, so the next transaction's id is found last.
 SELECT json_build_object(
-    'redo', (SELECT redo_lsn - '0/0' FROM pg_control_checkpoint() WHERE full_page_writes AND current_setting('full_page_writes')::bool),
+    'redo', (
+        SELECT redo_lsn - '0/0' FROM pg_control_checkpoint()
+        WHERE full_page_writes AND current_setting('full_page_writes')::bool
+    ),
     'database', (SELECT oid::int8 FROM pg_database WHERE datname = current_database()),
     'tablespace', (SELECT dattablespace::int8 FROM pg_database WHERE datname = current_database()),
     'relations', (

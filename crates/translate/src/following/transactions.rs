@@ -4,7 +4,7 @@
 //! which commits it has. The others are applied over it, in the order of the WAL.
 
 use freshet_types::{Lsn, Malformed};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::meanings::Meanings;
 use crate::pgoutput::{Oid, SourceXid};
@@ -13,7 +13,7 @@ use crate::system_catalog::rows::{PgClass, PgNamespace};
 use crate::system_catalog::{Overlay, Row, SystemCatalog, Touched, View};
 use crate::wal::chunks::Chunks;
 
-/// About what a subtransaction or a name takes in a set.
+/// About what a subtransaction takes in a map.
 const ENTRY_BYTES: usize = 64;
 
 /// The catalog's rows, as SQL has read them.
@@ -69,8 +69,6 @@ pub(super) struct Writes {
     version: u64,
     /// The long values that it has logged since its last row.
     pub chunks: Chunks,
-    /// Those that a relation has taken or given up, each with its schema.
-    names: FxHashSet<(String, Oid)>,
     pub may_change_overrides: bool,
     pub makes_large_object: bool,
 }
@@ -98,7 +96,7 @@ impl Transactions {
     pub fn learn(&mut self, CatalogReading { catalog, snapshot, until, used_by_views }: CatalogReading) {
         self.expect_reading_after(&snapshot);
         self.open.retain(|&xid, _| !snapshot.has_ended(xid));
-        self.meanings.learn(catalog.view(), used_by_views);
+        self.meanings.learn(used_by_views);
         self.catalog = catalog;
         let Stage::Unread { committed, .. } = std::mem::replace(&mut self.stage, Stage::Ahead { snapshot, until })
         else {
@@ -152,7 +150,7 @@ impl Transactions {
 
     /// The memory that is taken by changes which are not yet in the catalog.
     pub fn pending_bytes(&self) -> usize {
-        let of_open = |it: &Writes| it.overlay.bytes() + it.chunks.memory_bytes() + it.names.len() * ENTRY_BYTES;
+        let of_open = |it: &Writes| it.overlay.bytes() + it.chunks.memory_bytes();
         let waiting = if let Stage::Unread { committed, .. } = &self.stage { &committed[..] } else { &[] };
         let waiting = waiting.iter().map(|(_, overlay)| overlay.bytes());
         self.open.values().map(of_open).chain(waiting).sum::<usize>() + self.tops.len() * ENTRY_BYTES
@@ -191,13 +189,6 @@ impl Transactions {
         let writes = self.open.entry(top).or_default();
         writes.version = self.version;
         writes.overlay.write(writer, old, new);
-        let [old_name, new_name] = [old, new].map(|row| match row {
-            Some(Row::PgClass(class)) if class.relkind != b't' => Some((class.relname.clone(), class.relnamespace)),
-            _ => None,
-        });
-        if old_name != new_name {
-            writes.names.extend(old_name.into_iter().chain(new_name));
-        }
         Ok(())
     }
 
@@ -227,24 +218,20 @@ impl Transactions {
     /// `None` if the transaction has left the catalogs alone.
     #[inline]
     pub fn commit(&mut self, xid: SourceXid) -> Option<Committed> {
-        let Writes { overlay, names, may_change_overrides, makes_large_object, .. } = self.open.remove(&xid)?;
+        let Writes { overlay, may_change_overrides, makes_large_object, .. } = self.open.remove(&xid)?;
         self.tops.retain(|_, top| *top != xid);
         if let Stage::Unread { committed, .. } = &mut self.stage {
             committed.push((xid, overlay));
             return None;
         }
-        let (touched, view) = (self.catalog.commit(&overlay), self.catalog.view());
+        let mut touched = self.catalog.commit(&overlay);
+        touched.has_changed_routine = may_change_overrides;
         if !touched.is_empty() {
             // The others see this commit from now on.
             self.version += 1;
             self.open.values_mut().filter(|it| it.version != 0).for_each(|it| it.version = self.version);
         }
-        let distinct = FxHashSet::from_iter(names.iter().map(|(name, _)| name));
-        let has_namesake = |(name, schema): &(String, Oid)| {
-            view.relations_named(name).iter().any(|other| other.relnamespace != *schema)
-        };
-        let may_hide = distinct.len() < names.len() || names.iter().any(has_namesake);
-        Some(Committed { touched, may_change_overrides: may_change_overrides || may_hide, makes_large_object })
+        Some(Committed { touched, may_change_overrides, makes_large_object })
     }
 }
 

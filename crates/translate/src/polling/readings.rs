@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_types::Lsn;
+use freshet_types::overrides::Overrides;
 
 use crate::access_paths::AccessPaths;
 use crate::catalog::Replicated;
@@ -93,8 +94,18 @@ impl Stretch {
     }
 }
 
+/// A reading of only those overrides that the physical WAL does not give.
+pub struct OverridesReading {
+    /// From the reading before it. Replicas pass over it only from a commit that may have changed them.
+    pub stretch: Stretch,
+    /// `None` if they are as before. Of the relations it has only the list of large objects.
+    pub overrides: Option<Overrides>,
+}
+
 #[derive(Default)]
 pub struct Readings {
+    /// These take the place of changes and stretches once the catalog comes from the WAL.
+    pub of_overrides: Vec<OverridesReading>,
     /// Those that the stream has yet to come to, in order.
     pub changes: VecDeque<SchemaChange>,
     /// The same. Each change lies in one.

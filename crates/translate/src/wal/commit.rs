@@ -8,15 +8,18 @@ use super::open::Open;
 use super::rows::RowReaders;
 use super::{identity, verdicts};
 use crate::Result;
+use crate::following::{Feeder, Migration};
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::transaction::TableEvent;
 use crate::{CatalogChange, Question, Translator, XactStatuses};
 
-/// Of the source's catalog, from after a commit. Either comes by [`Translator::learn_catalog`].
+/// Of the source's catalog, from after a commit. A reading or a glance comes by [`Translator::learn_catalog`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Awaited {
     Reading,
     Glance,
+    /// The [texts that the feeder wants](crate::following::Feeder::wanted_texts). The commit shows by now.
+    Texts,
 }
 
 pub(super) struct Commit {
@@ -30,16 +33,24 @@ pub(super) struct Commit {
     dropped: Vec<File>,
     /// What it has done to the catalog, if that is known exactly. Set this before its rows are translated.
     pub change: Option<Box<CatalogChange>>,
+    /// What it has done to the catalog's rows, if those are followed.
+    migration: Option<Migration>,
 }
 
 impl Commit {
     /// `None` if it has changed neither a row nor a catalog from within the database. What another does to the catalogs that
     /// all share, such as the roles, has no bearing on how rows are read, and is left to the next reading.
-    pub fn of(transaction: Open, ending: &Ending, record: CommitRecord, database: Oid) -> Option<Commit> {
+    pub fn of(
+        transaction: Open,
+        ending: &Ending,
+        record: CommitRecord,
+        database: Oid,
+        migration: Option<Migration>,
+    ) -> Option<Commit> {
         let altered: Vec<_> = ending.invalidated(database).collect();
         let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
         let has_changed_catalog = ending.has_changed_catalog() && ending.database == Some(database);
-        let matters = transaction.has_edits() || has_changed_catalog;
+        let matters = transaction.has_edits() || has_changed_catalog || migration.is_some();
         let (xid, has_changed_our_catalog) = (ending.xid, ending.has_changed_catalog_of(database));
         matters.then_some(Commit {
             xid,
@@ -50,12 +61,18 @@ impl Commit {
             altered,
             dropped,
             change: None,
+            migration,
         })
     }
 
     /// Brings the tables to where they stand at this commit, or says what that must wait for.
-    pub fn approach(&self, translator: &mut Translator) -> Result<(), Awaited> {
-        let (Commit { xid, record, .. }, readings) = (self, &translator.readings);
+    pub fn approach(&mut self, feeder: Option<&mut Feeder>, translator: &mut Translator) -> Result<(), Awaited> {
+        if let Some(feeder) = feeder.filter(|feeder| feeder.is_feeding()) {
+            let change = translator.approach_followed((self.xid, self.record), &mut self.migration, feeder)?;
+            self.change = change.map(Box::new).or(self.change.take());
+            return Ok(());
+        }
+        let (Commit { xid, record, .. }, readings) = (&*self, &translator.readings);
         if self.has_changed_catalog && !readings.latest_whole.follows(*xid, record.start) {
             return Err(Awaited::Reading);
         }

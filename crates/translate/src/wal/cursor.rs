@@ -4,24 +4,31 @@ use bytes::Bytes;
 use freshet_pgwal::Error;
 use freshet_pgwal::event::{Ending, Event, invalidated_by_command};
 use freshet_pgwal::pages::Pages;
-use freshet_pgwal::record::File;
+use freshet_pgwal::record::{File, Record};
 use freshet_types::{CommitRecord, Lsn, Malformed};
 
 use super::WalFormat;
 use super::commit::{Awaited, Commit};
+use super::new_files::OpenCatalog;
 use super::open::{Open, OpenTransactions};
 use super::rows::RowReaders;
 use super::subxids::Subxids;
+use crate::following::{Feeder, Migration};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
+use crate::schema::TableSchema;
 use crate::{Interruption, Result};
-use crate::{Translator, failover};
+use crate::{Sequencer, Translator, failover};
 
 /// Files with lower numbers are catalogs.
 const FIRST_OWN_FILE: u32 = 16384;
 
 pub(super) struct Cursor {
     pub open: OpenTransactions,
+    /// At most one cursor has it, and gives it every record.
+    pub feeder: Option<Box<Feeder>>,
+    /// Why the feeder has been given up before it began to feed.
+    pub failure_to_join: Option<Interruption>,
     pages: Pages,
     database: Oid,
     scope: Scope,
@@ -42,6 +49,8 @@ pub(super) struct Cursor {
 #[derive(Clone, Copy)]
 pub(super) enum Scope {
     All,
+    /// It reads only for the feeder.
+    Nothing,
     Through(SourceXid),
     /// It may take a subtransaction of an earlier one for a transaction. That never commits, and is dropped in the end.
     After(SourceXid),
@@ -63,6 +72,7 @@ impl Scope {
         let is_after = |other| xid.wrapping_sub(other) as i32 > 0;
         match self {
             Scope::All => true,
+            Scope::Nothing => false,
             Scope::Through(latest) => !is_after(latest),
             Scope::After(latest) => is_after(latest),
         }
@@ -88,6 +98,8 @@ impl Cursor {
         let (open, awaited, committing, listed) = Default::default();
         Cursor {
             open,
+            feeder: None,
+            failure_to_join: None,
             pages,
             database,
             scope,
@@ -128,6 +140,7 @@ impl Cursor {
     pub fn take_over(&mut self, other: Cursor, translator: &mut Translator) -> Result<()> {
         assert_eq!(self.end(), other.end(), "both cursors find the same records");
         self.scope = Scope::All;
+        (self.feeder, self.failure_to_join) = (other.feeder, other.failure_to_join);
         self.open.take_over(other.open, |xid| other.scope.has(xid), translator)
     }
 
@@ -146,7 +159,9 @@ impl Cursor {
                 continue;
             }
             if let Some(commit) = &mut self.committing {
-                if let Some(Err(awaited)) = (!commit.is_amid_rows()).then(|| commit.approach(translator)) {
+                if let Some(Err(awaited)) =
+                    (!commit.is_amid_rows()).then(|| commit.approach(self.feeder.as_deref_mut(), translator))
+                {
                     return Ok(Stop::Catalog(awaited));
                 }
                 if commit.translate_rows(&mut self.readers, translator)? {
@@ -209,26 +224,43 @@ impl Cursor {
         if let Some(oids) = invalidated_by_command(&record, self.database) {
             self.open.note_invalidations(record.xid, oids, &translator.log)?;
         }
-        let Some(event) = event else { return Ok(None) };
         let mut listed = Subxids::default();
-        if let Event::Commit(ending) | Event::Abort(ending) = &event {
+        if let Some(Event::Commit(ending) | Event::Abort(ending)) = &event {
             listed = Some(std::mem::take(&mut self.listed)).filter(|it| it.0 == record.start).unwrap_or_default().1;
             listed.extend(ending.subxids(), &translator.budget.spill);
         }
+        let mut migration = None;
+        if let Some(feeder) = &mut self.feeder {
+            match follow(feeder, &record, event.as_ref(), &listed, &self.open, translator) {
+                Ok(committed) => migration = committed,
+                Err(why) if feeder.is_feeding() => {
+                    return Err(Interruption::Reconnect(format!("its catalog must be read again: {why}")));
+                }
+                Err(why) => (self.feeder, self.failure_to_join) = (None, Some(why)),
+            }
+        }
+        let Some(event) = event else { return Ok(None) };
         match event {
             Event::Edit(file, ..) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
             Event::Truncated(database, _) if database != self.database => {}
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
                 let top = self.open.top_of(record.xid)?;
                 if record.xid != 0 && self.scope.has(top) {
-                    self.open.add(top, record.xid, record.start, event, translator, None)?;
+                    let mut catalog =
+                        self.feeder.as_deref().filter(|it| it.is_feeding()).map(|feeder| SeenBy { feeder, top });
+                    let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
+                    self.open.add(top, record.xid, record.start, event, translator, catalog)?;
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
                 let transaction = self.open.commit(ending.xid, &listed)?;
-                self.committing = Commit::of(transaction, &ending, commit_record(&ending), self.database);
+                self.committing = Commit::of(transaction, &ending, commit_record(&ending), self.database, migration);
             }
             Event::Commit(ending) => {
+                // An earlier session may have passed it before it showed.
+                if !is_new && !matches!(self.scope, Scope::Nothing) && ending.database == Some(self.database) {
+                    translator.pace.unseen.note(ending.xid, record.start, None);
+                }
                 self.open.abort(ending.xid, &listed, translator)?;
                 return Ok(is_new.then_some(Stop::OthersCommit(record.start)));
             }
@@ -246,6 +278,54 @@ impl Cursor {
         }
         Ok(None)
     }
+}
+
+/// The catalog as the open transaction `top` sees it.
+struct SeenBy<'a> {
+    feeder: &'a Feeder,
+    top: SourceXid,
+}
+
+impl OpenCatalog for SeenBy<'_> {
+    fn version(&self) -> Option<u64> {
+        self.feeder.follower.view_of(self.top).map(|(version, _)| version)
+    }
+
+    fn table_in_file(&mut self, file: File, _: &Sequencer) -> Option<TableSchema> {
+        self.feeder.table_in_file(self.top, file)
+    }
+}
+
+/// Gives the feeder a record. `listed` are the subtransactions that it ends.
+#[inline]
+fn follow(
+    feeder: &mut Feeder,
+    record: &Record,
+    event: Option<&Event>,
+    listed: &Subxids,
+    open: &OpenTransactions,
+    translator: &Translator,
+) -> Result<Option<Migration>> {
+    let follower = &mut feeder.follower;
+    follower.read(record, || open.top_of(record.xid))?;
+    match event {
+        Some(Event::Commit(ending)) => {
+            follower.drop_files(ending.dropped_files());
+            return feeder.commit(ending.xid, translator.log.catalog());
+        }
+        Some(Event::Abort(ending)) => {
+            follower.drop_files(ending.dropped_files());
+            follower.abort(&[ending.xid]);
+            listed.each_piece(|subxids| {
+                follower.abort(subxids);
+                Ok(())
+            })?;
+        }
+        Some(Event::Prepare) => follower.prepare(record.xid),
+        Some(Event::Restart) => follower.abort_unprepared(),
+        _ => {}
+    }
+    Ok(None)
 }
 
 /// Hands the translator what an open transaction has buffered. Returns false if the frame has filled first.

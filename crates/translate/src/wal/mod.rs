@@ -4,7 +4,8 @@
 //! WAL ─→ records ─→ each transaction's buffer ─→ at its commit, or when it is full ─→ rows ─→ the translator
 //! ```
 //!
-//! The WAL names files and not tables, and describes no column. Both come from the readings of the catalog:
+//! The WAL names files and not tables. Soon after its start, a session takes the tables from the catalog's own rows in
+//! the WAL, by [`following`](crate::following). Until then they come from the readings of the catalog:
 //!
 //! - A commit of our database that has changed any catalog waits for a reading from after it. So each table's schema includes all the
 //!   DDL that has gone by, and by [`freshet_pgwal::tuple`] it reads any row of its file that another transaction wrote.
@@ -48,7 +49,8 @@ use freshet_types::{Lsn, Malformed, Restart, SourcePosition};
 
 use super::Translator;
 use super::pgoutput::{Message, Oid};
-use crate::Result;
+use crate::following::{Feeder, Follower};
+use crate::{Interruption, Result};
 
 /// A transaction that began this much WAL ago is old: the next session will leave it to the backlog's cursor.
 const RECENT_BYTES: u64 = 32 << 20;
@@ -80,6 +82,9 @@ pub enum WalNeed {
 }
 
 pub struct WalReader {
+    format: WalFormat,
+    /// There is a feeder that does not feed yet. Any backlog is read only for that.
+    is_joining: bool,
     live: Cursor,
     backlog: Option<Cursor>,
     /// Where `live` began.
@@ -107,7 +112,7 @@ impl WalReader {
         let mut live = Cursor::new(format, live_from, old.map_or(Scope::All, |(.., xid)| Scope::After(xid)));
         live.resume_after(position.last_commit);
         let backlog = old.map(|(from, _, xid)| Cursor::new(format, from, Scope::Through(xid)));
-        WalReader { live, backlog, live_from, is_live_held: false, next_restart: None }
+        WalReader { format, is_joining: false, live, backlog, live_from, is_live_held: false, next_restart: None }
     }
 
     pub fn live_from(&self) -> Lsn {
@@ -121,6 +126,32 @@ impl WalReader {
     /// The backlog's cursor must stop at the end of a record that the other has read, so that one must have begun.
     pub fn takes_backlog(&self) -> bool {
         self.has_backlog() && self.live.end() > self.live_from
+    }
+
+    /// Begins to follow the catalog. If the redo point has gone by, there is then a backlog, whose bytes must come from there.
+    pub fn join(&mut self, follower: Follower) {
+        assert!(self.backlog.is_none() && self.live.feeder.is_none(), "there is one second cursor, and one feeder");
+        let from = follower.redo_point();
+        self.backlog = (from < self.live.end()).then(|| Cursor::new(self.format, from, Scope::Nothing));
+        self.backlog.as_mut().unwrap_or(&mut self.live).feeder = Some(Feeder::new(follower).into());
+        self.is_joining = true;
+    }
+
+    /// The feeder, from [`WalReader::join`] on.
+    pub fn feeder(&mut self) -> Option<&mut Feeder> {
+        self.backlog.as_mut().unwrap_or(&mut self.live).feeder.as_deref_mut()
+    }
+
+    /// Why the feeder has been lost, if it has. Then call [`WalReader::stop_joining`].
+    pub fn take_failure_to_join(&mut self) -> Option<Interruption> {
+        self.backlog.as_mut().unwrap_or(&mut self.live).failure_to_join.take()
+    }
+
+    /// Gives up a feeder that has not begun to feed.
+    pub fn stop_joining(&mut self) {
+        if std::mem::take(&mut self.is_joining) {
+            (self.backlog, self.live.feeder) = (None, None);
+        }
     }
 
     /// `message` is the body of one CopyData. [`WalReader::read`] must have used up the lane's last.
@@ -163,10 +194,25 @@ impl WalReader {
         Ok(WalNeed::Bytes(WalLane::Live))
     }
 
+    /// Has the feeder take the poller's place, if the stream has passed all that the poller has found, and the two agree.
+    /// Call this only when all bytes have been read, and the translator has just been given every reading.
+    pub fn hand_over(&mut self, Translator { log, tables, readings, pace, .. }: &mut Translator) {
+        let (end, is_settled) = (self.live.end(), tables.is_settled() && readings.changes.is_empty());
+        let Some(feeder) = self.live.feeder.as_mut().filter(|_| self.is_joining && is_settled) else { return };
+        if let Err(why) = feeder.check(log.catalog(), end, readings.latest.number) {
+            (self.live.feeder, self.live.failure_to_join) = (None, Some(why));
+        } else if feeder.is_feeding() {
+            (self.is_joining, pace.is_following) = (false, true);
+            pace.unseen.number_from(readings.latest.number);
+        }
+    }
+
     fn move_restart(&mut self, translator: &mut Translator) {
         let (passed, end) = (translator.log.source_position().passed, self.live.end());
         if let Some((_, restart)) = self.next_restart.take_if(|(at, _)| *at <= passed) {
-            translator.log.restart_from(restart);
+            let unseen = translator.pace.unseen.start();
+            let (from, recent_from) = (restart.from.min(unseen), restart.recent_from.min(unseen));
+            translator.log.restart_from(Restart { from, recent_from, ..restart });
         }
         // While commits are read again, transactions are open here that are known only in part, and have long ended.
         if self.next_restart.is_none() && end >= passed {

@@ -140,7 +140,8 @@ async fn tables_that_are_built_and_swapped_in_never_show_a_state_that_the_source
         }
         is_done.set(true);
     });
-    assert_eq!(trio.copies_of("rates"), 3);
+    // The physical WAL has all the rows of a new table.
+    assert_eq!(trio.copies_of("rates"), if super::reads_wal() { 0 } else { 3 });
 }
 
 #[tokio::test]

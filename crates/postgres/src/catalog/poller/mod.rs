@@ -428,6 +428,6 @@ struct Taken {
     sign: Option<Sign>,
 }
 
-fn list_of_large_objects() -> (String, String) {
+pub(crate) fn list_of_large_objects() -> (String, String) {
     (LARGE_OBJECTS.0.to_owned(), LARGE_OBJECTS.1.to_owned())
 }

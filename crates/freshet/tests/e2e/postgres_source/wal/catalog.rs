@@ -9,7 +9,7 @@ const BYSTANDER: &str = "CREATE TABLE bystander (id int PRIMARY KEY);";
 async fn rows_in_a_file_that_no_reading_saw_are_not_lost() {
     let mut trio = Trio::reading_wal(&format!("{ORDERS} {BYSTANDER} CREATE TABLE lines (id int PRIMARY KEY)")).await;
     let place = trio.postgres.data.with_file_name("tablespace");
-    trio.run(&format!("COPY (SELECT) TO PROGRAM 'mkdir {}'", place.display())).await;
+    trio.run(&format!("COPY (SELECT WHERE false) TO PROGRAM 'mkdir {}'", place.display())).await;
     trio.run(&format!("CREATE TABLESPACE elsewhere LOCATION '{}'", place.display())).await;
     let both = format!("TRUNCATE lines, orders; INSERT INTO lines VALUES (1); {}", many_orders(100));
     let mut rewrites = vec![

@@ -144,7 +144,8 @@ fn comparable_rows(view: View, table: SystemTable) -> Vec<Row> {
     rows
 }
 
-fn random_statement(random: &mut StdRng, compressions: &[String]) -> String {
+/// One of `random_ddl.sql`. `compressions` are values for `wal_compression`.
+pub(super) fn random_statement(random: &mut StdRng, compressions: &[String]) -> String {
     let templates = Vec::from_iter(include_str!("random_ddl.sql").lines().filter(|line| !line.starts_with("--")));
     let mut statement = templates.choose(random).unwrap().to_string();
     for (placeholder, prefix, count) in [("$T", "t", 6), ("$U", "t", 6), ("$C", "c", 4), ("$D", "c", 4), ("$K", "", 3)]
@@ -159,7 +160,7 @@ fn random_statement(random: &mut StdRng, compressions: &[String]) -> String {
         .replace("$METHOD", compressions.choose(random).unwrap())
 }
 
-fn variable(name: &str, default: u64) -> u64 {
+pub(super) fn variable(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod catalog_rows;
+mod following;
 mod going_on;
 mod new_files;
 mod no_identity;

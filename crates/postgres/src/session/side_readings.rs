@@ -1,0 +1,129 @@
+//! What is left of polling once the catalog comes from the WAL. It asks the source nothing unless told to.
+//!
+//! - It reads the [`Overrides`] for a commit that may have changed them, which waits for that. As
+//!   with the poller, replicas pass over the commits from there to the reading.
+//! - It reads them after each mirror too, and nobody waits. A view's digest rests on the names of all
+//!   that it uses, even of kinds that are not followed, and must come to equal the mirror's.
+//! - While the stream lags, it is asked for more readings, so that those stretches stay short.
+//! - It gives *glances*, which say how far commits show on the source, and whether it has a large object.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_translate::{Moment, OverridesReading, Seen, Sign, Stretch};
+use freshet_types::overrides::Overrides;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::catalog::large_objects::LargeObjects;
+use crate::catalog::poller::{Mailbox, list_of_large_objects};
+use crate::catalog::{self, overrides};
+use crate::connection::reopening::Reopener;
+use crate::connection::{Connection, wal};
+use crate::{Result, Source, publication};
+
+/// After a glance. After a reading the pause is as long as that took, which spares the source.
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+/// Between two looks at whether the last large object has gone.
+const LARGE_OBJECTS_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) struct SideReadings<'a> {
+    source: &'a Source,
+    mailbox: &'a Mailbox,
+    /// A restored publication lists a table.
+    has_strays: &'a Notify,
+    sql: Connection,
+    /// As of `moment`, which is that of the last whole reading that was delivered.
+    overrides: Option<Overrides>,
+    moment: Moment,
+    large_objects: LargeObjects,
+}
+
+impl SideReadings<'_> {
+    /// Takes the place of the poller.
+    pub async fn run(source: &Source, mailbox: &Mailbox) -> Result<Infallible> {
+        let mut reopener = Reopener::new(&source.server);
+        let sql = match Connection::for_sql(&source.server).await {
+            Ok(sql) => sql,
+            Err(why) => reopener.after(why).await?,
+        };
+        let (moment, has_strays) = (mailbox.readings.lock().latest_whole.clone(), &Notify::new());
+        let large_objects = LargeObjects::default();
+        let mut watch = SideReadings { source, mailbox, has_strays, sql, overrides: None, moment, large_objects };
+        let answering = async {
+            loop {
+                let Err(why) = watch.answer(&mut reopener).await;
+                watch.sql.reopen(&mut reopener, why).await?;
+            }
+        };
+        tokio::select! {
+            ended = answering => ended,
+            never = publication::empty_strays(source, has_strays) => match never {},
+        }
+    }
+
+    async fn answer(&mut self, reopener: &mut Reopener) -> Result<Infallible> {
+        // A request may have been lost with the last connection.
+        self.read().await?;
+        reopener.note_progress();
+        loop {
+            tokio::select! {
+                () = self.mailbox.wanted.notified() => {}
+                () = sleep(LARGE_OBJECTS_PERIOD), if self.large_objects.may_exist() => {}
+            }
+            let began = Instant::now();
+            if self.mailbox.has_catalog_changed.swap(false, Relaxed) {
+                self.read().await?;
+            } else {
+                self.glance().await?;
+            }
+            sleep_until(began + PAUSE_MIN.max(began.elapsed() * 2)).await;
+        }
+    }
+
+    /// SQL for how far commits may be passed on, and a snapshot.
+    fn glance_query(&self) -> String {
+        format!("SELECT json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT)
+    }
+
+    async fn glance(&mut self) -> Result<()> {
+        let query = self.glance_query();
+        let [(flushed, snapshot)]: [(String, _); 1] = self.large_objects.look_after(&mut self.sql, &query).await?;
+        let has_told = self.overrides.as_ref().map(|told| told.relations.contains(&list_of_large_objects()));
+        if has_told != Some(self.large_objects.may_exist()) {
+            return self.read().await;
+        }
+        let latest = &mut self.mailbox.readings.lock().latest;
+        *latest = Moment { number: latest.number, flushed: flushed.parse()?, snapshot };
+        self.mailbox.filled.notify_one();
+        Ok(())
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        let (query, sql) = (self.glance_query(), &mut self.sql);
+        catalog::begin(sql).await?;
+        let (flushed, snapshot): (String, _) = sql.ask(&query).await?;
+        let mut overrides = overrides::read_printed(sql).await?;
+        if publication::has_strays(sql, self.source).await? {
+            self.has_strays.notify_one();
+        }
+        sql.frees_locks = false;
+        let [_]: [bool; 1] = self.large_objects.look_after(sql, "SELECT to_json(true); COMMIT").await?;
+        overrides.relations.extend(self.large_objects.may_exist().then(list_of_large_objects));
+        let (flushed, until) = (flushed.parse()?, wal::inserted(sql).await?);
+        if wal::flushed(sql).await? < until {
+            wal::push(sql, 0).await?;
+        }
+
+        let mut readings = self.mailbox.readings.lock();
+        let moment = Moment { number: readings.latest.number, flushed, snapshot };
+        let since = std::mem::replace(&mut self.moment, moment.clone());
+        let stretch = Stretch { since, until, seen: Seen::OnPrimary(moment.snapshot.clone()), sign: Sign::Clear };
+        let overrides = Some(overrides).filter(|read| self.overrides.replace(read.clone()).as_ref() != Some(read));
+        readings.of_overrides.push(OverridesReading { stretch, overrides });
+        (readings.latest, readings.latest_whole) = (moment.clone(), moment);
+        self.mailbox.filled.notify_one();
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! Turns each commit's catalog rows into a change of the tables.
+//!
+//! ```text
+//! Joining ─ the catalog has been read ─→ Checking ─ every table is as the poller has it ─→ Feeding
+//! ```
+//!
+//! Until it is feeding, the poller feeds the tables and this only keeps up. So a session never waits
+//! for it, and a follower that has gone wrong by then is found out before it has said anything.
+
+use std::collections::BTreeSet;
+use std::mem::{replace, take};
+use std::sync::Arc;
+
+use freshet_pgwal::record::File;
+use freshet_types::Lsn;
+use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
+
+use super::follower::Follower;
+use super::transactions::{CatalogReading, Committed};
+use crate::catalog::Catalog;
+use crate::catalog_change::{Object, OverridesChange, RowsAfter};
+use crate::interruption::{Interruption, Result};
+use crate::judge::{Expressions, Judge, Judging, TextKey, namesakes};
+use crate::pgoutput::{Oid, SourceXid};
+use crate::schema::TableSchema;
+use crate::system_catalog::SystemTable;
+use crate::system_catalog::rows::PgPublication;
+
+/// Checking this many takes some milliseconds, for which the stream stands still.
+const TABLES_AT_ONCE: usize = 256;
+/// The poller learns of roles that another database has changed only at its next reading.
+const READINGS_TO_AGREE: u64 = 3;
+
+pub struct Feeder {
+    pub follower: Follower,
+    stage: Stage,
+    /// The texts that must be learned before any table is judged.
+    wanted_texts: Vec<TextKey>,
+}
+
+enum Stage {
+    Joining,
+    Checking {
+        judge: Judge,
+        unchecked: BTreeSet<Oid>,
+        /// A table that has differed, and the number of the poller's reading at which it first did.
+        differing: Option<(Oid, u64)>,
+    },
+    Feeding(Judge),
+}
+
+/// A commit that has been applied to the catalog's rows, and not yet to the tables.
+pub(crate) struct Migration {
+    pub committed: Committed,
+    affected: BTreeSet<Oid>,
+}
+
+impl Feeder {
+    pub fn new(follower: Follower) -> Feeder {
+        Feeder { follower, stage: Stage::Joining, wanted_texts: Vec::new() }
+    }
+
+    /// Takes the one reading of the catalog. `judge` needs no precedent but that of the `known` tables.
+    pub fn learn(&mut self, reading: CatalogReading, mut judge: Judge, known: &Catalog) {
+        self.follower.learn(reading);
+        let mut unchecked = judge.all(self.follower.view());
+        unchecked.extend(known.tables.keys());
+        known.tables.iter().for_each(|(&oid, table)| judge.remember(oid, Some(&table.schema)));
+        self.stage = Stage::Checking { judge, unchecked, differing: None };
+    }
+
+    /// What the server must print, under a snapshot that sees the last commit.
+    pub fn wanted_texts(&self) -> &[TextKey] {
+        &self.wanted_texts
+    }
+
+    /// Takes the answer to [`Feeder::wanted_texts`]. An object that it lacks has been dropped since, and gets no text.
+    pub fn learn_texts(&mut self, texts: Vec<(TextKey, Expressions)>) {
+        if let Stage::Checking { judge, .. } | Stage::Feeding(judge) = &mut self.stage {
+            let none = take(&mut self.wanted_texts).into_iter().map(|key| (key, Expressions::default()));
+            none.chain(texts).for_each(|(key, expressions)| judge.learn(key, expressions));
+        }
+    }
+
+    pub(crate) fn is_feeding(&self) -> bool {
+        matches!(self.stage, Stage::Feeding(_))
+    }
+
+    /// Compares some tables with the `known` ones, and begins to feed if that has proved them all.
+    /// The stream is at `end`, and has passed every change up to the poller's reading with this number.
+    pub(crate) fn check(&mut self, known: &Catalog, end: Lsn, reading: u64) -> Result<()> {
+        // An open transaction's rows may have been skipped, in files that only it knows.
+        let has_open_changes = self.follower.has_open_changes();
+        let (Stage::Checking { judge, unchecked, differing }, Some(view)) =
+            (&mut self.stage, self.follower.view_at(end))
+        else {
+            return Ok(());
+        };
+        let batch = Vec::from_iter(unchecked.iter().copied().take(TABLES_AT_ONCE));
+        batch.iter().for_each(|oid| judge.remember(*oid, known.tables.get(oid).map(|table| &table.schema)));
+        let mut judging = judge.at(view);
+        self.wanted_texts = batch.iter().flat_map(|&oid| judging.wanted_texts(oid)).collect();
+        if !self.wanted_texts.is_empty() {
+            return Ok(());
+        }
+        for oid in batch {
+            if differences(&mut judging, known, oid).next().is_some() {
+                differing.take_if(|(other, _)| *other != oid);
+                if reading < differing.get_or_insert((oid, reading)).1 + READINGS_TO_AGREE {
+                    return Ok(());
+                }
+                return Err(Interruption::Reconnect(format!("the WAL and SQL describe relation {oid} differently")));
+            }
+            differing.take_if(|(other, _)| *other == oid);
+            unchecked.remove(&oid);
+        }
+        if unchecked.is_empty()
+            && !has_open_changes
+            && let Stage::Checking { judge, .. } = replace(&mut self.stage, Stage::Joining)
+        {
+            self.stage = Stage::Feeding(judge);
+        }
+        Ok(())
+    }
+
+    /// `None` if the transaction has left the catalogs alone, or if the poller still feeds the tables.
+    #[inline]
+    pub(crate) fn commit(&mut self, xid: SourceXid, known: &Catalog) -> Result<Option<Migration>> {
+        let Some(committed) = self.follower.commit(xid) else { return Ok(None) };
+        let (view, touched) = (self.follower.view(), &committed.touched);
+        let judge = match &mut self.stage {
+            Stage::Joining => return Ok(None),
+            Stage::Checking { judge, unchecked, .. } => {
+                unchecked.extend(judge.affected(view, touched));
+                return Ok(None);
+            }
+            Stage::Feeding(judge) => judge,
+        };
+        if touched.catalogs.contains(&SystemTable::PgPublication)
+            && known.choices.publication.is_some()
+            && view.get::<PgPublication>(known.publication).map(|it| it.pubname) != known.choices.publication
+        {
+            // The next session's first reading finds out what has become of it.
+            return Err(Interruption::Reconnect("the publication has been dropped or renamed".into()));
+        }
+        let affected = judge.affected(view, touched);
+        if !affected.is_empty() {
+            let mut judging = judge.at(view);
+            self.wanted_texts = affected.iter().flat_map(|&oid| judging.wanted_texts(oid)).collect();
+        }
+        Ok(Some(Migration { committed, affected }))
+    }
+
+    /// How the objects differ after the last commit from the `known` tables, and from these overrides.
+    pub(crate) fn changed_objects(
+        &mut self,
+        migration: Migration,
+        known: &Catalog,
+        overrides: &Overrides,
+    ) -> Vec<Object> {
+        let (Stage::Feeding(judge), view) = (&mut self.stage, self.follower.view()) else {
+            unreachable!("there is no migration before");
+        };
+        let (Migration { committed: Committed { touched, .. }, affected }, mut objects) = (migration, Vec::new());
+        if touched.is_empty() && affected.is_empty() {
+            return objects;
+        }
+        let mut judging = judge.at(view);
+        objects.extend(affected.into_iter().flat_map(|oid| differences(&mut judging, known, oid)));
+        for object in &objects {
+            match object {
+                Object::Table { schema, .. } => judge.remember(schema.oid, Some(schema)),
+                Object::DroppedTable(oid) => judge.remember(*oid, None),
+                _ => {}
+            }
+        }
+        if namesakes::may_have_changed(&touched) {
+            let mut later = overrides.clone();
+            // With the physical WAL the decoder has no publication of its own.
+            namesakes::update(&mut later, view, "", &touched);
+            later.relations.extend(overrides.relations.get(&(LARGE_OBJECTS.0.into(), LARGE_OBJECTS.1.into())).cloned());
+            objects.extend((later != *overrides).then(|| Object::Overrides(OverridesChange::to(later).into())));
+        }
+        objects
+    }
+
+    /// The chosen table whose rows an open transaction puts in this file, as that transaction sees it.
+    /// During a rewrite, the schema still names the table's old file.
+    pub(crate) fn table_in_file(&self, top: SourceXid, file: File) -> Option<TableSchema> {
+        let (Stage::Feeding(judge), (_, view)) = (&self.stage, self.follower.view_of(top)?) else { return None };
+        let tablespace = if file.tablespace == self.follower.default_tablespace() { 0 } else { file.tablespace };
+        let class = view.relations_in_file(file.number).into_iter().find(|it| it.reltablespace == tablespace)?;
+        judge.at(view).table(if class.relrewrite == 0 { class.oid } else { class.relrewrite })
+    }
+}
+
+/// What must change for the `known` table with this oid to be as it is judged.
+fn differences(judging: &mut Judging, known: &Catalog, oid: Oid) -> impl Iterator<Item = Object> + use<> {
+    let (known, mut table, mut paths) = (known.tables.get(&oid), None, None);
+    if let Some(mut schema) = judging.table(oid) {
+        let judged = judging.access_paths(&schema);
+        schema.columns.put_away();
+        if known.is_none_or(|known| *known.access_paths != judged) {
+            paths = Some(Object::AccessPaths(oid, Arc::new(judged)));
+        }
+        if known.is_none_or(|known| known.schema != schema) {
+            table = Some(Object::Table { schema: schema.into(), rows: RowsAfter::Kept });
+        }
+    } else if known.is_some() {
+        table = Some(Object::DroppedTable(oid));
+    }
+    table.into_iter().chain(paths)
+}

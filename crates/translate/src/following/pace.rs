@@ -1,0 +1,150 @@
+//! What a commit waits for once the catalog comes from the WAL. Usually that is nothing.
+//!
+//! | A commit | waits for |
+//! |---|---|
+//! | that may change a view, a function, an operator, a cast or a collation | a reading of those. Replicas pass over the commits up to it |
+//! | that makes an expression which only the server can print | that text |
+//! | that makes a large object | a glance, which looks for those |
+//! | of a source that waits for a standby, or that no probe vouches for | a glance, which says that the standby has it |
+
+use std::collections::VecDeque;
+
+use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
+use freshet_types::{CommitRecord, Lsn};
+
+use super::feeder::{Feeder, Migration};
+use super::unseen::Unseen;
+use crate::pgoutput::SourceXid;
+use crate::{
+    Awaited, CatalogChange, Object, OverridesChange, OverridesReading, Place, Readings, SourceSnapshot, Translator,
+};
+
+/// Beyond this many, a reading takes the place of the last, and its stretch is the longer for it.
+const READINGS_QUEUED_MAX: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// The poller has handed over.
+    pub is_following: bool,
+    /// A recent probe has found that the source waits for no standby.
+    is_unattended: bool,
+    pub unseen: Unseen,
+    /// Those that the stream has yet to come to.
+    readings: VecDeque<OverridesReading>,
+}
+
+impl Pace {
+    /// Whether a commit may go on as soon as the sender has sent it.
+    pub fn is_free(&self) -> bool {
+        self.is_following && self.is_unattended
+    }
+
+    /// Takes the new readings, and leaves in their place the number that dates the next mirror.
+    pub fn take_from(&mut self, newer: &mut Readings) {
+        self.unseen.learn(&newer.latest.snapshot);
+        if !self.is_following {
+            return;
+        }
+        for mut reading in newer.of_overrides.drain(..) {
+            if self.readings.len() == READINGS_QUEUED_MAX {
+                reading.overrides = reading.overrides.or(self.readings.pop_back().and_then(|last| last.overrides));
+            }
+            self.readings.push_back(reading);
+        }
+        newer.latest.number = self.unseen.changes_seen();
+    }
+}
+
+impl Translator {
+    /// Whether the catalog comes from the WAL, and no longer from the poller.
+    pub fn is_following_catalog(&self) -> bool {
+        self.pace.is_following
+    }
+
+    /// Takes what the last probe of the source has found, after the messages that are next have arrived.
+    /// `is_unattended` says that it is recent, and that no standby had to confirm commits.
+    pub fn learn_probe(&mut self, snapshot: Option<&SourceSnapshot>, is_unattended: bool) {
+        snapshot.into_iter().for_each(|snapshot| self.pace.unseen.learn(snapshot));
+        self.pace.is_unattended = is_unattended;
+    }
+
+    /// Brings the tables to where they stand before this commit, and returns what it changes of them.
+    /// Or says what it must wait for, and leaves `migration` for the next call.
+    pub(crate) fn approach_followed(
+        &mut self,
+        (xid, record): (SourceXid, CommitRecord),
+        migration: &mut Option<Migration>,
+        feeder: &mut Feeder,
+    ) -> Result<Option<CatalogChange>, Awaited> {
+        let committed = migration.as_ref().map(|migration| &migration.committed);
+        let may_change_overrides = committed.is_some_and(|it| it.may_change_overrides);
+        let makes_large_object = committed.is_some_and(|it| it.makes_large_object);
+        let (Readings { latest, latest_whole, .. }, lacks_texts) = (&self.readings, !feeder.wanted_texts().is_empty());
+        if may_change_overrides && !latest_whole.follows(xid, record.start) {
+            return Err(Awaited::Reading);
+        }
+        let needs_glance = !self.pace.is_free() || makes_large_object || lacks_texts;
+        if needs_glance && !(record.end <= latest.flushed && latest.follows(xid, record.start)) {
+            return Err(Awaited::Glance);
+        }
+        if lacks_texts {
+            return Err(Awaited::Texts);
+        }
+
+        if may_change_overrides {
+            self.enter_reading_after(xid, record.start);
+        }
+        while let Some(reading) = self.pace.readings.pop_front_if(|_| makes_large_object) {
+            self.apply_reading(reading);
+        }
+        self.approach_commit(xid, record.start);
+        if may_change_overrides {
+            self.stretches.approach(&mut self.log, xid, record.start);
+        }
+        let (known, overrides) = (self.log.catalog(), self.tables.last_overrides(&self.log));
+        let objects = migration.take().map(|migration| feeder.changed_objects(migration, known, overrides));
+        let number = objects.as_ref().filter(|it| !it.is_empty()).map(|_| self.pace.unseen.number_change());
+        self.pace.unseen.note(xid, record.start, number);
+        let place = Place::InTransaction { after_reading: number.unwrap_or(0) };
+        Ok(objects.map(|objects| CatalogChange { place, objects }))
+    }
+
+    /// Has replicas pass over the commits from this one to the first reading that saw it.
+    fn enter_reading_after(&mut self, xid: SourceXid, commit_start: Lsn) {
+        let sees_it = |readings: &Readings| {
+            let stretch = readings.up_to_latest_whole.as_ref();
+            stretch.is_some_and(|it| commit_start < it.until && it.ends_after(xid, commit_start) == Some(true))
+        };
+        // The stretch must begin before any of its overrides show.
+        let mut due = Vec::new();
+        while let Some(reading) = self.pace.readings.pop_front_if(|_| !sees_it(&self.readings)) {
+            self.readings.up_to_latest_whole = Some(reading.stretch.clone());
+            due.push(reading);
+        }
+        self.stretches.enter_at(&mut self.log, &mut self.readings, xid, commit_start);
+        due.into_iter().for_each(|reading| self.apply_reading(reading));
+    }
+
+    /// Applies the readings that no commit has waited for, once the stream has passed them.
+    #[inline]
+    pub(crate) fn pass_readings_of_overrides(&mut self, lsn: Lsn) {
+        while let Some(reading) = self.pace.readings.pop_front_if(|it| it.stretch.until <= lsn) {
+            self.apply_reading(reading);
+        }
+    }
+
+    fn apply_reading(&mut self, OverridesReading { stretch, overrides }: OverridesReading) {
+        let until = self.readings.up_to_latest_whole.insert(stretch).until;
+        let Some(Overrides { relations, overloads, casts, collations, views, .. }) = overrides else { return };
+        // The namesakes come from the WAL.
+        let before = self.tables.last_overrides(&self.log);
+        let mut later = Overrides { overloads, casts, collations, views, ..before.clone() };
+        later.relations.remove(&(LARGE_OBJECTS.0.into(), LARGE_OBJECTS.1.into()));
+        later.relations.extend(relations);
+        if later != *before {
+            let place = Place::Between { after_reading: self.pace.unseen.number_change(), until, landmark: None };
+            let objects = vec![Object::Overrides(OverridesChange::to(later).into())];
+            self.tables.apply(&mut self.log, CatalogChange { place, objects });
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# Commits that wait for nothing
+
+Once [the catalog comes from the WAL](288-the-catalog-from-the-wal.md), the poller stops. It did more than read tables, and
+each of its other duties needed a new home.
+
+| It guarded | Now |
+|---|---|
+| A copy's snapshot sees every commit that has gone by ([200](200-the-physical-wal.md)) | The stream remembers the commits that no snapshot has shown yet. A copy that misses one does not begin, and the restart point does not pass one |
+| A mirror is newer than the change that it covers | Changes are numbered, and a mirror covers those that showed before it began |
+| No replica is ahead of a synchronous or a synchronized standby | The probe, which runs anyway, says whether the source names one. If so, or if the last probe is 250 ms old, commits wait for a glance as before |
+| Landmarks after DDL | The DDL's own commit is the last commit, which proves the history as any other does |
+| Namesakes of tables and types | Worked out from the rows, at the commit |
+| Views, overloads, casts and collations | A commit that may change one waits for a reading of those alone, and replicas pass over the commits up to that |
+| Large objects | A commit that makes one waits for a glance |
+
+## What was given up
+
+A standby that has just been named is not waited for until the next probe, at most 250 ms later. Nothing in the WAL tells
+of a reload, so only a query before each commit could close that gap.
+
+## What still waits
+
+A view's digest and an overload's arguments rest on catalogs and texts that are not followed. A commit that touches a column of a
+table under a view therefore waits, even if it only adds one.
+
+A commit that makes an expression index, or a virtual column, waits two round trips for the text. Fetching that beside the
+stream was designed and not built. A text that names the database's own objects is fetched again after any change of a
+function, and replicas would meanwhile drop the index, and then build it anew.
+
+A reading that is taken only on demand would, for a stream that lags by a minute, have replicas pass over that whole minute.
+So while the stream lags there are two readings a second, and a commit is passed over only up to the first that saw it.
