@@ -184,6 +184,19 @@ impl Feeder {
         objects
     }
 
+    /// A chosen table, as an open transaction sees it that has changed the catalog.
+    pub(crate) fn table_seen_by(&self, top: SourceXid, table: Oid) -> Option<TableSchema> {
+        let (Stage::Feeding(judge), (_, view)) = (&self.stage, self.follower.view_of(top)?) else { return None };
+        judge.at(view).table(table)
+    }
+
+    /// Whether anything is kept off the replicas, by the committed catalog or by an open transaction's.
+    pub(crate) fn keeps_anything_off(&self, top: SourceXid) -> bool {
+        let Stage::Feeding(judge) = &self.stage else { return true };
+        let open = self.follower.view_of(top).map(|(_, view)| view);
+        open.into_iter().chain([self.follower.view()]).any(|view| judge.at(view).may_have_private_rows())
+    }
+
     /// The chosen table whose rows an open transaction puts in this file, as that transaction sees it.
     /// During a rewrite, the schema still names the table's old file.
     pub(crate) fn table_in_file(&self, top: SourceXid, file: File) -> Option<TableSchema> {

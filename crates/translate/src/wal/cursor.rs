@@ -16,7 +16,7 @@ use super::subxids::Subxids;
 use crate::following::{Feeder, Migration};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
-use crate::schema::TableSchema;
+use crate::schema::{FileId, TableSchema};
 use crate::{Interruption, Result};
 use crate::{Sequencer, Translator, failover};
 
@@ -293,6 +293,14 @@ impl OpenCatalog for SeenBy<'_> {
 
     fn table_in_file(&mut self, file: File, _: &Sequencer) -> Option<TableSchema> {
         self.feeder.table_in_file(self.top, file)
+    }
+
+    fn file_of(&self, table: Oid) -> Option<FileId> {
+        self.feeder.table_seen_by(self.top, table)?.place()
+    }
+
+    fn keeps_anything_off(&self) -> bool {
+        self.feeder.keeps_anything_off(self.top)
     }
 }
 

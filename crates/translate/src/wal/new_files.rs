@@ -46,6 +46,12 @@ pub(crate) trait OpenCatalog {
     /// The followed table whose rows the file holds. For the transient file of a rewrite, that is
     /// the table which is being rewritten, and its schema still names the old file.
     fn table_in_file(&mut self, file: File, log: &Sequencer) -> Option<TableSchema>;
+
+    /// The file that a followed table has.
+    fn file_of(&self, table: Oid) -> Option<FileId>;
+
+    /// Whether anything of the source is kept off the replicas, by the operator or for row security.
+    fn keeps_anything_off(&self) -> bool;
 }
 
 #[derive(Default)]
@@ -59,7 +65,7 @@ pub(super) struct NewFiles {
     last_truncation: Option<StepId>,
     /// A rollback leaves these, since it cuts every row that they have named.
     ids: FxHashMap<Contents, TableId>,
-    /// The first step that wrote rows to a created file.
+    /// The first step that may have written rows to a created file.
     first_load: Option<StepId>,
     pub guesses: Truncations,
     memory_bytes: usize,
@@ -160,15 +166,19 @@ impl NewFiles {
         })
     }
 
-    pub fn note_creation(&mut self, xid: SourceXid, file: File) {
-        let file = (file.tablespace, file.number);
+    pub fn note_creation(&mut self, xid: SourceXid, file: FileId) {
         if self.push(xid, Step::Created(file)).is_some() {
             self.files.entry(file).or_default().is_created = true;
             self.guesses.note_creation(file);
         }
     }
 
-    pub fn note_truncation(&mut self, xid: SourceXid, table: Oid) {
+    pub fn note_truncation(&mut self, xid: SourceXid, table: Oid, sight: &Sight) {
+        // The record of a file's creation names no transaction if it is a savepoint's first write.
+        let file = sight.catalog.as_ref().and_then(|catalog| catalog.file_of(table));
+        if let Some(file) = file.filter(|file| self.files.get(file).is_none_or(|steps| !steps.is_created)) {
+            self.note_creation(xid, file);
+        }
         let earlier = self.truncated.get(&table).copied();
         if let Some(step) = self.push(xid, Step::Truncated { table, earlier }) {
             self.truncated.insert(table, step);
@@ -227,6 +237,7 @@ impl NewFiles {
     fn describe(&mut self, xid: SourceXid, file: File, last: Option<StepId>, sight: Sight) -> Option<StepId> {
         let (Sight { log, catalog }, id) = (sight, (file.tablespace, file.number));
         let is_exact = catalog.is_some();
+        let is_guarded = catalog.as_ref().is_some_and(|catalog| catalog.keeps_anything_off());
         let schema = match catalog {
             Some(catalog) => catalog.table_in_file(file, log),
             None => self.guesses.table_in_file(id, log),
@@ -234,9 +245,10 @@ impl NewFiles {
         if last.is_some_and(|last| self.writing(last).schema.as_deref() == schema.as_ref()) {
             return last;
         }
-        let sendable = schema.as_ref().filter(|schema| schema.can_stream() && may_send_early(schema, log));
+        let sendable = schema.as_ref().filter(|schema| schema.can_stream() && may_send_early(schema, is_guarded, log));
         let descent = sendable.and_then(|schema| self.descent(schema.oid, id, log));
         let target = descent.map_or(Target::Withheld, |descent| self.target(descent.contents, log));
+        let is_of_other_file = schema.is_some() && target != Target::Present;
         let schema = schema.map(|mut schema| {
             schema.columns.put_away();
             Arc::new(schema)
@@ -245,7 +257,7 @@ impl NewFiles {
             Writing { file: id, schema, is_exact, target, has_changes: false, has_left: false, is_claimed: false };
         let step = self.push(xid, Step::Wrote(writing))?;
         self.file_mut(id).writings.push(step);
-        if self.file_mut(id).is_created {
+        if self.file_mut(id).is_created || is_of_other_file {
             self.first_load.get_or_insert(step);
         }
         Some(step)
@@ -287,7 +299,10 @@ impl NewFiles {
             self.memory_bytes -= step.memory_bytes();
             match step {
                 Step::Created(file) => {
-                    self.files.remove(&file);
+                    self.file_mut(file).is_created = false;
+                    if self.files[&file].writings.is_empty() {
+                        self.files.remove(&file);
+                    }
                     self.guesses.forget(file);
                 }
                 Step::Paged(file) => self.file_mut(file).pages = None,
@@ -343,14 +358,13 @@ impl Step {
     }
 }
 
-/// Whether rows may reach replicas under a schema that has yet to commit. The operator excludes by
-/// name, and a migration often fills a new table or column before it gives that its real name.
-fn may_send_early(schema: &TableSchema, log: &Sequencer) -> bool {
-    let catalog = log.catalog();
-    if catalog.choices.excluded.is_empty() && catalog.choices.excluded_columns.is_empty() {
-        return true;
+/// Whether rows may reach replicas under a schema that has yet to commit. A migration often fills a
+/// new table or column before it gives that its excluded name, or its row security.
+fn may_send_early(schema: &TableSchema, is_guarded: bool, log: &Sequencer) -> bool {
+    let Some(committed) = log.catalog().tables.get(&schema.oid).map(|it| it.schema.clone()) else { return !is_guarded };
+    if committed.obstacle.is_some() || !is_guarded {
+        return committed.obstacle.is_none();
     }
-    let Some(committed) = catalog.tables.get(&schema.oid).map(|table| table.schema.clone()) else { return false };
     let mut sent = schema.columns.iter().filter(|column| !column.is_left_out());
     sent.all(|column| committed.column(column.number).is_some_and(|known| !known.is_excluded))
 }

@@ -76,9 +76,9 @@ impl Open {
         }
         let files = self.files.get_or_insert_default();
         match event {
-            Event::FileCreated(file) => files.note_creation(xid, file),
+            Event::FileCreated(file) => files.note_creation(xid, (file.tablespace, file.number)),
             Event::PagesWritten(file) => files.note_pages(xid, file, sight),
-            Event::Truncated(_, tables) => oids(tables).for_each(|table| files.note_truncation(xid, table)),
+            Event::Truncated(_, tables) => oids(tables).for_each(|table| files.note_truncation(xid, table, &sight)),
             _ => unreachable!("no other event belongs to a transaction"),
         }
         Ok(())
