@@ -260,7 +260,10 @@ impl Translator {
         let flushed = self.releasable();
         let lsn =
             if self.log.catalog().choices.reads_wal { self.last_record_end(flushed) } else { self.sent.min(flushed) };
-        self.advance(lsn, |moment| lsn <= moment.flushed);
+        // A standby's WAL may stand still, so a change that ends here cannot wait for the stream to go further.
+        let ended = self.readings.changes.iter().take_while(|change| change.until <= lsn).last();
+        let last_without = ended.map(|change| change.since.number);
+        self.advance(lsn, |moment| lsn <= moment.flushed && Some(moment.number) > last_without);
         self.log.pass(lsn);
     }
 

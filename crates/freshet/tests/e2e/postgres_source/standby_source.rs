@@ -38,6 +38,11 @@ async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
     wait_for("replay to pause", async || (sql(&on_standby, state).await == ["paused"]).then_some(())).await;
     trio.run("INSERT INTO orders VALUES (-1)").await;
     trio.decoder.wait_until("blames the standby", |it| it.cause.iter().any(|it| it.contains("is a standby"))).await;
+    // A decoder that has been away doubts the catalog, and must settle that with no more WAL.
+    trio.decoder.pause();
+    sleep(Duration::from_secs(2)).await;
+    trio.decoder.resume();
+    trio.decoder.wait_until("has read the catalog since", |status| status.lag_seconds > Some(5.0)).await;
     trio.replica.restart().await;
     trio.replica.wait_until("shows the lag", |status| status.lag_seconds > Some(3.0)).await;
     let reader = trio.replica.connect().await;
