@@ -16,12 +16,15 @@ const TOTALS: &str = "SELECT count(*), sum(id), sum(ascii(md5(v))) FROM t";
 struct RowFiles {
     kind: &'static str,
     replica_flags: &'static [&'static str],
+    /// How far into such a file a bit is flipped.
+    percent: u64,
 }
 
 type Damage = fn(&Path);
 
-const IN_ROCKSDB: RowFiles = RowFiles { kind: ".sst", replica_flags: &["--seal-size", "0"] };
-const IN_SEGMENTS: RowFiles = RowFiles { kind: "segment-", replica_flags: &[] };
+const IN_ROCKSDB: RowFiles = RowFiles { kind: ".sst", replica_flags: &["--seal-size", "0"], percent: 50 };
+const IN_COLUMNS: RowFiles = RowFiles { kind: "segment-", replica_flags: &[], percent: 20 };
+const IN_ROW_PAGES: RowFiles = RowFiles { percent: 70, ..IN_COLUMNS };
 
 async fn insert(primary: &Node, first: u64, rows: u64) {
     let values = format!("SELECT g, md5(g::text) FROM generate_series({first}, {}) g", first + rows - 1);
@@ -66,7 +69,7 @@ fn flip_bit(path: &Path, offset: u64) {
 /// Returns the file's name.
 fn damage_rows(node: &Node, rows: RowFiles) -> String {
     let path = largest(node, rows.kind);
-    flip_bit(&path, size(&path) / 2);
+    flip_bit(&path, size(&path) * rows.percent / 100);
     path.file_name().unwrap().to_str().unwrap().to_owned()
 }
 
@@ -76,16 +79,22 @@ async fn refilled(replica: &Node) {
 
 #[tokio::test]
 async fn a_report_that_meets_damage_fails_and_the_replica_refills_itself() {
-    tokio::join!(report_meets_damage(IN_ROCKSDB), report_meets_damage(IN_SEGMENTS));
+    tokio::join!(query_meets_damage(IN_ROCKSDB, TOTALS), query_meets_damage(IN_COLUMNS, TOTALS));
 }
 
-async fn report_meets_damage(rows: RowFiles) {
+#[tokio::test]
+async fn a_read_by_key_that_meets_damage_fails_and_the_replica_refills_itself() {
+    let of_every_page = (0..50_000).step_by(40).map(|id| format!("SELECT v FROM t WHERE id = {id};"));
+    query_meets_damage(IN_ROW_PAGES, &String::from_iter(of_every_page)).await;
+}
+
+async fn query_meets_damage(rows: RowFiles, query: &str) {
     let chain = filled(rows).await;
     let (replica, expected) = (&chain.replicas[0], sql(&chain.primary.connect().await, TOTALS).await);
     let client = replica.connect().await;
     let file = damage_rows(replica, rows);
     // A compaction or a vacuum may get there first.
-    match client.simple_query(TOTALS).await.map_err(|error| error.as_db_error().cloned().unwrap()) {
+    match client.simple_query(query).await.map_err(|error| error.as_db_error().cloned().unwrap()) {
         Err(error) if error.code().code() == "XX001" => assert_mentions(error.message(), &[&file]),
         Err(error) => assert_eq!(error.code().code(), "57P03"),
         Ok(_) => assert_eq!(replica.status().await.totals.base_backups, 1),
@@ -129,7 +138,7 @@ async fn a_replica_that_starts_with_any_file_of_its_store_damaged_or_missing_ref
         ("CURRENT", |path| fs::remove_file(path).unwrap()),
     ];
     let of_segments: [(&str, Damage); 1] = [("segment-", |path| fs::remove_file(path).unwrap())];
-    tokio::join!(starts_damaged(IN_ROCKSDB, &damages), starts_damaged(IN_SEGMENTS, &of_segments));
+    tokio::join!(starts_damaged(IN_ROCKSDB, &damages), starts_damaged(IN_COLUMNS, &of_segments));
 }
 
 async fn starts_damaged(rows: RowFiles, damages: &[(&str, Damage)]) {
@@ -152,7 +161,11 @@ async fn starts_damaged(rows: RowFiles, damages: &[(&str, Damage)]) {
 
 #[tokio::test]
 async fn a_base_backup_from_a_damaged_replica_is_refused_and_both_get_a_sound_one() {
-    tokio::join!(base_backup_is_damaged(IN_ROCKSDB), base_backup_is_damaged(IN_SEGMENTS));
+    tokio::join!(
+        base_backup_is_damaged(IN_ROCKSDB),
+        base_backup_is_damaged(IN_COLUMNS),
+        base_backup_is_damaged(IN_ROW_PAGES)
+    );
 }
 
 async fn base_backup_is_damaged(rows: RowFiles) {
