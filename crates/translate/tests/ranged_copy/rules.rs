@@ -1,0 +1,75 @@
+//! The rules of a copy in ranges. journal/315-a-model-of-copying-in-ranges.md tells how each fails.
+
+/// Declares the rules and their list together, so that none goes untested.
+macro_rules! rules {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        pub enum Rule { $($(#[$doc])* $name,)* }
+
+        pub const ALL: &[Rule] = &[$(Rule::$name,)*];
+    };
+}
+
+rules! {
+    /// No snapshot is taken until the table's writers from before the copy have ended.
+    WaitForEarlierWriters,
+    /// A writer has ended when its locks go, which is later than its commit's record.
+    WritersEndWhenSeen,
+    /// A standby is read only once it has replayed the ends of those writers.
+    WaitForStandby,
+    /// What those writers change after the copy's beginning is streamed, though every range sees it.
+    StreamEarlierWriters,
+    /// A transaction is streamed even if a range's snapshot sees it.
+    StreamWhatRangesSee,
+    /// A range is kept only once the stream has passed an insert position from after its snapshot.
+    PassInsertPosition,
+    /// An empty file has one range too, so that the stream passes what emptied it.
+    ReadEmptyFile,
+    /// A range is kept only if the source has a landmark from after its snapshot.
+    FindLandmark,
+    /// The position and the landmark come from the same run of the server as the snapshot.
+    MarkInSameRun,
+    /// A range counts as done in the commit that brings its rows, and no sooner.
+    SaveProgressWithRows,
+    /// The table begins again if a range finds another file.
+    CheckFileOfRanges,
+    /// The table begins again if a read by key finds another file.
+    CheckFileOfKeys,
+    /// The file's number is saved with the progress.
+    SaveFile,
+    /// A row that got a partial version is read again by key.
+    RereadPartialRows,
+    /// The keys to read again are saved with the commits that owe them.
+    SaveOwedKeys,
+    /// Partial versions are owed a read until the last range is kept, not only until it is read.
+    OweUntilRangesAreKept,
+    /// A moved version that lacks a value makes the table begin again, under one snapshot.
+    OneSnapshotAfterMove,
+    /// So does one that comes after the last range, if its old key is still owed a read.
+    WatchMovesOfOwedKeys,
+    /// A counted table is copied under one snapshot.
+    OneSnapshotIfCounted,
+    /// Under one snapshot, the transactions that it sees are left out of the stream.
+    LeaveOutWhatOneSnapshotSees,
+    /// One snapshot must see every commit that the stream has left out before it.
+    OneSnapshotSeesAllLeftOut,
+    /// Under one snapshot, the file is measured after that is taken, on the same server.
+    MeasureAfterOneSnapshot,
+    /// A replica answers only once it has committed every range, in whatever order.
+    AnswerAfterEveryRange,
+    /// A replica drops no `Delete` until then.
+    VacuumOnlyWhenWhole,
+}
+
+/// All the rules, or all but one.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub without: Option<Rule>,
+}
+
+impl Rules {
+    /// Whether the rule is followed.
+    pub fn has(self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+}
