@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use freshet_net::status::{Holdup, NOTABLE_BACKLOG_BYTES, NOTABLE_LAG_SECONDS, NodeStatus, Role};
 use freshet_store::Store;
 use freshet_stream::lanes::Consumer;
-use freshet_types::{Lsn, Xid};
+use freshet_types::{Lsn, TableState, Xid};
 
 use crate::Apply;
 use crate::node::{Node, Parts};
@@ -59,9 +59,10 @@ impl Node {
         (status.upstream, status.base_backup, status.totals.base_backups) =
             (activity.upstream, activity.base_backup, activity.base_backups);
         let snapshot = store.as_ref().map(Store::snapshot);
-        status.tables = snapshot.iter().flat_map(|it| it.tables_not_streaming().unwrap_or_default()).cloned().collect();
-        status.tables.refused_columns =
-            snapshot.iter().flat_map(|it| it.refused_columns().unwrap_or_default()).cloned().collect();
+        let troubled = store.as_ref().and_then(|store| store.troubled_tables().ok()).unwrap_or_default();
+        let not_streaming = troubled.iter().filter(|table| table.state != TableState::Streaming);
+        status.tables = not_streaming.map(|table| (table.name.clone(), table.state.clone())).collect();
+        status.tables.refused_columns = troubled.into_iter().flat_map(|table| table.refused_columns).collect();
         let indexes = self.options.indexes.iter().zip(&snapshot);
         status.index_problems = indexes.flat_map(|(indexes, snapshot)| indexes.problems(snapshot)).collect();
         status.collations = snapshot.map(|it| self.collation_problems.as_of(&it)).unwrap_or_default();

@@ -1,10 +1,11 @@
 //! Decoded table definitions, shared by all snapshots between one DDL commit and the next.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use freshet_types::memo::Memo;
 use freshet_types::{Fault, RefusedColumn, Table, TableId, TableState, Xid};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Clients choose the names, so only so many that mean nothing are remembered.
@@ -19,9 +20,30 @@ pub struct Definitions {
     /// The tables that are being copied, each with the transaction that does it.
     pub copies: OnceLock<Vec<(TableId, Xid)>>,
     pub memo: Memo,
-    /// By name.
-    pub not_streaming: OnceLock<Vec<(String, TableState)>>,
-    pub refused_columns: OnceLock<Vec<RefusedColumn>>,
+}
+
+/// A table that does not stream, or that has columns which no query may read.
+#[derive(Clone)]
+pub struct TroubledTable {
+    pub name: String,
+    pub state: TableState,
+    pub refused_columns: Vec<RefusedColumn>,
+}
+
+/// What [`Store::troubled_tables`](crate::Store::troubled_tables) keeps from call to call.
+#[derive(Default)]
+pub struct Troubles {
+    /// By their keys in the catalog.
+    pub known: Mutex<BTreeMap<Vec<u8>, TroubledTable>>,
+    /// The keys that must be read again. `None` stands for all.
+    pub unread: Mutex<Option<BTreeSet<Vec<u8>>>>,
+}
+
+impl Troubles {
+    /// The engine has a new version under this key of the catalog.
+    pub fn note_written(&self, key: &[u8]) {
+        self.unread.lock().iter_mut().for_each(|keys| _ = keys.insert(key.to_vec()));
+    }
 }
 
 impl Definitions {

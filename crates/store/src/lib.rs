@@ -49,11 +49,13 @@ mod split;
 mod store;
 mod system;
 mod transactions;
+mod troubled;
 mod vacuum;
 mod visibility;
 mod writer;
 mod zones;
 
+pub use catalog::TroubledTable;
 pub use engine::EngineKind;
 pub use horizon_pin::HorizonPin;
 pub use maintenance::StoreStatus;

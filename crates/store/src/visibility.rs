@@ -9,6 +9,7 @@ use freshet_types::{Lsn, TableId, WideRows};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::catalog::Troubles;
 use crate::flush_boundary::FlushBoundary;
 use crate::garbage::{Collector, VersionsSeen};
 use crate::latest::Latest;
@@ -23,6 +24,7 @@ pub struct Visibility {
     pub readers: Readers,
     pub flush_boundary: Arc<FlushBoundary>,
     pub zones: Zones,
+    pub troubles: Troubles,
     /// Knows of a wide row before it is written. Until there is one, readers share no lock here.
     wide_rows: OnceLock<Latest<WideRows>>,
     /// The first damage that the engine has found.

@@ -5,7 +5,7 @@ use std::mem::replace;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::partial::PartialRow;
 use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
-use freshet_types::{Change, Fault, Lsn, Malformed, Op};
+use freshet_types::{Change, Fault, Lsn, Malformed, Op, TableId};
 
 use crate::engine::{Batch, Engine};
 use crate::layout::{COPIED_POSITION, Origin, SYSTEM, Stored};
@@ -73,6 +73,9 @@ impl<'a> VersionWriter<'a> {
         let mut batches = [self.batch, self.moves].into_iter().filter(|batch| !batch.is_empty());
         batches.try_for_each(|batch| self.shared.engine.write(batch))?;
         self.shared.indexes.note_written(&self.versions);
+        for (.., change) in self.versions.iter().filter(|(.., change)| change.table == TableId::CATALOG) {
+            self.shared.visibility.troubles.note_written(change.key);
+        }
         Ok(())
     }
 }

@@ -129,7 +129,8 @@ fn is_large(Shared { engine, .. }: &Shared, table: TableId) -> bool {
         || engine.rows.span_bytes(&layout::table_span(table)) >= INDEXED_BYTES_MIN
 }
 
-fn catalog_keys(shared: &Shared) -> Result<BTreeSet<Vec<u8>>, Fault> {
+/// Every key of the catalog that has a version.
+pub fn catalog_keys(shared: &Shared) -> Result<BTreeSet<Vec<u8>>, Fault> {
     let (span, mut keys) = (layout::table_span(TableId::CATALOG), BTreeSet::new());
     let mut cursor = shared.engine.cursor(Access::Bulk(&span.end));
     cursor.seek(&span.start);
@@ -141,7 +142,7 @@ fn catalog_keys(shared: &Shared) -> Result<BTreeSet<Vec<u8>>, Fault> {
 }
 
 /// The definitions under a key that show now or may come to, and whether only the first kind is there.
-fn live_definitions(shared: &Shared, key: &[u8]) -> Result<(Vec<Arc<Table>>, bool), Fault> {
+pub fn live_definitions(shared: &Shared, key: &[u8]) -> Result<(Vec<Arc<Table>>, bool), Fault> {
     let (pin, target) = (shared.visibility.readers.pin(), Target::new(TableId::CATALOG, key, Lsn::MAX));
     let (mut versions, mut tables, mut is_settled) = (shared.read(Access::PassingRow), Vec::new(), true);
     versions.cursor.seek(target.bytes());

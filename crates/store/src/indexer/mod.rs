@@ -21,6 +21,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use self::definitions::Definitions;
+pub use self::definitions::{catalog_keys, live_definitions};
 pub use self::runs::{index_ahead, index_for_probe};
 use crate::engine::Engine;
 use crate::indexes::{KeptIndex, Queue};

@@ -11,9 +11,7 @@ use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use freshet_types::memo::Memo;
-use freshet_types::{
-    Fault, KeyRange, Lsn, Op, RefusedColumn, SqlResult, Table, TableId, TableState, WideRows, Xid, copy,
-};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid, copy};
 
 use self::columns::SnapshotColumns;
 use self::probe::{Prober, Sources};
@@ -82,28 +80,6 @@ impl Snapshot {
     /// Reads all the store's files, to check their checksums. Blocks.
     pub fn scrub(&self) -> Result<(), Fault> {
         self.shared.engine.scrub()
-    }
-
-    /// Each with its state. The catalog is read only once between one change of it and the next.
-    pub fn tables_not_streaming(&self) -> SqlResult<&[(String, TableState)]> {
-        let known = &self.pin.definitions.not_streaming;
-        if let Some(tables) = known.get() {
-            return Ok(tables);
-        }
-        let with_state = |table: Arc<Table>| Ok((table.name.clone(), self.state_of(&table)?));
-        let mut tables = self.tables()?.into_iter().map(with_state).collect::<SqlResult<Vec<_>>>()?;
-        tables.retain(|(_, state)| *state != TableState::Streaming);
-        Ok(known.get_or_init(|| tables))
-    }
-
-    /// The columns that no query may read. The catalog is read only once between one change of it and the next.
-    pub fn refused_columns(&self) -> SqlResult<&[RefusedColumn]> {
-        let known = &self.pin.definitions.refused_columns;
-        if let Some(columns) = known.get() {
-            return Ok(columns);
-        }
-        let columns = self.tables()?.iter().flat_map(|table| table.refused_columns()).collect();
-        Ok(known.get_or_init(|| columns))
     }
 
     /// Says that a large scan has had to take this many of the table's rows one by one, and not from segments.

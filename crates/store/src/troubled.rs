@@ -1,0 +1,55 @@
+//! Finds the tables that a replica's status must speak of.
+//!
+//! Status is sampled several times a second, and a catalog may have 50,000 tables and never rest. So
+//! the catalog is read once, and after that only the definitions that are written.
+
+use std::collections::BTreeSet;
+
+use freshet_types::database::View;
+use freshet_types::{SqlResult, Table, TableState};
+
+use crate::Store;
+use crate::catalog::TroubledTable;
+use crate::indexer::{catalog_keys, live_definitions};
+
+impl Store {
+    /// The tables that do not stream, or have a column that no query may read, in the catalog's order.
+    pub fn troubled_tables(&self) -> SqlResult<Vec<TroubledTable>> {
+        let shared = &self.0.shared;
+        let watch = &shared.visibility.troubles;
+        let mut known = watch.known.lock();
+        let written = watch.unread.lock().replace(BTreeSet::new());
+        let read = || -> SqlResult<()> {
+            for key in written.map_or_else(|| catalog_keys(shared), Ok)? {
+                let (table, is_lasting) = self.read_trouble(&key)?;
+                if !is_lasting {
+                    watch.note_written(&key);
+                }
+                match table {
+                    Some(table) => known.insert(key, table),
+                    None => known.remove(&key),
+                };
+            }
+            Ok(())
+        };
+        // After a failure, the next call starts over.
+        read().inspect_err(|_| *watch.unread.lock() = None)?;
+        Ok(known.values().cloned().collect())
+    }
+
+    /// Also says whether the answer lasts until the key is written again.
+    fn read_trouble(&self, key: &[u8]) -> SqlResult<(Option<TroubledTable>, bool)> {
+        let ((mut tables, is_settled), snapshot) = (live_definitions(&self.0.shared, key)?, self.snapshot());
+        if !is_settled {
+            tables = Vec::from_iter(tables.first().map_or(Ok(None), |table| snapshot.table(&table.name))?);
+            // A job's definition of a table that does not show yet lies under another key than its name's.
+            tables.retain(|table| Table::catalog_key(&table.name) == key);
+        }
+        let Some(table) = tables.pop() else { return Ok((None, is_settled)) };
+        let (state, refused_columns) = (snapshot.state_of(&table)?, Vec::from_iter(table.refused_columns()));
+        // A copy that is staged late ends with no change of the definition.
+        let is_lasting = is_settled && state == table.state;
+        let is_troubled = state != TableState::Streaming || !refused_columns.is_empty();
+        Ok((is_troubled.then(|| TroubledTable { name: table.name.clone(), state, refused_columns }), is_lasting))
+    }
+}
