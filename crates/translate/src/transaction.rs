@@ -19,7 +19,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use freshet_types::{Checksum, Lsn, SourceCommit, TableId, Xid};
+use freshet_types::{Change, Checksum, Lsn, Op, SourceCommit, Table, TableId, Xid};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::catalog_change::CatalogChange;
@@ -73,6 +73,8 @@ pub(super) struct Transaction {
     pub asked_writer: SourceXid,
     /// Those near it that had aborted, sorted. Their rows are still to come, and are not translated.
     pub passed_over: Vec<SourceXid>,
+    /// The ids that it has [announced](Transaction::announce).
+    announced: Vec<TableId>,
     /// What it has done to the catalog, if it is committing and that is known exactly.
     pub catalog_change: Option<Box<CatalogChange>>,
 }
@@ -126,6 +128,7 @@ impl Transaction {
             long_value_by: None,
             asked_writer: id,
             passed_over: Vec::new(),
+            announced: Vec::new(),
             catalog_change: None,
         }
     }
@@ -294,6 +297,16 @@ impl Transaction {
         self.held.iter_mut().try_for_each(|held| held.rows.wake())
     }
 
+    /// Adds a definition that never shows: it lies under a key that no name has, and the commit
+    /// deletes it. Replicas build indexes for open transactions' definitions too.
+    pub fn announce(&mut self, table: &Table) {
+        // Nothing is added to a transaction whose rows are being passed over.
+        if self.parked.is_none() && !self.announced.contains(&table.id) {
+            self.announced.push(table.id);
+            encode_announcement(Op::Update, table.id, &table.to_catalog_row(), &mut self.pending);
+        }
+    }
+
     pub fn note(&mut self, event: TableEvent) {
         self.events.push((self.ranges.height(), event));
     }
@@ -360,6 +373,7 @@ impl Transaction {
 
     /// `source` is `None` for rows that were held back, which commit just before their transaction.
     pub fn commit(mut self, source: Option<SourceCommit>, log: &mut Sequencer, races: &mut Races) {
+        self.announced.iter().for_each(|&id| encode_announcement(Op::Delete, id, &[], &mut self.pending));
         if self.pending.len() > SMALL_BYTES_MAX {
             self.place(log, races);
         }
@@ -382,4 +396,9 @@ impl Transaction {
         self.xid.into_iter().for_each(|xid| log.abort(xid));
         self.held.into_iter().for_each(|held| held.rows.abort(log));
     }
+}
+
+/// A real name with a space in it is in quotes.
+fn encode_announcement(op: Op, id: TableId, row: &[u8], out: &mut Vec<u8>) {
+    Change { op, table: TableId::CATALOG, key: &Table::catalog_key(&format!("unseen {}", id.0)), row }.encode(out);
 }

@@ -108,8 +108,10 @@ pub(super) struct Writing {
     pub target: Target,
     /// Some of the rows are not inserts, and so rely on the replica identity of their time.
     pub has_changes: bool,
-    /// Some have left the buffer, and have been sent or skipped.
-    pub has_left: bool,
+    /// The table had no key, and the schema has the one that it is expected to get back.
+    pub is_key_guessed: bool,
+    /// How many rows have left the buffer, and have been sent or skipped.
+    pub rows_gone: u64,
     /// The rows are among those that a table has at the commit.
     pub is_claimed: bool,
 }
@@ -237,12 +239,13 @@ impl NewFiles {
     fn describe(&mut self, xid: SourceXid, file: File, last: Option<StepId>, sight: Sight) -> Option<StepId> {
         let (Sight { log, catalog }, id) = (sight, (file.tablespace, file.number));
         let is_exact = catalog.is_some();
-        let is_guarded = catalog.as_ref().is_some_and(|catalog| catalog.keeps_anything_off());
-        let schema = match catalog {
+        let mut schema = match catalog {
             Some(catalog) => catalog.table_in_file(file, log),
             None => self.guesses.table_in_file(id, log),
         };
-        if last.is_some_and(|last| self.writing(last).schema.as_deref() == schema.as_ref()) {
+        let is_key_guessed = schema.as_mut().is_some_and(|schema| guess_key(schema, log));
+        let is_same = |it: &Writing| it.schema.as_deref() == schema.as_ref() && it.is_key_guessed == is_key_guessed;
+        if last.is_some_and(|last| is_same(self.writing(last))) {
             return last;
         }
         let sendable = schema.as_ref().filter(|schema| schema.can_stream() && may_send_early(schema, is_guarded, log));
@@ -253,8 +256,16 @@ impl NewFiles {
             schema.columns.put_away();
             Arc::new(schema)
         });
-        let writing =
-            Writing { file: id, schema, is_exact, target, has_changes: false, has_left: false, is_claimed: false };
+        let writing = Writing {
+            file: id,
+            schema,
+            is_exact,
+            target,
+            has_changes: false,
+            is_key_guessed,
+            rows_gone: 0,
+            is_claimed: false,
+        };
         let step = self.push(xid, Step::Wrote(writing))?;
         self.file_mut(id).writings.push(step);
         if self.file_mut(id).is_created || is_of_other_file {
@@ -358,12 +369,24 @@ impl Step {
     }
 }
 
-/// Whether rows may reach replicas under a schema that has yet to commit. A migration often fills a
-/// new table or column before it gives that its excluded name, or its row security.
-fn may_send_early(schema: &TableSchema, is_guarded: bool, log: &Sequencer) -> bool {
-    let Some(committed) = log.catalog().tables.get(&schema.oid).map(|it| it.schema.clone()) else { return !is_guarded };
-    if committed.obstacle.is_some() || !is_guarded {
-        return committed.obstacle.is_none();
+/// A loader often drops a table's key, and adds it again before it commits. So a table that has
+/// lost its key is given the committed one. Returns whether it was.
+fn guess_key(schema: &mut TableSchema, log: &Sequencer) -> bool {
+    let Some(committed) = log.catalog().tables.get(&schema.oid).map(|table| &table.schema.key) else { return false };
+    let is_sent = |&number| schema.column(number).is_some_and(|column| !column.is_left_out());
+    let is_guessed = schema.is_keyed_by_place() && !committed.is_empty() && committed.iter().all(is_sent);
+    if is_guessed {
+        schema.key.clone_from(committed);
+    }
+    is_guessed
+}
+
+/// Whether rows may reach replicas under a schema that has yet to commit. The operator excludes by
+/// name, and a migration often fills a new table or column before it gives that its real name.
+fn may_send_early(schema: &TableSchema, log: &Sequencer) -> bool {
+    let catalog = log.catalog();
+    if catalog.choices.excluded.is_empty() && catalog.choices.excluded_columns.is_empty() {
+        return true;
     }
     let mut sent = schema.columns.iter().filter(|column| !column.is_left_out());
     sent.all(|column| committed.column(column.number).is_some_and(|known| !known.is_excluded))

@@ -8,7 +8,7 @@ use freshet_pgwal::tuple::{Shape, Stored, Tuple};
 use freshet_pgwal::value::is_plain_text;
 use freshet_pgwal::{Version, toast};
 use freshet_types::change::ROW_BYTES_MAX;
-use freshet_types::{Malformed, TableId, Type};
+use freshet_types::{Malformed, Table, TableId, Type};
 use rustc_hash::FxHashMap;
 
 use super::buffer::{Buffered, Kind};
@@ -20,8 +20,11 @@ use crate::relation::COLUMN_BYTES;
 use crate::schema::{Attribute, MISSING_BYTES_MAX, TableSchema};
 use crate::transaction::{Fate, TableEvent};
 use crate::types::forms;
-use crate::{Codec, Layout, Replicated, Scratch, Sequencer, TableMap, Translator};
+use crate::{Codec, Layout, Replicated, Rows, Scratch, Sequencer, TableMap, Translator};
 use crate::{Interruption, Result};
+
+/// A table with fewer rows has its indexes built quickly enough once it shows.
+const ANNOUNCED_AT_ROW: u64 = 4096;
 
 pub(super) struct RowReaders {
     version: Version,
@@ -121,7 +124,7 @@ impl RowReaders {
                     })?;
                 }
                 (Some(writing), named) => {
-                    writing.has_left = true;
+                    writing.rows_gone += 1;
                     if let (Some(schema), Target::Present | Target::New(_)) = (&writing.schema, writing.target) {
                         if !writing.is_exact && relies_on_identity(&change, schema) {
                             updated_without_key.insert(schema.oid);
@@ -132,6 +135,9 @@ impl RowReaders {
                         translator.change_stored(change.xid, schema.oid, unseen, |_, id, scratch, out| {
                             reader.encode(&change, chunks, id, scratch, out)
                         })?;
+                        if let Some((schema, id)) = unseen.filter(|_| writing.rows_gone == ANNOUNCED_AT_ROW) {
+                            translator.announce(schema, id);
+                        }
                     } else if let (Target::Withheld, Some((oid, _))) = (writing.target, named) {
                         let why = Malformed("a job has written it under a schema that could not be followed");
                         translator.change_stored(change.xid, *oid, None, |_, _, _, _| Err(unreadable(why)))?;
@@ -168,6 +174,17 @@ fn relies_on_identity(change: &Buffered, schema: &TableSchema) -> bool {
 }
 
 impl Translator {
+    /// Tells replicas which indexes a table that does not show yet is likely to have, so that they
+    /// build those as they stage its rows.
+    fn announce(&mut self, schema: &TableSchema, id: TableId) {
+        let (transaction, _) = self.current.as_mut().expect("a change comes within a transaction");
+        let committed = self.log.catalog().tables.get(&schema.oid);
+        if let Some(committed) = committed.filter(|table| !table.access_paths.indexes.is_empty()) {
+            let table = Replicated::new(id, schema.clone(), Rows::Current).table();
+            transaction.announce(&Table { indexes: committed.access_paths.indexes.clone(), ..table });
+        }
+    }
+
     /// Takes a change by a subtransaction that has not been rolled back, and calls `encode` if replicas
     /// need it. `unseen` has the schema and the id of a file that is not yet the table's.
     ///

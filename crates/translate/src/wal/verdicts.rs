@@ -19,7 +19,7 @@ use super::open::Open;
 use crate::catalog::{Alterations, Replicated, Rows};
 use crate::pgoutput::{Oid, SourceXid};
 use crate::polling::proof::doubt_of_values;
-use crate::schema::TableSchema;
+use crate::schema::{Attribute, TableSchema};
 use crate::tables::table_mut;
 use crate::{NewRows, Object, RowsAfter, Sequencer, Tables};
 
@@ -95,14 +95,15 @@ fn claim(
 ) -> Result<RowsAfter, String> {
     let (target, mut columns_numbered) = (files.target(descent.contents, log), last.columns_numbered);
     // A move forgets the defaults that older rows rely on, so the last schema cannot read those.
-    let is_fixed = |writing: &Writing| writing.has_left || descent.is_moved;
+    let is_fixed = |writing: &Writing| writing.rows_gone > 0 || descent.is_moved;
     for writing in descent.writings.iter().map(|&step| files.writing(step)) {
         let schema = writing.schema.as_deref().cloned();
-        if writing.has_changes && writing.is_exact && !tells_old_rows(schema.as_ref(), last) {
+        let identified = schema.as_ref().filter(|_| !writing.is_key_guessed);
+        if writing.has_changes && writing.is_exact && !tells_old_rows(identified, last) {
             return Err("it was updated under another replica identity".into());
         }
         if is_fixed(writing) {
-            let schema = schema.filter(|_| !writing.has_left || writing.target == target);
+            let schema = schema.filter(|_| writing.rows_gone == 0 || writing.target == target);
             let schema = schema.ok_or("a job wrote its rows before they could be followed")?;
             check_fit(&schema, last, descent.is_moved)?;
             columns_numbered = columns_numbered.min(schema.columns_numbered);
@@ -127,6 +128,9 @@ fn tells_old_rows(then: Option<&TableSchema>, last: &TableSchema) -> bool {
 
 /// Checks that rows which were read and encoded under one schema are right under a later one.
 fn check_fit(earlier: &TableSchema, later: &TableSchema, is_moved: bool) -> Result<(), String> {
+    // A move writes stored defaults into the rows, and forgets them. If it puts one out of line, an
+    // update will leave that "as before", and replicas' older rows do not have it.
+    let may_lack_default = |column: &Attribute| earlier.column(column.number).is_none_or(|old| old.may_toast_missing);
     let mut shapes = earlier.storage.iter().zip(&later.storage);
     if earlier.oid != later.oid || !shapes.all(|(earlier, later)| later.shapes.starts_with(&earlier.shapes)) {
         Err("its columns changed between its rows".into())
@@ -134,8 +138,11 @@ fn check_fit(earlier: &TableSchema, later: &TableSchema, is_moved: bool) -> Resu
         Err("its key has changed".into())
     } else if is_moved && later.is_keyed_by_place() {
         Err("it has no replica identity, and its rows have been moved".into())
+    } else if let Some(column) = later.columns.iter().find(|column| is_moved && may_lack_default(column)) {
+        Err(format!("it has been rewritten with the default of its column {}", column.name))
     } else {
-        doubt_of_values(earlier, later, is_moved).map_or(Ok(()), Err)
+        // Unlike a rewrite of an unknown kind, a move changes no value.
+        doubt_of_values(earlier, later, false).map_or(Ok(()), Err)
     }
 }
 

@@ -167,7 +167,7 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
     let (ty, serial) =
         (["int", "bigint", "text", "varchar(20)", "numeric(12, 2)"].choose(dice).unwrap(), dice.random::<u32>());
     let alter = format!("ALTER TABLE {table}");
-    match (dice.random_range(0..25), new, old) {
+    match (dice.random_range(0..28), new, old) {
         (0, Some(new), _) => format!("{alter} ADD {new} {ty}"),
         (1, Some(new), _) => format!("{alter} ADD {new} {ty} DEFAULT '{}'", serial % 100),
         (2, Some(new), _) => format!("{alter} ADD {new} int DEFAULT (random() * 100)::int"),
@@ -195,6 +195,14 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
             format!("DELETE FROM {table} WHERE id % 16 > 0; {alter} ADD {new} text DEFAULT '{long}'")
         }
         (21, ..) => format!("{alter} SET SCHEMA elsewhere; DELETE FROM elsewhere.{table} WHERE id % 7 = 0; ALTER TABLE elsewhere.{table} SET SCHEMA public"),
+        (25, ..) if matches!(found.identity, Identity::PrimaryKey | Identity::UniqueIndex | Identity::FullWithKey) => {
+            with_its_index(table, &format!("CLUSTER {table} USING %I"))
+        }
+        (26, ..) if found.identity == Identity::PrimaryKey => {
+            let (drop_key, load) = (with_its_index(table, &format!("{alter} DROP CONSTRAINT %I")), fill(table, table, 2000));
+            format!("TRUNCATE {table}; {drop_key}; {load} {}", identify(table, table, Identity::PrimaryKey, serial))
+        }
+        (27, ..) => format!("TRUNCATE {table}; {} TRUNCATE {table}; {}", fill(table, table, 2000), fill(table, table, 700)),
         (17..20, ..) if found.identity == Identity::Partitioned => change_partition(table, serial, dice),
         (17 | 18, ..) => format!(
             "DO $$ DECLARE key name; BEGIN
@@ -210,6 +218,14 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
             None => format!("{alter} ALTER n SET STATISTICS {}", serial % 100),
         },
     }
+}
+
+/// Runs `statement` with the name of the table's only index in place of its `%I`.
+fn with_its_index(table: &str, statement: &str) -> String {
+    format!(
+        "DO $$ BEGIN EXECUTE (SELECT format('{statement}', relname) FROM pg_index JOIN pg_class ON oid = indexrelid
+                              WHERE indrelid = '{table}'::regclass); END $$"
+    )
 }
 
 /// What cannot share a transaction with writes to the table.
