@@ -216,6 +216,8 @@ The protocol that Raft replaced, whose code is gone:
 - [295](295-the-mirror-in-shards.md) The mirror is read in shards
 - [288](288-the-catalog-from-the-wal.md) The catalog's rows, from the WAL
 - [289](289-commits-that-wait-for-nothing.md) Commits that wait for nothing
+- [298](298-rows-by-their-file.md) Rows are known by their file
+- [299](299-a-catalog-that-shares-its-tables.md) A change of the catalog costs what it touches
 - [230](230-the-sources-defaults.md) Every default of the source is followed, harmless or refused
 - [232](232-defaults-that-the-decoders-user-hides.md) Defaults that the decoder's own user hides
 - [226](226-side-connections.md) Side connections stay alive behind a proxy, and are opened again
