@@ -239,6 +239,7 @@ impl NewFiles {
     fn describe(&mut self, xid: SourceXid, file: File, last: Option<StepId>, sight: Sight) -> Option<StepId> {
         let (Sight { log, catalog }, id) = (sight, (file.tablespace, file.number));
         let is_exact = catalog.is_some();
+        let is_guarded = catalog.as_ref().is_some_and(|catalog| catalog.keeps_anything_off());
         let mut schema = match catalog {
             Some(catalog) => catalog.table_in_file(file, log),
             None => self.guesses.table_in_file(id, log),
@@ -381,12 +382,12 @@ fn guess_key(schema: &mut TableSchema, log: &Sequencer) -> bool {
     is_guessed
 }
 
-/// Whether rows may reach replicas under a schema that has yet to commit. The operator excludes by
-/// name, and a migration often fills a new table or column before it gives that its real name.
-fn may_send_early(schema: &TableSchema, log: &Sequencer) -> bool {
-    let catalog = log.catalog();
-    if catalog.choices.excluded.is_empty() && catalog.choices.excluded_columns.is_empty() {
-        return true;
+/// Whether rows may reach replicas under a schema that has yet to commit. A migration often fills a
+/// new table or column before it gives that its excluded name, or its row security.
+fn may_send_early(schema: &TableSchema, is_guarded: bool, log: &Sequencer) -> bool {
+    let Some(committed) = log.catalog().tables.get(&schema.oid).map(|it| it.schema.clone()) else { return !is_guarded };
+    if committed.obstacle.is_some() || !is_guarded {
+        return committed.obstacle.is_none();
     }
     let mut sent = schema.columns.iter().filter(|column| !column.is_left_out());
     sent.all(|column| committed.column(column.number).is_some_and(|known| !known.is_excluded))

@@ -120,6 +120,7 @@ async fn rewrites_new_columns_and_new_tables_of_any_size_need_no_copy() {
          SAVEPOINT a; ALTER TABLE orders DROP p; UPDATE orders SET m = 5; ROLLBACK TO a; COMMIT",
         &format!("CREATE TABLE next (LIKE orders INCLUDING ALL); INSERT INTO next TABLE orders; {swap}"),
         &format!("TRUNCATE orders; {} CLUSTER orders USING next_pkey; DELETE FROM orders WHERE id < 7", many_orders(0)),
+        &format!("BEGIN; LOCK orders; SAVEPOINT a; TRUNCATE orders; {} COMMIT", many_orders(5)),
         "DROP TABLE early; CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (20000);
          INSERT INTO days SELECT generate_series(1, 30000)",
     ] {
@@ -194,4 +195,21 @@ async fn what_gets_its_excluded_name_only_after_it_is_filled_stays_out_of_the_st
         let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
         assert!(stream.contains("loaded") && !stream.contains("hunter"));
     }
+}
+
+#[tokio::test]
+async fn rows_that_get_their_row_security_only_after_their_load_stay_out_of_the_stream() {
+    let guard = |table| format!("ALTER TABLE {table} ENABLE ROW LEVEL SECURITY;");
+    let load = |table| format!("INSERT INTO {table} SELECT g, 'hunter' FROM generate_series(1, 20000) g;");
+    let trio =
+        Trio::following(&format!("{ORDERS} CREATE TABLE users (LIKE orders INCLUDING ALL); {}", guard("users"))).await;
+    trio.run_each(&[
+        &format!("ALTER TABLE users DISABLE ROW LEVEL SECURITY; TRUNCATE users; {} {}", load("users"), guard("users")),
+        &format!("CREATE TABLE cards (LIKE orders INCLUDING ALL); {} {}", load("cards"), guard("cards")),
+        "INSERT INTO orders VALUES (1, 'harmless')",
+    ])
+    .await;
+    trio.assert_streamed("orders").await;
+    let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
+    assert!(stream.contains("harmless") && !stream.contains("hunter"));
 }
