@@ -45,8 +45,8 @@ pub struct Catalog {
     pub kept_off_before: KeptOff,
     /// Of the source's settings, as replicas have them.
     pub settings_digest: u64,
-    /// As replicas have them.
-    pub overrides: Overrides,
+    /// As replicas have them. Versions share them, since they may name every table.
+    pub overrides: Arc<Overrides>,
     pub tables: TableMap<Replicated>,
     /// Those of the last index that replicas have.
     pub mirror_pages: BTreeSet<PageId>,

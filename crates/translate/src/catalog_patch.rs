@@ -2,11 +2,12 @@
 //! place there. The source position that ends a frame carries what the frame changed in the catalog.
 //!
 //! A patch has the tables that have changed, and so costs the same among any number of others. For
-//! the rest of the catalog it has one splice of its bytes: what lies between a common start and a
-//! common end. A patch of format 7 is such a splice of the whole catalog.
+//! the overrides and the rest it has a splice of their bytes: what lies between a common start and
+//! a common end. A patch of format 7 is such a splice of the whole catalog.
 
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 use freshet_types::format::catalog_patch_base;
 use freshet_types::{Format, Malformed};
@@ -31,6 +32,8 @@ struct Patch {
     /// A list of oids, each with its table as it is afterwards. There is no block if that is empty.
     tables: Vec<Block>,
     table_count: usize,
+    /// `None` if they have not changed.
+    overrides: Option<Splice>,
     rest: Splice,
 }
 
@@ -76,9 +79,14 @@ impl Encoded {
         written.ok().and_then(|()| writer.into_inner().ok()).expect("a catalog is plain data")
     }
 
-    /// All of the catalog but its tables.
+    /// All of the catalog but its tables and its overrides.
     fn of_rest(catalog: &Catalog) -> Encoded {
-        Encoded::of(&Catalog { tables: TableMap::default(), history_digest: 0, ..catalog.clone() })
+        Encoded::of(&Catalog {
+            tables: TableMap::default(),
+            overrides: Arc::default(),
+            history_digest: 0,
+            ..catalog.clone()
+        })
     }
 
     fn of_bytes(bytes: &[u8]) -> Encoded {
@@ -117,10 +125,12 @@ impl Write for Encoded {
 impl Patch {
     fn between(old: &Catalog, new: &Catalog) -> Patch {
         let changed = Vec::from_iter(new.tables.since(&old.tables).map(|difference| (difference.oid, difference.new)));
+        let are_same = Arc::ptr_eq(&old.overrides, &new.overrides) || old.overrides == new.overrides;
         Patch {
             history_digests: [old.history_digest, new.history_digest],
             tables: if changed.is_empty() { Vec::new() } else { Encoded::of(&changed).blocks },
             table_count: new.tables.len(),
+            overrides: (!are_same).then(|| difference(&Encoded::of(&old.overrides), &Encoded::of(&new.overrides))),
             rest: difference(&Encoded::of_rest(old), &Encoded::of_rest(new)),
         }
     }
@@ -130,7 +140,8 @@ impl Patch {
 /// empty if nothing has changed.
 pub(super) fn advance(sent: &Catalog, catalog: &mut Catalog) -> Vec<u8> {
     let mut patch = Patch::between(sent, catalog);
-    if patch.tables.is_empty() && patch.rest.checksum == Encoded::of_rest(sent).checksum.digest() {
+    let is_rest_same = || patch.rest.checksum == Encoded::of_rest(sent).checksum.digest();
+    if patch.tables.is_empty() && patch.overrides.is_none() && is_rest_same() {
         return Vec::new();
     }
     catalog.history_digest = xxh3_64(&Format::NEW.encode(&patch)).max(1);
@@ -163,9 +174,13 @@ pub fn patched(before: &Catalog, patch: &[u8]) -> Result<Catalog, Malformed> {
             }
         }
     }
+    let overrides = match &patch.overrides {
+        Some(splice) => Format::CATALOG.decode(&apply(&Encoded::of(&before.overrides), splice)?).ok_or(MISFIT)?,
+        None => before.overrides.clone(),
+    };
     let [base_digest, history_digest] = patch.history_digests;
     let fits = base_digest == before.history_digest && tables.len() == patch.table_count;
-    if fits { Ok(Catalog { tables, history_digest, ..rest }) } else { Err(MISFIT) }
+    if fits { Ok(Catalog { tables, overrides, history_digest, ..rest }) } else { Err(MISFIT) }
 }
 
 /// The whole catalog, for a reader that has none.

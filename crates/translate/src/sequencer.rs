@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
+use std::sync::Arc;
 
 use freshet_types::mirror::{Mirror, PageId};
 use freshet_types::overrides::Overrides;
@@ -255,7 +256,7 @@ impl Sequencer {
 
     pub fn overrides_mut(&mut self) -> &mut Overrides {
         self.are_overrides_untold = true;
-        &mut self.catalog_mut().overrides
+        Arc::make_mut(&mut self.catalog_mut().overrides)
     }
 
     /// The tables or views are changing here, so the [`Mirror`] that replicas have is out of date.

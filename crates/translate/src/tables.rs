@@ -231,7 +231,10 @@ impl Tables {
 
     /// Tells replicas that until a change ends they may lack a table.
     fn admit_lack_of_tables(&mut self, log: &mut Sequencer, until: Lsn) {
-        let coming = self.coming_overrides.take().map_or_else(|| log.catalog().overrides.clone(), |(_, coming)| coming);
+        let coming = self
+            .coming_overrides
+            .take()
+            .map_or_else(|| Overrides::clone(&log.catalog().overrides), |(_, coming)| coming);
         self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..coming }));
         log.overrides_mut().may_lack_tables = true;
     }

@@ -95,6 +95,9 @@ fn patches_add_up_to_the_catalog_and_are_as_small_as_their_changes() {
             log.set_table(oid + 1, None);
             log.set_table(oid, Some(Replicated { version, ..table(oid) }));
         }
+        if version % 3 == 0 {
+            log.overrides_mut().shared_names.insert(format!("t{version}"));
+        }
         let last = log.finish_frame().frame.records().unwrap().pop().unwrap();
         let freshet_types::Record::Commit { changes, .. } = last.record else { panic!("it is no source position") };
         let patch = SourcePosition::note_in(&changes).unwrap();

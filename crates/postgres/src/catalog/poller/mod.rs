@@ -142,7 +142,7 @@ impl<'a> CatalogPoller<'a> {
             rows: RowWatch::default(),
             judge: None,
             tables: ChosenTables::of(known),
-            overrides: known.overrides.clone(),
+            overrides: (*known.overrides).clone(),
             override_watch: OverrideWatch::default(),
             parents: ParentWatch::default(),
             stirrings: Stirrings::default(),
