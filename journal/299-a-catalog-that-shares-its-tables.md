@@ -16,6 +16,14 @@ A standby decoder encoded and decoded it all. A replica decoded every definition
 - The file `catalog` is followed by `catalog-patches`, and is written again when those pass 16 kB and 16 bytes a table.
 - A replica's status reads the definitions that have been written since it last looked.
 
+## A wrong guess
+
+The rest of the catalog was taken to be small. With 50,000 tables in 5,000 schemas, the overrides name every table. At 50 new
+columns a second the decoder then took 11 s of processor time in 10 s, and the median lag was 0.35 s. Its profile was mostly
+cloning and encoding overrides, so versions now share those too. In the same run, 5,000 tables that were made in one transaction
+answered after 1.2 s, with no copy, and the decoder held 239 MB, after a peak of 339 MB at its start. That is one run, of a
+lightly optimized build, on a crowded machine. No run was made without these changes.
+
 ## What was set aside, untried
 
 - **Replaying patches from the commit log,** which has them already, would spare a change its two syncs. But the log could then
@@ -25,5 +33,5 @@ A standby decoder encoded and decoded it all. A replica decoded every definition
 
 ## What still grows with the catalog
 
-A change of a partition sends its parent's whole definition. The overrides and the list of the mirror's pages are encoded
-whole. A replica's vacuum decodes all definitions in each round, and any change empties its cache of decoded ones.
+A change of a partition sends its parent's whole definition. A new name has the overrides cloned, and a new namesake
+has them sent whole. A replica's vacuum decodes all definitions in each round, and any change empties its cache of decoded ones.
