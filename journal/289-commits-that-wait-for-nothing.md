@@ -7,16 +7,19 @@ each of its other duties needed a new home.
 |---|---|
 | A copy's snapshot sees every commit that has gone by ([200](200-the-physical-wal.md)) | The stream remembers the commits that no snapshot has shown yet. A copy that misses one does not begin, and the restart point does not pass one |
 | A mirror is newer than the change that it covers | Changes are numbered, and a mirror covers those that showed before it began |
-| No replica is ahead of a synchronous or a synchronized standby | The probe, which runs anyway, says whether the source names one. If so, or if the last probe is 250 ms old, commits wait for a glance as before |
+| No replica is ahead of a synchronous or a synchronized standby | Each commit still waits for a glance; see below |
 | Landmarks after DDL | The DDL's own commit is the last commit, which proves the history as any other does |
 | Namesakes of tables and types | Worked out from the rows, at the commit |
 | Views, overloads, casts and collations | A commit that may change one waits for a reading of those alone, and replicas pass over the commits up to that |
 | Large objects | A commit that makes one waits for a glance |
 
-## What was given up
+## A trial that was taken back
 
-A standby that has just been named is not waited for until the next probe, at most 250 ms later. Nothing in the WAL tells
-of a reload, so only a query before each commit could close that gap.
+At first commits waited for no glance while a probe of the last 250 ms had found that the source named no standby (`e29677fb`).
+Nothing in the WAL tells of a reload, so a standby that had just been named was not waited for until the next probe. That is a
+weaker guard than 0.1.0's, and `a_commit_is_passed_on_only_once_it_shows…` passed only with a new wait. Both are undone.
+So the title is not quite true: every commit waits for one cheap query, of which there is one every 2 ms at most. The lag of
+the trial was never measured, so neither was this price.
 
 ## What still waits
 

@@ -218,12 +218,7 @@ impl Translator {
 
     /// Whether a later reading of the catalog would move the source position on, or let a mirror be read.
     pub fn lacks_reading(&self) -> bool {
-        self.sent > self.releasable() || self.pace.unseen.first_change().is_some()
-    }
-
-    /// How far in the source's WAL commits may be passed on.
-    fn releasable(&self) -> Lsn {
-        if self.pace.is_free() { Lsn::MAX } else { self.readings.latest.flushed }
+        self.sent > self.readings.latest.flushed || self.pace.unseen.first_change().is_some()
     }
 
     /// Whether the log shows every commit that a session could see, which had this snapshot while the WAL ended at `lsn`.
@@ -257,7 +252,7 @@ impl Translator {
 
     /// Moves the source position as far as both the sender and the readings of the catalog have gone.
     fn pass(&mut self) {
-        let flushed = self.releasable();
+        let flushed = self.readings.latest.flushed;
         let lsn =
             if self.log.catalog().choices.reads_wal { self.last_record_end(flushed) } else { self.sent.min(flushed) };
         // A standby's WAL may stand still, so a change that ends here cannot wait for the stream to go further.

@@ -85,8 +85,6 @@ impl Streaming<'_> {
                 self.translator.log.commit_settings(&settings);
             }
             self.translator.log.commit_changes(page.as_slice());
-            let slot = &self.session.status.slot;
-            self.translator.learn_probe(slot.snapshot.lock().take().as_ref(), slot.awaits_no_standby());
             self.learn_catalog();
             match &mut reader {
                 Reader::Pgoutput(parser) => {

@@ -15,7 +15,7 @@ use freshet_types::{Lsn, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
-use tracing::{info, warn};
+use tracing::warn;
 
 use super::sender_room::SenderRoom;
 use super::standby_lag::{Marks, StandbyLag};
@@ -36,12 +36,8 @@ const RETAINED_BYTES_NOTABLE: u64 = 10_000_000_000;
 /// SQL for whether `synchronous_standby_names` includes us.
 pub(crate) const IS_NAMED_AS_STANDBY: &str = r"current_setting('synchronous_standby_names') ~* '\*|\mfreshet\M'";
 
-/// SQL for whether the source's commits or its logical senders wait for any standby.
-const AWAITS_STANDBYS: &str =
-    "concat(current_setting('synchronous_standby_names'), current_setting('synchronized_standby_slots', true)) <> ''";
-
 /// To the probe's query, whose columns [`run`] names.
-type Answer = (String, String, Option<u64>, bool, SourceSnapshot, bool, bool);
+type Answer = (String, String, Option<u64>, bool, SourceSnapshot, bool);
 
 /// The source's WAL ended at `lsn` no earlier than this moment, which is by our own clocks.
 pub(crate) struct Probe {
@@ -71,10 +67,6 @@ pub(crate) struct SlotStatus {
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
     held_at: Mutex<Option<Instant>>,
-    /// That of the last probe, until it is taken. The stream may be far from that probe.
-    pub snapshot: Mutex<Option<SourceSnapshot>>,
-    /// At some moment after this, neither commits nor logical senders waited for any standby.
-    without_standbys_at: Mutex<Option<Instant>>,
 }
 
 impl SlotStatus {
@@ -86,11 +78,6 @@ impl SlotStatus {
     /// Whether it was ours at some later moment, and we were not named as a synchronous standby.
     pub(crate) fn has_been_probed_since(&self, instant: Instant) -> bool {
         self.held_at.lock().is_some_and(|at| at > instant)
-    }
-
-    /// Whether the source has just said that it waits for no standby, so that we need not either.
-    pub fn awaits_no_standby(&self) -> bool {
-        self.without_standbys_at.lock().is_some_and(|at| at.elapsed() < 5 * PERIOD)
     }
 
     pub fn note_lost(&self) {
@@ -108,8 +95,6 @@ pub(crate) async fn run(
     holder: Option<u32>,
     signs_of_life: Option<Task>,
 ) -> Result<Infallible> {
-    // The last session may have had another server.
-    (*slot.snapshot.lock(), *slot.without_standbys_at.lock()) = (None, None);
     let mut sql = Connection::for_sql(&source.server).await?.repeat_if_lost(Reopener::new(&source.server));
     if let Some((holder, _until_now)) = holder.zip(signs_of_life) {
         claim::stand_for(&mut sql, source, holder).await?;
@@ -145,7 +130,7 @@ async fn keep_probing(
         "SELECT json_build_array({inserted}, lsn, greatest(lsn - restart_lsn, 0),
                                  CASE WHEN active_pid = {holder} THEN true
                                       ELSE EXISTS (SELECT FROM pg_stat_get_activity({holder})) END,
-                                 {SNAPSHOT}, {IS_NAMED_AS_STANDBY}, {AWAITS_STANDBYS})
+                                 {SNAPSHOT}, {IS_NAMED_AS_STANDBY})
          FROM (SELECT {flushed} AS lsn OFFSET 0) AS flushed LEFT JOIN pg_replication_slots ON slot_name = {name}",
         inserted = wal::INSERTED,
         flushed = wal::FLUSHED,
@@ -153,7 +138,6 @@ async fn keep_probing(
         name = slot::name_in_sql(source, source.front_end()),
     );
     let (mut last_inserted, mut last_flushed, mut alarm) = (Lsn::ZERO, Lsn::ZERO, Alarm::default());
-    let mut awaited_standbys = false;
     let (mut sender_seen_at, mut flushed_then, mut busy_looks) = (Instant::now(), Lsn::ZERO, 0);
     loop {
         let (instant, mut time) = (Instant::now(), env.clock.now());
@@ -162,15 +146,9 @@ async fn keep_probing(
             time.0 = time.0.saturating_sub(lag.map_or(0, |lag| lag.apparent.as_micros() as u64));
             slot.standby_lag.send_replace(lag);
         }
-        let (inserted, flushed, retained, is_held, snapshot, is_named, awaits_standbys): Answer =
-            sql.ask(&query).await?;
+        let (inserted, flushed, retained, is_held, snapshot, is_named): Answer = sql.ask(&query).await?;
         if is_named && holder.is_some() {
             return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
-        }
-        *slot.snapshot.lock() = Some(snapshot.clone());
-        *slot.without_standbys_at.lock() = (!awaits_standbys).then_some(instant);
-        if !std::mem::replace(&mut awaited_standbys, awaits_standbys) && awaits_standbys && source.reads_wal() {
-            info!("the source names a standby to wait for, so commits are passed on only once that has them");
         }
         *slot.held_at.lock() = is_held.then_some(instant);
         let (inserted, flushed, retained): (_, Lsn, _) =

@@ -1,11 +1,10 @@
-//! What a commit waits for once the catalog comes from the WAL. Usually that is nothing.
+//! What a commit waits for once the catalog comes from the WAL. None waits for a reading of the tables.
 //!
 //! | A commit | waits for |
 //! |---|---|
 //! | that may change a view, a function, an operator, a cast or a collation | a reading of those. Replicas pass over the commits up to it |
 //! | that makes an expression which only the server can print | that text |
-//! | that makes a large object | a glance, which looks for those |
-//! | of a source that waits for a standby, or that no probe vouches for | a glance, which says that the standby has it |
+//! | any | a glance, which says that it shows on the source, and that any standby which the source waits for has it |
 
 use std::collections::VecDeque;
 
@@ -15,9 +14,7 @@ use freshet_types::{CommitRecord, Lsn};
 use super::feeder::{Feeder, Migration};
 use super::unseen::Unseen;
 use crate::pgoutput::SourceXid;
-use crate::{
-    Awaited, CatalogChange, Object, OverridesChange, OverridesReading, Place, Readings, SourceSnapshot, Translator,
-};
+use crate::{Awaited, CatalogChange, Object, OverridesChange, OverridesReading, Place, Readings, Translator};
 
 /// Beyond this many, a reading takes the place of the last, and its stretch is the longer for it.
 const READINGS_QUEUED_MAX: usize = 256;
@@ -26,19 +23,12 @@ const READINGS_QUEUED_MAX: usize = 256;
 pub(crate) struct Pace {
     /// The poller has handed over.
     pub is_following: bool,
-    /// A recent probe has found that the source waits for no standby.
-    is_unattended: bool,
     pub unseen: Unseen,
     /// Those that the stream has yet to come to.
     readings: VecDeque<OverridesReading>,
 }
 
 impl Pace {
-    /// Whether a commit may go on as soon as the sender has sent it.
-    pub fn is_free(&self) -> bool {
-        self.is_following && self.is_unattended
-    }
-
     /// Takes the new readings, and leaves in their place the number that dates the next mirror.
     pub fn take_from(&mut self, newer: &mut Readings) {
         self.unseen.learn(&newer.latest.snapshot);
@@ -61,13 +51,6 @@ impl Translator {
         self.pace.is_following
     }
 
-    /// Takes what the last probe of the source has found, after the messages that are next have arrived.
-    /// `is_unattended` says that it is recent, and that no standby had to confirm commits.
-    pub fn learn_probe(&mut self, snapshot: Option<&SourceSnapshot>, is_unattended: bool) {
-        snapshot.into_iter().for_each(|snapshot| self.pace.unseen.learn(snapshot));
-        self.pace.is_unattended = is_unattended;
-    }
-
     /// Brings the tables to where they stand before this commit, and returns what it changes of them.
     /// Or says what it must wait for, and leaves `migration` for the next call.
     pub(crate) fn approach_followed(
@@ -83,8 +66,7 @@ impl Translator {
         if may_change_overrides && !latest_whole.follows(xid, record.start) {
             return Err(Awaited::Reading);
         }
-        let needs_glance = !self.pace.is_free() || makes_large_object || lacks_texts;
-        if needs_glance && !(record.end <= latest.flushed && latest.follows(xid, record.start)) {
+        if !(record.end <= latest.flushed && latest.follows(xid, record.start)) {
             return Err(Awaited::Glance);
         }
         if lacks_texts {

@@ -173,11 +173,6 @@ impl Trio {
         .await
     }
 
-    /// Waits until a decoder that reads the WAL has taken in that the source now names a standby.
-    async fn wait_until_standby_is_awaited(&self) {
-        wait_for("the decoder to notice", async || self.decoder.log().contains("names a standby").then_some(())).await;
-    }
-
     /// The name of the source's only publication.
     async fn publication(&self) -> String {
         let [name] = self.run("SELECT pubname FROM pg_publication").await.try_into().unwrap();

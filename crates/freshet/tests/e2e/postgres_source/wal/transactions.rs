@@ -153,7 +153,6 @@ async fn a_commit_is_passed_on_only_once_it_shows_on_the_source() {
     // Commits wait only once the checkpointer has taken the setting in.
     trio.wait_on_source("current_setting('synchronous_standby_names') = 'absent'").await;
     trio.run("CHECKPOINT").await;
-    trio.wait_until_standby_is_awaited().await;
 
     tokio::join!(trio.run("INSERT INTO orders VALUES (1)"), async {
         trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')").await;
