@@ -22,7 +22,7 @@ cargo test --release -p freshet-translate --test ranged_copy -- --nocapture   # 
 SEEDS=2000000 EXAMPLES=30 cargo test ...                                      # the figures below, 73 s
 ```
 
-With all 24 rules, none of 2,000,000 seeds fails. Of the copies that made the table whole, 279,408 had copied a key twice with
+With all 25 rules, none of 2,000,000 seeds fails. Of the copies that made the table whole, 279,408 had copied a key twice with
 different rows, 559,728 had read by key, 105,558 had lost a landmark, 51,091 had resumed midway, and 936,292 had one snapshot.
 
 ## The rules
@@ -64,6 +64,7 @@ TOASTed value as before. The design as first written had only the rules marked â
 | **The replica** | | |
 | `AnswerAfterEveryRange`: ranges commit late and in any order, so the last one proves nothing | 1 | With no write at all, the copy's end is applied while its ranges are overdue |
 | `VacuumOnlyWhenWhole`: drop no `Delete` until then | 68 | A is deleted from its place after its range's snapshot. The `Delete` is dropped, and the range brings A back |
+| `StageBesideKeptRows`: a staged copy of a key does not replace a kept one | 570 | Page 0 is kept with A. An asynchronous commit moves A to page 1, whose range stages it again. A crash aborts that range, and A is lost |
 
 Three things turned out not to be needed:
 
@@ -83,6 +84,10 @@ The model failed three times with every rule that I had thought of.
 2. I took "every range has waited for the stream" to mean that the table has. An empty file has no range: `ReadEmptyFile`.
    Batches of small tables will be tempted to skip empty ones.
 3. I measured the file on the primary, and read it under one snapshot on the standby, where it was longer.
+
+One more came from reading the store. I had taken a second copy of a key to be harmless, since either may win. But the engine's key is the table,
+the row's key and the position (`store/src/layout.rs`), and all copied rows have one position. So **today's store would break `StageBesideKeptRows`.**
+That does no harm today, when one transaction copies each table id.
 
 The model also shows a cost. In a table keyed by place, every partial update is a `Moved`, and in any table a single change of key can
 be one. So one such row throws away a copy of hours, for one that cannot resume. Reading the *new* key, and filling in the `Moved` version at
@@ -108,7 +113,7 @@ Three people, who share no file. Paths are under `crates/`. The first step, befo
 |---|---|
 | `store/src/snapshot/mod.rs` | `copies` and `is_being_copied` read both kinds of row |
 | `store/src/vacuum/mod.rs` | `tables_being_copied` now asks whether one transaction is open, which would be false between two ranges. Go by the rows as of the horizon |
-| `store/src/{writer,seal,garbage}.rs`, `segments/`, `vacuum/fold.rs`, `snapshot/columns/`, `indexer/` | Two `Copied` versions of a key give one row, in scans, merges and indexes. An aborted range must not overwrite a kept one's row. Write these tests first |
+| `store/src/{writer,seal,garbage}.rs`, `segments/`, `vacuum/fold.rs`, `snapshot/columns/`, `indexer/` | Two `Copied` versions of a key give one row, in scans, merges and indexes. For `StageBesideKeptRows`, each range needs its own place beneath the stream's positions (`layout.rs`), or must stay in staged segments until it commits. Write these tests first |
 | `store/src/vacuum/segments.rs` | A range's segments are fast with no fold |
 | `store/src/store.rs`, `replica/src/{applier.rs,staging/}` | Many overdue commits for one table, also across a restart and in a base backup. No job's commit waits for them |
 

@@ -200,6 +200,9 @@ impl Decoder {
                     return self.begin(source, self.attempt.has_one_snapshot);
                 }
                 piece.read(source);
+                if !self.rules.has(Rule::StageBesideKeptRows) {
+                    self.replica.overwrite(&piece.rows);
+                }
                 if let Extent::Range { page } = piece.extent
                     && !self.rules.has(Rule::SaveProgressWithRows)
                 {

@@ -38,6 +38,14 @@ impl Replica {
         versions.insert(versions.partition_point(|&(at, _)| at <= position), (position, version));
     }
 
+    /// Loses the kept copies of these keys, as when staged rows get the same keys in the engine.
+    pub fn overwrite(&mut self, staged: &[(Key, Row)]) {
+        for (key, _) in staged {
+            self.copied.remove(key);
+            self.overdue.iter_mut().for_each(|rows| rows.retain(|(kept, _)| kept != key));
+        }
+    }
+
     /// Takes a range, which later commits need not wait for.
     pub fn receive_range(&mut self, rows: Vec<(Key, Row)>) {
         self.overdue.push(rows);

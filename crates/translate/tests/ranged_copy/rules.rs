@@ -59,6 +59,8 @@ rules! {
     AnswerAfterEveryRange,
     /// A replica drops no `Delete` until then.
     VacuumOnlyWhenWhole,
+    /// A row that a range has only staged does not replace one that another has committed.
+    StageBesideKeptRows,
 }
 
 /// All the rules, or all but one.
