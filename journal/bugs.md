@@ -47,6 +47,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [A literal that its arm of a `UNION` sorts by took the other arm's type](bug-sorted-literal-takes-the-other-arms-type.md)
 - Fixed: [`json_agg` of an outer query's whole row was aggregated in the subquery](bug-json-agg-of-an-outer-row.md)
 - Fixed: [The name of an excluded column silently meant another column](bug-excluded-name-means-another-column.md)
 - Fixed: [Floats lost digits behind a pooler that dropped a setting](bug-pooler-drops-a-setting-and-floats-lose-digits.md)
@@ -191,6 +192,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Security
 
+- **Open:** [A job that enables row security sends its rows to the spools](bug-job-that-enables-row-security-spools-its-rows.md)
 - Fixed: [A revoked certificate passed, and a service's `sslmode` was ignored](bug-libpqs-safeguards-are-ignored.md)
 - Fixed: [A source that was given as keywords lost its `sslmode`](bug-keyword-string-loses-its-sslmode.md)
 - Fixed: [An ordinary user of the source had code run with the decoder's rights](bug-source-user-runs-code-as-decoder.md)

@@ -307,6 +307,41 @@ fn a_damaged_page_is_refused_every_time_and_never_shared() {
     }
 }
 
+/// Reads every key, stamp and column of [`numbered_versions`], as a scan does. Any answer must be the right one.
+fn scan(segment: &Arc<Segment>, expected: &[Owned]) -> Result<(), Fault> {
+    let (mut cursor, mut columns) = (segment.cursor(), segment.columns(1 << 16)?);
+    for (number, version) in (0..).zip(expected) {
+        cursor.go_to(number)?;
+        assert_eq!(cursor.head(), Some(version.version().head));
+        let mut found = Vec::new();
+        for place in 0..6 {
+            let mut values = columns.own_values(place);
+            columns.read(place, &[number], &mut values)?;
+            values.finish().cell(0).put(&mut found);
+        }
+        assert_eq!(found, version.row);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_scan_refuses_any_damaged_byte_of_the_columns_every_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, versions) = (dir.path().join("segment"), numbered_versions(&mut SmallRng::seed_from_u64(6), 12));
+    let summary = segment_of(&path, &versions, &Cache::new(0)).summary().clone();
+    let (env, cache, sound) = (Env::system(), Cache::new(1 << 20), std::fs::read(&path).unwrap());
+    let file = env.disk.open(&path).unwrap();
+    for (offset, byte) in (0..summary.row_tree.unwrap().start).zip(&sound) {
+        let segment = Arc::new(Segment::new(&env, path.clone(), summary.clone(), &cache));
+        file.write_at(offset, &[byte ^ 0x10]).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(scan(&segment, &versions), Err(Fault::DamagedStore(_))), "offset {offset}");
+        }
+        file.write_at(offset, &[*byte]).unwrap();
+        scan(&segment, &versions).unwrap();
+    }
+}
+
 #[test]
 fn a_segment_takes_its_pages_with_it_and_another_at_its_path_has_its_own() {
     let (dir, cache, random) = (tempfile::tempdir().unwrap(), Cache::new(1 << 20), &mut SmallRng::seed_from_u64(7));

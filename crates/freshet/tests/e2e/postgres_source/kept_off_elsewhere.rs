@@ -3,10 +3,12 @@
 use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::{Trio, reads_wal};
-use crate::harness::{assert_mentions, rows_or_refusal, sql, wait_for};
+use crate::harness::{Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
 
 const USERS: &str = "
     CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
+const GUARD_USERS: &str = "ALTER TABLE users ENABLE ROW LEVEL SECURITY";
+const LOAD_USERS: &str = "INSERT INTO users SELECT id, 'hunter-' || md5(id::text) FROM generate_series(2, 50000) id";
 
 /// Waits until the table can be read, and returns all that the replica shows of it.
 async fn shown(trio: &Trio, table: &str) -> Vec<String> {
@@ -81,6 +83,36 @@ async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
     sql(&job, "COMMIT").await;
     assert_mentions(&trio.wait_until_set_aside("log").await, &["can hold rows of public.users"]);
     assert_has_no_secret(&trio.decoder);
+}
+
+/// Runs a job on `users` that leaves it with row security.
+async fn after_a_job_that_guards_users(read: [&str; 2], job: &str) -> Trio {
+    let trio = Trio::start_with("CREATE TABLE users (id int PRIMARY KEY, password text)", &read).await;
+    trio.assert_returns("users").await;
+    if read == WAL {
+        wait_for_log(&trio.decoder, "the catalog is taken from the WAL").await;
+    }
+    trio.run(job).await;
+    assert_mentions(&trio.wait_until_set_aside("users").await, &["has row security"]);
+    trio.catch_up(&trio.replica).await;
+    trio
+}
+
+#[tokio::test]
+async fn rows_that_a_job_writes_after_enabling_row_security_reach_no_file_from_the_wal() {
+    let trio = after_a_job_that_guards_users(WAL, &format!("{GUARD_USERS}; {LOAD_USERS}")).await;
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn no_row_of_a_job_that_enables_row_security_reaches_a_file() {
+    for (read, first, second) in [(PGOUTPUT, GUARD_USERS, LOAD_USERS), (WAL, LOAD_USERS, GUARD_USERS)] {
+        let trio = after_a_job_that_guards_users(read, &format!("{first}; {second}")).await;
+        expect_failure("job-that-enables-row-security-spools-its-rows", Shows::Always, async {
+            assert_has_no_secret(&trio.decoder)
+        })
+        .await;
+    }
 }
 
 /// A source with a protected table, and a large one with a column of the composite type `entry`.

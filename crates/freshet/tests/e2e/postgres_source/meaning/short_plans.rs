@@ -66,6 +66,17 @@ async fn joins_subqueries_and_groups_by_key_are_run_by_row() {
 }
 
 #[tokio::test]
+async fn a_literal_that_its_arm_of_a_union_sorts_or_groups_by_is_text() {
+    let pair = shop().await;
+    for clause in ["ORDER BY 1", "GROUP BY 1"] {
+        let query = format!("(SELECT '01' FROM goods WHERE id = 1 {clause}) UNION SELECT id FROM goods WHERE id = 1");
+        for client in [connect(&pair.source_url).await.unwrap(), pair.trio.replica.connect().await] {
+            assert_eq!(client.simple_query(&query).await.unwrap_err().code().unwrap().code(), "42804", "{query}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_short_plan_that_is_too_long_or_fails_starts_again_as_a_report() {
     let pair = shop().await;
     for query in [
