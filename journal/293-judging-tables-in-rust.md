@@ -46,6 +46,6 @@ Rust would have let a long excluded name through. The server now cuts them, sinc
 Before the SQL was deleted, the poller ran both under the same snapshot, and compared all tables, and not only those that it had
 judged again. So that also tested what it left alone. Every relation was put in a [bucket](294-a-cheap-poller.md) at once.
 
-In 237 end-to-end tests on PostgreSQL 18 there were 4,011 comparisons. No schema differed. Access paths differed four times, by
+In 237 end-to-end tests, nearly all on PostgreSQL 15, there were 4,011 comparisons. No schema differed. Access paths differed four times, by
 a bound that only the new code knows. Overrides differed 183 times, always only in views' digests, which are printed with the names of
 the moment. All but one of those were in the two tests that rename things in a loop.
