@@ -181,6 +181,8 @@ async fn a_revocation_reaches_a_prepared_statement_in_an_open_snapshot() {
     ] {
         let by_key = client.prepare("SELECT note FROM wages WHERE id = $1").await.unwrap();
         sql(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+        // This waits for a snapshot whose mirror is current. In any other, a denial is a 40001.
+        sql(&client, "SELECT count(*) FROM pg_class").await;
         client.query_one(&by_key, &[&1]).await.unwrap();
         trio.run(revocation).await;
         let error = wait_for(revocation, async || client.query_one(&by_key, &[&1]).await.err()).await;
