@@ -5,8 +5,8 @@
 //! ```
 //!
 //! The checksum covers the index and the footer, and the index has a checksum for each page, which reaches back to
-//! the end of the page before. So no byte is unchecked. Parquet's footer is there for other tools: we read the index,
-//! which is smaller, and says what Parquet's cannot.
+//! the end of the page before. So no byte is unchecked. We read the index, which is smaller than Parquet's footer, and
+//! says what that cannot. Without its row pages the file is Parquet, which lets a test check the columns with another reader.
 //!
 //! Every column has a value for every version. Where a version has none to give, a neighbour's number or the empty
 //! string stands in. A column whose values are all the same takes no pages.

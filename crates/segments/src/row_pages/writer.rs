@@ -57,7 +57,8 @@ impl Writer<'_> {
         let (mut leaves, mut first, mut scratch) = (Vec::new(), 0, Vec::new());
         for (end, version) in (1..).zip(versions) {
             put_version(&mut self.page, version, summary, &mut scratch);
-            if self.page.len() >= PAGE_BYTES || end == versions.len() {
+            // A long row gets a leaf to itself, so that reading its neighbours does not decompress it.
+            if self.page.len() >= PAGE_BYTES || versions.get(end).is_none_or(|next| next.row.len() > 4 * PAGE_BYTES) {
                 let filter = filter::build(versions[first..end].iter().map(|version| version.head.key));
                 leaves.push(Child { link: self.end_page(first as u32..end as u32, Some(codec))?, filter });
                 first = end;
