@@ -465,7 +465,8 @@ impl Sequencer {
 
     /// Whoever appends must ask this after every row and every commit.
     pub fn is_frame_full(&self) -> bool {
-        self.unsent_bytes() >= FRAME_BYTES
+        // Only a frame makes the older versions of the catalog let go of their unpacked columns.
+        self.unsent_bytes() >= FRAME_BYTES || self.has_put_away
     }
 
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
