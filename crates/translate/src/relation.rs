@@ -102,7 +102,8 @@ impl RowReader {
     /// Whether the rows that it has read, for a transaction that is now committing, are right for the table.
     pub fn prove(&self, table: &Replicated) -> bool {
         let before = table.transition.as_ref().and_then(|transition| transition.from.as_ref()).unwrap_or(&table.schema);
-        let is_proved = self.layout().is_proved(&self.description.unpack(), before, &table.schema);
+        // Older versions of the catalog share the schemas, and would hold their unpacked columns until the commit ends.
+        let is_proved = self.layout().is_proved(&self.description.unpack(), &before.clone(), &table.schema.clone());
         self.is_confirmed.fetch_or(is_proved && table.transition.is_none(), Relaxed);
         is_proved
     }
