@@ -178,6 +178,11 @@ impl Catalogs {
             format!("(SELECT {columns} FROM {name} WHERE {} {rest})", condition(relation))
         };
         let digested = self.0.iter().zip(0..).filter(|((name, _), _)| COMPANIONS.iter().all(|pair| pair.0 != *name));
-        digested.map(query).collect::<Vec<_>>().join(" UNION ALL ")
+        let queries = Vec::from_iter(digested.map(query));
+        if queries.is_empty() {
+            // Every catalog is closed to the public. One constant row keeps the digests from being NULL.
+            return format!("SELECT {}", columns("'0'::xid", "0::oid", 0));
+        }
+        queries.join(" UNION ALL ")
     }
 }
