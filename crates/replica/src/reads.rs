@@ -5,16 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use freshet_net::peer::{Reach, WhileBehind};
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState};
 use tokio::time::{Instant, sleep};
 
 use crate::node::{Node, Parts};
+use crate::upstreams::{HOPS_MAX, ask_position};
 
 /// A wait is on one store, so it begins again this often: that may have been replaced.
 const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
 const PROOF_PAUSE: Duration = Duration::from_millis(5);
+/// A session asks the decoder by itself only once the shared proof of freshness has failed for this long.
+const OWN_QUESTION_PAUSE: Duration = Duration::from_millis(250);
 
 // The layout of PostgreSQL's WAL. The first page of a file has the longer header.
 const WAL_PAGE_BYTES: u64 = 8192;
@@ -28,6 +32,23 @@ pub(crate) struct Reads(pub Arc<Node>);
 impl Reads {
     fn shown(&self) -> SqlResult<Snapshot> {
         self.part_when_ready(Parts::shown)
+    }
+
+    /// Returns once the replica shows all that the source had when this was called. Unlike a proof of
+    /// freshness, that needs no word from the primary of a source that is a standby, which may be idle.
+    async fn catch_up_with_source(&self) {
+        let target = loop {
+            sleep(OWN_QUESTION_PAUSE).await;
+            let ours = self.0.parts.read().stream.as_ref().map(|stream| (stream.database(), stream.tip()));
+            let Some((database, tip)) = ours else { continue };
+            if let Ok(target) = ask_position(&self.0, database, tip, HOPS_MAX, Reach::Source, WhileBehind::GiveUp).await
+            {
+                break target.lsn;
+            }
+        };
+        while !self.log_position().is_ok_and(|shown| shown >= target) {
+            self.await_log_position(target).await;
+        }
     }
 
     async fn await_briefly(&self, position: fn(&Reads) -> SqlResult<Lsn>, lsn: Lsn) {
@@ -145,6 +166,7 @@ impl Database for Reads {
             biased;
             () = passed => {}
             () = proved => {}
+            () = self.catch_up_with_source() => {}
         }
     }
 
