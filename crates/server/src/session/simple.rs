@@ -37,7 +37,10 @@ impl Session<'_> {
                     Some(templated) => Step::Templated(templated),
                     None => Step::Parsed(syntax::parse(statement)?),
                 };
-                let is_tree = matches!(step, Step::Parsed(_));
+                let is_tree = match &step {
+                    Step::Templated(templated) => templated.holds_tree(),
+                    Step::Parsed(_) => true,
+                };
                 trees += usize::from(is_tree);
                 steps.push((statement, (!is_tree || trees <= TREES_KEPT_MAX).then_some(step)));
             }

@@ -51,6 +51,11 @@ impl<'t> Templated<'t> {
         Some(Templated { text, template, known })
     }
 
+    /// Whether it has a syntax tree of its own, as it does until its template has a shared plan.
+    pub fn holds_tree(&self) -> bool {
+        matches!(self.known, Known::Tree(_))
+    }
+
     /// The template's wording and plan, and the literals as its parameters. `None` if the template cannot stand for the text.
     pub async fn prepare(self, txn: &mut dyn Transaction, context: &Context) -> SqlResult<Option<PreparedTemplate>> {
         let Templated { template, known, .. } = self;
