@@ -300,3 +300,4 @@ The protocol that Raft replaced, whose code is gone:
 - [312](312-row-pages.md) Row pages beside a segment's columns
 - [278](278-what-an-index-means.md) What an index means on a replica
 - [279](279-choosing-an-index.md) Choosing an index at each execution
+- [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests
