@@ -104,7 +104,28 @@ Changed for a change of behaviour: two tests of `segments` (a read by key touche
 
 The geometric mean is **0.569**.
 
-APPLICATION
+With 2 million orders, at `2b439ec2`, it was 0.776 in one run of a second for each kind.
+
+**The application, with 5,000 tables and `--read wal`.** `1c593c10` and `2b439ec2` took turns on an idle machine of 32 cores, behind PostgreSQL 19. The source held 5,000 transactions a second, and no answer was wrong.
+The gains of the single changes were not timed apart on this load.
+
+| | Old | New | Standby, once |
+|---|---|---|---|
+| Median lag, ms | 837, 1,016, 698 | **6.4, 6.6, 6.8** | 1,997 |
+| Its p99, ms | 5,258, 6,010, 5,483 | **26, 29, 29** | 8,115 |
+| Worst lag, ms | 5,592, 6,323, 5,799 | **162, 64, 76** | 8,160 |
+| Short queries dropped, of about 160,000 | 157,433, 158,347, 156,516 | 2, 5, 8 | 3 |
+| The others' p99, ms | 4,943, 5,743, 4,759 | 9.3, 7.8, 8.6 | 8.5 |
+| Their worst, ms | 7,240, 9,704, 8,209 | 196, 155, 176 | 80 |
+| Revenue by country, the report that gains least on the standby, ms | 2,065, 1,221, 2,592 | 122, 132, 129 | 423 |
+| The replica's cores, of 8 | 7.5, 7.5, 7.5 | 2.9, 2.8, 3.0 | 1.6 |
+| The decoder's cores | 0.96, 0.96, 0.92 | 0.60, 0.63, 0.64 | |
+| The source's p99, ms | 10.8, 10.2, 10.6 | **28.7**, 8.7, 10.2 | 51.2 |
+
+**The standby is unsteady:** with the same flags, [an earlier run](317-the-first-stage.md) had a median lag of 3.3 ms and a worst of 2.7 s, on 2.9 cores.
+So with that flag the targets for lag and for the queries' p99 hold. Those for processor time (about twice the standby's) and reports (3 to 8 times as fast, not 10) do not. The default was not run.
+
+**Four flat-out jobs beside 15,000 transactions a second,** with `--read wal`, once: 42 ms of lag at worst, and usually 5.7.
 
 ## Checks
 
