@@ -301,3 +301,4 @@ The protocol that Raft replaced, whose code is gone:
 - [278](278-what-an-index-means.md) What an index means on a replica
 - [279](279-choosing-an-index.md) Choosing an index at each execution
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests
+- [313](313-outside-checks-of-indexes-and-the-followed-catalog.md) Outside checks of indexes and of the followed catalog

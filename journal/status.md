@@ -5,6 +5,16 @@ The aim is a better replica than PostgreSQL's physical standby, behind a real ap
 after the second of four stages. [317](317-the-first-stage.md) has the first. `1c593c10` is the release, 0.1.0. Unless a figure is under [Timings](#timings), it is from one run on a
 crowded machine, often of a build that was only partly optimised.
 
+## Two failures under faults, to be mended first
+
+Both were found at the very end. Neither has a known cause, a test of its own or a line in the known issues yet.
+
+- **A replica halted** with "inconsistent data: a table with no key has a version with one" (`Count::decode` in `store/src/combine.rs`). That was in 35 minutes of `READ=wal make upheaval` with seed 1802, at `2b439ec2`.
+  Both of its tests failed, because a replica had taken three base backups where one is allowed. All 203,000 answers were right, but the last comparison with the source was not reached. Only the logs' ends were kept.
+  They show one halt, after which that replica started again from its own store, so the base backups may have another cause. An hour with seed 1801 had passed before these landed: the catalog from the WAL, rows by their file, and reads that pass RocksDB by.
+  We do not know whether `pgoutput` can meet it.
+- **A standby decoder could not refill** after a takeover: its partner "does not hold the start of transaction N". `freshet verify` then asked it, and failed. The replicas were right. [313](313-outside-checks-of-indexes-and-the-followed-catalog.md) has the run, seed 183515.
+
 ## 1. Wrong answers, leaks and unsafe defaults
 
 **Mended.** [The composite type's leak](bug-job-that-widens-a-composite-spools-private-rows.md); [the replica that waited for a lagging decoder](bug-restarted-replica-waits-for-a-decoder-without-lag.md);
@@ -43,7 +53,7 @@ Not measured: resident memory with many indexes, disk beside a standby's, capped
 
 **Built.** `--read auto` (303), tables with no identity (304), `--set-replica-identity`, delayed reads (305: 1.3 to 2.1 times for small commits, 1.0 to 1.2 for jobs), and a standby as the source, from PostgreSQL 16 (306).
 
-**Missing.** **The default itself.** It is one commit, on the local branch `default-auto`. It waits for an hour of each long run with the catalog taken from the WAL, and for `make fuzz`, which was not run.
+**Missing.** **The default itself.** It is one commit, on the local branch `default-auto`. It waits for the failures above, for an hour of each long run with the catalog taken from the WAL, and for `make fuzz`, which was not run.
 Worker threads. Real schemas. Delayed reads over a link that is long or loses packets: this kernel has no `netem`.
 
 ## 6. The catalog
@@ -129,8 +139,9 @@ So with that flag the targets for lag and for the queries' p99 hold. Those for p
 
 ## Checks
 
-OUTSIDE
-- **Long runs:** an hour each of `front-ends` and of `upheaval` with the WAL passed, on a build with indexes and row pages but from before the catalog came from the WAL. SOAK
+- **Outside, on `f0a8cba0`** ([313](313-outside-checks-of-indexes-and-the-followed-catalog.md)): no commit was lost. Of ten recorded runs under faults, seven held, two met the known issue after a restore, and one failed (see the top).
+  All 35,065 reads through indexes equalled their scans. The 26 new cases were kept. The 201 older ones were kept on an earlier build, and not repeated. Three of 13 earlier runs passed a time limit, probably for a saturated disk.
+- **Long runs:** an hour each of `front-ends` and of `upheaval` with the WAL passed, on a build with indexes and row pages but from before the catalog came from the WAL. On `2b439ec2`, 35 minutes of `front-ends` passed, and **`upheaval` failed** (see the top).
 - **The first whole run of the merged code** (`2b439ec2`) failed five tests. Four were regressions, now mended: a decoder over its least budget, a primary over its own, a mirror that failed where every catalog is closed,
   and a wait for an LSN that never ended behind an idle standby. The fifth is the generator above.
 - **Readers found, in new code:** three ways for protected rows to reach the spools, and a wrong `UNION` by row. All are mended, and none was released.
