@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use freshet_types::memo::Memo;
-use freshet_types::{Fault, RefusedColumn, Table, TableId, TableState, Xid};
+use freshet_types::{Fault, RefusedColumn, Table, TableState};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::snapshot::Copies;
 
 /// Clients choose the names, so only so many that mean nothing are remembered.
 const ABSENT_NAMES_MAX: usize = 4096;
@@ -17,8 +19,7 @@ pub struct Definitions {
     tables: RwLock<FxHashMap<String, Arc<Table>>>,
     /// Names that no table has. A search path such as `"$user", public` tries one for each table of each query.
     absent: RwLock<FxHashSet<String>>,
-    /// The tables that are being copied, each with the transaction that does it.
-    pub copies: OnceLock<Vec<(TableId, Xid)>>,
+    pub copies: OnceLock<Copies>,
     pub memo: Memo,
 }
 

@@ -24,8 +24,20 @@ pub const SYSTEM: TableId = TableId(0);
 /// Freshet's own tables come before this one. In some, one key may begin with another.
 pub const FIRST_TABLE: TableId = TableId(16);
 
-/// Where an [`Op::Copied`] is stored: beneath every position in any log.
-pub const COPIED_POSITION: Lsn = Lsn(1);
+/// The position under which a change is stored. That of an [`Op::Copied`] is beneath every streamed version of its table,
+/// none of which comes before the table's id.
+///
+/// Two ranges of a copy may bring one key, and the one that aborts must not have overwritten the other. So each
+/// transaction has a position of its own. Behind PostgreSQL an id is at least 2^32, so two share one only if they
+/// began an exact multiple of that many bytes apart.
+#[inline]
+pub fn stored_position(position: Lsn, origin: Origin, change: &Change) -> Lsn {
+    match (change.op, origin) {
+        (Op::Copied, Origin::Committed(_)) => Lsn(1),
+        (Op::Copied, Origin::Staged(xid)) => Lsn(2 + xid.0.0 % (change.table.0.max(Lsn::FIRST.0) - 2)),
+        _ => position,
+    }
+}
 
 /// A range of engine keys.
 pub type Span = Range<Vec<u8>>;

@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use freshet_segments::{Head, Version};
 use freshet_types::change::positioned;
-use freshet_types::{Change, Fault, Lsn, Op, TableId, Xid};
+use freshet_types::{Change, Fault, Lsn, TableId, Xid};
 
 use crate::Store;
 use crate::cuts::CutLookup;
 use crate::estimate::add_to_estimate;
-use crate::layout::{COPIED_POSITION, Origin};
+use crate::layout::{Origin, stored_position};
 use crate::segments::{Edit, fits_in_segment};
 use crate::writer::{VersionWriter, note_if_wide};
 
@@ -35,7 +35,7 @@ impl Store {
             add_to_estimate(&mut estimates, &change, xid.0);
             if manifest.segment_bytes > 0 && fits_in_segment(table, op, row) {
                 note_if_wide(shared, &change)?;
-                let position = if op == Op::Copied { COPIED_POSITION } else { position };
+                let position = stored_position(position, Origin::Staged(xid), &change);
                 let head = Head { key, position, origin: Origin::Staged(xid), op };
                 tables.entry(table).or_default().push(Version { head, row });
             } else {

@@ -246,7 +246,7 @@ impl Store {
     /// If the transaction is a table's [copy](freshet_types::copy), notes that the log has committed it, and leaves it
     /// open. The caller may publish past it, and [commits](Store::commit) it at any later record, once it is staged.
     pub fn defer_commit(&self, commit: DeferredCommit) -> Result<bool, Fault> {
-        let is_copy = self.snapshot().copies()?.iter().any(|&(_, xid)| xid == commit.xid);
+        let is_copy = self.snapshot().copies()?.transactions.contains(&commit.xid);
         if is_copy {
             self.0.shared.metadata_writer().defer_commit(commit)?;
         }

@@ -8,7 +8,7 @@ use freshet_types::wide::ORDINARY_ROW_BYTES_MAX;
 use freshet_types::{Change, Fault, Lsn, Malformed, Op, TableId};
 
 use crate::engine::{Batch, Engine};
-use crate::layout::{COPIED_POSITION, Origin, SYSTEM, Stored};
+use crate::layout::{Origin, SYSTEM, Stored, stored_position};
 use crate::shared::Shared;
 use crate::system::Key;
 
@@ -51,7 +51,7 @@ impl<'a> VersionWriter<'a> {
         if change.op == Op::Delete && !change.row.is_empty() {
             self.shared.visibility.note_key_change(position);
         }
-        let position = if change.op == Op::Copied { COPIED_POSITION } else { position };
+        let position = stored_position(position, origin, change);
         self.highest = self.highest.max(position);
         Stored::encode(position, origin, change, |key, value| self.batch.put(key, value));
         self.versions.push((position, origin, *change));

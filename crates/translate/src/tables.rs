@@ -445,7 +445,7 @@ impl Tables {
     fn abandon_copy(&mut self, log: &mut Sequencer, oid: Oid) {
         if let Some(TableCopy { xid, .. }) = self.copies.remove(&oid) {
             log.abort(xid);
-            log.commit_small(copy::end(log.catalog().tables[&oid].id));
+            log.commit_small(copy::end_range(log.catalog().tables[&oid].id, xid));
         }
     }
 
@@ -507,7 +507,7 @@ impl Tables {
         }
         self.unwritten.insert(oid);
         let mut runs = log.catalog_changes();
-        runs.push(pack(&copy::begin(id, xid)));
+        runs.push(pack(&copy::begin_range(id, xid)));
         log.commit_runs(runs);
         Some(id)
     }
@@ -522,7 +522,7 @@ impl Tables {
         let table = table_mut(log, oid);
         table.rows = Rows::Current;
         info!("table {} has been copied", table.schema.name());
-        let end = pack(&copy::end(table.id));
+        let end = pack(&copy::end_range(table.id, xid));
         log.add_run(xid, end);
         log.commit(xid);
         log.commit_catalog();

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use freshet_consensus::Entry;
 use freshet_env::Env;
 use freshet_monitor::text::size;
+use freshet_types::copy::{self, Copying};
 use freshet_types::mirror::Mirror;
 use freshet_types::partial::PartialRow;
 use freshet_types::settings::DatabaseSettings;
@@ -188,7 +189,11 @@ fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<Str
             format!("Define table {} as {name} ({})", id.0, columns.join(", "))
         }
         _ if table == TableId::COPIES => {
-            format!("{} copying table {}", if op == Op::Delete { "End" } else { "Begin" }, hex(key))
+            let verb = if op == Op::Delete { "End" } else { "Begin" };
+            match copy::decode(key, row)? {
+                Copying::Table { table, .. } => format!("{verb} copying table {}", table.0),
+                Copying::Range { table, by } => format!("{verb} copying table {} in transaction {by}", table.0),
+            }
         }
         Op::Partial | Op::Moved => {
             let PartialRow { old_key, unchanged, row } = PartialRow::decode(op, row)?;

@@ -1,6 +1,7 @@
 //! The store as of one commit, and the rule for which version of a row that shows.
 
 mod columns;
+mod copies;
 mod probe;
 mod scan;
 mod settled;
@@ -11,9 +12,10 @@ use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::database::{Finder, Scan, View, Zone};
 use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use freshet_types::memo::Memo;
-use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid, copy};
+use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
 use self::columns::SnapshotColumns;
+pub(crate) use self::copies::{Copies, tables_being_copied};
 use self::probe::{Prober, Sources};
 use self::scan::RowScan;
 use self::settled::SettledRows;
@@ -182,17 +184,13 @@ impl Snapshot {
         self.row_through(&mut self.read(Access::Row), &mut target)
     }
 
-    /// The tables that are being copied, each with the transaction that does it.
-    pub(crate) fn copies(&self) -> Result<&[(TableId, Xid)], Fault> {
+    /// The tables that are being copied, and the transactions that do it.
+    pub(crate) fn copies(&self) -> Result<&Copies, Fault> {
         let known = &self.pin.definitions.copies;
         if let Some(copies) = known.get() {
             return Ok(copies);
         }
-        let span = layout::table_span(TableId::COPIES);
-        let (mut scan, mut copies) = (RowScan::new(self.clone(), TableId::COPIES, span), Vec::new());
-        while let Some((key, row)) = scan.next_row()? {
-            copies.push(copy::decode(key, row)?);
-        }
+        let copies = Copies::read(self, self.pin.lsn, &self.shared.visibility.transactions.load())?;
         Ok(known.get_or_init(|| copies))
     }
 }
@@ -216,7 +214,7 @@ impl View for Snapshot {
     }
 
     fn is_being_copied(&self, table: TableId) -> SqlResult<bool> {
-        Ok(self.copies()?.iter().any(|&(copied, _)| copied == table))
+        Ok(self.copies()?.contains(self, table)?)
     }
 
     fn get(&self, table: TableId, key: &[u8]) -> SqlResult<Option<Vec<u8>>> {

@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
-use freshet_types::{Change, Fault, Lsn, Op, Table, TableId, Xid, copy};
+use freshet_types::{Change, Fault, Lsn, Op, Table, TableId, Xid};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -33,6 +33,7 @@ use crate::metadata::VacuumWork;
 use crate::readers::Bounds;
 use crate::segments::Edit;
 use crate::shared::{Shared, TaskAccess, VersionCursor};
+use crate::snapshot::tables_being_copied;
 use crate::transactions::{StatusLookup, VersionStatus};
 use crate::{split, system};
 
@@ -264,31 +265,13 @@ fn delete_rows(shared: &Shared, rest: &mut Span) -> Result<(), Fault> {
     shared.engine.write(batch)
 }
 
-/// Those whose copy has not ended by the horizon, and so may still be written.
-fn tables_being_copied(shared: &Shared, horizon: Lsn) -> Result<BTreeSet<TableId>, Fault> {
-    let (span, mut copying) = (layout::table_span(TableId::COPIES), BTreeSet::new());
-    let (transactions, mut cursor) =
-        (shared.visibility.transactions.load(), shared.engine.cursor(Access::Until(&span.end)));
-    cursor.seek(&span.start);
-    while let Some(entry) = cursor.entry()? {
-        let version = Stored::decode(entry)?;
-        if version.op == Op::Insert {
-            let (table, xid) = copy::decode(version.key(), version.row)?;
-            copying.extend(transactions.get(xid).filter(|copy| !copy.status.has_ended_by(horizon)).map(|_| table));
-        }
-        cursor.step();
-    }
-    Ok(copying)
-}
-
 /// The tables that hold versions which nobody can reach again, in groups that have no other table's rows between them.
 ///
 /// A table's rows may be written before its definition is. So a table counts as dropped only if one
 /// of its rows committed before every reader: its creation did too, and would be in the catalog.
 fn dropped_tables(shared: &Shared) -> Result<Vec<Vec<TableId>>, Fault> {
     let bounds = shared.visibility.bounds();
-    let mut wanted = named_tables(shared)?;
-    wanted.append(&mut shared.metadata_writer().tables_in_use(&bounds));
+    let wanted = wanted_tables(shared, &bounds)?;
 
     let mut tables = Vec::new();
     let statuses = StatusLookup::new(shared.visibility.transactions.load());
@@ -324,8 +307,7 @@ fn unname_dropped_tables(shared: &Shared) -> Result<(), Fault> {
     if set.is_empty() {
         return Ok(());
     }
-    let mut wanted = named_tables(shared)?;
-    wanted.append(&mut shared.metadata_writer().tables_in_use(&bounds));
+    let wanted = wanted_tables(shared, &bounds)?;
     for table in set.tables().filter(|table| table.0 >= Lsn::FIRST.0 && !wanted.contains(table)) {
         if set.of(table).iter().any(|piece| piece.committed_by(&transactions).is_some_and(|at| at <= bounds.oldest())) {
             let unnamed = set.of(table).iter().map(|piece| piece.number).collect();
@@ -334,6 +316,14 @@ fn unname_dropped_tables(shared: &Shared) -> Result<(), Fault> {
         }
     }
     Ok(())
+}
+
+/// The tables whose rows someone may yet reach. A copy may fill one before the catalog names it.
+fn wanted_tables(shared: &Shared, bounds: &Bounds) -> Result<BTreeSet<TableId>, Fault> {
+    let mut wanted = tables_being_copied(shared, bounds.horizon)?;
+    wanted.append(&mut named_tables(shared)?);
+    wanted.append(&mut shared.metadata_writer().tables_in_use(bounds));
+    Ok(wanted)
 }
 
 /// The tables that some version of the catalog names, other than garbage.

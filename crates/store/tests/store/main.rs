@@ -1,5 +1,6 @@
 //! The store through its public face, on both engines.
 
+mod copies;
 mod folders;
 mod garbage;
 mod history;

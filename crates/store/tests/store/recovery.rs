@@ -150,8 +150,8 @@ fn a_copy_may_commit_later_than_its_record_and_a_crash_does_not_forget_that() {
     on_both_engines(async |rig| {
         let mut history = History::new(rig.create());
         let (xid, job) = (history.begin(), history.begin());
-        history.small(copy::begin(ORDERS, xid));
-        let rows = [changes(Op::Copied, ORDERS, 0..3, "copied"), copy::end(ORDERS)].concat();
+        history.small(copy::begin_range(ORDERS, xid));
+        let rows = [changes(Op::Copied, ORDERS, 0..3, "copied"), copy::end_range(ORDERS, xid)].concat();
         let (start, last) = (history.reserve(rows.len()), Progress { through: history.end, checksum: Checksum(7) });
         let record = history.reserve(1);
         let commit = DeferredCommit { xid, at: history.end, last };

@@ -1,5 +1,6 @@
 //! A log as a decoder behind PostgreSQL makes it. One table has columns that updates leave unchanged, and rows that
-//! change their key. The other has no key. Both are being copied for the first part of the log.
+//! change their key. The other has no key. Both are being copied for the first part of the log: the first in
+//! ranges, which bring some keys twice, and of which one aborts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,8 @@ use crate::rig::key;
 const NOTES: TableId = TABLES[0];
 const VISITS: TableId = TABLES[1];
 const COLUMNS: usize = 3;
+/// One for the visits, and the rest for the notes.
+const RANGES: usize = 5;
 /// Few, so that many rows are equal.
 const KINDS_OF_VISIT: u64 = 4;
 
@@ -45,9 +48,16 @@ struct Source {
     committed: Tables,
     /// Each open transaction's uncut edits, with the position of the statement that made them.
     open: BTreeMap<Xid, Vec<(Lsn, Edit)>>,
-    /// For each copy under way, its table and the changes that it has yet to send, last first.
-    copies: BTreeMap<Xid, (TableId, Vec<Vec<u8>>)>,
+    copies: BTreeMap<Xid, CopiedRange>,
+    being_copied: Vec<TableId>,
     log: Vec<Step>,
+}
+
+struct CopiedRange {
+    table: TableId,
+    /// Last first.
+    unsent: Vec<Vec<u8>>,
+    aborts: bool,
 }
 
 fn encoded(values: &[Value]) -> Vec<u8> {
@@ -82,42 +92,59 @@ impl Source {
             (0..count).map(move |nth| ((VISITS, [key(kind), vec![0; nth as usize]].concat()), visit(kind)))
         });
         let version = |row| (Lsn::ZERO, Version { op: Op::Insert, position: Lsn::ZERO, row });
-        let is_begun = self.log.len() >= TABLES.len();
+        let is_begun = self.log.len() >= RANGES;
         let state = State {
             committed: notes.chain(visits).filter(|_| is_begun).map(|(place, row)| (place, version(row))).collect(),
             open: self.open.keys().chain(self.copies.keys()).map(|&xid| (xid, Vec::new())).collect(),
-            being_copied: self.copies.values().filter(|_| is_begun).map(|(table, _)| *table).collect(),
+            being_copied: self.being_copied.clone(),
         };
         self.log.push(Step { span: self.end()..self.end() + span as u64, event, state });
     }
 
     fn begin_copies(&mut self, random: &mut StdRng) {
-        let mut notes = vec![copy::end(NOTES)];
-        for number in (0..KEYS).filter(|_| random.random_bool(0.7)) {
-            let values: Vec<_> = (0..COLUMNS).map(|place| Value::Text(format!("copied {number} {place}"))).collect();
-            notes.push(change(Op::Copied, NOTES, number, &encoded(&values)));
-            self.committed.apply(&Edit::Note(number, Some(values)));
+        let mut ranges: [_; RANGES] = std::array::from_fn(|index| CopiedRange {
+            table: if index == 0 { VISITS } else { NOTES },
+            unsent: Vec::new(),
+            aborts: index == 1,
+        });
+        let [visits, aborted, kept @ ..] = &mut ranges;
+        for number in 0..KEYS {
+            let values =
+                |word| Vec::from_iter((0..COLUMNS).map(|place| Value::Text(format!("{word} {number} {place}"))));
+            if random.random_bool(0.3) {
+                aborted.unsent.push(change(Op::Copied, NOTES, number, &encoded(&values("aborted"))));
+            }
+            for _ in 0..*[0, 0, 0, 1, 1, 1, 1, 2, 2, 3].choose(random).unwrap() {
+                let copied = change(Op::Copied, NOTES, number, &encoded(&values("copied")));
+                kept.choose_mut(random).unwrap().unsent.push(copied);
+                self.committed.apply(&Edit::Note(number, Some(values("copied"))));
+            }
         }
-        let mut visits = vec![copy::end(VISITS)];
         for kind in (0..8).map(|_| random.random_range(0..KINDS_OF_VISIT)) {
-            visits.push(change(Op::Increment, VISITS, kind, &visit(kind)));
+            visits.unsent.push(change(Op::Increment, VISITS, kind, &visit(kind)));
             self.committed.apply(&Edit::Visit(kind, 1));
         }
-        for copy in [(NOTES, notes), (VISITS, visits)] {
-            self.copies.insert(Xid(self.end()), copy);
+        ranges.shuffle(random);
+        for mut range in ranges {
+            range.unsent.insert(0, copy::end_range(range.table, Xid(self.end())));
+            self.copies.insert(Xid(self.end()), range);
             self.append(Event::Begin);
         }
-        let begins = self.copies.iter().flat_map(|(&xid, &(table, _))| copy::begin(table, xid));
-        self.append(Event::Small(begins.collect()));
+        let begins = self.copies.iter().flat_map(|(&xid, range)| copy::begin_range(range.table, xid));
+        let begins = TABLES.into_iter().flat_map(copy::begin).chain(begins).collect();
+        self.being_copied = TABLES.into();
+        self.append(Event::Small(begins));
     }
 
     fn go_on_copying(&mut self, xid: Xid) {
-        match self.copies.get_mut(&xid).unwrap().1.pop() {
-            Some(change) => self.append(Event::Changes(xid, change.into())),
-            None => {
-                self.copies.remove(&xid);
-                self.append(Event::Commit(xid));
-            }
+        if let Some(change) = self.copies.get_mut(&xid).unwrap().unsent.pop() {
+            return self.append(Event::Changes(xid, change.into()));
+        }
+        let CopiedRange { table, aborts, .. } = self.copies.remove(&xid).unwrap();
+        self.append(if aborts { Event::Abort(xid) } else { Event::Commit(xid) });
+        if self.copies.values().all(|range| range.table != table) {
+            self.being_copied.retain(|&other| other != table);
+            self.append(Event::Small(copy::end(table).into()));
         }
     }
 
