@@ -331,6 +331,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`voters add` of a voter that had stopped for good waited for ever](bug-adding-a-stopped-voter-waits-for-ever.md)
 - Fixed: [A failed sync of the WAL's `synced` file halted the node only a moment later](bug-failed-sync-beside-the-wal-halts-late.md)
 - Fixed: [Behind a standby whose WAL stood still, a hiccup of the decoder stopped its heartbeats](bug-still-standby-stops-heartbeats.md)
+- Fixed: [A job that changed a table's key halted replicas](bug-job-that-changes-a-key-halts-replicas.md)
 - Fixed: [A replica that started never answered while its decoder lagged steadily](bug-restarted-replica-waits-for-a-decoder-without-lag.md)
 - **Open:** [A failover that loses nothing stops replicas during the copy, if it leaves no proof of that](bug-failover-that-leaves-no-proof-stops-replicas.md)
 - Fixed: [The copy of all tables never began beside overlapping transactions that roll back savepoints](bug-first-copy-starves-beside-savepoints.md)

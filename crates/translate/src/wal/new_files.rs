@@ -16,6 +16,9 @@
 //! Invariant: each row is read with the schema that its table had when the row was logged, or with
 //! the one at the commit. So a later rollback of DDL cannot make wrong what has been sent.
 //!
+//! Invariant: all rows under one table id have the same key, even those that are rolled back. A store
+//! tells from any one version whether its table's rows are counted.
+//!
 //! The cost is a few hundred bytes for each file, and for each schema under which a table is
 //! written. A transaction that touches no catalog and makes no file has none of this.
 
@@ -28,7 +31,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::truncations::Truncations;
 use crate::Sequencer;
 use crate::pgoutput::{Oid, SourceXid};
-use crate::schema::{FileId, TableSchema};
+use crate::schema::{ColumnNumber, FileId, TableSchema};
 
 /// What a step takes, with its entries in the maps.
 const STEP_BYTES: usize = 192;
@@ -64,7 +67,7 @@ pub(super) struct NewFiles {
     /// No truncation of any table comes after this step.
     last_truncation: Option<StepId>,
     /// A rollback leaves these, since it cuts every row that they have named.
-    ids: FxHashMap<Contents, TableId>,
+    ids: FxHashMap<(Contents, RowKey), TableId>,
     /// The first step that may have written rows to a created file.
     first_load: Option<StepId>,
     pub guesses: Truncations,
@@ -136,6 +139,20 @@ pub(super) enum Contents {
     /// Those logged since this file was created, or since the table was last truncated. A
     /// subtransaction that has made a file truncates it in place.
     Logged { file: FileId, since: Option<StepId> },
+}
+
+/// What replicas know a table's rows by.
+#[derive(PartialEq, Eq, Hash)]
+enum RowKey {
+    Place,
+    /// If there is no column, the rows are counted.
+    Columns(Vec<ColumnNumber>),
+}
+
+impl RowKey {
+    fn of(schema: &TableSchema) -> RowKey {
+        if schema.is_keyed_by_place() { RowKey::Place } else { RowKey::Columns(schema.key.clone()) }
+    }
 }
 
 /// How a table's file came by its rows.
@@ -250,8 +267,8 @@ impl NewFiles {
             return last;
         }
         let sendable = schema.as_ref().filter(|schema| schema.can_stream() && may_send_early(schema, is_guarded, log));
-        let descent = sendable.and_then(|schema| self.descent(schema.oid, id, log));
-        let target = descent.map_or(Target::Withheld, |descent| self.target(descent.contents, log));
+        let contents = sendable.and_then(|schema| Some((self.descent(schema.oid, id, log)?.contents, schema)));
+        let target = contents.map_or(Target::Withheld, |(contents, schema)| self.target(contents, schema, log));
         let is_of_other_file = schema.is_some() && target != Target::Present;
         let schema = schema.map(|mut schema| {
             schema.columns.put_away();
@@ -298,10 +315,16 @@ impl NewFiles {
         None
     }
 
-    pub fn target(&mut self, contents: Contents, log: &mut Sequencer) -> Target {
+    /// Where rows of these contents go, if they are encoded under `schema`.
+    pub fn target(&mut self, contents: Contents, schema: &TableSchema, log: &mut Sequencer) -> Target {
+        let key = RowKey::of(schema);
+        let committed_key = log.catalog().tables.get(&schema.oid).map(|table| RowKey::of(&table.schema));
         match contents {
-            Contents::Committed => Target::Present,
-            Contents::Logged { .. } => Target::New(*self.ids.entry(contents).or_insert_with(|| log.new_table_id())),
+            Contents::Committed if committed_key.as_ref() == Some(&key) => Target::Present,
+            Contents::Committed => Target::Withheld,
+            Contents::Logged { .. } => {
+                Target::New(*self.ids.entry((contents, key)).or_insert_with(|| log.new_table_id()))
+            }
         }
     }
 

@@ -93,7 +93,7 @@ fn claim(
     last: &TableSchema,
     log: &mut Sequencer,
 ) -> Result<RowsAfter, String> {
-    let (target, mut columns_numbered) = (files.target(descent.contents, log), last.columns_numbered);
+    let (target, mut columns_numbered) = (files.target(descent.contents, last, log), last.columns_numbered);
     // A move forgets the defaults that older rows rely on, so the last schema cannot read those.
     let is_fixed = |writing: &Writing| writing.rows_gone > 0 || descent.is_moved;
     for writing in descent.writings.iter().map(|&step| files.writing(step)) {

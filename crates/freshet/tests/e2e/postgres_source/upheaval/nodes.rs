@@ -86,6 +86,7 @@ impl Nodes {
         let mut faults = 0;
         while !run.is_over() {
             commits_pass(dice.random_range(20..80)).await;
+            assert!(!self.decoders().chain(self.replicas()).any(Node::has_ended), "a restart would hide a halt");
             let Nodes { trio, late_replica, other_decoder } = self;
             let node = match dice.random_range(0..8) {
                 0 => {

@@ -1,7 +1,7 @@
 //! Rows are known by their file. So a job may fill a file that is not yet its table's, and needs no copy.
 
 use super::super::{ORDERS, Trio, decoder_at, many_orders};
-use crate::harness::{Node, Postgres, freshet, output_of, sql};
+use crate::harness::{Node, Postgres, freshet, output_of, sql, wait_for};
 
 /// A setting with which the catalog is always polled, and one with which it comes from the WAL.
 const FEEDERS: [&str; 2] = ["full_page_writes=off", "full_page_writes=on"];
@@ -212,4 +212,31 @@ async fn rows_that_get_their_row_security_only_after_their_load_stay_out_of_the_
     trio.assert_streamed("orders").await;
     let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
     assert!(stream.contains("harmless") && !stream.contains("hunter"));
+}
+
+#[tokio::test]
+async fn a_job_that_takes_a_tables_key_away_leaves_rows_that_the_vacuum_can_read() {
+    let mut trio = Trio::following(&format!("{ORDERS} INSERT INTO orders VALUES (1), (2)")).await;
+    trio.replica.variables.push(("FRESHET_LOG", "info,freshet_store::vacuum=debug".into()));
+    trio.replica.restart().await;
+    let without_key = "ALTER TABLE orders DROP id, REPLICA IDENTITY FULL;
+                       INSERT INTO orders SELECT md5(g::text) FROM generate_series(1, 20000) g;";
+    let job = trio.begin(&format!("{} {without_key}", many_orders(100))).await;
+    trio.wait_for_staging().await;
+    sql(&job, "ROLLBACK").await;
+
+    // Only this job leaves a table with a megabyte of garbage.
+    let garbage_of = |line: &str| line.split_once("garbage_bytes=")?.1.split(' ').next()?.parse::<u64>().ok();
+    wait_for("the vacuum", async || {
+        assert!(!trio.replica.has_ended(), "the replica has halted");
+        trio.replica.log().lines().filter_map(garbage_of).find(|&bytes| bytes > 1 << 20)
+    })
+    .await;
+    trio.assert_streamed("orders").await;
+
+    let (first, second) = (many_orders(100), many_orders(100_000));
+    trio.run(&format!("BEGIN; TRUNCATE orders; {first} SAVEPOINT a; {without_key} ROLLBACK TO a; {second} END")).await;
+    trio.assert_streamed("orders").await;
+    trio.run(&format!("TRUNCATE orders; {first} {without_key}")).await;
+    trio.assert_returns("orders").await;
 }
