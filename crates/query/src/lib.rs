@@ -39,7 +39,8 @@ use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::execution::memory_pool::MemoryReservation;
 use freshet_sql::memory::{Reservation, RowReservation};
 use freshet_sql::plan::Explain;
-use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature};
+use freshet_sql::routines::{CallsGuard, Frame};
+use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature, TakeRows};
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlResult, Type, Value};
 use sqlparser::ast;
@@ -85,10 +86,41 @@ impl QueryEngine for Reports {
         context: &Context,
         row_reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>> {
-        let report = bind::bind(statement, parameters, view, context)?;
+        let (frame, calls) = Frame::of_report(view.clone());
+        let report = bind::bind(statement, parameters, view, &Context { frame, ..context.clone() })?;
         let first_rows = context.first_rows.as_ref().and_then(|rows| rows.get().copied()).unwrap_or(usize::MAX);
         let batches = Some(self.engine.start(report.plan, row_reservation, first_rows));
-        Ok(Box::new(Rows { columns: report.columns, explain: report.explain, batches, unread: None }))
+        Ok(Box::new(Rows {
+            columns: report.columns,
+            explain: report.explain,
+            batches,
+            unread: None,
+            _calls: Some(calls),
+        }))
+    }
+
+    fn run_nested(
+        &self,
+        statement: &ast::Statement,
+        parameters: &[(Type, Value)],
+        view: Arc<dyn View>,
+        context: &Context,
+        take: TakeRows<'_>,
+    ) -> SqlResult<Vec<OutputColumn>> {
+        engine::on_own_thread(&context.interrupt, async || {
+            let bind::Report { plan, columns, explain } = bind::bind(statement, parameters, view, context)?;
+            // The caller may hold memory for wide rows itself, so this must not wait for that for ever.
+            let batches = Some(self.engine.start_nested(
+                plan,
+                RowReservation::new(context.memory.clone(), true),
+                context.frame.depth,
+            ));
+            let mut rows = Rows { columns, explain, batches, unread: None, _calls: None };
+            while let Some(next) = rows.next().await?
+                && take(next)?
+            {}
+            Ok(rows.columns)
+        })
     }
 }
 
@@ -113,6 +145,7 @@ struct Rows {
     explain: Option<Explain>,
     batches: Option<Batches>,
     unread: Option<(RecordBatch, Range<usize>)>,
+    _calls: Option<CallsGuard>,
 }
 
 #[async_trait]

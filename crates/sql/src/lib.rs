@@ -8,7 +8,7 @@
 //! statement   what a running statement is given   memory   what sessions may hold
 //! lookup      finding it, and who may read it     activity what each session is doing
 //! rights      the source's roles and grants       access   holding a statement to those
-//! indexes     what a replica's indexes mean
+//! indexes     what a replica's indexes mean       routines the source's own functions
 //! ```
 
 pub mod access;
@@ -25,6 +25,7 @@ pub mod placement;
 pub mod plan;
 pub mod quote;
 pub mod rights;
+pub mod routines;
 pub mod scalar;
 pub mod setting;
 pub mod statement;

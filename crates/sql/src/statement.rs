@@ -20,6 +20,7 @@ use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
 use crate::plan::{Helpers, Plans, SessionKey};
 use crate::rights::BoundRole;
+use crate::routines::Frame;
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
 use crate::system::{AwaitedMark, Catalog, Relations};
@@ -120,6 +121,8 @@ pub struct Context {
     pub outer_columns: Vec<String>,
     /// Only an analytical query has one.
     pub catalog: Option<Arc<Catalog>>,
+    /// Which of the source's functions are running, and what they share.
+    pub frame: Frame,
     /// `None` unless the database follows PostgreSQL.
     pub source: Option<Arc<SourceIdentity>>,
     pub awaited_mark: Arc<AwaitedMark>,
@@ -170,6 +173,7 @@ impl Context {
             stored_literals: None,
             outer_columns: Vec::new(),
             catalog: None,
+            frame: Frame::default(),
             source: None,
             awaited_mark: Arc::default(),
             activity: Arc::default(),
@@ -249,6 +253,9 @@ pub trait RowSink: Send {
     fn notice(&mut self, message: String);
 }
 
+/// Takes some rows, and says whether it wants more.
+pub type TakeRows<'a> = &'a mut (dyn FnMut(Vec<Vec<Value>>) -> SqlResult<bool> + Send);
+
 /// Runs analytical queries: all those that cannot be run by row, or turn out too long for that.
 pub trait QueryEngine: Send + Sync {
     fn describe(
@@ -267,6 +274,19 @@ pub trait QueryEngine: Send + Sync {
         context: &Context,
         reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>>;
+
+    /// Runs a function's query while this thread waits, and returns its columns. `take` is handed
+    /// some rows at a time, and says whether it wants more.
+    fn run_nested(
+        &self,
+        _statement: &Statement,
+        _parameters: &[(Type, Value)],
+        _view: Arc<dyn View>,
+        _context: &Context,
+        _take: TakeRows<'_>,
+    ) -> SqlResult<Vec<OutputColumn>> {
+        Err(SqlError::unsupported("a query in a function here"))
+    }
 }
 
 /// About what a running query has in memory that no pool counts.

@@ -25,6 +25,11 @@ impl TableWait {
         error.state == SqlState::OBJECT_IN_USE
     }
 
+    /// The error of a statement that has sent rows, and so cannot start again.
+    pub fn too_late(error: SqlError) -> SqlError {
+        if TableWait::may_help(&error) { SqlError { state: SqlState::SERIALIZATION_FAILURE, ..error } } else { error }
+    }
+
     /// Returns when the statement should start again, or else with the error that its client gets.
     pub async fn after(&mut self, error: SqlError, txn: &mut dyn Transaction, context: &Context) -> SqlResult<()> {
         if !TableWait::may_help(&error) || self.waited >= WAIT_MAX {

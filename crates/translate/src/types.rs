@@ -163,6 +163,7 @@ fn opaque(it: &SourceType, within: &[SourceType]) -> OpaqueType {
         true => Times::Only,
     };
     OpaqueType {
+        fields: Vec::new(),
         name: it.name.clone(),
         is_composite: it.kind == Kind::Composite,
         has_own_cast: it.has_own_cast,

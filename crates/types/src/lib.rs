@@ -29,6 +29,7 @@ pub mod partitions;
 pub mod position;
 pub mod record;
 pub mod roles;
+pub mod routine;
 pub mod row;
 pub mod run;
 pub mod schema;

@@ -3,8 +3,9 @@
 //! Each answer would otherwise cost a read from the store, which is as much as the query's own row.
 
 use std::collections::BTreeMap;
-use std::sync::{OnceLock, PoisonError, RwLock};
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
+use crate::routine::Routine;
 use crate::{SqlResult, TableId, ViewQuery};
 
 /// Is shared by all snapshots between one commit that writes a [catalog table](TableId::is_catalog) and the next.
@@ -14,6 +15,8 @@ pub struct Memo {
     pub table_oids: Found<TableId, u32>,
     /// By the view's digest and name.
     pub source_views: Found<String, ViewQuery>,
+    /// By the function's digest.
+    pub source_routines: Found<i64, Arc<Routine>>,
 }
 
 /// Holds only what exists, so it is no larger than the catalog.

@@ -23,6 +23,8 @@ const TABLE_OID_PREFIX: &[u8] = &[9];
 pub const ANSWERS: &str = "answers";
 /// Every view, with the columns `schema`, `name`, `digest`, `options`, `query` and `oid`.
 pub const VIEWS: &str = "views";
+/// The database's own [functions](crate::routine), with the columns `digest` and `definition`, which is JSON.
+pub const ROUTINES: &str = "routines";
 
 /// A page's digest.
 pub type PageId = u64;

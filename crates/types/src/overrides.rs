@@ -3,12 +3,13 @@
 //! An override only ever makes a replica refuse. So it is safe to have one too early or too long, and never too late.
 //! They are rows beside the [settings](crate::settings), and a statement goes by those of its own snapshot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::database::View;
+use crate::routine::RoutineEntry;
 use crate::settings::DatabaseSettings;
 use crate::{Change, Format, Malformed, Op, SqlResult};
 
@@ -35,6 +36,9 @@ pub struct Overrides {
     /// The names of relations in `public` that another schema has too.
     #[serde(default)]
     pub shared_names: BTreeSet<String>,
+    /// The database's own functions, by name.
+    #[serde(default)]
+    pub routines: BTreeMap<String, BTreeSet<RoutineEntry>>,
 }
 
 /// A function or operator of the source's own that has the name of a built-in one.
@@ -71,6 +75,16 @@ impl Overrides {
         let changing = self.views.symmetric_difference(&other.views);
         let changing: Vec<_> = changing.map(|(schema, name, _)| (schema.clone(), name.clone(), 0)).collect();
         self.views.extend(other.views.into_iter().chain(changing));
+
+        let (mut theirs, names) = (other.routines, Vec::from_iter(self.routines.keys().cloned()));
+        names.into_iter().for_each(|name| _ = theirs.entry(name).or_default());
+        for (name, theirs) in theirs {
+            let ours = self.routines.entry(name).or_default();
+            let changing = ours.symmetric_difference(&theirs);
+            let changing =
+                Vec::from_iter(changing.map(|it| RoutineEntry { digest: RoutineEntry::CHANGING, ..it.clone() }));
+            ours.extend(theirs.into_iter().chain(changing));
+        }
     }
 
     /// Two rows: they themselves, and a digest that is cheap for every statement to read.

@@ -122,6 +122,9 @@ pub struct OpaqueType {
     pub times: Times,
     /// It prints the names of tables, roles or the like, which may have changed since.
     pub names_objects: bool,
+    /// The name and type of each field, if it is composite and a statement has learned them.
+    #[serde(skip)]
+    pub fields: Vec<(String, Type)>,
 }
 
 /// Whether an opaque value holds a `timestamptz`. It is stored as it prints in UTC.

@@ -15,6 +15,7 @@ pub mod array;
 mod calendar;
 pub mod cast;
 pub mod compare;
+pub mod composite;
 pub mod error;
 pub mod format;
 pub mod generic;

@@ -8,6 +8,7 @@ pub(crate) mod large_objects;
 pub(crate) mod mirror;
 pub(crate) mod overrides;
 pub(crate) mod poller;
+mod routines;
 pub(crate) mod rows;
 pub(crate) mod settings;
 pub(crate) mod texts;

@@ -8,6 +8,7 @@ use freshet_translate::pgoutput::Oid;
 use freshet_translate::system_catalog::{SystemTable, Touched, View};
 use freshet_types::overrides::Overrides;
 
+use super::routines::Routines;
 use crate::connection::{Connection, array};
 use crate::{Result, Source};
 
@@ -20,15 +21,18 @@ type Views = BTreeMap<Oid, (String, String, i64)>;
 #[derive(Default)]
 pub(crate) struct OverrideWatch {
     views: Views,
+    routines: Routines,
 }
 
 impl OverrideWatch {
     /// Reads all overrides. `view` shows the same as the connection's snapshot.
     pub async fn read_all(&mut self, sql: &mut Connection, source: &Source, view: View<'_>) -> Result<Overrides> {
         let mut overrides = Overrides::default();
-        read_routines(sql, &mut overrides).await?;
+        read_overloads(sql, &mut overrides).await?;
         self.views = read_views(sql, "true").await?;
         overrides.views = self.views.values().cloned().collect();
+        self.routines = Routines::read_all(sql).await?;
+        overrides.routines = self.routines.by_name();
         namesakes::find_all(&mut overrides, view, &source.own_publication());
         Ok(overrides)
     }
@@ -47,9 +51,18 @@ impl OverrideWatch {
         let mut after = None;
         let is_wide = touched.has_changed_routine || touched.has_renamed_schema;
         if is_wide || touched.type_names.contains("citext") {
-            read_routines(sql, after.insert(before.clone())).await?;
+            read_overloads(sql, after.insert(before.clone())).await?;
         }
-        let (old, new) = if is_wide || touched.catalogs.contains(&SystemTable::PgEnum) {
+        let bears_on_all = is_wide || touched.catalogs.contains(&SystemTable::PgEnum);
+        if bears_on_all {
+            self.routines = Routines::read_all(sql).await?;
+        }
+        if bears_on_all
+            || self.routines.read_users(sql, |oid| affected.contains(oid) || touched.types.contains(oid)).await?
+        {
+            after.get_or_insert_with(|| before.clone()).routines = self.routines.by_name();
+        }
+        let (old, new) = if bears_on_all {
             (std::mem::take(&mut self.views), read_views(sql, "true").await?)
         } else {
             let new = read_views(sql, &uses_any_of(affected.iter().chain(&touched.types))).await?;
@@ -71,10 +84,11 @@ impl OverrideWatch {
 pub(crate) async fn read_printed(sql: &mut Connection) -> Result<Overrides> {
     let mut overrides =
         Overrides { views: read_views(sql, "true").await?.into_values().collect(), ..Overrides::default() };
-    read_routines(sql, &mut overrides).await.map(|()| overrides)
+    overrides.routines = Routines::read_all(sql).await?.by_name();
+    read_overloads(sql, &mut overrides).await.map(|()| overrides)
 }
 
-async fn read_routines(sql: &mut Connection, overrides: &mut Overrides) -> Result<()> {
+async fn read_overloads(sql: &mut Connection, overrides: &mut Overrides) -> Result<()> {
     let parts = [include_str!("overloads.sql"), include_str!("casts.sql"), include_str!("own-collations.sql")];
     let query = format!("SELECT json_build_array(({}))", parts.join("), ("));
     (overrides.overloads, overrides.casts, overrides.collations) = sql.ask_names(&query).await?;

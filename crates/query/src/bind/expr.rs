@@ -3,7 +3,9 @@
 
 use datafusion::logical_expr::Expr;
 use freshet_sql::namespace::SearchPath;
+use freshet_sql::routines::Caller;
 use freshet_sql::scalar::{self, Purpose, comparison_type};
+use freshet_sql::statement::Context;
 use freshet_types::{Declared, SqlError, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
@@ -189,6 +191,7 @@ impl Binder<'_> {
         let context = self.context;
         binder.labels = context.labels.as_deref();
         binder.stored_literals = context.stored_literals.as_deref();
+        binder.caller = Some(caller(context, !self.views.is_empty())?);
         // The source prints a view with the schema of every type that is not built in.
         binder.search_path = Some(if self.views.is_empty() { &context.search_path } else { &NO_SCHEMAS });
         binder.source_types = Some(Box::new(|reference| {
@@ -236,6 +239,8 @@ impl Binder<'_> {
     fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         match expr {
             ast::Expr::Identifier(name) if scalar::is_current_schema(name) => Ok(None),
+            ast::Expr::Identifier(name) if self.is_only_variable(std::slice::from_ref(name)) => Ok(None),
+            ast::Expr::CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             ast::Expr::CompoundIdentifier(path) => self.column(path).map(Some),
             ast::Expr::Function(call) if let Some(value) = self.set_in_select_list(call)? => Ok(Some(value)),
@@ -243,6 +248,13 @@ impl Binder<'_> {
             ast::Expr::Function(call) if !matches!(call.args, ast::FunctionArguments::Subquery(_)) => self.call(call),
             _ => self.subquery(expr),
         }
+    }
+
+    /// Whether a call by this name means one of the source's own functions.
+    pub fn calls_source(&self, name: &ast::ObjectName) -> bool {
+        let mut binder = scalar::Binder::new(&[], &[], &self.context.locale);
+        binder.caller = caller(self.context, !self.views.is_empty()).ok();
+        binder.calls_source(name)
     }
 
     /// A quoted literal, NULL, or a parameter whose type is still open.
@@ -255,6 +267,10 @@ impl Binder<'_> {
             _ => false,
         }
     }
+}
+
+fn caller(context: &Context, is_printed: bool) -> SqlResult<Caller<'_>> {
+    Ok(Caller { context, view: context.catalog()?.view(), is_printed })
 }
 
 pub fn operand_of(index: usize, value: &Typed) -> scalar::Typed {

@@ -31,9 +31,9 @@ impl Binder<'_> {
         };
         let mut product = self.joined(first)?;
         for item in rest {
-            product = if is_lateral(&item.relation) && item.joins.is_empty() {
+            product = if self.is_lateral(&item.relation) && item.joins.is_empty() {
                 self.lateral(product, &item.relation, JoinType::Inner, None)?
-            } else if is_lateral(&item.relation) || item.joins.iter().any(|join| is_lateral(&join.relation)) {
+            } else if self.is_lateral(&item.relation) || item.joins.iter().any(|join| self.is_lateral(&join.relation)) {
                 self.for_each_left_row(product, JoinType::Inner, None, |binder| binder.joined(item))?
             } else {
                 let next = self.joined(item)?;
@@ -55,7 +55,7 @@ impl Binder<'_> {
                 _ => return Err(SqlError::unsupported("this kind of join")),
             };
             self.has_outer_join |= kind != JoinType::Inner;
-            left = if is_lateral(&join.relation) {
+            left = if self.is_lateral(&join.relation) {
                 self.lateral(left, &join.relation, kind, constraint)?
             } else {
                 let right = self.factor(&join.relation)?;
@@ -67,6 +67,9 @@ impl Binder<'_> {
 
     pub fn factor(&mut self, factor: &TableFactor) -> SqlResult<Relation> {
         match factor {
+            _ if let Some(call) = self.routine_in(factor) => {
+                self.from(&[]).and_then(|nothing| self.beside_routine(nothing, &call, true))
+            }
             _ if let Some(call) = TableCall::of(factor)? => match self.series(&call)? {
                 Some(series) => Ok(series),
                 None => self.from(&[]).and_then(|nothing| self.beside_rows_of(nothing, &call, true)),
@@ -185,10 +188,13 @@ impl Binder<'_> {
         series.attributes[0].is_function_value = true;
         series.named(None, name).aliased(call.alias).map(Some)
     }
-}
 
-/// A function's arguments may use the tables before it, whether or not it says LATERAL.
-fn is_lateral(factor: &TableFactor) -> bool {
-    matches!(factor, TableFactor::Derived { lateral: true, .. })
-        || matches!(TableCall::of(factor), Ok(Some(call)) if call.names_a_column())
+    /// A function's arguments may use the tables before it, whether or not it says LATERAL.
+    fn is_lateral(&self, factor: &TableFactor) -> bool {
+        if let Some(call) = self.routine_in(factor) {
+            return call.may_name_a_column();
+        }
+        matches!(factor, TableFactor::Derived { lateral: true, .. })
+            || matches!(TableCall::of(factor), Ok(Some(call)) if call.names_a_column())
+    }
 }

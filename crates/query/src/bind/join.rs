@@ -65,9 +65,13 @@ impl Binder<'_> {
         constraint: Option<&JoinConstraint>,
     ) -> SqlResult<Relation> {
         let is_always = |on: &ast::Expr| *on == ast::Expr::value(ast::Value::Boolean(true));
-        match (TableCall::of(right)?, kind, constraint) {
-            (Some(call), JoinType::Inner, None) => self.beside_rows_of(left, &call, true),
-            (Some(call), JoinType::Inner | JoinType::Left, Some(JoinConstraint::On(on))) if is_always(on) => {
+        let is_beside = match (kind, constraint) {
+            (JoinType::Inner | JoinType::Left, Some(JoinConstraint::On(on))) => is_always(on),
+            _ => kind == JoinType::Inner && constraint.is_none(),
+        };
+        match self.routine_in(right) {
+            Some(call) if is_beside => self.beside_routine(left, &call, kind == JoinType::Inner),
+            None if is_beside && let Some(call) = TableCall::of(right)? => {
                 self.beside_rows_of(left, &call, kind == JoinType::Inner)
             }
             _ => self.for_each_left_row(left, kind, constraint, |binder| binder.factor(right)),

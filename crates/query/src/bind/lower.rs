@@ -129,6 +129,10 @@ impl Lowering<'_> {
                 let (node, types) = (Node::Polymorphic(call.clone(), row(arguments.len())), call.types.iter().copied());
                 self.operation(call.function.name, node, arguments.iter().zip(types), call.returns)?
             }
+            Node::Routine(call, arguments) => {
+                let (node, types) = (Node::Routine(call.clone(), row(arguments.len())), call.types.iter().copied());
+                self.operation(&call.routine.name, node, arguments.iter().zip(types), call.returns())?
+            }
             Node::Call(function, arguments) => {
                 // A statement can wait for the catalog only before it has begun.
                 if function.reads_catalog() {
@@ -211,6 +215,7 @@ impl Lowering<'_> {
             Node::Cast { to: ty, .. } | Node::Arithmetic { ty, .. } => Some(*ty),
             Node::Generic(call, _) => Some(call.returns),
             Node::Polymorphic(call, _) => Some(call.returns),
+            Node::Routine(call, _) => Some(call.returns()),
             Node::Call(function, _) => Some(function.returns),
             Node::Concat(_) | Node::Md5(_) | Node::Output(..) => Some(Type::Text),
             Node::Case { branches, otherwise } | Node::Switch { branches, otherwise, .. } => {
@@ -276,7 +281,7 @@ fn may_fail(node: &Node) -> bool {
         | Node::Extreme { values, .. }
         | Node::Generic(_, values) => values.iter().any(may_fail),
         Node::Polymorphic(call, arguments) => call.returns != Type::Bool || arguments.iter().any(may_fail),
-        Node::Case { .. } | Node::Switch { .. } => true,
+        Node::Case { .. } | Node::Switch { .. } | Node::Routine(..) => true,
         _ => false,
     }
 }

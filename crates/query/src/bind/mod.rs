@@ -28,6 +28,7 @@ mod places;
 mod postpone;
 mod query;
 mod relation;
+mod routines;
 mod rows;
 mod scope;
 mod select;

@@ -8,6 +8,7 @@ use datafusion::logical_expr::expr_fn::out_ref_col;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use freshet_sql::error::ambiguous_column;
 use freshet_sql::namespace::Reference;
+use freshet_sql::routines::is_variable;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use sqlparser::ast;
 
@@ -86,6 +87,21 @@ impl Binder<'_> {
     /// A view's names were settled when it was made.
     pub fn is_outer_column(&self, name: &str) -> bool {
         self.views.is_empty() && self.context.outer_columns.iter().any(|column| column == name)
+    }
+
+    /// Whether a name can mean nothing but a variable of the enclosing function.
+    pub fn is_only_variable(&self, path: &[ast::Ident]) -> bool {
+        let mut attributes = self.scopes.iter().flat_map(|scope| &scope.attributes);
+        is_variable(path)
+            && match &Vec::from_iter(path.iter().map(identifier))[..] {
+                [.., table, name] => !attributes
+                    .any(|it| it.table.as_ref() == Some(table) && (it.name == *name || self.may_mean_excluded(name))),
+                [name] => {
+                    !self.may_mean_excluded(name)
+                        && !attributes.any(|it| it.name == *name || it.table.as_ref() == Some(name))
+                }
+                [] => false,
+            }
     }
 
     pub fn column(&self, path: &[ast::Ident]) -> SqlResult<Typed> {

@@ -25,6 +25,7 @@ mod few_groups;
 mod gathering;
 mod join_sides;
 mod last_projection;
+mod nested;
 mod optimizer;
 mod orderings;
 mod projections;
@@ -62,6 +63,7 @@ use freshet_sql::threads::Background;
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
 use futures::stream::Fuse;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -75,6 +77,7 @@ use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
 use self::gathering::{MatchedRows, gather_by_weight};
 use self::last_projection::slice_last_projection;
+pub use self::nested::on_own_thread;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
 use self::runtimes::Runtimes;
@@ -118,6 +121,8 @@ const SAMPLES_DIVISOR: u64 = 32;
 const RUNTIMES_PER_THREAD: usize = 2;
 const RUNTIMES_MIN: usize = 8;
 
+/// A query that lies within more functions than this gets no second plan, or one error would double the work at every level.
+const SECOND_PLAN_DEPTH_MAX: u32 = 3;
 /// For the threads that all queries share.
 const OPTIMIZING_MAX: Duration = Duration::from_secs(1);
 
@@ -146,6 +151,8 @@ struct Query {
     row_reservation: Arc<RowReservation>,
     out: mpsc::Sender<SqlResult<Option<Output>>>,
     has_given_rows: AtomicBool,
+    /// How many of the source's functions enclose it. Unless none does, it is [nested].
+    call_depth: u32,
     first_rows: usize,
 }
 
@@ -241,6 +248,22 @@ impl Engine {
     }
 
     pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, first_rows: usize) -> Batches {
+        self.start_on(&self.planners, plan, row_reservation, first_rows, 0)
+    }
+
+    /// Starts a function's query in the runtime of [`on_own_thread`].
+    pub fn start_nested(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, call_depth: u32) -> Batches {
+        self.start_on(&Handle::current(), plan, row_reservation, usize::MAX, call_depth)
+    }
+
+    fn start_on(
+        &self,
+        runtime: &Handle,
+        plan: LogicalPlan,
+        row_reservation: Arc<RowReservation>,
+        first_rows: usize,
+        call_depth: u32,
+    ) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
         let (shared, cancellation) = (self.shared.clone(), Cancellation::default());
         let (out, has_given_rows) = (sender.clone(), false.into());
@@ -251,8 +274,9 @@ impl Engine {
             out,
             has_given_rows,
             first_rows,
+            call_depth,
         });
-        let task = self.planners.spawn(async move {
+        let task = runtime.spawn(async move {
             // The query has given up its snapshot by the time that its client hears of the end.
             let outcome = AssertUnwindSafe(query.run(plan)).catch_unwind().await;
             let _ = sender.send(outcome.unwrap_or_else(|panic| Err(panicked(panic))).map(|()| None)).await;
@@ -265,6 +289,7 @@ impl Engine {
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
         let error = match self.run_plan(plan.clone(), false).await {
+            Err(error) if self.call_depth > SECOND_PLAN_DEPTH_MAX => return Err(error),
             Err(error) if blames_data(&error) && !self.has_given_rows.load(Relaxed) => error,
             outcome => return outcome,
         };
@@ -282,6 +307,10 @@ impl Query {
         let (width, matched_rows) = (self.width(estimate), MatchedRows::new(estimate.taken_bytes_max));
         let mut next = Some(Tuning { width, batch_rows: BATCH_ROWS_MAX, hash_joins: true, matched_rows });
         while let Some(tuning) = next {
+            if self.call_depth > 0 {
+                next = self.clone().attempt(plan.clone(), tuning, None).await?;
+                continue;
+            }
             let place = match tuning.hash_joins {
                 true => admission.first_attempt(estimate, self.row_reservation.in_transaction).await,
                 false => admission.second_attempt().await,
@@ -289,7 +318,7 @@ impl Query {
             spill_room.update_limit(template.runtime_env());
             let runtime = self.runtime(estimate, tuning)?;
             // Dropping `outcome` ends the attempt.
-            let (attempt, outcome) = self.clone().attempt(plan.clone(), tuning, place).remote_handle();
+            let (attempt, outcome) = self.clone().attempt(plan.clone(), tuning, Some(place)).remote_handle();
             runtime.spawn(attempt);
             next = outcome.await?;
         }
@@ -297,6 +326,9 @@ impl Query {
     }
 
     async fn optimize_in_turn(self: &Arc<Self>, plan: LogicalPlan, carries_failures: bool) -> SqlResult<LogicalPlan> {
+        if self.call_depth > 0 {
+            return self.optimize(&plan, carries_failures, None);
+        }
         let turn_ends = Instant::now() + OPTIMIZING_MAX;
         match self.optimize(&plan, carries_failures, Some(turn_ends)) {
             Err(_) if Instant::now() >= turn_ends => {
@@ -330,7 +362,7 @@ impl Query {
     fn width(&self, estimate: Estimate) -> usize {
         let running = Arc::strong_count(&self.shared).saturating_sub(1).max(1);
         let worth = (estimate.largest_scan_bytes / PARTITION_BYTES_MIN) as usize;
-        (self.shared.width_max / running).min(worth).max(1)
+        if self.call_depth > 0 { 1 } else { (self.shared.width_max / running).min(worth).max(1) }
     }
 
     fn runtime(&self, estimate: Estimate, tuning: Tuning) -> SqlResult<Arc<Background>> {
@@ -345,7 +377,7 @@ impl Query {
         self: Arc<Self>,
         plan: Arc<LogicalPlan>,
         tuning: Tuning,
-        place: OwnedSemaphorePermit,
+        mut place: Option<OwnedSemaphorePermit>,
     ) -> SqlResult<Option<Tuning>> {
         let (sizing, spills) = (Arc::new(BatchSizing::default()), Arc::new(Spills::default()));
         let started = self.first_batch(&plan, tuning, &sizing, &spills).await;
@@ -365,7 +397,7 @@ impl Query {
         self.has_given_rows.store(batch.is_some(), Relaxed);
         // One batch is being read, one waits to be sent, and each partition gathers one.
         let rows = (BATCHES_AHEAD_MAX + 2 + tuning.width) * tuning.batch_rows;
-        let (mut place, ahead) = (Some(place), Ahead { rows, bytes: if spills.has_any() { MERGING_BYTES } else { 0 } });
+        let ahead = Ahead { rows, bytes: if spills.has_any() { MERGING_BYTES } else { 0 } };
         while let Some(rows) = batch {
             let output = Output { batch: rows, claim: self.row_reservation.claim(), place: place.take(), ahead };
             if self.out.send(Ok(Some(output))).await.is_err() {

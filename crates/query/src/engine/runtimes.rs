@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 const NICENESS: i32 = 10;
 
 /// Plans and expressions are walked by recursion. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 64 << 20;
+pub const STACK_BYTES: usize = 64 << 20;
 
 /// Kept for the next queries, so that a short one need not wait for threads to start.
 const IDLE_MAX: usize = 4;

@@ -47,12 +47,7 @@ pub struct Operation {
 
 impl Operation {
     pub fn new(name: String, node: scalar::Expr, inputs: Vec<Type>, returns: Type, context: &Context) -> Operation {
-        let volatility = match &node {
-            scalar::Expr::Call(function, _) if function.volatility == scalar::Volatility::Volatile => {
-                Volatility::Volatile
-            }
-            _ => Volatility::Immutable,
-        };
+        let volatility = if node.is_volatile_call() { Volatility::Volatile } else { Volatility::Immutable };
         let types: Vec<_> = inputs.iter().copied().map(data_type).collect();
         let identity = format!("{node:?}");
         let signature =
@@ -90,7 +85,10 @@ impl Operation {
         if self.signature.volatility == Volatility::Volatile {
             return None;
         }
-        let value = self.evaluate(&values.iter().map(Field::from).collect::<Vec<_>>()).ok()?;
+        let value = match &self.node {
+            scalar::Expr::Routine(call, _) => call.fold(&values, &self.context)?,
+            _ => self.evaluate(&values.iter().map(Field::from).collect::<Vec<_>>()).ok()?,
+        };
         columns::scalar(&value, self.returns).ok().filter(|folded| folded.size() <= FOLDED_BYTES_MAX)
     }
 
@@ -160,6 +158,10 @@ impl ScalarUDFImpl for Operation {
     }
 
     fn should_evaluate_const(&self, _: &[&ScalarValue]) -> bool {
+        // One of the source's functions may take long, and all queries share the threads that optimise.
+        if let scalar::Expr::Routine(..) = self.node {
+            return false;
+        }
         matches!(self.returns, Type::Numeric(_))
             || !matches!(data_type(self.returns), DataType::Utf8 | DataType::Binary)
     }

@@ -17,6 +17,7 @@ use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
+use crate::table_wait::TableWait;
 
 pub struct Bound {
     /// The table that it writes or locks.
@@ -249,12 +250,15 @@ impl Bound {
         if self.columns.as_ref().is_some_and(|promised| promised != answer.columns()) {
             return Err(result_type_changed());
         }
-        sink.describe(answer.columns());
-        let mut count = 0;
         answer.keep_place(true);
-        while let Some(rows) = answer.next().await? {
+        // A function may come to a table that it must wait for. The statement can start again only while it has sent nothing.
+        let (mut next, mut count) = (answer.next().await?, 0);
+        sink.describe(answer.columns());
+        while let Some(rows) = next {
             count += rows.len() as u64;
             execution.send(&rows, Some(&mut answer), sink).await?;
+            drop(rows);
+            next = answer.next().await.map_err(TableWait::too_late)?;
         }
         Ok(if let Statement::Explain { .. } = statement {
             Tag::plain("EXPLAIN")

@@ -10,6 +10,7 @@ use sqlparser::ast::Statement;
 use super::bind::{BoundQuery, bind};
 use super::execution::Execution;
 use super::explain::Explain;
+use super::nested::run_with_calls;
 use super::reads::TableRead;
 use super::select::Select;
 use super::short::{Planning, RowPlan, ShortPlan};
@@ -77,8 +78,12 @@ impl Read {
                     execution.pause().await?;
                 }
                 let view = execution.view().await?;
-                let sets = subquery::sets(&self.sets, execution).await;
-                let Ok(rows) = sets.and_then(|sets| plan.run(&view, execution.scope(&sets))) else {
+                let rows = if plan.runs_routines() {
+                    run_with_calls(plan, &self.sets, &view, execution.scope(&[]))
+                } else {
+                    subquery::sets(&self.sets, execution).await.and_then(|sets| plan.run(&view, execution.scope(&sets)))
+                };
+                let Ok(rows) = rows else {
                     self.given_up_in_a_row.store(given_up.saturating_add(1), Relaxed);
                     execution.context.interrupt.check()?;
                     let Some(select) = &plan.streamed else { return Ok(None) };

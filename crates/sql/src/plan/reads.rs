@@ -10,6 +10,7 @@ use freshet_types::{Table, TableName, ViewQuery};
 
 use crate::lookup::{Allowed, Found};
 use crate::namespace::Reference;
+use crate::routines::RoutineUse;
 use crate::statement::Context;
 
 /// One mention of a table or a view in a query.
@@ -27,6 +28,8 @@ pub enum Meaning {
     Table(Arc<Table>),
     /// The [outline](Table::outline) of a table that is read with its descendants. Those may come and go.
     Parent(Arc<Table>),
+    /// One of the source's functions.
+    Routine(RoutineUse),
     View {
         name: TableName<'static>,
         query: Arc<ViewQuery>,
@@ -38,17 +41,25 @@ pub enum Meaning {
 }
 
 impl TableRead {
+    /// The mention of a function.
+    pub fn of_routine(used: RoutineUse) -> TableRead {
+        TableRead { name: used.name.clone(), within: None, meaning: Meaning::Routine(used), is_used: Vec::new() }
+    }
+
     /// The definition of the table, unless it is a view.
     pub fn table(&self) -> Option<&Arc<Table>> {
         match &self.meaning {
             Meaning::Table(table) | Meaning::Parent(table) => Some(table),
-            Meaning::View { .. } => None,
+            Meaning::View { .. } | Meaning::Routine(_) => None,
         }
     }
 
     /// Whether the name still means this definition, and the session may read the columns that are used.
     /// If not, binding the statement again finds a new plan, or the error.
     pub fn holds(&self, context: &Context, view: &dyn View) -> bool {
+        if let Meaning::Routine(used) = &self.meaning {
+            return used.holds(context, view);
+        }
         let Ok(Some(Allowed { found, readable })) = self.name.find_within(self.within.as_deref(), context, view) else {
             return false;
         };

@@ -112,6 +112,7 @@ fn weight(Wording { text, declared }: &Wording, plan: &Plan) -> u64 {
         Meaning::Table(_) => 0,
         Meaning::Parent(_) => 4 * MEMBERS_KEPT_MAX,
         Meaning::View { query, .. } => of_text(&query.sql),
+        Meaning::Routine(used) => of_text(&used.chosen.body),
     });
     (of_text(text) + beneath.sum::<usize>() + declared.len() + columns().sum::<usize>() * (1 + stars)) as u64
 }

@@ -37,6 +37,8 @@ pub struct Tree {
     pub slots: Vec<Slot>,
     /// Whether some function in it may give another value, or have an effect, each time it is called.
     pub is_volatile: bool,
+    /// Whether it may call one of the source's functions that has not been inlined.
+    pub runs_routines: bool,
     /// How many nodes its expressions have, apart from the constants of IN lists.
     pub nodes: usize,
 }

@@ -28,6 +28,7 @@ macro_rules! operands {
             | Expr::Concat(values)
             | Expr::Call(_, values)
             | Expr::Generic(_, values)
+            | Expr::Routine(_, values)
             | Expr::Polymorphic(_, values) => values.$iter().collect(),
             Expr::Case { branches, otherwise } => {
                 branches.$iter().flat_map(|(when, then)| [when, then]).chain([& $($mutable)? **otherwise]).collect()
@@ -119,6 +120,7 @@ pub fn is_same_node(left: &Expr, right: &Expr) -> bool {
         (Polymorphic(a, _), Polymorphic(b, _)) => {
             a.function.name == b.function.name && a.types == b.types && a.collation == b.collation
         }
+        (Routine(a, _), Routine(b, _)) => a == b,
         (Subquery(_) | Exists(_), _) => false,
         _ => discriminant(left) == discriminant(right),
     }

@@ -4,6 +4,8 @@
 //! [`Expr::truth`] build no [`Value`]; [`Expr::append_text`] writes a whole tree of concatenations and
 //! digests into one buffer; [`Expr::value`] does the rest. The binder bounds a tree's depth.
 
+use std::sync::Arc;
+
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic;
@@ -15,6 +17,7 @@ use freshet_value::sort_key::SortKeys;
 use freshet_value::typing::is_integer;
 
 use super::{Function, PolymorphicCall, Volatility, functions};
+use crate::routines::RoutineCall;
 use crate::statement::Context;
 
 /// Its `Debug` form must show all that its value depends on, since an [index](crate::indexes)'s id digests that.
@@ -74,6 +77,8 @@ pub enum Expr {
     Call(&'static Function, Vec<Expr>),
     Generic(Box<GenericCall>, Vec<Expr>),
     Polymorphic(Box<PolymorphicCall>, Vec<Expr>),
+    /// One of the source's own functions.
+    Routine(Arc<RoutineCall>, Vec<Expr>),
 }
 
 #[derive(Clone, Debug)]
@@ -176,6 +181,10 @@ impl Expr {
                 let values: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
                 call.apply(&values, scope.context)?
             }
+            Expr::Routine(call, arguments) => {
+                let values: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
+                call.apply(&values, scope.context)?
+            }
             Expr::Call(function, arguments) => {
                 let arguments: Vec<_> = arguments.iter().map(|value| value.value(scope)).collect::<SqlResult<_>>()?;
                 function.call(&arguments, scope.context)?
@@ -275,6 +284,15 @@ impl Expr {
         }
     }
 
+    /// Whether this node, apart from its operands, may give another value each time.
+    pub fn is_volatile_call(&self) -> bool {
+        match self {
+            Expr::Call(function, _) => function.volatility == Volatility::Volatile,
+            Expr::Routine(call, _) => call.is_volatile,
+            _ => false,
+        }
+    }
+
     /// Whether the value is the same for every row of one execution of a statement.
     pub fn is_fixed(&self) -> bool {
         let all = |exprs: &[Expr]| exprs.iter().all(Expr::is_fixed);
@@ -303,6 +321,7 @@ impl Expr {
             Expr::Switch { subject, branches, otherwise } => {
                 subject.is_fixed() && branches_are(branches) && otherwise.is_fixed()
             }
+            Expr::Routine(call, arguments) => !call.is_volatile && all(arguments),
             Expr::Call(function, arguments) => function.volatility != Volatility::Volatile && all(arguments),
         }
     }

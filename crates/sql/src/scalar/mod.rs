@@ -21,8 +21,8 @@ pub use self::names::{
     truncated, unparenthesized,
 };
 pub use bind::{
-    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, Typed, check_literal_of, check_overloads,
-    comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type, text_of_key,
+    Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, TableFunction, Typed, check_literal_of,
+    check_overloads, comparison_type, elements_of, refuse_nondeterministic, row_fields, system_type, text_of_key,
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};

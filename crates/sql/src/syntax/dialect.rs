@@ -11,6 +11,9 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use crate::error::syntax_error;
 
+/// The name that an argument is given for the `VARIADIC` before it.
+pub const SPREAD_ARGUMENT: &str = "VARIADIC argument";
+
 /// What PostgreSQL can create, alter and drop, and sqlparser cannot always read.
 const OTHER_OBJECTS: [&str; 24] = [
     "AGGREGATE",
@@ -79,6 +82,7 @@ const FOREIGN_WORDS: [Keyword; 23] = {
 /// - `LIMIT ALL`, which the parser drops although it keeps conditions out of a subquery, becomes `LIMIT NULL`.
 /// - `ROLLUP ((a + 1) * 2)`, in which the parser takes `(a + 1)` for a list of keys, becomes `ROLLUP (((a + 1) * 2))`.
 /// - `x ISNULL` becomes `x IS NULL`.
+/// - `f(a := 1)` becomes `f(a => 1)`, and `f(VARIADIC a)` [names its argument](SPREAD_ARGUMENT).
 /// - `x::text COLLATE c`, which the parser cannot read, becomes [`x::text::"COLLATE".c`](as_collate).
 pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     refuse_other_bases(tokens)?;
@@ -132,6 +136,7 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     respell_trim(tokens);
     respell_limit_all(tokens);
     enclose_grouping_keys(tokens);
+    respell_arguments(tokens);
     Ok(())
 }
 
@@ -259,6 +264,27 @@ fn respell_collate(tokens: &mut Vec<TokenWithSpan>) {
             tokens.extend(cast.map(|part| TokenWithSpan::new(part, token.span)));
         } else {
             tokens.push(token);
+        }
+    }
+}
+
+fn respell_arguments(tokens: &mut [TokenWithSpan]) {
+    for index in 0..tokens.len() {
+        match &tokens[index].token {
+            Token::Assignment => tokens[index].token = Token::RArrow,
+            Token::Word(word)
+                if word.quote_style.is_none()
+                    && word.value.eq_ignore_ascii_case("variadic")
+                    && let Some(Token::Whitespace(_)) = tokens.get(index + 1).map(|next| &next.token) =>
+            {
+                let second = visible(tokens, index + 1).nth(1).map(|at| &tokens[at].token);
+                // An argument that has a name is never gathered anyway.
+                [tokens[index].token, tokens[index + 1].token] = match second {
+                    Some(Token::RArrow | Token::Assignment) => [const { Token::Whitespace(Whitespace::Space) }; 2],
+                    _ => [Token::make_word(SPREAD_ARGUMENT, Some('"')), Token::RArrow],
+                };
+            }
+            _ => {}
         }
     }
 }

@@ -21,13 +21,15 @@ mod words;
 
 use std::sync::Arc;
 
-pub use self::dialect::as_collate;
+pub use self::dialect::{SPREAD_ARGUMENT, as_collate};
 pub use control::{Control, Modes};
 pub use cursors::Named;
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
 pub use print::{printed, stored_text};
 pub use source_reading::as_source_reads;
+pub(crate) use source_reading::lexemes;
+pub(crate) use split::{Lexeme, lexeme};
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once, without_outer_comments};
 use sqlparser::ast;
 pub use sqlparser::ast::{Expr, Statement};

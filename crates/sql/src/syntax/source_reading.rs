@@ -25,7 +25,8 @@ pub fn as_source_reads(text: &str, conventions: Conventions) -> SqlResult<Cow<'_
     Ok(lexemes(text).map(with_vertical_tabs).collect::<String>().into())
 }
 
-fn lexemes(mut text: &str) -> impl Iterator<Item = &str> {
+/// The words, literals, comments and single characters that make up `text`.
+pub fn lexemes(mut text: &str) -> impl Iterator<Item = &str> {
     std::iter::from_fn(move || {
         let part;
         (part, text) = (!text.is_empty()).then(|| text.split_at(lexeme(text.as_bytes()).0))?;

@@ -1,20 +1,26 @@
 //! Tells which changes of catalog rows may change the source's [overrides](freshet_types::overrides).
 //!
-//! Views, overloads, casts and collations are read by SQL, since they rest on texts that only the server can print.
+//! Views, functions, overloads, casts and collations are read by SQL, since they rest on texts that only the server can print.
 //! So a commit that may change them still waits for a reading, and all others do not.
 //!
-//! Invariant: this errs only toward waiting. What a view has once used is never forgotten.
+//! Invariant: this errs only toward waiting. What a view or a function has once used is never forgotten.
 
 use rustc_hash::FxHashSet;
 
 use crate::pgoutput::Oid;
-use crate::system_catalog::Row;
+use crate::system_catalog::rows::FIRST_NORMAL_OID;
+use crate::system_catalog::{Row, SystemTable};
 
 const PG_REWRITE: Oid = 2618;
 
-/// SQL for the oids of all that the database's own rules use, and so of its views too.
-pub const USED_BY_VIEWS: &str = "SELECT coalesce(json_agg(DISTINCT refobjid::int8), '[]') FROM pg_depend
-                                 WHERE classid = 'pg_rewrite'::regclass AND objid >= 16384";
+/// SQL for the oids of all that the database's own rules use, and so of its views too. The types and
+/// relations that its functions use count likewise, and so does every composite type's relation.
+pub const USED_BY_VIEWS: &str = "SELECT coalesce(json_agg(oid::int8), '[]') FROM (
+    SELECT refobjid FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid >= 16384
+    UNION SELECT refobjid FROM pg_depend
+    WHERE classid = 'pg_proc'::regclass AND objid >= 16384 AND refclassid IN ('pg_type'::regclass, 'pg_class'::regclass)
+    UNION SELECT oid FROM pg_class WHERE relkind = 'c'
+) AS used (oid)";
 
 #[derive(Default)]
 pub(super) struct Meanings {
@@ -29,11 +35,14 @@ impl Meanings {
 
     /// Takes an insert, an update or a delete, and tells whether it may change what SQL reads of the overrides.
     pub fn note(&mut self, old: Option<&Row>, new: Option<&Row>) -> bool {
-        if let Some(Row::PgDepend(it)) = new
-            && it.classid == PG_REWRITE
-        {
-            self.used_by_views.insert(it.refobjid);
-        }
+        self.used_by_views.extend(match new {
+            Some(Row::PgDepend(it)) if it.classid == PG_REWRITE => Some(it.refobjid),
+            Some(Row::PgDepend(it)) if it.classid == SystemTable::PgProc.oid() && it.refobjid >= FIRST_NORMAL_OID => {
+                Some(it.refobjid)
+            }
+            Some(Row::PgClass(it)) if it.relkind == b'c' => Some(it.oid),
+            _ => None,
+        });
         let (is_used, has_views) = (|oid| self.used_by_views.contains(oid), !self.used_by_views.is_empty());
         match (old, new) {
             (Some(Row::PgNamespace(old)), Some(Row::PgNamespace(new))) => old.nspname != new.nspname,

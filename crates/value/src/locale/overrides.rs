@@ -1,9 +1,10 @@
-//! Refuses whatever one of the source's [`Overrides`] could bear on. A replica cannot run the source's functions,
-//! operators and casts, and must not run a built-in one in their place. So a call is refused if an overload could take its
+//! Refuses whatever one of the source's [`Overrides`] could bear on. A replica cannot run the source's
+//! operators and casts, or weigh its functions against built-in ones, and must not run a built-in one in their place. So a call is refused if an overload could take its
 //! arguments, whether or not the source would prefer it.
 
 use freshet_types::database::View;
 use freshet_types::overrides::{Cast, Overload, Overrides};
+use freshet_types::routine::RoutineEntry;
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{SqlError, SqlResult, Type};
 
@@ -61,6 +62,21 @@ impl SourceOverrides {
         entries.into_iter().flatten().map(|&(.., digest)| digest)
     }
 
+    /// The source's own functions of this name, in every schema.
+    pub fn routines_named<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a RoutineEntry> + Clone + use<'a> {
+        self.listed.routines.get(name).into_iter().flatten()
+    }
+
+    /// Whether the source has made a cast that it applies unasked.
+    pub fn have_implicit_casts(&self) -> bool {
+        self.listed.casts.iter().any(|cast| cast.is_implicit)
+    }
+
+    /// Whether any schema has a view of this name.
+    pub fn have_view_named(&self, name: &str) -> bool {
+        self.listed.views.iter().any(|(_, listed, _)| listed == name)
+    }
+
     pub fn have_type(&self, schema: &str, name: &str) -> bool {
         self.listed.types.contains(&(schema.to_owned(), name.to_owned()))
     }
@@ -94,7 +110,7 @@ impl SourceOverrides {
             return Ok(());
         }
         Err(SqlError::unsupported(format_args!("{name}, which the source overloads for such arguments,")).with_hint(
-            "A replica cannot run the source's functions and operators. To call a built-in function, put pg_catalog before its name.",
+            "A replica cannot tell which one the source would choose. Put pg_catalog, or the function's own schema, before its name.",
         ))
     }
 

@@ -51,8 +51,8 @@ async fn a_view_and_the_catalog_are_never_older_than_the_rows() {
 async fn a_view_that_cannot_be_run_is_listed_and_refused_with_the_reason() {
     let schema = format!(
         "{ORDERS} CREATE TABLE secrets (id int PRIMARY KEY);
-         CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql RETURN 2 * $1;
-         CREATE VIEW doubled AS SELECT twice(id) FROM orders;
+         CREATE FUNCTION twice(int, int) RETURNS int LANGUAGE internal STRICT AS 'int4pl';
+         CREATE VIEW doubled AS SELECT twice(id, id) FROM orders;
          CREATE VIEW leak AS TABLE secrets;
          CREATE MATERIALIZED VIEW kept AS TABLE orders"
     );

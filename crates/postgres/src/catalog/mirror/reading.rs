@@ -12,15 +12,16 @@ use std::time::Duration;
 
 use freshet_translate::Transcoder;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
-use freshet_types::mirror::{ANSWERS, VIEWS};
+use freshet_types::mirror::{ANSWERS, ROUTINES, VIEWS};
 use tokio::time::Instant;
 use tracing::debug;
 
 use super::catalogs::OidRange;
 use super::pages::Pages;
-use super::shards::{Content, PrintedView, Shards, ask};
+use super::shards::{Content, PrintedRoutine, PrintedView, Shards, ask};
 use super::trouble::Gaps;
 use crate::catalog::overrides::VIEWS as VIEW_DIGESTS;
+use crate::catalog::routines;
 use crate::connection::{Connection, Refusal, array, in_time};
 use crate::{Interruption, Result};
 
@@ -38,6 +39,7 @@ const FETCH_ROWS_MAX: usize = 2000;
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
 const UNTRANSLATABLE_CHARACTER: &str = "22P05";
+const ALTERED: &str = "something in it was altered while it was being read";
 const TOO_LARGE: &str = "it has a part that is too large to carry";
 
 /// By a view's oid, what `view-names.sql` answers.
@@ -72,6 +74,10 @@ pub(super) async fn run(
     for content in Vec::from_iter(shards.contents().filter(|content| !content.unchecked_views.is_empty())) {
         add_views(sql, content, pages).await?;
     }
+    pages.declare(ROUTINES, &["digest", "definition"]);
+    for content in Vec::from_iter(shards.contents().filter(|content| !content.unchecked_routines.is_empty())) {
+        add_routines(sql, content, pages).await?;
+    }
     Ok(())
 }
 
@@ -85,13 +91,35 @@ async fn add_views(sql: &mut Connection, content: &mut Content, pages: &mut Page
         let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query), Some(oid)];
         let is_steady = digests.as_ref() == after.get(oid);
         if !(is_steady && pages.add(VIEWS, &row)) {
-            let why = if is_steady { TOO_LARGE } else { "something in it was altered while it was being read" };
+            let why = if is_steady { TOO_LARGE } else { ALTERED };
             content.gaps.add(&format!("the view {schema}.{name}"), why);
             content.has_gaps = true;
         }
     }
     content.pages.extend(pages.finish_shard());
     Ok(())
+}
+
+/// Does for functions what [`add_views`] does for views.
+async fn add_routines(sql: &mut Connection, content: &mut Content, pages: &mut Pages) -> Result<()> {
+    let oids = array(content.unchecked_routines.iter().map(|routine| &routine.oid));
+    let after: ViewDigests = sql.ask(&routine_digests(&format!("= ANY ({oids})"))).await?;
+    for PrintedRoutine { digests, oid, name, definition } in take(&mut content.unchecked_routines) {
+        let (digest, is_steady) = (digests.0.to_string(), after.get(&oid) == Some(&digests));
+        let definition = definition.replacen('{', &format!("{{\"digest\": {digest}, "), 1);
+        if !(is_steady && pages.add(ROUTINES, &[Some(&digest), Some(&definition)])) {
+            content.gaps.add(&format!("the function {name}"), if is_steady { TOO_LARGE } else { ALTERED });
+            content.has_gaps = true;
+        }
+    }
+    content.pages.extend(pages.finish_shard());
+    Ok(())
+}
+
+/// `condition` is SQL to follow a function's oid.
+fn routine_digests(condition: &str) -> String {
+    let routines = format!("SELECT oid, digest FROM ({}) AS every_routine WHERE oid {condition}", routines::digests());
+    include_str!("view-names.sql").replace("$DIGESTS", &routines)
 }
 
 /// `condition` is SQL to follow a view's oid.
@@ -144,7 +172,9 @@ impl ShardReading<'_> {
                 Some(_) => batches.extend(batch.chunks(batch.len().div_ceil(4)).rev()),
             }
         }
+        let unchecked_routines = self.read_routines().await?;
         Ok(Content {
+            unchecked_routines,
             pages: self.pages.finish_shard(),
             unchecked_views: views
                 .into_iter()
@@ -155,6 +185,34 @@ impl ShardReading<'_> {
             read_at: Instant::now(),
             is_unconfirmed: true,
         })
+    }
+
+    /// The definitions of the shard's functions. One that cannot be printed costs no other.
+    async fn read_routines(&mut self) -> Result<Vec<PrintedRoutine>> {
+        let before: ViewDigests = ask(self.sql, &routine_digests(&self.range.condition())).await?;
+        let (oids, mut printed) = (Vec::from_iter(before.keys()), Vec::new());
+        let query = routines::with_types(include_str!("routine-definitions.sql")) + ";\nROLLBACK TO clean";
+        let mut batches = Vec::from_iter(oids.chunks(RELATIONS_AT_ONCE).rev());
+        while let Some(batch) = batches.pop() {
+            let mut rows = Vec::new();
+            let keep = |row: &[Option<&str>]| {
+                if let &[Some(oid), Some(schema), Some(name), Some(definition)] = row
+                    && let Some(digests) = before.get(oid).cloned()
+                {
+                    let name = format!("{schema}.{name}");
+                    rows.push(PrintedRoutine { digests, oid: oid.into(), name, definition: definition.into() });
+                }
+            };
+            match attempt(self.sql, &query.replace("$OIDS", &array(batch)), keep).await? {
+                None => printed.extend(rows),
+                Some(refusal) if batch.len() == 1 => {
+                    self.gaps.add(&format!("the function with oid {}", batch[0]), &refusal.message);
+                    self.has_gaps = true;
+                }
+                Some(_) => batches.extend(batch.chunks(batch.len().div_ceil(4)).rev()),
+            }
+        }
+        Ok(printed)
     }
 
     async fn leave_out_definitions(&mut self, relation: Oid, why: &str) -> Result<()> {

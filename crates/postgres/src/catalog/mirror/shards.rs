@@ -24,6 +24,7 @@ use super::catalogs::{self, Catalogs, OidRange};
 use super::trouble::Gaps;
 use crate::Result;
 use crate::catalog::overrides::VIEWS;
+use crate::catalog::routines;
 use crate::connection::{Connection, array};
 
 /// What is known of each shard. It outlasts a reading that is cut short, so the next gets further.
@@ -51,6 +52,8 @@ pub(super) struct Content {
     pub pages: BTreeMap<String, Option<Vec<PageId>>>,
     /// The views whose texts are not yet known to have the names of the snapshot.
     pub unchecked_views: Vec<PrintedView>,
+    /// The same for functions.
+    pub unchecked_routines: Vec<PrintedRoutine>,
     pub gaps: Gaps,
     /// A later reading may fill some of those, with no change on the source.
     pub has_gaps: bool,
@@ -64,6 +67,16 @@ pub(super) struct PrintedView {
     pub digests: Option<(i64, String)>,
     /// Its oid, schema, name, options and query.
     pub row: [String; 5],
+}
+
+/// A function's definition, with what `view-names.sql` said of it beforehand.
+pub(super) struct PrintedRoutine {
+    pub digests: (i64, String),
+    pub oid: String,
+    /// With its schema.
+    pub name: String,
+    /// A JSON object.
+    pub definition: String,
 }
 
 /// What `survey.sql` answers: the first oid of each shard, and digests of what bears on others' texts.
@@ -100,7 +113,11 @@ impl Shards {
         if catalogs != self.catalogs {
             *self = Shards { catalogs, ..Shards::default() };
         }
-        let outline: Outline = ask(sql, &include_str!("survey.sql").replace("$VIEWS", VIEWS)).await?;
+        let printed = format!(
+            "SELECT oid, digest FROM ({VIEWS}) AS views UNION ALL SELECT oid, digest FROM ({}) AS routines",
+            routines::digests()
+        );
+        let outline: Outline = ask(sql, &include_str!("survey.sql").replace("$VIEWS", &printed)).await?;
         let digests: BTreeMap<usize, i64> = ask(sql, &self.catalogs.digests_of_ranges(&outline.lows)).await?;
         let highs = outline.lows.iter().skip(1).map(|next| next - 1).chain([Oid::MAX]);
         let ranges: BTreeSet<_> = outline.lows.iter().zip(highs).map(|(&low, high)| OidRange { low, high }).collect();

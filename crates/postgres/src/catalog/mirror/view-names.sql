@@ -1,4 +1,4 @@
--- For each view, its digest, and another of the versions of the rows that hold the names in its text. Unlike the first,
+-- For each view or function, its digest, and another of the versions of the rows that hold the names in its text. Unlike the first,
 -- that does not come back when a name does. A relation's row is written by TRUNCATE too, so that of its type stands in.
 SELECT coalesce(json_object_agg(views.oid, json_build_array(digest, (
     SELECT concat(sum(hashtextextended(concat_ws(' ',
@@ -9,6 +9,10 @@ SELECT coalesce(json_object_agg(views.oid, json_build_array(digest, (
     FROM (
         SELECT DISTINCT refclassid, refobjid FROM pg_rewrite JOIN pg_depend ON objid = pg_rewrite.oid
         WHERE ev_class = views.oid AND classid = 'pg_rewrite'::regclass
+        UNION
+        SELECT refclassid, refobjid FROM pg_depend
+        WHERE objid = views.oid AND classid = 'pg_proc'::regclass
+            AND (SELECT prosqlbody IS NOT NULL OR pronargdefaults > 0 OR prokind = 'a' FROM pg_proc WHERE oid = views.oid)
     ) AS used
     LEFT JOIN pg_class AS class ON (refclassid, refobjid) = ('pg_class'::regclass, class.oid)
     LEFT JOIN pg_type AS type ON type.oid = CASE refclassid WHEN 'pg_type'::regclass THEN refobjid ELSE class.reltype END

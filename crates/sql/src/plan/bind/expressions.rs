@@ -10,10 +10,12 @@ use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, SelectItem};
 
 use super::{Block, QueryBinder};
+use crate::plan::reads::TableRead;
 use crate::plan::refuse;
 use crate::plan::tree::{Condition, Slot, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
-use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, Volatility, comparison_type, is_current_schema};
+use crate::routines::{Caller, RoutineUse};
+use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, comparison_type, is_current_schema};
 
 /// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
 /// only the nodes of one expression.
@@ -24,6 +26,11 @@ const QUERY_DEPTH: usize = 4;
 impl<'a> QueryBinder<'a> {
     /// Binds an expression, whose type may be left open.
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
+        self.with_columns(|scalar| scalar.bind(expr))
+    }
+
+    /// Lends out a scalar binder that sees the query's columns, to bind one value.
+    pub(super) fn with_columns(&mut self, bind: impl FnOnce(&mut Binder<'_>) -> SqlResult<Typed>) -> SqlResult<Typed> {
         let mut scalar = self.scalar_binder();
         scalar.parameters.clone_from(&self.parameters);
         scalar.column_types.clone_from(&self.enums);
@@ -33,8 +40,11 @@ impl<'a> QueryBinder<'a> {
             swap(parameters, &mut self.parameters);
             resolved
         }));
-        let mut value = scalar.bind(expr)?;
+        let mut value = bind(&mut scalar)?;
+        let uses = take(&mut scalar.routine_uses);
         let (inferred, sets, _) = scalar.finish();
+        self.runs_routines |= !uses.is_empty() && !sets.is_empty();
+        self.note_uses(uses);
         self.parameters = inferred;
 
         // The subqueries within it have had scalar binders, and sets, of their own meanwhile.
@@ -50,7 +60,8 @@ impl<'a> QueryBinder<'a> {
         }
         each_part(&value.expr, &mut |part| {
             self.nodes += 1;
-            self.is_volatile |= matches!(part, Expr::Call(function, _) if function.volatility == Volatility::Volatile);
+            self.is_volatile |= part.is_volatile_call();
+            self.runs_routines |= matches!(part, Expr::Routine(..));
         });
         Ok(value)
     }
@@ -60,13 +71,23 @@ impl<'a> QueryBinder<'a> {
         let mut scalar = self.scalar_binder();
         (scalar.parameters, scalar.sets) = (take(&mut self.parameters), take(&mut self.sets));
         let outcome = work(&mut scalar);
+        self.runs_routines |= !scalar.routine_uses.is_empty();
+        self.note_uses(take(&mut scalar.routine_uses));
         (self.parameters, self.sets, _) = scalar.finish();
         outcome
     }
 
-    fn scalar_binder(&self) -> Binder<'a> {
+    fn note_uses(&mut self, uses: Vec<RoutineUse>) {
+        self.reads.extend(uses.into_iter().map(|used| (TableRead::of_routine(used), 0..0)));
+    }
+
+    pub(super) fn scalar_binder(&self) -> Binder<'a> {
         let mut scalar = Binder::new(&[], &[], &self.context.locale);
         scalar.labels = self.context.labels.as_deref();
+        scalar.caller = Some(Caller { context: self.context, view: self.view, is_printed: self.within.is_some() });
+        // A function's plans are kept for one search path each.
+        scalar.search_path =
+            (self.context.frame.depth > 0 && self.within.is_none()).then_some(&*self.context.search_path);
         scalar
     }
 
@@ -100,6 +121,8 @@ impl<'a> QueryBinder<'a> {
         use ast::Expr::*;
         match node {
             Identifier(name) if is_current_schema(name) => Ok(None),
+            Identifier(name) if self.is_only_variable(std::slice::from_ref(name)) => Ok(None),
+            CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
             CompoundIdentifier(path) => self.column(path).map(Some),
             Function(call) if call.over.is_some() => self.deeper(depth, |binder| binder.window(call)).map(Some),

@@ -65,6 +65,7 @@ struct QueryBinder<'a> {
     /// How many nodes of other expressions enclose the one that is being bound.
     depth: usize,
     is_volatile: bool,
+    runs_routines: bool,
     nodes: usize,
 }
 
@@ -111,19 +112,26 @@ pub fn bind(
         levels: Vec::new(),
         depth: 0,
         is_volatile: false,
+        runs_routines: false,
         nodes: 0,
     };
     let Block { query, items } = binder.settled_query(query)?;
     let column = |Item { name, value }| OutputColumn { name, ty: value.ty.expect("it is settled") };
     let columns = items.into_iter().map(column).collect();
-    let QueryBinder { parameters, sets, slots, subqueries, reads, is_volatile, nodes, .. } = binder;
+    let QueryBinder { parameters, sets, slots, subqueries, reads, is_volatile, runs_routines, nodes, .. } = binder;
     let with_uses = |(read, own): (TableRead, Range<usize>)| {
         let is_used = slots[own].iter().map(|slot| matches!(slot, Slot::Column { is_used: true }));
         TableRead { is_used: is_used.collect(), ..read }
     };
     let reads: Vec<_> = reads.into_iter().map(with_uses).collect();
     refuse(&[(!reads.iter().all(|read| read.holds(context, view)), "a column that is not granted")])?;
-    Ok(BoundQuery { tree: Tree { query, subqueries, slots, is_volatile, nodes }, columns, parameters, sets, reads })
+    Ok(BoundQuery {
+        tree: Tree { query, subqueries, slots, is_volatile, runs_routines, nodes },
+        columns,
+        parameters,
+        sets,
+        reads,
+    })
 }
 
 impl QueryBinder<'_> {

@@ -9,6 +9,7 @@ use crate::namespace::Reference;
 use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::tree::Slot;
+use crate::routines::is_variable;
 use crate::scalar::{Typed, identifier};
 
 /// What one SELECT has in FROM so far.
@@ -98,6 +99,16 @@ impl QueryBinder<'_> {
             }
         }
         Err(SqlError::unsupported(format_args!("the name {name} here")))
+    }
+
+    /// Whether a name can mean nothing but a variable of the enclosing function.
+    pub(super) fn is_only_variable(&self, path: &[ast::Ident]) -> bool {
+        if !is_variable(path) {
+            return false;
+        }
+        let (first, mut relations) =
+            (identifier(&path[0]), self.levels.iter().flat_map(|level| &level.names.relations));
+        !relations.any(|relation| relation.name == first) && (path.len() > 1 || !self.may_be_column(&first))
     }
 
     /// Whether on the source a bare name may mean an excluded column, and so nothing further out.

@@ -19,7 +19,7 @@ use crate::plan::reads::{Meaning, TableRead};
 use crate::plan::refuse;
 use crate::plan::simple_query::Named;
 use crate::plan::tree::{Admits, Joined, Query, Slot, Source};
-use crate::scalar::{Expr, Typed, identifier, name_in_schema, set_columns};
+use crate::scalar::{Expr, TableFunction, Typed, identifier, name_in_schema, set_columns};
 use crate::syntax::parse_query;
 
 /// In a whole statement. Choosing their order takes time by the square of this.
@@ -47,6 +47,9 @@ impl QueryBinder<'_> {
                 ..
             }
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                if self.scalar_binder().calls_source(name) {
+                    return self.routine(name, args, *with_ordinality, alias.as_ref());
+                }
                 let positional = args.iter().map(|argument| match argument {
                     FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument),
                     _ => None,
@@ -168,6 +171,38 @@ impl QueryBinder<'_> {
             reads.any(|(read, width)| read == table && *width != columns),
             "a view of a table that has grown here",
         )])
+    }
+
+    /// One of the source's functions stands for a subquery that takes the call's rows apart.
+    fn routine(
+        &mut self,
+        name: &ast::ObjectName,
+        arguments: &[FunctionArg],
+        has_ordinality: bool,
+        alias: Option<&TableAlias>,
+    ) -> SqlResult<()> {
+        let mut columns = Vec::new();
+        let rows = self.with_columns(|scalar| {
+            let rows;
+            TableFunction { rows, columns, .. } = scalar.table_function(name, arguments, &[])?;
+            Ok(rows)
+        })?;
+        let mut inner =
+            [("row", Type::Bytea), ("ordinality", Type::Int8)].map(|(name, ty)| item_of(&Column::new(name, ty)));
+        let joined = self.joined(Source::Arrays(vec![rows.expr]), &mut inner)?;
+        self.slots[joined.slots.clone()].fill(Slot::Column { is_used: true });
+        let ([row, ordinality], name) = (inner, Reference::within(name, self.context.database_name())?.table);
+        let (own_name, mut items) = (alias.map_or(name.clone(), |alias| identifier(&alias.name)), Vec::new());
+        for (at, column) in columns.into_iter().enumerate() {
+            let value = self.convert(|scalar| scalar.field_of_row(row.value.clone(), at, column.ty))?;
+            let name = if column.name.is_empty() { own_name.to_string() } else { column.name };
+            items.push(Item { name, value: Typed { collation: rows.collation.clone(), ..value } });
+        }
+        items.extend(has_ordinality.then_some(ordinality));
+        let outputs = items.iter().map(|item| item.value.expr.clone()).collect();
+        let arms = vec![Query { tables: vec![joined], outputs, ..Query::default() }];
+        let relation = Relation { has_plain_row: false, ..relation(None, &name) };
+        self.add(Source::Queries { arms, admits: Admits::Any }, items, relation, alias)
     }
 
     /// Joins a set-returning function to the current level.

@@ -16,7 +16,7 @@ use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Condition, Fold, Joined, Needs, Query, Slot, Source, Tree};
 use crate::plan::walk::each_part;
-use crate::scalar::{Expr, Volatility};
+use crate::scalar::Expr;
 
 /// How many feeds may be considered for one statement. A subquery in FROM is planned afresh for
 /// each place that it could have, so nested ones multiply.
@@ -287,7 +287,7 @@ fn rows_until_limit(query: &Query) -> f64 {
 fn is_volatile(expr: &Expr) -> bool {
     let mut is_volatile = false;
     each_part(expr, &mut |part| {
-        is_volatile |= matches!(part, Expr::Call(function, _) if function.volatility == Volatility::Volatile);
+        is_volatile |= part.is_volatile_call();
     });
     is_volatile
 }

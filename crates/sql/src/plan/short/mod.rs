@@ -97,8 +97,22 @@ impl ShortPlan {
         self.loops.cost + subqueries.sum::<f64>()
     }
 
+    /// The plan as one that gathers all its rows, for a caller that cannot wait between them.
+    pub fn gathered(self) -> SqlResult<Box<ShortPlan>> {
+        check_can_start_again(&self.tree).map(|()| Box::new(self))
+    }
+
+    /// Whether a run needs a [`Frame`](crate::routines::Frame) for the source's functions.
+    pub fn runs_routines(&self) -> bool {
+        self.tree.runs_routines
+    }
+
     /// Chooses between streaming the rows and gathering them.
     pub fn into_row_plan(self) -> SqlResult<RowPlan> {
+        // A call may turn out too long for this thread, and then no row must have been sent.
+        if self.tree.runs_routines {
+            return self.gathered().map(RowPlan::Short);
+        }
         let keys = match &self.loops.steps[..] {
             // A search of a whole table may find nothing for long, and must then become a report.
             [Step { feed: Feed::Table(way), .. }] if !way.is_full_scan() || self.tree.query.filter.is_empty() => {

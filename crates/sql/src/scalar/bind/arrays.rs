@@ -10,7 +10,7 @@ use freshet_value::typing::{array_type, common_type, element_type};
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
 use super::{Binder, Purpose, SetSource, Typed, comparison_type};
-use crate::scalar::Expr;
+use crate::scalar::{Expr, identifier};
 
 impl Binder<'_> {
     /// Those of `ARRAY[a, b]`, which have yet to be given one type.
@@ -74,8 +74,11 @@ impl Binder<'_> {
             ast::Expr::Identifier(first) => {
                 self.bind(&ast::Expr::CompoundIdentifier([&[first.clone()][..], &names].concat()))?
             }
-            _ => return Err(refuse()),
+            _ => names.iter().try_fold(self.bind(root)?, |row, name| self.field_named(row, &identifier(name)))?,
         };
+        if names.len() == chain.len() {
+            return Ok(array);
+        }
         let subscripts = chain[names.len()..].iter().map(|part| match part {
             AccessExpr::Subscript(subscript) => Ok(subscript),
             _ => Err(refuse()),

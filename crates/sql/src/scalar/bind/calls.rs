@@ -26,6 +26,9 @@ const AGGREGATES: [&str; 5] = ["count", "sum", "min", "max", "avg"];
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> SqlResult<Typed> {
+        if let Some(value) = self.routine(call)? {
+            return Ok(value);
+        }
         let refuse = || SqlError::unsupported(format_args!("this call of {}", call.name));
         let name = name_in_schema(&call.name, PG_CATALOG)
             .or_else(|| {
@@ -48,7 +51,11 @@ impl Binder<'_> {
             }
             _ => return Err(refuse()),
         };
-        check_overloads(&call.name, arguments.iter().map(|argument| argument.ty), self.locale)?;
+        if let Err(refusal) = check_overloads(&call.name, arguments.iter().map(|argument| argument.ty), self.locale)
+            && let Some(value) = self.exact_overload(call, &arguments, refusal)?
+        {
+            return Ok(value);
+        }
         match (&*name, arguments.len()) {
             ("coalesce" | "greatest" | "least", 1..) => {
                 let declared = Declared::common(arguments.iter().map(|argument| argument.declared));

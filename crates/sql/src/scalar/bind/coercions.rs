@@ -59,8 +59,8 @@ impl Binder<'_> {
             }
             (Err(error), ast::DataType::Custom(name, _)) if error.state == SqlState::UNDEFINED_OBJECT => {
                 match (&self.source_types, self.locale.collations.is_from_source()) {
+                    (_, true) if let Some(ty) = self.column_type(&Reference::of(name)?) => Ok(ty),
                     (Some(find), true) if let Some(ty) = find(&Reference::of(name)?)? => Ok(ty),
-                    (None, true) if let Some(ty) = self.column_type(&Reference::of(name)?) => Ok(ty),
                     (_, true) => Err(SqlError::unsupported(format_args!("a cast to {name}"))
                         .with_hint("A replica knows the types of its columns, and of a domain only the base type.")),
                     (_, false) => Err(error),
@@ -70,10 +70,17 @@ impl Binder<'_> {
         }
     }
 
-    /// The one of the columns' types that `name` means. A bare name would depend on the search path.
+    /// The one of the columns' types, or of the enclosing function's, that `name` means. A bare name
+    /// depends on the search path, and is taken only if no other type has it.
     fn column_type(&self, name: &Reference<'_>) -> Option<Type> {
-        let is_named = |it: &TypeName| name.schema.as_deref() == Some(&*it.schema) && name.table == *it.name;
-        self.column_types.iter().copied().find(|&ty| source_name(ty).is_some_and(is_named))
+        let path = self.search_path.filter(|_| !self.locale.overrides.have_type_anywhere(&name.table));
+        let is_in_schema = |it: &TypeName| match &name.schema {
+            Some(schema) => *schema == it.schema,
+            None => path.is_some_and(|path| path.named().any(|schema| schema == it.schema)),
+        };
+        let is_named = |it: &TypeName| name.table == *it.name && is_in_schema(it);
+        let of_function = self.caller.and_then(|caller| caller.context.frame.types.as_deref()).unwrap_or_default();
+        self.column_types.iter().chain(of_function).copied().find(|&ty| source_name(ty).is_some_and(is_named))
     }
 
     pub fn coerce(&mut self, value: Typed, to: Type, coercion: Coercion) -> SqlResult<Expr> {

@@ -7,15 +7,18 @@ mod arrays;
 mod calls;
 mod coercions;
 mod collations;
+mod composites;
 mod domains;
 mod errors;
 mod generic;
+mod inlining;
 mod intervals;
 mod oids;
 mod operators;
 mod overloads;
 mod positions;
 mod predicates;
+mod routines;
 mod rows;
 mod sets;
 
@@ -25,6 +28,7 @@ pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 pub use domains::check_literal_of;
 use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
+use freshet_value::composite::fields_of;
 use freshet_value::format::{parse_text, type_name};
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::numeric::NUMERIC;
@@ -32,6 +36,7 @@ use freshet_value::typing::{element_type, is_collatable, unbounded};
 pub use oids::system_type;
 pub use overloads::check_overloads;
 pub use predicates::comparison_type;
+pub use routines::TableFunction;
 pub use rows::row_fields;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
@@ -39,6 +44,7 @@ use sqlparser::ast::{self, CastKind, Ident};
 use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_current_schema};
 use crate::error::{ambiguous_column, check_replicated, expression_too_deep, no_parameter};
 use crate::namespace::{Reference, SearchPath};
+use crate::routines::{Caller, RoutineUse, Variable};
 use crate::syntax::as_collate;
 
 /// Binding and evaluation recurse, and must fit a thread's stack. Chains of AND, OR and `||` count as one level.
@@ -125,6 +131,12 @@ pub struct Binder<'a> {
     pub stored_literals: Option<&'a StoredLiterals>,
     /// Only a prepared statement has them.
     pub labels: Option<&'a LiteralLabels>,
+    /// Without one, the source's own functions are refused.
+    pub caller: Option<Caller<'a>>,
+    /// What a plan that is kept assumes of those.
+    pub routine_uses: Vec<RoutineUse>,
+    /// The functions whose bodies are being bound, innermost last.
+    inlined: Vec<inlining::Inlined>,
     subqueries_met: usize,
     /// Of the operands so far of the node that is being bound, merged. The node has that too, if its type has any.
     operand_collations: Derivation,
@@ -150,6 +162,9 @@ impl<'a> Binder<'a> {
             undescribed: None,
             stored_literals: None,
             labels: None,
+            caller: None,
+            routine_uses: Vec::new(),
+            inlined: Vec::new(),
             subqueries_met: 0,
             operand_collations: Derivation::Default,
             depth: 0,
@@ -168,23 +183,22 @@ impl<'a> Binder<'a> {
         if self.depth >= DEPTH_MAX {
             return Err(expression_too_deep(DEPTH_MAX));
         }
-        let value =
-            match self.resolver.as_mut().map_or(Ok(None), |resolve| resolve(expr, self.depth, &mut self.parameters))? {
-                Some(value) => value,
-                None => {
-                    self.nodes += 1;
-                    self.depth += 1;
-                    let siblings = std::mem::take(&mut self.operand_collations);
-                    let bound = self.bind_node(expr);
-                    let derived = std::mem::replace(&mut self.operand_collations, siblings);
-                    self.depth -= 1;
-                    let value = bound?;
-                    Typed {
-                        collation: if value.ty.is_none_or(is_collatable) { derived } else { Derivation::Default },
-                        ..value
-                    }
+        let value = match self.resolved(expr)? {
+            Some(value) => value,
+            None => {
+                self.nodes += 1;
+                self.depth += 1;
+                let siblings = std::mem::take(&mut self.operand_collations);
+                let bound = self.bind_node(expr);
+                let derived = std::mem::replace(&mut self.operand_collations, siblings);
+                self.depth -= 1;
+                let value = bound?;
+                Typed {
+                    collation: if value.ty.is_none_or(is_collatable) { derived } else { Derivation::Default },
+                    ..value
                 }
-            };
+            }
+        };
         // A "char" sorts by its byte, and has no collation to pass on.
         let is_char = oids::is_cast_to_char(expr);
         let value = if is_char { Typed { collation: Derivation::implicit("C"), ..value } } else { value };
@@ -218,6 +232,7 @@ impl<'a> Binder<'a> {
                 Ok(value)
             }
             _ if let Some((value, name)) = as_collate(expr) => self.collate(value, name),
+            _ if let Some(variable) = Variable::of(expr) => self.variable(variable, expr),
             Identifier(name) => self.column(None, name),
             CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
                 self.column(Some(Reference::of_path(relation)?), name)
@@ -248,6 +263,13 @@ impl<'a> Binder<'a> {
                     return self.array(elem, element);
                 }
                 self.array_of_names(elem, data_type)
+            }
+            Cast { expr, data_type, .. }
+                if let Some(fields) = row_fields(expr)
+                    && let Ok(ty) = self.type_of(data_type)
+                    && fields_of(ty).is_some() =>
+            {
+                self.cast_of_row(&fields, ty)
             }
             Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 let value = self.bind(expr)?;
@@ -348,10 +370,7 @@ impl<'a> Binder<'a> {
                 let Some(number @ 1..=PARAMETERS_MAX) = name.strip_prefix('$').and_then(|n| n.parse().ok()) else {
                     return Err(no_parameter(name));
                 };
-                if self.parameters.len() < number {
-                    self.parameters.resize(number, None);
-                }
-                Ok(Typed { ty: self.parameters[number - 1], ..Typed::open(Expr::Parameter(number - 1)) })
+                Ok(self.parameter(number - 1))
             }
             other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
         }

@@ -15,6 +15,7 @@ mod ordered;
 mod patterns;
 mod polymorphic;
 mod regex;
+mod rows;
 mod sets;
 mod settings;
 mod strings;
@@ -134,6 +135,7 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         ordered::FUNCTIONS,
         patterns::FUNCTIONS,
         regex::FUNCTIONS,
+        rows::FUNCTIONS,
         sets::FUNCTIONS,
         strings::FUNCTIONS,
     ];
@@ -161,6 +163,11 @@ impl PolymorphicCall {
 impl Function {
     pub fn exists(name: &str) -> bool {
         named(name).next().is_some()
+    }
+
+    /// Whether a function of this name may give another value each time that it is called.
+    pub fn is_volatile(name: &str) -> bool {
+        named(name).any(|function| function.volatility == Volatility::Volatile)
     }
 
     pub fn reads_catalog(&self) -> bool {

@@ -6,6 +6,7 @@
 
 mod indexes;
 mod partitions;
+mod routines;
 mod short_plans;
 
 use freshet_net::status::Role;

@@ -1,0 +1,31 @@
+-- The database's own functions that a query can call. Each has a digest that changes whenever its definition would, and the
+-- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
+SELECT routine.oid, nspname AS schema, proname AS name,
+    EXISTS (SELECT FROM pg_proc WHERE proname = routine.proname AND oid < 16384 OFFSET 0) AS has_built_in_namesake,
+    1 | hashtextextended(concat_ws(' ', routine.xmin, nspname, types.described, printed.names), routine.oid::int8) AS digest,
+    ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= 16384) AS uses
+FROM pg_proc AS routine
+JOIN pg_namespace ON pg_namespace.oid = pronamespace
+LEFT JOIN LATERAL (
+    SELECT * FROM (
+$TYPES
+    ) AS types
+    WHERE prolang <> 13
+        AND (prokind = 'a' OR 16384 <= ANY (coalesce(proallargtypes, proargtypes::oid[]) || prorettype))
+    OFFSET 0
+) AS types ON true
+LEFT JOIN LATERAL (
+    SELECT array_agg(refobjid) AS oids, sum(hashtextextended(concat(
+        refobjid, pg_describe_object(refclassid, refobjid, refobjsubid),
+        CASE refclassid
+            WHEN 'pg_type'::regclass THEN (SELECT sum(hashtextextended(enumlabel, oid::int8)) FROM pg_enum)
+            WHEN 'pg_proc'::regclass THEN (SELECT proisstrict::int FROM pg_proc WHERE oid = refobjid)
+            ELSE (SELECT sum(hashtextextended(attname, attnum)) FROM pg_attribute WHERE attrelid = refobjid AND attnum > 0)
+        END
+    ), refobjsubid)) AS names
+    FROM pg_depend
+    WHERE classid = 'pg_proc'::regclass AND objid = routine.oid
+        AND prolang <> 13 AND (prosqlbody IS NOT NULL OR pronargdefaults > 0 OR prokind = 'a')
+) AS printed ON true
+WHERE routine.oid >= 16384 AND prokind <> 'p' AND nspname !~ '^pg_temp_' AND nspname <> 'information_schema'
+    AND NOT proargtypes::oid[] || prorettype && '{trigger, event_trigger, internal, cstring}'::regtype[]::oid[]

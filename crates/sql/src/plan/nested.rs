@@ -1,0 +1,185 @@
+//! The plan of a statement within one of the source's [functions](crate::routines). It is run from
+//! inside an expression, and so never waits.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use freshet_types::database::View;
+use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_value::compare::ValueSet;
+use freshet_value::format::oid::named_kind;
+use freshet_value::locale::{Derivation, Locale};
+use sqlparser::ast;
+
+use super::bind::{BoundQuery, bind};
+use super::reads::TableRead;
+use super::refuse;
+use super::short::{Planning, ShortPlan};
+use crate::routines::{Caller, Calls, Frame};
+use crate::scalar::{Binder, Expr, Scope, SetSource, alias_name, elements_of, output_name};
+use crate::statement::{Context, OutputColumn};
+
+/// What planning a statement, or running one that reads tables, counts for in a short statement's calls.
+const QUERY_STEPS: isize = 16;
+
+/// How a function's statement is run, for one session and one list of types.
+pub struct NestedPlan {
+    way: Way,
+    /// A report's are worked out only when they are asked for.
+    columns: OnceLock<SqlResult<Arc<[OutputColumn]>>>,
+    sets: Vec<SetSource>,
+    reads: Vec<TableRead>,
+    parameters: Vec<Type>,
+    collation: Derivation,
+    locale: Locale,
+    search_path: Vec<String>,
+}
+
+enum Way {
+    /// `SELECT expression`.
+    Expression(Expr),
+    Short(Box<ShortPlan>),
+    /// Why it must be a report may change at any commit, so that holds only for the statement with these calls.
+    Report(Weak<Calls>),
+}
+
+impl NestedPlan {
+    /// Plans `query`, which may be just one `expression`. If it is in error, running it will tell.
+    pub fn new(
+        query: &ast::Query,
+        expression: Option<&ast::Expr>,
+        parameters: &[Type],
+        context: &Context,
+    ) -> SqlResult<NestedPlan> {
+        context.frame.spend(QUERY_STEPS)?;
+        let mut plan = NestedPlan {
+            way: Way::Report(context.frame.calls.as_ref().map(Arc::downgrade).unwrap_or_default()),
+            columns: OnceLock::new(),
+            sets: Vec::new(),
+            reads: Vec::new(),
+            parameters: parameters.to_vec(),
+            collation: context.frame.collation.clone(),
+            locale: context.locale.clone(),
+            search_path: context.search_path.named().map(str::to_owned).collect(),
+        };
+        let declared = Vec::from_iter(parameters.iter().copied().map(Some));
+        let is_planned = expression.is_some_and(|expr| plan.as_expression(query, expr, &declared, context).is_ok());
+        if let Some(view) = context.frame.view().filter(|_| !is_planned) {
+            // The query engine has the last word on whatever fails here.
+            let _ = plan.as_short(query, &declared, context, view);
+        }
+        Ok(plan)
+    }
+
+    fn as_expression(
+        &mut self,
+        query: &ast::Query,
+        expr: &ast::Expr,
+        declared: &[Option<Type>],
+        context: &Context,
+    ) -> SqlResult<()> {
+        let mut binder = Binder::new(declared, &[], &context.locale);
+        binder.caller = context.frame.view().map(|view| Caller { context, view, is_printed: false });
+        binder.search_path = Some(&context.search_path);
+        let (value, ty) = binder.bind(expr).and_then(|value| binder.settle(value))?;
+        refuse(&[(named_kind(ty).is_some() || binder.parameters != declared, "this expression here")])?;
+        let name = match query.body.as_select().map(|select| &select.projection[..]) {
+            Some([ast::SelectItem::ExprWithAlias { alias, .. }]) => alias_name(alias)?,
+            _ => output_name(expr),
+        };
+        self.reads = binder.routine_uses.drain(..).map(TableRead::of_routine).collect();
+        (self.way, self.sets) = (Way::Expression(value), binder.sets);
+        self.columns = Ok([OutputColumn { name, ty }].into()).into();
+        Ok(())
+    }
+
+    fn as_short(
+        &mut self,
+        query: &ast::Query,
+        declared: &[Option<Type>],
+        context: &Context,
+        view: &dyn View,
+    ) -> SqlResult<()> {
+        let BoundQuery { tree, columns, parameters, sets, reads } = bind(query, declared, context, view)?;
+        refuse(&[(parameters != declared, "a parameter that has no value")])?;
+        let plan = ShortPlan::new(tree, Planning { context, view })?.gathered()?;
+        (self.way, self.sets, self.reads, self.columns) = (Way::Short(plan), sets, reads, Ok(columns.into()).into());
+        Ok(())
+    }
+
+    /// Whether this call may use the plan, with parameters of these types.
+    pub fn is_current(&self, parameters: &[Type], context: &Context) -> bool {
+        let holds = |read: &TableRead| context.frame.view().is_some_and(|view| read.holds(context, view));
+        let is_of_statement =
+            |calls: &Weak<Calls>| context.frame.calls.as_ref().map(Arc::as_ptr) == Some(calls.as_ptr());
+        self.parameters == parameters
+            && self.collation == context.frame.collation
+            && self.locale == context.locale
+            && context.search_path.named().eq(&self.search_path)
+            && !matches!(&self.way, Way::Report(calls) if !is_of_statement(calls))
+            && self.reads.iter().all(holds)
+    }
+
+    /// False if the plan held only for a statement that has ended.
+    pub fn may_be_current(&self) -> bool {
+        !matches!(&self.way, Way::Report(calls) if calls.strong_count() == 0)
+    }
+
+    /// Whether the statement is one expression, whose errors are sure to be its own.
+    pub fn is_expression(&self) -> bool {
+        matches!(self.way, Way::Expression(_))
+    }
+
+    /// The columns of `statement`, which this is the plan of.
+    pub fn columns(&self, statement: &ast::Statement, context: &Context) -> SqlResult<Arc<[OutputColumn]>> {
+        let describe = || {
+            let calls =
+                context.frame.calls.as_ref().ok_or_else(|| SqlError::unsupported("this type in a function here"))?;
+            let declared = Vec::from_iter(self.parameters.iter().copied().map(Some));
+            let signature = context.query_engine.describe(statement, &declared, calls.view.clone(), context)?;
+            Ok(signature.columns.unwrap_or_default().into())
+        };
+        self.columns.get_or_init(describe).clone()
+    }
+
+    /// All the rows, or `None` if the statement must be run as a report.
+    pub fn run(&self, parameters: &[Value], context: &Context) -> SqlResult<Option<Vec<Vec<Value>>>> {
+        let sets = sets(&self.sets, parameters, context)?;
+        let scope = Scope { row: &[], parameters, sets: &sets, context };
+        match (&self.way, &context.frame.calls) {
+            (Way::Expression(expr), _) => {
+                context.frame.spend(1).and_then(|()| Ok(Some(vec![vec![expr.value(&scope)?]])))
+            }
+            (Way::Short(plan), Some(calls)) => {
+                context.frame.spend(QUERY_STEPS).and_then(|()| plan.run(&calls.view, scope).map(Some))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+/// Runs a client's short plan that calls the source's functions. Those must then be brief.
+pub(super) fn run_with_calls(
+    plan: &ShortPlan,
+    sources: &[SetSource],
+    view: &Arc<dyn View>,
+    scope: Scope<'_>,
+) -> SqlResult<Vec<Vec<Value>>> {
+    let context =
+        &Context { frame: Frame::brief(view.clone(), scope.context.interrupt.clone()), ..scope.context.clone() };
+    plan.run(view, Scope { sets: &sets(sources, scope.parameters, context)?, context, ..scope })
+}
+
+/// Works out the IN lists of a statement.
+fn sets(sources: &[SetSource], parameters: &[Value], context: &Context) -> SqlResult<Vec<ValueSet>> {
+    let mut sets = Vec::with_capacity(sources.len());
+    for source in sources {
+        let scope = Scope { row: &[], parameters, sets: &sets, context };
+        let members = match source {
+            SetSource::List(members) => members.iter().map(|member| member.value(&scope)).collect(),
+            SetSource::Elements(array, _) => elements_of(array, &scope),
+            SetSource::Query(..) => Err(SqlError::unsupported("this subquery here")),
+        };
+        sets.push(ValueSet::new(members?));
+    }
+    Ok(sets)
+}

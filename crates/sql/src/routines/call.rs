@@ -1,0 +1,126 @@
+//! A call that has not been inlined, as a node of an expression.
+
+use std::fmt;
+use std::sync::Arc;
+
+use freshet_types::routine::Routine;
+use freshet_types::row::Field;
+use freshet_types::{SqlResult, Type, Value};
+use freshet_value::locale::Derivation;
+use sha2::{Digest, Sha256};
+
+use super::entering::enter;
+use super::fragment::too_deep;
+use super::frame::Frame;
+use super::output::{Output, Returned, Shape};
+use super::program::Programs;
+use crate::statement::Context;
+
+/// PostgreSQL's default stack takes about as many calls.
+const DEPTH_MAX: u32 = 1000;
+/// A call is begun only with this much of the stack left, which binding any one statement fits in.
+const STACK_BYTES_MIN: usize = 6 << 20;
+
+/// A function, with the types that one call gives it.
+pub struct RoutineCall {
+    pub routine: Arc<Routine>,
+    /// Of its arguments.
+    pub types: Vec<Type>,
+    pub(crate) returned: Returned,
+    pub(crate) shape: Shape,
+    /// That of its arguments.
+    pub(crate) collation: Derivation,
+    /// Whether two calls with the same arguments may differ within a statement.
+    pub is_volatile: bool,
+    /// The source's own types that the definition names.
+    pub(crate) named_types: Arc<[Type]>,
+    /// A digest of all that the result depends on, beside the arguments and the session.
+    identity: [u8; 16],
+    programs: Arc<Programs>,
+}
+
+impl RoutineCall {
+    pub(crate) fn new(
+        routine: Arc<Routine>,
+        types: Vec<Type>,
+        returned: Returned,
+        shape: Shape,
+        collation: Derivation,
+        named_types: Arc<[Type]>,
+    ) -> RoutineCall {
+        let facts = format!("{:?}", (routine.oid, routine.digest, &types, &returned, shape, &collation));
+        let identity = *Sha256::digest(facts).first_chunk().expect("a digest has 32 bytes");
+        let (is_volatile, programs) = (routine.volatility == 'v', Arc::default());
+        RoutineCall { routine, types, returned, shape, collation, is_volatile, named_types, identity, programs }
+    }
+
+    /// The type of the node's value.
+    pub fn returns(&self) -> Type {
+        if self.shape == Shape::Rows { Type::array_of(Type::Bytea) } else { self.returned.ty }
+    }
+
+    /// The result for these arguments. A statement remembers those of a function that is not volatile.
+    pub fn apply(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
+        match context.frame.calls.as_ref().filter(|_| !self.is_volatile && !context.frame.is_altered) {
+            Some(calls) => {
+                let mut key = self.identity.to_vec();
+                values.iter().for_each(|value| Field::from(value).encode(&mut key));
+                calls.remembered(key, || self.run(values, context))
+            }
+            None => self.run(values, context),
+        }
+    }
+
+    /// The result for constant arguments while a report is planned, if that is quickly had. Within a
+    /// function it is never tried, since a recursion would not see the condition that ends it.
+    pub fn fold(&self, values: &[Value], context: &Context) -> Option<Value> {
+        let calls = context.frame.calls.as_ref().filter(|_| context.frame.depth == 0 && !self.is_volatile)?;
+        let frame = Frame::brief(calls.view.clone(), context.interrupt.clone());
+        self.run(values, &Context { frame, ..context.clone() }).ok()
+    }
+
+    fn run(&self, values: &[Value], outer: &Context) -> SqlResult<Value> {
+        let routine = &*self.routine;
+        if routine.is_strict && values.iter().any(Value::is_null) {
+            return Output::new(&self.returned, self.shape, outer).finish(routine.returns_set);
+        }
+        let is_cramped = outer.frame.depth > 0 && stacker::remaining_stack().is_some_and(|left| left < STACK_BYTES_MIN);
+        if outer.frame.depth == DEPTH_MAX || is_cramped {
+            return Err(too_deep());
+        }
+        outer.frame.spend(4)?;
+        let mut context = self.context_within(outer);
+        context.interrupt.check()?;
+        enter(routine, &mut context)?;
+        let program =
+            context.frame.programs.get_or_insert_with(|| self.programs.clone()).clone().of(routine, &context)?;
+        let mut output = Output::new(&self.returned, self.shape, &context);
+        program(routine, &self.types, values, &mut output, &context)?;
+        output.finish(routine.returns_set)
+    }
+
+    /// The caller's context, without what belongs to the caller's own statement.
+    fn context_within(&self, outer: &Context) -> Box<Context> {
+        let mut context = Box::new(outer.clone());
+        (context.labels, context.stored_literals, context.first_rows) = (None, None, None);
+        (context.catalog, context.locale.prepared_in) = (None, None);
+        if let Some(calls) = &outer.frame.calls {
+            context.interrupt = calls.interrupt.clone();
+        }
+        context.frame.depth += 1;
+        (context.frame.collation, context.frame.types) = (self.collation.clone(), Some(self.named_types.clone()));
+        context
+    }
+}
+
+impl PartialEq for RoutineCall {
+    fn eq(&self, other: &RoutineCall) -> bool {
+        self.identity == other.identity
+    }
+}
+
+impl fmt::Debug for RoutineCall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {:032x}", self.routine.name, u128::from_be_bytes(self.identity))
+    }
+}

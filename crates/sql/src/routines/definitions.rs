@@ -1,0 +1,115 @@
+//! Finds the functions that a name may mean, and checks that the session may run one.
+
+use std::sync::Arc;
+
+use freshet_types::database::View;
+use freshet_types::mirror::{Mirror, ROUTINES};
+use freshet_types::name::PUBLIC;
+use freshet_types::routine::{Routine, RoutineEntry};
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState};
+
+use crate::namespace::{PG_CATALOG, Reference};
+use crate::rights::{Grant, Privileges};
+use crate::statement::Context;
+
+/// Where a call stands.
+#[derive(Clone, Copy)]
+pub struct Caller<'a> {
+    pub context: &'a Context,
+    pub view: &'a dyn View,
+    /// The source printed the text, as it does a view's. A bare name then means a built-in function,
+    /// and nobody needs rights to a schema.
+    pub is_printed: bool,
+}
+
+/// What a plan assumes of one call.
+#[derive(Clone)]
+pub struct RoutineUse {
+    pub(crate) name: Reference<'static>,
+    pub(crate) is_printed: bool,
+    /// The digests of all the functions that the name could mean.
+    pub(crate) candidates: Vec<i64>,
+    pub(crate) chosen: Arc<Routine>,
+}
+
+impl<'a> Caller<'a> {
+    /// The functions that `name` may mean, in the order of the search path.
+    pub(crate) fn entries(&self, name: &Reference<'_>) -> Vec<&'a RoutineEntry> {
+        let all = self.context.locale.overrides.routines_named(&name.table);
+        let is_searched = |schema: &str| !self.is_printed || name.schema.is_some() || schema == PG_CATALOG;
+        let mut entries = Vec::new();
+        for place in name.candidates(&self.context.search_path).filter(|it| is_searched(&it.schema)) {
+            entries.extend(all.clone().filter(|entry| entry.schema == place.schema));
+        }
+        entries
+    }
+
+    /// Fails if a hidden search path could lead to a function that is not in `public`.
+    pub(crate) fn check_unambiguous(&self, name: &Reference<'_>) -> SqlResult<()> {
+        let mut all = self.context.locale.overrides.routines_named(&name.table);
+        let is_elsewhere = !self.is_printed && all.any(|entry| entry.schema != PUBLIC);
+        if is_elsewhere { name.check_independent_of_path(self.context) } else { Ok(()) }
+    }
+}
+
+/// The definitions of the functions that `name` may mean, in the order of the search path.
+pub fn candidates(name: &Reference<'_>, caller: Caller<'_>) -> SqlResult<Vec<Arc<Routine>>> {
+    caller.check_unambiguous(name)?;
+    let wait = |what| {
+        SqlError::new(SqlState::OBJECT_IN_USE, format!("function {name} is being {what}"))
+            .with_hint("Try again shortly.")
+    };
+    let find = |&RoutineEntry { digest, .. }| {
+        if digest == RoutineEntry::CHANGING {
+            return Err(wait("altered on the source"));
+        }
+        let read = || read(digest, caller.view);
+        let found = caller.view.memo().map_or_else(read, |memo| memo.source_routines.get_or_read(digest, read))?;
+        found.ok_or_else(|| wait("read from the source"))
+    };
+    caller.entries(name).into_iter().map(find).collect()
+}
+
+fn read(digest: i64, view: &dyn View) -> SqlResult<Option<Arc<Routine>>> {
+    let (mirror, wanted, mut found) = (Mirror::read(view)?.unwrap_or_default(), digest.to_string(), None);
+    let Some(routines) = mirror.relations.get(ROUTINES) else { return Ok(None) };
+    routines.scan(view, |row| {
+        if let &[Some(digest), Some(definition)] = row
+            && digest == wanted
+        {
+            found = Some(
+                serde_json::from_str(definition).map_err(|_| Malformed("a function's definition does not parse"))?,
+            );
+        }
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+impl RoutineUse {
+    /// Whether the name still means the same function, and this session may run it.
+    pub(crate) fn holds(&self, context: &Context, view: &dyn View) -> bool {
+        let caller = Caller { context, view, is_printed: self.is_printed };
+        caller.entries(&self.name).iter().map(|entry| &entry.digest).eq(&self.candidates)
+            && caller.check_unambiguous(&self.name).is_ok()
+            && self.check_rights(context, view).is_ok()
+    }
+
+    /// Fails unless the session's role has `EXECUTE` on the function, and `USAGE` on its schema.
+    pub(crate) fn check_rights(&self, context: &Context, view: &dyn View) -> SqlResult<()> {
+        let Some(role) = context.user.role.as_ref().filter(|role| !role.is_superuser()) else { return Ok(()) };
+        let (routine, execute) = (&self.chosen, Privileges::of_letters("X"));
+        let list = Vec::from_iter(routine.executors.iter().map(|&grantee| Grant { grantee, privileges: execute }));
+        let check = || {
+            let grants = role.rights.grants();
+            let may_use = grants.on_schema(role.oid, &routine.schema).is_some_and(|it| it.has_any(Privileges::USAGE));
+            let denied = match grants.roles.privileges(role.oid, routine.owner, &list).has_any(execute) {
+                _ if !may_use && !self.is_printed => format!("schema {}", routine.schema),
+                false => format!("function {}", routine.name),
+                true => return Ok(()),
+            };
+            Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {denied}")))
+        };
+        check().or_else(|_| role.rights.catch_up(view, context.database_name()).and_then(|()| check()))
+    }
+}

@@ -1,0 +1,122 @@
+//! What the calls of one statement share, and where among them an expression is being evaluated.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_types::database::View;
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::locale::Derivation;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::program::Programs;
+use crate::interrupt::Interrupt;
+use crate::memory::footprint;
+
+/// How many steps the calls of a short statement may take. A step is about one expression.
+const BRIEF_STEPS_MAX: isize = 8192;
+/// The remembered results are all forgotten when they have reached this size.
+const RESULTS_BYTES_MAX: usize = 256 << 10;
+
+/// A place in a statement's stack of calls. The default is outside any statement that can call.
+#[derive(Clone, Default)]
+pub struct Frame {
+    pub(crate) calls: Option<Arc<Calls>>,
+    /// How many calls enclose it.
+    pub depth: u32,
+    /// How many reports enclose it, beside the statement's own. Each has a thread.
+    pub(crate) reports: u32,
+    /// Whether an enclosing function has changed the user or a setting.
+    pub(super) is_altered: bool,
+    /// Those of the outermost call.
+    pub(super) programs: Option<Arc<Programs>>,
+    /// That of the innermost call's arguments, which all its text variables have.
+    pub(crate) collation: Derivation,
+    /// The source's own types that the innermost function's definition names.
+    pub(crate) types: Option<Arc<[Type]>>,
+}
+
+/// What all the calls of one statement share.
+pub struct Calls {
+    pub(crate) view: Arc<dyn View>,
+    pub(super) interrupt: Interrupt,
+    /// `None` if the calls may take as long as the statement may.
+    steps_left: Option<AtomicIsize>,
+    results: Mutex<Results>,
+}
+
+/// The results of calls that are not volatile, by the function and its arguments.
+#[derive(Default)]
+struct Results {
+    by_call: FxHashMap<Vec<u8>, Value>,
+    bytes: usize,
+}
+
+/// Ends a report's calls when it is dropped. They run on other threads, which cannot be aborted.
+pub struct CallsGuard(Interrupt);
+
+impl Drop for CallsGuard {
+    fn drop(&mut self) {
+        self.0.raise();
+    }
+}
+
+impl Frame {
+    /// For a statement on a session's thread. Its calls fail once they have taken long, or would
+    /// need a report, and the statement must then be run as a report itself.
+    pub fn brief(view: Arc<dyn View>, interrupt: Interrupt) -> Frame {
+        Frame::of(Calls { view, interrupt, steps_left: Some(BRIEF_STEPS_MAX.into()), results: Mutex::default() })
+    }
+
+    /// For a report, which holds the guard for as long as its rows are wanted.
+    pub fn of_report(view: Arc<dyn View>) -> (Frame, CallsGuard) {
+        let interrupt = Interrupt::default();
+        let calls = Calls { view, interrupt: interrupt.clone(), steps_left: None, results: Mutex::default() };
+        (Frame::of(calls), CallsGuard(interrupt))
+    }
+
+    fn of(calls: Calls) -> Frame {
+        Frame { calls: Some(Arc::new(calls)), ..Frame::default() }
+    }
+
+    /// The statement's snapshot. An index's expression has none.
+    pub(crate) fn view(&self) -> Option<&dyn View> {
+        self.calls.as_ref().map(|calls| &*calls.view)
+    }
+
+    /// Accounts for some work, if the calls must be brief.
+    pub(crate) fn spend(&self, steps: isize) -> SqlResult<()> {
+        match self.calls.as_ref().and_then(|calls| calls.steps_left.as_ref()) {
+            Some(left) if left.fetch_sub(steps, Relaxed) < steps => {
+                Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the call is too long to be run by row"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the calls must be brief.
+    pub(crate) fn check_may_be_long(&self) -> SqlResult<()> {
+        self.spend(BRIEF_STEPS_MAX + 1)
+    }
+}
+
+impl Calls {
+    /// The result of the call `key`, which `make` is asked for unless it is remembered.
+    pub(super) fn remembered(&self, key: Vec<u8>, make: impl FnOnce() -> SqlResult<Value>) -> SqlResult<Value> {
+        if let Some(result) = self.results.lock().by_call.get(&key) {
+            return Ok(result.clone());
+        }
+        let result = make()?;
+        let bytes = size_of_val(&key) + key.len() + footprint(&result);
+        if bytes <= RESULTS_BYTES_MAX {
+            let mut results = self.results.lock();
+            if results.bytes + bytes > RESULTS_BYTES_MAX {
+                *results = Results::default();
+            }
+            results.bytes += bytes;
+            results.by_call.insert(key, result.clone());
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,37 @@
+//! The functions that a PostgreSQL source has made for itself, in SQL and in PL/pgSQL.
+//!
+//! ```text
+//! a name ─definitions→ candidates ─resolve→ one function ─┬─ inlined by the scalar binder
+//!                                                         └─ call ─→ program ─→ fragments ─→ output
+//! ```
+//!
+//! A body that is one expression is inlined, so that indexes and both executors see through it. Any
+//! other call stays a node of its expression. Evaluating that runs the body's statements on the
+//! calling thread, in the snapshot of the outermost statement. Each is planned as a client's would
+//! be, and so is held to the same rights.
+//!
+//! Nothing here writes. So a call may be made twice, or given up, and nobody can tell.
+
+mod call;
+mod definitions;
+mod entering;
+mod fragment;
+mod frame;
+mod output;
+mod plpgsql;
+mod program;
+mod resolve;
+mod sql_body;
+mod types;
+mod variables;
+
+pub use self::call::RoutineCall;
+pub(crate) use self::definitions::candidates;
+pub use self::definitions::{Caller, RoutineUse};
+pub use self::frame::{Calls, CallsGuard, Frame};
+pub(crate) use self::output::{Returned, Shape};
+pub(crate) use self::resolve::{Argument, Choice, choose};
+pub(crate) use self::sql_body::{only_expression, parse_expression};
+pub(crate) use self::types::Types;
+pub use self::variables::is_variable;
+pub(crate) use self::variables::{Precedence, Variable, absent_field};

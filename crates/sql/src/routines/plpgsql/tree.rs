@@ -1,0 +1,142 @@
+//! A parsed function. Variables are known by their numbers.
+
+use freshet_types::{SqlError, SqlResult, SqlState};
+
+use crate::routines::fragment::Fragment;
+
+/// A whole body. The first variables are the parameters, then `$0`, and then `FOUND`.
+pub struct Function {
+    pub(super) body: Block,
+    /// The name of each variable.
+    pub(super) names: Vec<String>,
+}
+
+/// A variable, or a field of one.
+#[derive(Clone, PartialEq)]
+pub struct Place {
+    pub variable: usize,
+    pub field: Option<String>,
+}
+
+/// A query, or an expression behind `SELECT`.
+pub struct Query {
+    /// The error is for a call that reaches it.
+    pub fragment: SqlResult<Box<Fragment>>,
+    /// What each parameter stands for.
+    pub parameters: Vec<Place>,
+    /// If the expression is only this variable's name.
+    pub only_variable: Option<usize>,
+    /// Whether it was a row constructor, whose fields are now its columns.
+    pub is_row: bool,
+}
+
+/// A query that is written out, or made by `EXECUTE`.
+pub enum Source {
+    Static(Query),
+    Dynamic { text: Query, using: Vec<Query> },
+}
+
+pub struct Block {
+    pub label: Option<String>,
+    pub declarations: Vec<Declaration>,
+    pub body: Vec<Statement>,
+    pub handlers: Vec<Handler>,
+}
+
+pub struct Declaration {
+    pub variable: usize,
+    pub ty: DeclaredType,
+    pub not_null: bool,
+    pub default: Option<Query>,
+}
+
+pub enum DeclaredType {
+    Record,
+    /// `variable%TYPE`.
+    Like(usize),
+    /// The type of the one column of `value`, or failing that a row with the columns of `row`.
+    Of {
+        name: String,
+        value: Option<Box<Query>>,
+        row: Option<Box<Query>>,
+    },
+}
+
+pub struct Handler {
+    /// `None` is `OTHERS`.
+    pub conditions: Vec<Option<SqlState>>,
+    /// The variables `SQLSTATE` and `SQLERRM`.
+    pub variables: [usize; 2],
+    pub body: Vec<Statement>,
+}
+
+/// An `INTO` clause.
+pub struct Into {
+    pub targets: Vec<Place>,
+    pub is_strict: bool,
+}
+
+pub enum Statement {
+    Block(Block),
+    Assign {
+        target: Place,
+        subscript: Option<Query>,
+        value: Query,
+    },
+    /// `IF`, or `CASE`, for which no `otherwise` is an error. `subject` is first put in its variable.
+    Choose {
+        subject: Option<(usize, Query)>,
+        branches: Vec<(Query, Vec<Statement>)>,
+        otherwise: Option<Vec<Statement>>,
+    },
+    Loop {
+        label: Option<String>,
+        over: Iteration,
+        body: Vec<Statement>,
+    },
+    /// `EXIT`, or else `CONTINUE`.
+    Leave {
+        is_exit: bool,
+        label: Option<String>,
+        when: Option<Query>,
+    },
+    Return(Option<Query>),
+    ReturnNext(Option<Query>),
+    ReturnQuery(Source),
+    /// `SELECT … INTO`, `PERFORM` and `EXECUTE`.
+    Run {
+        source: Source,
+        into: Option<Into>,
+    },
+    Raise(Raise),
+    /// `RAISE` alone.
+    RaiseAgain,
+    Assert {
+        condition: Query,
+        message: Option<Query>,
+    },
+    /// `GET DIAGNOSTICS`: each target, and the name of its item.
+    Diagnostics(Vec<(Place, String)>),
+    Null,
+    Refused(SqlError),
+}
+
+/// What a loop runs over.
+pub enum Iteration {
+    Forever,
+    While(Query),
+    Integers { variable: usize, is_reverse: bool, bounds: Vec<Query> },
+    Rows { targets: Vec<Place>, source: Source },
+    Elements { target: Place, array: Query },
+}
+
+pub struct Raise {
+    /// If not, it only has a message for the client.
+    pub is_error: bool,
+    /// As it was written, and its code.
+    pub condition: Option<(String, SqlState)>,
+    /// The format, and then its arguments.
+    pub message: Vec<Query>,
+    /// `USING`.
+    pub options: Vec<(String, Query)>,
+}

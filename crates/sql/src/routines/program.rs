@@ -1,0 +1,151 @@
+//! A function's body, parsed, and how one in SQL or an aggregate is run.
+
+use std::sync::Arc;
+
+use freshet_types::routine::Routine;
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::array::Array;
+use freshet_value::cast::{Coercion, can_cast};
+use freshet_value::composite::{field_texts, field_value, fields_of};
+use freshet_value::format::{parse_text, type_name, type_oid};
+use freshet_value::locale::Conventions;
+use freshet_value::typing::element_type;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use super::fragment::Fragment;
+use super::output::{Output, convert};
+use super::types::VOID;
+use super::{plpgsql, sql_body};
+use crate::statement::Context;
+
+/// Functions that have been replaced are forgotten, with all others, once there are this many.
+const PROGRAMS_MAX: usize = 128;
+
+/// The bodies that one call of a plan has come to, by their digests.
+#[derive(Default)]
+pub struct Programs(RwLock<FxHashMap<i64, Arc<Program>>>);
+
+/// Runs a function's body, for arguments of these types and values.
+type Program = dyn Fn(&Routine, &[Type], &[Value], &mut Output<'_>, &Context) -> SqlResult<()> + Send + Sync;
+
+impl Programs {
+    /// The body of `routine`, which is parsed when it is first asked for.
+    pub fn of(&self, routine: &Routine, context: &Context) -> SqlResult<Arc<Program>> {
+        if let Some(program) = self.0.read().get(&routine.digest) {
+            return Ok(program.clone());
+        }
+        let program = parse(routine, context.locale.conventions).map_err(|error| lacking(routine, error))?;
+        let mut programs = self.0.write();
+        if programs.len() == PROGRAMS_MAX {
+            programs.clear();
+        }
+        programs.insert(routine.digest, program.clone());
+        Ok(program)
+    }
+}
+
+/// The source has parsed the body, so a syntax error in it is something that we lack.
+fn lacking(routine: &Routine, error: SqlError) -> SqlError {
+    if ![SqlState::SYNTAX_ERROR, SqlState::FEATURE_NOT_SUPPORTED].contains(&error.state) {
+        return error;
+    }
+    let message = format!("function {} cannot be run here: {}", routine.name, error.message);
+    SqlError { state: SqlState::FEATURE_NOT_SUPPORTED, message, ..error }
+}
+
+fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Arc<Program>> {
+    let fragment = |text: String| sql_body::parse_read(&text).map(Fragment::new);
+    Ok(if let Some(steps) = &routine.aggregate {
+        let transition = fragment(format!("SELECT {}($1, $2)", steps.transition))?;
+        let finish = fragment(format!("SELECT {}($1)", steps.finish.as_deref().unwrap_or_default()))?;
+        // It is called once for each group, with an array of its values and a NULL of the state's type.
+        Arc::new(move |routine, types, values, output, context| {
+            let state = fold(&transition, routine, types, &values[0], context)?;
+            let mut result = finish.run(&types[1..], &[state], 1, context)?;
+            output.push(result.rows.remove(0), result.types())
+        })
+    } else if routine.language == "sql" {
+        let queries = Vec::from_iter(sql_body::queries(routine, conventions)?.into_iter().map(Fragment::new));
+        Arc::new(move |routine, types, values, output, context| {
+            run_sql(&queries, routine, types, values, output, context)
+        })
+    } else {
+        let function = plpgsql::parse(routine, conventions)?;
+        Arc::new(move |routine, types, values, output, context| {
+            plpgsql::run(&function, routine, types, values, output, context)
+        })
+    })
+}
+
+fn run_sql(
+    queries: &[Fragment],
+    routine: &Routine,
+    types: &[Type],
+    values: &[Value],
+    output: &mut Output<'_>,
+    context: &Context,
+) -> SqlResult<()> {
+    let (last, earlier) = match queries.split_last() {
+        Some((last, earlier)) if routine.returns != VOID => (Some(last), earlier),
+        _ => (None, queries),
+    };
+    // Their rows are dropped, but they may raise an error.
+    for query in earlier {
+        query.run(types, values, usize::MAX, context)?;
+    }
+    let Some(last) = last else { return Ok(()) };
+    let mut answer = last.run(types, values, if routine.returns_set { usize::MAX } else { 1 }, context)?;
+    // A row may come as one value, from a function that returns the same.
+    let packed = match &answer.columns[..] {
+        [only] if output.returned.is_row && type_oid(only.ty) == type_oid(output.returned.ty) => fields_of(only.ty),
+        _ => None,
+    };
+    let given = packed.map_or_else(|| answer.types().collect(), |fields| Vec::from_iter(fields.iter().map(|it| it.1)));
+    for (&from, to) in given.iter().zip(&output.returned.columns) {
+        if !matches!(from, Type::Opaque(_)) && !can_cast(from, to.ty, Coercion::Assignment) {
+            let message =
+                format!("return type mismatch in function declared to return {}", type_name(output.returned.ty));
+            return Err(SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message));
+        }
+    }
+    for mut row in answer.rows.drain(..) {
+        match (packed, row.first()) {
+            (Some(_), Some(Value::Text(text))) => {
+                let fields = field_texts(text)?.into_iter().zip(&given);
+                row = fields.map(|(text, &ty)| field_value(text.as_deref(), ty)).collect::<SqlResult<_>>()?;
+            }
+            (Some(_), _) if routine.returns_set => row = vec![Value::Null; given.len()],
+            (Some(_), _) => continue,
+            (None, _) => {}
+        }
+        output.push(row, given.iter().copied())?;
+    }
+    Ok(())
+}
+
+/// An aggregate's state after all of `group`. See PostgreSQL's `advance_transition_function`.
+fn fold(
+    transition: &Fragment,
+    routine: &Routine,
+    types: &[Type],
+    group: &Value,
+    context: &Context,
+) -> SqlResult<Value> {
+    let (steps, locale) = (routine.aggregate.as_ref().expect("the program is an aggregate's"), &context.locale);
+    let types = [types[1], element_type(types[0]).expect("a group comes as an array")];
+    let mut state = steps.initial_state.as_ref().map(|text| parse_text(text, types[0], locale)).transpose()?;
+    let values = if group.is_null() { Vec::new() } else { Array::decode(group)?.elements };
+    for value in values {
+        context.interrupt.check()?;
+        state = match (state, value.to_value()?) {
+            (state, Value::Null) if steps.is_transition_strict => state,
+            (None, first) if steps.is_transition_strict => Some(first),
+            (state, value) => {
+                let mut next = transition.run(&types, &[state.unwrap_or(Value::Null), value], 1, context)?;
+                Some(convert(next.rows.remove(0).remove(0), next.columns[0].ty, types[0], locale)?)
+            }
+        };
+    }
+    Ok(state.unwrap_or(Value::Null))
+}

@@ -1,0 +1,82 @@
+//! Values of [composite types](freshet_value::composite): building one, and taking a field of one.
+
+use freshet_types::database::View;
+use freshet_types::{SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::composite::fields_of;
+use freshet_value::format::{source_name, type_name};
+use sqlparser::ast::{self, Ident};
+
+use super::{Binder, Typed};
+use crate::scalar::Expr;
+
+impl Binder<'_> {
+    /// Calls a polymorphic function whose result has a type that its table cannot say.
+    pub(super) fn call_as(&mut self, name: &str, arguments: Vec<Typed>, returns: Type) -> SqlResult<Typed> {
+        let Expr::Polymorphic(mut call, arguments) = self.call(name, arguments)?.expr else {
+            unreachable!("{name} is polymorphic");
+        };
+        call.returns = returns;
+        Ok(Typed::new(Expr::Polymorphic(call, arguments), returns))
+    }
+
+    /// One column of a row of a [`TableFunction`](super::TableFunction).
+    pub fn field_of_row(&mut self, row: Typed, at: usize, ty: Type) -> SqlResult<Typed> {
+        self.call_as("field of encoded row", vec![row, number(at)], ty)
+    }
+
+    /// A value of the composite type `ty`, whose fields have the types of `fields`.
+    pub(super) fn composite(&mut self, fields: Vec<Typed>, ty: Type) -> SqlResult<Typed> {
+        let fields = fields.into_iter().map(|field| Typed { collation: Default::default(), ..field });
+        self.call_as("row of", fields.collect(), ty)
+    }
+
+    /// `ROW(…)::ty`.
+    pub(super) fn cast_of_row(&mut self, fields: &[&ast::Expr], ty: Type) -> SqlResult<Typed> {
+        let cannot = || SqlError::new(SqlState::CANNOT_COERCE, format!("cannot cast type record to {}", type_name(ty)));
+        let wanted = fields_of(ty).filter(|wanted| wanted.len() == fields.len()).ok_or_else(cannot)?;
+        let mut values = Vec::new();
+        for (field, &(_, ty)) in fields.iter().zip(wanted) {
+            values.push(Typed::new(self.bind(field).and_then(|it| self.coerce(it, ty, Coercion::Explicit))?, ty));
+        }
+        self.composite(values, ty)
+    }
+
+    /// `(row).name`.
+    pub(super) fn field_named(&mut self, row: Typed, name: &str) -> SqlResult<Typed> {
+        let fields = row.ty.and_then(fields_of).ok_or_else(|| SqlError::unsupported("a field of this value"))?;
+        let at = fields.iter().position(|(field, _)| field == name).ok_or_else(|| {
+            SqlError::new(
+                SqlState::UNDEFINED_COLUMN,
+                format!("column \"{name}\" not found in data type {}", row.type_name()),
+            )
+        })?;
+        self.call_as("field of row", vec![row, number(at)], fields[at].1)
+    }
+
+    /// The whole row of what goes by the name `alias`, if that has the columns of the table whose row type is `ty`.
+    pub(super) fn whole_row(&mut self, alias: &Ident, ty: Type, view: &dyn View) -> Option<Typed> {
+        let name = source_name(ty).filter(|_| fields_of(ty).is_some())?;
+        let table = view.table(&TableName::new(&*name.schema, &*name.name).spelled()).ok()??;
+        let mut fields = Vec::new();
+        for column in &table.columns {
+            let path = [
+                Ident { span: sqlparser::tokenizer::Span::empty(), ..alias.clone() },
+                Ident::with_quote('"', &column.name),
+            ];
+            fields.push(
+                self.resolved(&ast::Expr::CompoundIdentifier(path.into()))
+                    .ok()?
+                    .filter(|it| it.ty == Some(column.ty))?,
+            );
+        }
+        // The row that an outer join has not found is NULL as a whole.
+        let witness = table.primary_key.first().copied().or_else(|| table.columns.iter().position(|it| it.not_null))?;
+        let branches = vec![(Expr::IsNull(fields[witness].expr.clone().into()), Expr::Constant(Value::Null))];
+        Some(Typed::new(Expr::Case { branches, otherwise: self.composite(fields, ty).ok()?.expr.into() }, ty))
+    }
+}
+
+fn number(at: usize) -> Typed {
+    Typed::constant(Value::Int(at as i64), Type::Int4)
+}

@@ -1,0 +1,159 @@
+//! Puts the body of a function in the place of its call, as PostgreSQL's `inline_function` does, and
+//! binds the names that mean a function's parameters or variables.
+//!
+//! With `twice(n int)` as `SELECT 2 * n`, the condition `id = twice($1)` becomes `id = 2 * $1`.
+
+use std::mem::{replace, take};
+use std::ops::ControlFlow;
+
+use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::locale::Derivation;
+use freshet_value::typing::is_collatable;
+use sqlparser::ast;
+
+use super::{Binder, Typed};
+use crate::error::ambiguous_column;
+use crate::plan::walk::{each_part, size};
+use crate::routines::{Caller, Precedence, RoutineCall, Variable, absent_field, only_expression};
+use crate::scalar::{Expr, identifier};
+
+/// Nothing is inlined so deep, or into an expression that has grown so large.
+const DEPTH_MAX: usize = 8;
+const NODES_MAX: usize = 1000;
+/// An argument that the body uses twice is copied, if it has no more nodes than this.
+const COPIED_NODES_MAX: usize = 16;
+
+/// A function whose body is being bound.
+pub(super) struct Inlined {
+    oid: u32,
+    arguments: Vec<Typed>,
+    /// How often the body has named each so far.
+    uses: Vec<usize>,
+    collation: Derivation,
+}
+
+impl Binder<'_> {
+    /// The body of a call's function with `arguments` in it. `None` if the call must stay one.
+    pub(super) fn inline(&mut self, call: &RoutineCall, arguments: &[Typed], written: &ast::Function) -> Option<Expr> {
+        let routine = &*call.routine;
+        let is_plain = routine.language == "sql" && !routine.is_security_definer && routine.settings.is_empty();
+        let has_room = self.inlined.len() < DEPTH_MAX && self.nodes < NODES_MAX;
+        if !is_plain || !has_room || self.inlined.iter().any(|outer| outer.oid == routine.oid) {
+            return None;
+        }
+        let body = only_expression(routine, self.locale.conventions)?;
+        let may_be_null = |argument: &Typed| !matches!(&argument.expr, Expr::Constant(value) if !value.is_null());
+        let is_tested = |argument: &&Typed| routine.is_strict && may_be_null(argument);
+        let uses = arguments.iter().map(|argument| is_tested(&argument).into()).collect();
+        self.inlined.push(Inlined {
+            oid: routine.oid,
+            arguments: arguments.to_vec(),
+            uses,
+            collation: call.collation.weakened(),
+        });
+        let before = (self.sets.len(), self.routine_uses.len(), self.undescribed.take());
+        let expr = self.apart(false, &call.named_types, |binder| {
+            let (expr, ty) = binder.bind(&body).and_then(|value| binder.settle(value))?;
+            binder.coerce(Typed::new(expr, ty), call.returned.ty, Coercion::Assignment)
+        });
+        let Inlined { uses, .. } = self.inlined.pop().expect("it was pushed above");
+        self.undescribed = before.2;
+        let can_be_copied = |argument: &Typed| is_cheap(&argument.expr) && !has_subquery(written);
+        let Some(expr) =
+            expr.ok().filter(|_| arguments.iter().zip(uses).all(|(it, uses)| uses <= 1 || can_be_copied(it)))
+        else {
+            self.sets.truncate(before.0);
+            self.routine_uses.truncate(before.1);
+            return None;
+        };
+        let tests = Vec::from_iter(arguments.iter().filter(is_tested).map(|it| Expr::IsNull(it.expr.clone().into())));
+        if tests.is_empty() {
+            return Some(expr);
+        }
+        Some(Expr::Case { branches: vec![(Expr::Or(tests), Expr::Constant(Value::Null))], otherwise: expr.into() })
+    }
+
+    /// Binds a part of a function's definition, which sees none of the query around it, and may cast to `types`.
+    pub(super) fn apart<T>(
+        &mut self,
+        is_printed: bool,
+        types: &[Type],
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<T> {
+        let caller = self.caller.map(|caller| Caller { is_printed, ..caller });
+        let path = caller.map(|caller| &*caller.context.search_path);
+        let names = (self.resolver.take(), take(&mut self.relations), take(&mut self.operand_collations));
+        let place = (replace(&mut self.caller, caller), replace(&mut self.search_path, path), self.labels.take());
+        self.column_types.extend(types);
+        let bound = bind(self);
+        (self.resolver, self.relations, self.operand_collations) = names;
+        (self.caller, self.search_path, self.labels) = place;
+        bound
+    }
+
+    /// Asks the query's binder about a node, unless that has no say in it.
+    pub(super) fn resolved(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
+        let variable = Variable::of(expr).filter(|it| !self.is_absent(it)).map(|it| it.precedence);
+        if variable == Some(Precedence::Variable)
+            || matches!(expr, ast::Expr::Function(call) if self.calls_source(&call.name))
+        {
+            return Ok(None);
+        }
+        let Some(resolve) = &mut self.resolver else { return Ok(None) };
+        match resolve(expr, self.depth, &mut self.parameters)? {
+            Some(_) if variable == Some(Precedence::Error) => Err(ambiguous_column(&expr.to_string())
+                .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            resolved => Ok(resolved),
+        }
+    }
+
+    fn is_absent(&self, variable: &Variable<'_>) -> bool {
+        self.inlined.is_empty() && self.parameters.get(variable.parameter) == Some(&Some(absent_field()))
+    }
+
+    /// The value of a name that means a variable.
+    pub(super) fn variable(&mut self, variable: Variable<'_>, written: &ast::Expr) -> SqlResult<Typed> {
+        if self.is_absent(&variable) {
+            return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("there is no field or column {written}")));
+        }
+        let value = self.parameter(variable.parameter);
+        variable.fields.iter().try_fold(value, |row, field| self.field_named(row, &identifier(field)))
+    }
+
+    /// A parameter of the function that is being inlined, or else of the statement.
+    pub(super) fn parameter(&mut self, index: usize) -> Typed {
+        let (value, collation) = match self.inlined.last_mut() {
+            Some(Inlined { arguments, uses, collation, .. }) => {
+                uses[index] += 1;
+                self.nodes += size(&arguments[index].expr);
+                (arguments[index].clone(), Some(&*collation))
+            }
+            None => {
+                self.parameters.resize(self.parameters.len().max(index + 1), None);
+                let value = Typed { ty: self.parameters[index], ..Typed::open(Expr::Parameter(index)) };
+                (value, self.caller.map(|caller| &caller.context.frame.collation))
+            }
+        };
+        if let Some(collation) = collation.filter(|_| value.ty.is_some_and(is_collatable)) {
+            self.operand_collations = collation.weakened();
+        }
+        value
+    }
+}
+
+fn is_cheap(expr: &Expr) -> bool {
+    let mut is_cheap = size(expr) <= COPIED_NODES_MAX;
+    each_part(expr, &mut |part| is_cheap &= !part.is_volatile_call() && !matches!(part, Expr::Routine(..)));
+    is_cheap
+}
+
+/// A subquery is bound as a column, which does not show what a copy of it would cost.
+fn has_subquery(call: &ast::Function) -> bool {
+    let find = |expr: &ast::Expr| match expr {
+        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => ControlFlow::Break(()),
+        ast::Expr::Function(ast::Function { args: ast::FunctionArguments::Subquery(_), .. }) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    ast::visit_expressions(call, find).is_break()
+}

@@ -1,0 +1,418 @@
+//! Calls of the source's own [functions](crate::routines).
+
+use std::sync::Arc;
+
+use freshet_types::routine::Routine;
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::cast::Coercion;
+use freshet_value::composite::{RECORD, composite_type, fields_of};
+use freshet_value::format::type_oid;
+use freshet_value::generic::Generic;
+use freshet_value::locale::Derivation;
+use freshet_value::typing::{array_type, is_collatable, unbounded};
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
+
+use super::{Binder, Typed};
+use crate::error::syntax_error;
+use crate::namespace::{PG_CATALOG, Reference};
+use crate::routines::{
+    Argument, Caller, Choice, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose, parse_expression,
+};
+use crate::scalar::{Expr, Function, identifier};
+use crate::statement::OutputColumn;
+use crate::syntax::{SPREAD_ARGUMENT, lexemes};
+
+/// Takes a call of a function that returns a set, and gives its rows as an array.
+const ROWS_OF: &str = "rows of";
+
+/// One of the source's functions in FROM.
+pub struct TableFunction {
+    /// An array of the rows, which [`Binder::field_of_row`] takes apart.
+    pub rows: Typed,
+    /// A column that has no name goes by that of the function, or by its alias.
+    pub columns: Vec<OutputColumn>,
+    /// Whether the function returns rows, and not single values.
+    pub is_row: bool,
+}
+
+/// A call whose function has been chosen.
+struct Chosen {
+    choice: Choice,
+    arguments: Vec<Typed>,
+}
+
+impl<'a> Binder<'a> {
+    /// Whether a call by this name can mean only functions of the source's own.
+    pub fn calls_source(&self, name: &ObjectName) -> bool {
+        let Some(last) = name.0.last().and_then(|part| part.as_ident()) else { return false };
+        let Some(entry) = self.locale.overrides.routines_named(&identifier(last)).next() else { return false };
+        let Some((caller, name)) = self.caller.and_then(|it| Some((it, reference(name, it).ok()?))) else {
+            return !entry.has_built_in_namesake;
+        };
+        let may_be_built_in = entry.has_built_in_namesake && name.schema.as_deref().is_none_or(|it| it == PG_CATALOG);
+        !may_be_built_in && !caller.entries(&name).is_empty()
+    }
+
+    fn caller(&self, name: &ObjectName) -> SqlResult<Caller<'a>> {
+        self.caller.ok_or_else(|| SqlError::unsupported(format_args!("the source's function {name} here")))
+    }
+
+    /// Binds a call in an expression. `None` unless its function is the source's own.
+    pub(super) fn routine(&mut self, call: &ast::Function) -> SqlResult<Option<Typed>> {
+        let FunctionArguments::List(list) = &call.args else { return Ok(None) };
+        if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Function(inner)))] = &list.args[..]
+            && let FunctionArguments::List(arguments) = &inner.args
+            && call.name == ObjectName::from(Ident::new(ROWS_OF))
+        {
+            return self.table_function(&inner.name, &arguments.args, &[]).map(|function| Some(function.rows));
+        }
+        if !self.calls_source(&call.name) {
+            return Ok(None);
+        }
+        let chosen = self.choose_routine(&call.name, &list.args)?;
+        self.chosen_call(call, chosen).map(Some)
+    }
+
+    /// Binds a call by the name of a built-in function that the source overloads. `None` if it means the
+    /// built-in one. Unless one of them has exactly the arguments' types, the call gets `refusal`.
+    pub(super) fn exact_overload(
+        &mut self,
+        call: &ast::Function,
+        arguments: &[Typed],
+        refusal: SqlError,
+    ) -> SqlResult<Option<Typed>> {
+        // Text may be a `name` on the source, if it has the collation of those.
+        let may_be_name = |it: &Typed| it.ty == Some(Type::Text) && it.collation != Derivation::Default;
+        let Some(caller) = self.caller.filter(|_| !arguments.iter().any(may_be_name)) else { return Err(refusal) };
+        let name = reference(&call.name, caller)?;
+        let (all, described) =
+            (candidates(&name, caller)?, Vec::from_iter(arguments.iter().map(|it| described(None, false, it))));
+        let is_sure =
+            |it: &Choice| it.is_exact(&described) && !it.gathers && it.routine.inputs().count() == described.len();
+        let given = arguments.iter().map(|it| it.ty.map(type_oid).filter(|_| it.declared == Declared::Base));
+        let mut built_in = all.iter().flat_map(|routine| &routine.built_in_namesakes);
+        let is_built_in = built_in.any(|types| types.iter().copied().map(Some).eq(given.clone()));
+        match (choose(&name.table, &all, &described).ok().filter(is_sure), is_built_in) {
+            (Some(choice), false) => {
+                self.note_use(name, &all, &choice, caller)?;
+                self.chosen_call(call, Chosen { choice, arguments: arguments.to_vec() }).map(Some)
+            }
+            (None, true) => Ok(None),
+            _ => Err(refusal),
+        }
+    }
+
+    fn chosen_call(&mut self, call: &ast::Function, chosen: Chosen) -> SqlResult<Typed> {
+        let routine = chosen.choice.routine.clone();
+        if routine.aggregate.is_some() {
+            return self.own_aggregate(call, chosen);
+        }
+        let is_plain = matches!(&call.args, FunctionArguments::List(it) if it.duplicate_treatment.is_none() && it.clauses.is_empty());
+        if !is_plain || call.over.is_some() || call.filter.is_some() || !call.within_group.is_empty() {
+            return Err(SqlError::unsupported(format_args!("this call of {}", call.name)));
+        }
+        let (bound, arguments) = self.routine_call(chosen, Shape::Value, &[])?;
+        let declared = declared_result(&routine, &arguments);
+        self.operand_collations = bound.collation.clone();
+        let value = match routine.returns_set {
+            true => self.set_in_expression(call, &bound.returned)?,
+            false => match self.inline(&bound, &arguments, call) {
+                Some(expr) => Typed::new(expr, bound.returned.ty),
+                None => node(bound, arguments),
+            },
+        };
+        Ok(Typed { declared, ..value })
+    }
+
+    /// Binds a function in FROM, whose alias may have `definitions` of its columns.
+    pub fn table_function(
+        &mut self,
+        name: &ObjectName,
+        arguments: &[FunctionArg],
+        definitions: &[ast::TableAliasColumnDef],
+    ) -> SqlResult<TableFunction> {
+        let chosen = self.choose_routine(name, arguments)?;
+        if chosen.choice.routine.aggregate.is_some() {
+            return Err(SqlError::new(
+                SqlState::GROUPING_ERROR,
+                "aggregate functions are not allowed in functions in FROM",
+            ));
+        }
+        let (call, arguments) = self.routine_call(chosen, Shape::Rows, definitions)?;
+        let (Returned { columns, is_row, .. }, collation) = (call.returned.clone(), call.collation.weakened());
+        // A row's fields have collations of their own.
+        let collation = if is_row || !is_collatable(columns[0].ty) { Derivation::Default } else { collation };
+        Ok(TableFunction { rows: Typed { collation, ..node(call, arguments) }, columns, is_row })
+    }
+
+    fn choose_routine(&mut self, written: &ObjectName, given: &[FunctionArg]) -> SqlResult<Chosen> {
+        let caller = self.caller(written)?;
+        let name = reference(written, caller)?;
+        let all = candidates(&name, caller)?;
+        let (mut arguments, mut descriptions) = (Vec::new(), Vec::<Argument>::new());
+        for argument in given {
+            let (parameter, value) = split_argument(argument)?;
+            let (is_spread, parameter) =
+                (parameter == Some(SPREAD_ARGUMENT.into()), parameter.filter(|it| it != SPREAD_ARGUMENT));
+            if parameter.is_none() && descriptions.iter().any(|it| it.name.is_some()) {
+                return Err(syntax_error("positional argument cannot follow named argument"));
+            }
+            let value = self.routine_argument(value, &all, caller)?;
+            descriptions.push(described(parameter, is_spread, &value));
+            arguments.push(value);
+        }
+        let choice = choose(&name.to_string(), &all, &descriptions).map_err(|error| {
+            // The source may know a cast that we do not.
+            let has_opaque = descriptions.iter().any(|it| matches!(it.ty, Some(Type::Opaque(_))));
+            let may_be_cast = has_opaque || self.locale.overrides.have_implicit_casts();
+            if may_be_cast { SqlError::unsupported(format_args!("this call of {name}")) } else { error }
+        })?;
+        self.note_use(name, &all, &choice, caller)?;
+        Ok(Chosen { choice, arguments })
+    }
+
+    fn note_use(
+        &mut self,
+        name: Reference<'_>,
+        all: &[Arc<Routine>],
+        choice: &Choice,
+        caller: Caller<'_>,
+    ) -> SqlResult<()> {
+        let (candidates, chosen) = (all.iter().map(|routine| routine.digest).collect(), choice.routine.clone());
+        let used = RoutineUse { name: name.into_owned(), is_printed: caller.is_printed, candidates, chosen };
+        used.check_rights(caller.context, caller.view)?;
+        let Routine { name, language, aggregate, .. } = &*used.chosen;
+        if !matches!(language.as_str(), "sql" | "plpgsql") && aggregate.is_none() {
+            return Err(SqlError::unsupported(format_args!("function {name}, whose language is {language},"))
+                .with_hint("A replica runs the source's functions in SQL and in PL/pgSQL."));
+        }
+        self.routine_uses.push(used);
+        Ok(())
+    }
+
+    /// An argument, which may be a table's whole row if one of `candidates` takes that.
+    fn routine_argument(
+        &mut self,
+        value: &FunctionArgExpr,
+        candidates: &[Arc<Routine>],
+        caller: Caller<'_>,
+    ) -> SqlResult<Typed> {
+        let (table, error) = match value {
+            FunctionArgExpr::Expr(expr) => match (self.bind(expr), expr) {
+                (Err(error), ast::Expr::Identifier(table)) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {
+                    (table, error)
+                }
+                (bound, _) => return bound.and_then(|value| self.vector_as_array(value)),
+            },
+            FunctionArgExpr::QualifiedWildcard(ObjectName(path))
+                if let [ast::ObjectNamePart::Identifier(table)] = &path[..] =>
+            {
+                (table, SqlError::unsupported(format_args!("the argument {value}")))
+            }
+            _ => return Err(SqlError::unsupported(format_args!("the argument {value}"))),
+        };
+        let mut rows = Vec::<Typed>::new();
+        for routine in candidates {
+            let types = Types { routine, view: Some(caller.view), given: &[], polymorphism: Default::default() };
+            for ty in routine.inputs().filter_map(|parameter| types.of(parameter.type_oid).ok()) {
+                if rows.iter().all(|row| row.ty != Some(ty)) {
+                    rows.extend(self.whole_row(table, ty, caller.view));
+                }
+            }
+        }
+        rows.pop().filter(|_| rows.is_empty()).ok_or(error)
+    }
+
+    /// Settles the types of a call, and gives it a value for each of its function's inputs.
+    fn routine_call(
+        &mut self,
+        Chosen { choice, arguments }: Chosen,
+        shape: Shape,
+        definitions: &[ast::TableAliasColumnDef],
+    ) -> SqlResult<(RoutineCall, Vec<Typed>)> {
+        let routine = &*choice.routine;
+        let open = Vec::from_iter(arguments.iter().map(|argument| argument.ty));
+        let given = Vec::from_iter(open.iter().flatten().copied());
+        let view = self.caller.map(|caller| caller.view);
+        let mut types = Types { routine, view, given: &given, polymorphism: Default::default() };
+        let named: Arc<[Type]> = types.named().into();
+        let mut defaults = Vec::new();
+        for (place, parameter) in routine.inputs().enumerate().filter(|(place, _)| !choice.places.contains(place)) {
+            let default = parse_expression(parameter.default.as_deref().unwrap_or_default())?;
+            defaults.push((place, parameter.type_oid, self.apart(true, &named, |binder| binder.bind(&default))?));
+        }
+        let polymorphism = choice.polymorphism(&open, defaults.iter().map(|(_, oid, value)| (*oid, value.ty)));
+        types.polymorphism = polymorphism
+            .ok_or_else(|| SqlError::new(SqlState::DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
+        let collation = Derivation::of_all(arguments.iter().map(|argument| &argument.collation))?;
+
+        let mut inputs = Vec::new();
+        let written =
+            choice.places.iter().zip(&choice.wanted).zip(arguments).map(|((&place, &oid), it)| (place, oid, it));
+        for (place, oid, value) in written.chain(defaults) {
+            inputs.push((place, self.as_parameter(value, oid, &types)?));
+        }
+        inputs.sort_by_key(|(place, _)| *place);
+        let mut inputs = Vec::from_iter(inputs.into_iter().map(|(_, value)| value));
+        if choice.gathers {
+            let elements = inputs.split_off(routine.inputs().count() - 1);
+            let ty = unbounded(types.of(choice.wanted[inputs.len()])?);
+            inputs.push(self.generic(
+                Generic::MakeArray,
+                elements.into_iter().map(|it| (it, ty)),
+                array_type(ty)?,
+                None,
+            )?);
+        }
+        let (input_types, returned) =
+            (inputs.iter().filter_map(|it| it.ty).collect(), self.returned(&types, definitions)?);
+        let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named);
+        call.is_volatile &= self.may_vary(routine);
+        self.draws += usize::from(call.is_volatile);
+        Ok((call, inputs))
+    }
+
+    /// Converts an argument to the type with this oid.
+    fn as_parameter(&mut self, value: Typed, oid: u32, types: &Types<'_>) -> SqlResult<Typed> {
+        let (ty, declared) = (types.of(oid)?, declared_as(types.routine, oid).unwrap_or(value.declared));
+        let expr = match value.ty {
+            // It is the same type, of which we now know the fields.
+            Some(own @ Type::Opaque(_)) if own != ty && type_oid(own) == type_oid(ty) => {
+                Expr::Output(value.expr.into(), own)
+            }
+            _ => self.coerce(value, ty, Coercion::Implicit)?,
+        };
+        Ok(Typed { declared, ..Typed::new(expr, ty) })
+    }
+
+    fn returned(&mut self, types: &Types<'_>, definitions: &[ast::TableAliasColumnDef]) -> SqlResult<Returned> {
+        let routine = types.routine;
+        let outputs = routine.outputs().map(|it| Ok((it.name.clone(), types.of(it.type_oid)?)));
+        let mut outputs = outputs.collect::<SqlResult<Vec<_>>>()?;
+        let is_open = outputs.is_empty() && routine.returns == RECORD;
+        if is_open != definitions.iter().any(|it| it.data_type.is_some()) {
+            return Err(SqlError::unsupported(match is_open {
+                true => "a function that returns record, without a column definition list,",
+                false => "a column definition list for a function that names its own columns",
+            }));
+        }
+        for definition in definitions.iter().filter(|_| is_open) {
+            let data_type =
+                definition.data_type.as_ref().ok_or_else(|| syntax_error("a column definition has no type"))?;
+            self.check_type_name(data_type)?;
+            outputs.push((identifier(&definition.name).into_owned(), self.type_of(data_type)?));
+        }
+        let ty = if routine.returns == RECORD {
+            let unnamed = outputs.iter_mut().zip(1..).filter(|((name, _), _)| name.is_empty());
+            unnamed.for_each(|((name, _), number)| *name = format!("column{number}"));
+            composite_type(None, outputs.clone())
+        } else {
+            types.of(routine.returns)?
+        };
+        let only = || vec![(outputs.pop().map(|(name, _)| name).unwrap_or_default(), ty)];
+        let columns =
+            fields_of(ty).map_or_else(only, <[_]>::to_vec).into_iter().map(|(name, ty)| OutputColumn { name, ty });
+        Ok(Returned { ty, columns: columns.collect(), is_row: fields_of(ty).is_some() })
+    }
+
+    /// Most functions are `VOLATILE` only because nobody has said otherwise. One that names nothing
+    /// volatile gives the same result all through a statement, since it sees only that snapshot.
+    fn may_vary(&self, routine: &Routine) -> bool {
+        let overrides = &self.locale.overrides;
+        lexemes(&routine.body).filter(|word| word.contains(char::is_alphabetic)).any(|word| {
+            let name =
+                if word.starts_with('"') { word.trim_matches('"').to_owned() } else { word.to_ascii_lowercase() };
+            let is_own = overrides.routines_named(&name).next().is_some() || overrides.have_view_named(&name);
+            is_own || name == "execute" || Function::is_volatile(&name)
+        })
+    }
+
+    /// A function that returns a set is bound as `unnest` of its rows, wherever that may stand.
+    fn set_in_expression(&mut self, call: &ast::Function, returned: &Returned) -> SqlResult<Typed> {
+        let rows = called(&[ROWS_OF], call, Some(call.clone()));
+        let row = self.bind(&ast::Expr::Function(called(&[PG_CATALOG, "unnest"], call, Some(rows))))?;
+        let fields =
+            returned.columns.iter().enumerate().map(|(at, column)| self.field_of_row(row.clone(), at, column.ty));
+        let mut fields = fields.collect::<SqlResult<Vec<_>>>()?;
+        if returned.is_row { self.composite(fields, returned.ty) } else { Ok(fields.remove(0)) }
+    }
+
+    /// One of the source's aggregates is a function of the array of a group's values.
+    fn own_aggregate(&mut self, call: &ast::Function, Chosen { choice, arguments }: Chosen) -> SqlResult<Typed> {
+        let (routine, refusal) =
+            (&*choice.routine, || SqlError::unsupported(format_args!("this call of {}", call.name)));
+        let ([Typed { ty: Some(given), collation, .. }], false) = (&arguments[..], choice.gathers) else {
+            return Err(refusal());
+        };
+        let polymorphism = choice.polymorphism(&[Some(*given)], []).ok_or_else(refusal)?;
+        let types = Types { routine, view: None, given: &[*given], polymorphism };
+        let state = types.of(routine.aggregate.as_ref().ok_or_else(refusal)?.state_type)?;
+        let array = array_type(*given).and(types.of(choice.wanted[0])).and_then(array_type)?;
+        let group = self.bind(&ast::Expr::Function(called(&[PG_CATALOG, "array_agg"], call, None)))?;
+        let inputs = vec![
+            Typed::new(self.coerce(group, array, Coercion::Implicit)?, array),
+            Typed::constant(Value::Null, state),
+        ];
+        let (returned, named) = (self.returned(&types, &[])?, types.named().into());
+        let bound = RoutineCall::new(
+            choice.routine.clone(),
+            vec![array, state],
+            returned,
+            Shape::Value,
+            collation.clone(),
+            named,
+        );
+        Ok(node(bound, inputs))
+    }
+}
+
+fn reference<'n>(name: &'n ObjectName, caller: Caller<'_>) -> SqlResult<Reference<'n>> {
+    Reference::within(name, caller.context.database_name())
+}
+
+fn described(name: Option<String>, is_spread: bool, value: &Typed) -> Argument {
+    Argument { name, is_spread, ty: value.ty, declared: value.declared }
+}
+
+fn node(call: RoutineCall, arguments: Vec<Typed>) -> Typed {
+    let ty = call.returns();
+    Typed::new(Expr::Routine(Arc::new(call), arguments.into_iter().map(|it| it.expr).collect()), ty)
+}
+
+/// An argument's name, if it has one, and its value.
+fn split_argument(argument: &FunctionArg) -> SqlResult<(Option<String>, &FunctionArgExpr)> {
+    match argument {
+        FunctionArg::Unnamed(value) => Ok((None, value)),
+        FunctionArg::ExprNamed {
+            name: ast::Expr::Identifier(name),
+            arg,
+            operator: ast::FunctionArgOperator::RightArrow,
+        } => Ok((Some(identifier(name).into_owned()), arg)),
+        other => Err(SqlError::unsupported(format_args!("the argument {other}"))),
+    }
+}
+
+/// `like` under another name, and with `argument` for its only one if that is given.
+fn called(name: &[&str], like: &ast::Function, argument: Option<ast::Function>) -> ast::Function {
+    let mut call = ast::Function { name: Vec::from_iter(name.iter().map(|it| Ident::new(*it))).into(), ..like.clone() };
+    if let (Some(argument), FunctionArguments::List(list)) = (argument, &mut call.args) {
+        list.args = vec![FunctionArg::Unnamed(ast::Expr::Function(argument).into())];
+    }
+    call
+}
+
+/// What the source takes a value of this type for. `None` if that is up to the arguments.
+fn declared_as(routine: &Routine, oid: u32) -> Option<Declared> {
+    let kind = |oid| routine.types.get(&oid).map(|it| (it.kind, it.inner));
+    match kind(oid)? {
+        ('d', _) => Some(Declared::Domain(oid)),
+        ('a', element) if matches!(kind(element), Some(('d', _))) => Some(Declared::Unknown),
+        ('p', _) => None,
+        _ => Some(Declared::Base),
+    }
+}
+
+fn declared_result(routine: &Routine, arguments: &[Typed]) -> Declared {
+    declared_as(routine, routine.returns)
+        .unwrap_or_else(|| Declared::through_array(arguments.iter().map(|it| it.declared)))
+}

@@ -1,0 +1,131 @@
+//! A function that a PostgreSQL source has made for itself.
+//!
+//! The [overrides](crate::overrides) list the functions that there are at each commit, each with a
+//! digest. The definition comes in the [mirror](crate::mirror), a moment later, and is used only
+//! with the digest that the statement's snapshot has.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::TypeName;
+
+/// What the stream says of one function, beside its name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RoutineEntry {
+    pub schema: String,
+    /// Of its whole definition. [`RoutineEntry::CHANGING`] is no function's.
+    pub digest: i64,
+    /// Whether a built-in function has the same name.
+    pub has_built_in_namesake: bool,
+}
+
+impl RoutineEntry {
+    /// The digest of an entry that keeps a name from being used while its functions change.
+    pub const CHANGING: i64 = 0;
+}
+
+/// A function's definition: its row of `pg_proc`, and the types that it names.
+#[derive(Debug, Deserialize)]
+pub struct Routine {
+    pub oid: u32,
+    pub digest: i64,
+    pub schema: String,
+    pub name: String,
+    pub language: String,
+    /// The text, or for a function in C its symbol.
+    pub body: String,
+    /// The extension that it belongs to.
+    pub extension: Option<String>,
+    /// `provolatile`: `i`, `s` or `v`.
+    pub volatility: char,
+    pub is_strict: bool,
+    pub is_security_definer: bool,
+    pub owner: u32,
+    /// The roles that have been granted `EXECUTE`. Zero stands for all.
+    pub executors: Vec<u32>,
+    /// Its `SET` clauses, each as `name=value`.
+    pub settings: Vec<String>,
+    pub parameters: Vec<Parameter>,
+    /// The oid of the result's type.
+    pub returns: u32,
+    pub returns_set: bool,
+    /// The types that each built-in function of the same name takes.
+    pub built_in_namesakes: Vec<Vec<u32>>,
+    pub aggregate: Option<AggregateSteps>,
+    /// By oid: the types of its parameters and result, and those within them.
+    pub types: BTreeMap<u32, RoutineType>,
+}
+
+/// One parameter of a function, or one column of its result.
+#[derive(Debug, Deserialize)]
+pub struct Parameter {
+    /// Empty if it has none.
+    pub name: String,
+    /// As in `proargmodes`: `i`n, `o`ut, `b`oth, `v`ariadic, or a column of a `t`able.
+    pub mode: char,
+    pub type_oid: u32,
+    /// As SQL.
+    pub default: Option<String>,
+}
+
+/// An aggregate's row of `pg_aggregate`. Functions are named as SQL would name them.
+#[derive(Debug, Deserialize)]
+pub struct AggregateSteps {
+    pub transition: String,
+    pub is_transition_strict: bool,
+    pub finish: Option<String>,
+    pub state_type: u32,
+    pub initial_state: Option<String>,
+}
+
+/// A row of `pg_type`.
+#[derive(Debug, Deserialize)]
+pub struct RoutineType {
+    pub name: TypeName,
+    /// As in `typtype`, but `t` for the row of a table and `a` for an array.
+    pub kind: char,
+    pub category: char,
+    pub is_preferred: bool,
+    pub is_citext: bool,
+    /// A domain's base type, or an array's element.
+    pub inner: u32,
+    /// That of a domain's base type.
+    pub modifier: i32,
+    /// An enum's, in order, each behind its oid.
+    pub labels: Vec<(u32, String)>,
+    /// Those of a composite type. A table's are left out, since replicas have its columns.
+    pub fields: Vec<RoutineField>,
+}
+
+/// One field of a composite type.
+#[derive(Debug, Deserialize)]
+pub struct RoutineField {
+    pub name: String,
+    pub type_oid: u32,
+    pub modifier: i32,
+}
+
+impl Routine {
+    /// The parameters that a call gives values for.
+    pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|it| it.is_input())
+    }
+
+    /// The parameters that are columns of the result.
+    pub fn outputs(&self) -> impl Iterator<Item = &Parameter> {
+        self.parameters.iter().filter(|it| it.is_output())
+    }
+}
+
+impl Parameter {
+    /// Whether a call gives the parameter a value.
+    pub fn is_input(&self) -> bool {
+        matches!(self.mode, 'i' | 'b' | 'v')
+    }
+
+    /// Whether the parameter is a column of the result.
+    pub fn is_output(&self) -> bool {
+        matches!(self.mode, 'o' | 'b' | 't')
+    }
+}
