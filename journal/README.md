@@ -230,6 +230,8 @@ The protocol that Raft replaced, whose code is gone:
 - [44](44-floods.md) A flood displaces only itself
 - [77](77-a-lobby.md) A lobby for those who have not logged in
 - [229](229-a-login-is-a-role.md) A login is the source's role of its name
+- [333](333-rights-in-commit-order.md) Rights travel in the stream
+- [334](334-row-security.md) Row security
 - [231](231-remembering-dropped-roles.md) Remembering a dropped role wherever anything survives
 
 ## Operation

@@ -26,7 +26,7 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',')]
     exclude_columns: Vec<String>,
 
-    /// Replicate tables that have row security. Replicas show every row to every user
+    /// Apply no row security policy. Replicas then show every row to whoever may read its table
     #[arg(long)]
     ignore_row_security: bool,
 

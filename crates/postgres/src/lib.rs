@@ -68,7 +68,7 @@ pub struct Source {
     pub excluded: Vec<String>,
     /// Kept off the replicas, in the tables beneath theirs too.
     pub excluded_columns: Vec<ColumnName>,
-    /// Whether tables with row security are replicated, although replicas know no policies.
+    /// Whether tables with row security show every row to every user of a replica.
     pub ignores_row_security: bool,
     /// Whether the decoder may give a replica identity to a table that `pgoutput` could not follow without.
     pub sets_replica_identity: bool,
@@ -103,6 +103,8 @@ pub struct Seen {
     /// For each host, the last commit that was looked for there before a session, when it had started, and what was found.
     sightings:
         parking_lot::Mutex<BTreeMap<String, (freshet_types::CommitRecord, String, history::last_commit::Sighting)>>,
+    /// The stream comes from 0.1.0, which set tables with row security aside, and nobody has lifted that.
+    has_kept_guarded_tables_off: AtomicBool,
     /// A session could not look for it.
     lacks_a_second_sender: AtomicBool,
     front_end: parking_lot::Mutex<KnownFrontEnd>,
@@ -203,6 +205,8 @@ impl Source {
             excluded_columns: self.excluded_columns.iter().cloned().collect(),
             heeds_row_security: !self.ignores_row_security,
             reads_wal: self.reads_wal(),
+            follows_policies: !self.seen.has_kept_guarded_tables_off.load(Relaxed)
+                || self.lifted.iter().any(|it| it == freshet_translate::choices::ROW_SECURITY),
         }
     }
 

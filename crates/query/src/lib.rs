@@ -14,6 +14,7 @@
 //! dependencies   keeps DataFusion from a false inference
 //! ```
 
+mod barrier;
 mod bind;
 mod cache;
 mod columns;

@@ -6,9 +6,9 @@ use std::time::Duration;
 use freshet_sql::namespace::DATABASE;
 use freshet_sql::rights::BoundRole;
 use freshet_sql::scalar::truncated;
-use freshet_types::database::{Database, Isolation};
+use freshet_types::database::Database;
 use freshet_types::roles::SourceRole;
-use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState};
 
 use crate::Server;
 use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
@@ -52,10 +52,9 @@ pub async fn bind(
     name: &str,
     source: &SourceDefaults,
     server: &Server,
-    database: &dyn Database,
+    database: &Arc<dyn Database>,
 ) -> SqlResult<Option<Arc<BoundRole>>> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
-    let rights = &server.rights;
     match source.role(name) {
         None if server.source_defaults.has_been_a_role(name) || is_listed_as_bound(name, server)? => {
             Err(refused(format!("role \"{name}\" does not exist"))
@@ -71,16 +70,12 @@ pub async fn bind(
             Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
                 .with_detail("User does not have CONNECT privilege."))
         }
-        Some(role) => {
-            // The node's grants may be a moment behind. A statement that needs them reports a failure.
-            let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
-            let _ = rights.catch_up(&*view, &source.identity.database);
-            Ok(Some(Arc::new(BoundRole {
-                oid: role.oid,
-                is_superuser: role.is_superuser.into(),
-                rights: rights.clone(),
-            })))
-        }
+        Some(role) => Ok(Some(Arc::new(BoundRole {
+            oid: role.oid,
+            is_superuser: role.is_superuser.into(),
+            mirrored_grants: server.mirrored_grants.clone(),
+            database: database.clone(),
+        }))),
     }
 }
 

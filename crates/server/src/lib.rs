@@ -36,7 +36,7 @@ use freshet_sql::activity::Activity;
 use freshet_sql::indexes::Indexes;
 use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
-use freshet_sql::rights::Rights;
+use freshet_sql::rights::MirroredGrants;
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::{Database, Sessions};
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
@@ -112,7 +112,7 @@ pub fn serve(
         helpers,
         plans,
         source_defaults: Arc::new(SourceDefaultsCache::new(role_names, binding)),
-        rights: Arc::default(),
+        mirrored_grants: Arc::default(),
         registry,
         limits,
         logins,
@@ -122,7 +122,6 @@ pub fn serve(
         registry: server.registry.clone(),
         logins: server.logins.clone(),
         source_defaults: server.source_defaults.clone(),
-        rights: server.rights.clone(),
     };
     let revocations = env.spawn("revocations", Priority::Normal, revocations.run());
     Ok(env.spawn("session-logins", Priority::Normal, Arc::new(server).accept(listener, revocations)))
@@ -138,7 +137,7 @@ struct Server {
     helpers: Arc<Helpers>,
     plans: Arc<Plans>,
     source_defaults: Arc<SourceDefaultsCache>,
-    rights: Arc<Rights>,
+    mirrored_grants: Arc<MirroredGrants>,
     registry: Arc<Registry>,
     limits: Limits,
     logins: Option<Arc<Logins>>,

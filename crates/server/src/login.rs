@@ -61,7 +61,8 @@ impl Login {
         let source = binding::await_source(&server.source_defaults, &*self.database).await?;
         if let Some(source) = &source {
             binding::check_database(&self.database_name, source)?;
-            self.user.role = binding::bind(&self.user.name, source, server, &*self.database).await?;
+            self.user.role = binding::bind(&self.user.name, source, server, &self.database).await?;
+            self.user.bypasses_row_security = server.source_defaults.binds_nobody();
         }
         let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
@@ -130,7 +131,7 @@ async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, i
         name: name.as_str().into(),
         may_write: access == Access::ReadWrite,
         tables: tables.map(Into::into),
-        role: None,
+        ..User::default()
     })
 }
 

@@ -1,6 +1,6 @@
 //! Makes a loss of rights reach the sessions that are open.
 //!
-//! A task of its own reads the source's grants as they change, so that no statement has to. It ends the sessions of a user
+//! A task of its own ends the sessions of a user
 //! who has been removed from `users.toml` or has less there now, and of a login whose name no longer means the same role.
 //! It also notes among the credentials which users are roles, for when every data directory has been lost.
 
@@ -9,10 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_net::credentials::{Access, Logins, Users};
-use freshet_sql::rights::Rights;
 use freshet_sql::statement::User;
-use freshet_types::database::{Isolation, Sessions};
-use freshet_types::{Fault, Lsn, SqlResult};
+use freshet_types::database::Sessions;
+use freshet_types::{Fault, SqlResult};
 
 use crate::registry::Registry;
 use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
@@ -25,7 +24,6 @@ pub struct Revocations {
     pub registry: Arc<Registry>,
     pub logins: Option<Arc<Logins>>,
     pub source_defaults: Arc<SourceDefaultsCache>,
-    pub rights: Arc<Rights>,
 }
 
 impl Revocations {
@@ -72,18 +70,10 @@ impl Revocations {
         noted.map_err(|why| format!("{why:#}"))
     }
 
-    /// Brings the grants up to date, and returns the source's roles if there is a source.
+    /// The source's roles, if there is a source.
     async fn read_source(&self) -> SqlResult<Option<Arc<SourceDefaults>>> {
         let database = self.sessions.open()?;
-        let Some(source) = self.source_defaults.get(&*database, Duration::ZERO).await? else { return Ok(None) };
-        let known = self.rights.snapshot();
-        let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
-        if view.lsn() < known {
-            self.rights.forget_snapshot();
-        }
-        // A statement that needs the grants reports the same error.
-        let _ = self.rights.catch_up(&*view, &source.identity.database);
-        Ok(Some(source))
+        self.source_defaults.get(&*database, Duration::ZERO).await
     }
 }
 

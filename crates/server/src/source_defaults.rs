@@ -60,6 +60,11 @@ impl SourceDefaultsCache {
         SourceDefaultsCache { latest: Mutex::default(), role_names, binding }
     }
 
+    /// Whether binding is [off](Binding::Off).
+    pub fn binds_nobody(&self) -> bool {
+        self.binding == Binding::Off
+    }
+
     /// Whether a role of the source is known to have had the name of this login.
     pub fn has_been_a_role(&self, login: &str) -> bool {
         self.binding != Binding::Off && self.role_names.contains(truncated(login))

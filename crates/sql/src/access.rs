@@ -1,23 +1,30 @@
-//! Holds a statement to the [source's grants](crate::rights) on the relations that it names.
+//! Holds a statement to the [source's rights](freshet_types::rights) on the relations that it names.
+//!
+//! The rights are those of the statement's snapshot. A transaction that keeps one snapshot goes by the node's latest
+//! instead, as it would on the source. Relations are known by oid and columns by number, so those fit the older tables
+//! however names have been swapped. Policies are text, and would not: if they have changed, the transaction must start again.
 
 use std::sync::Arc;
 
 use freshet_types::database::View;
+use freshet_types::rights::{READ_ALL_DATA, RelationRights, RoleId, SourceRights};
+use freshet_types::roles::SourceRoles;
+use freshet_types::routine::Routine;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 
-use crate::rights::{BoundRole, Grants, Privileges, RoleId};
+use crate::namespace::{SearchPath, is_reserved};
+use crate::policies;
+use crate::rights::{BoundRole, Privileges, rights_are_changing};
 use crate::statement::Context;
-use crate::system::{being_read, current_mirror};
+use crate::system::current_mirror;
 
 /// Which columns of a relation a statement may use.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub enum Readable {
+    #[default]
     All,
     /// Only those with these numbers on the source. The use of any other fails with `denial`.
-    Columns {
-        numbers: Vec<i16>,
-        denial: Arc<SqlError>,
-    },
+    Columns { numbers: Vec<i16>, denial: Arc<SqlError> },
 }
 
 impl Readable {
@@ -30,22 +37,54 @@ impl Readable {
     }
 }
 
+/// What a statement may read of a relation. The default is all of it.
+#[derive(Default)]
+pub(crate) struct Permit {
+    pub readable: Readable,
+    pub policy: Option<Arc<ViewQuery>>,
+}
+
 /// A statement's use of a relation.
 pub(crate) struct Request<'a> {
     pub name: &'a TableName<'a>,
     /// `table` or `view`, for errors.
     pub kind: &'static str,
-    /// The view in whose query the name stands, if it does.
+    /// The view or policy in whose text the name stands, if it does.
     pub within: Option<&'a ViewQuery>,
 }
 
-enum Verdict {
-    Whole,
-    Columns(Vec<i16>),
-    NoRelation,
-    NoSchema,
-    /// The grants are from before the relation, its schema or the role was made, or from after it was dropped.
-    Unknown,
+/// The rights that count for one statement of a bound login.
+struct RightsInForce<'a> {
+    rights: Arc<SourceRights>,
+    snapshot: &'a dyn View,
+    /// The view that `rights` are of, if that is later than the snapshot.
+    latest: Option<Arc<dyn View>>,
+}
+
+impl<'a> RightsInForce<'a> {
+    /// `None` if the login is no role, or the store has no rights yet.
+    fn of(context: &Context, snapshot: &'a dyn View) -> SqlResult<Option<RightsInForce<'a>>> {
+        let Some(login) = &context.user.role else { return Ok(None) };
+        let may_be_old = context.in_transaction && context.isolation == "repeatable read";
+        let latest = may_be_old.then(|| login.latest_view()).transpose()?.filter(|it| it.lsn() > snapshot.lsn());
+        let rights = SourceRights::read(latest.as_deref().unwrap_or(snapshot))?;
+        Ok(rights.map(|rights| RightsInForce { rights, snapshot, latest }))
+    }
+
+    fn on(&self, relation: Option<u32>) -> SqlResult<Arc<RelationRights>> {
+        let oid =
+            relation.filter(|oid| !self.rights.changing.relations.contains(oid)).ok_or_else(rights_are_changing)?;
+        RelationRights::read(oid, self.latest.as_deref().unwrap_or(self.snapshot))?.ok_or_else(rights_are_changing)
+    }
+
+    /// A view that has been dropped since the snapshot keeps the owner that it had there.
+    fn owner_of(&self, view: Option<u32>) -> SqlResult<RoleId> {
+        let mut rights = self.on(view);
+        if let (Err(_), Some(oid), Some(_)) = (&rights, view, &self.latest) {
+            rights = RelationRights::read(oid, self.snapshot)?.ok_or_else(rights_are_changing);
+        }
+        rights.map(|it| it.owner)
+    }
 }
 
 impl Request<'_> {
@@ -55,35 +94,79 @@ impl Request<'_> {
         oid: impl FnOnce() -> SqlResult<Option<u32>>,
         context: &Context,
         view: &dyn View,
+    ) -> SqlResult<Permit> {
+        let Some((login, current)) = context.user.role.as_ref().zip(context.user.current_role()) else {
+            if context.has_source() && !context.user.bypasses_row_security && !is_reserved(&self.name.schema) {
+                self.check_unguarded(oid()?, view)?;
+            }
+            return Ok(Permit::default());
+        };
+        let in_force = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?;
+        let reader = match self.within {
+            Some(ViewQuery { reader: Some(reader), .. }) => *reader,
+            Some(within) if !within.is_security_invoker => in_force.owner_of(within.source_oid)?,
+            _ => current,
+        };
+        let (rights, roles) = (&*in_force.rights, &in_force.rights.roles);
+        check_settled(reader, rights)?;
+        check_settled(login.oid, rights)?;
+        if roles.is_superuser(reader) {
+            return Ok(Permit::default());
+        }
+        // The names in a view or a policy were resolved when it was made.
+        if self.within.is_none() {
+            check_schema(&self.name.schema, reader, rights)?;
+        }
+        let (oid, reads_all_data) = (oid()?, roles.is_among(reader, &[READ_ALL_DATA]));
+        if is_reserved(&self.name.schema) {
+            let readable =
+                if reads_all_data { Readable::All } else { self.of_catalog(login, reader, oid, context, view)? };
+            return Ok(Permit { readable, policy: None });
+        }
+        let relation = in_force.on(oid)?;
+        let mut permit = Permit::default();
+        if !reads_all_data && !roles.is_among(reader, &relation.readers) {
+            let granted = relation.column_readers.iter().filter(|(_, readers)| roles.is_among(reader, readers));
+            permit.readable = self.only(granted.map(|(&number, _)| number).collect())?;
+        }
+        if let Some(oid) = oid.filter(|_| relation.binds(reader, roles)) {
+            let table = policies::Guarded { name: self.name, oid };
+            in_force.latest.iter().try_for_each(|latest| table.check_unchanged(context, &**latest))?;
+            permit.policy = Some(Arc::new(table.condition_for(reader, roles, context, view)?));
+        }
+        Ok(permit)
+    }
+
+    /// No policy says which rows a login may see that is no role, so it sees none, even through a view.
+    fn check_unguarded(&self, oid: Option<u32>, view: &dyn View) -> SqlResult<()> {
+        let Some(rights) = SourceRights::read(view)? else {
+            // A store that only 0.1.0 has filled has no rows that it must hide.
+            return SourceRoles::read(view)?.map_or(Ok(()), |_| Err(rights_are_changing()));
+        };
+        let oid = oid.filter(|oid| !rights.changing.guards.contains(oid)).ok_or_else(rights_are_changing)?;
+        if !RelationRights::read(oid, view)?.ok_or_else(rights_are_changing)?.is_guarded {
+            return Ok(());
+        }
+        Err(denied(self.kind, &self.name.table)
+            .with_detail("Its rows are under row security, and this login is none of the source's roles.")
+            .with_hint("Log in under the name of one."))
+    }
+
+    /// The stream does not follow the grants on PostgreSQL's own relations. They are as new as those relations' rows.
+    fn of_catalog(
+        &self,
+        login: &BoundRole,
+        reader: RoleId,
+        oid: Option<u32>,
+        context: &Context,
+        view: &dyn View,
     ) -> SqlResult<Readable> {
-        let Some(role) = &context.user.role else { return Ok(Readable::All) };
-        if role.is_superuser() && self.defining_view().is_none() {
+        let grants = login.mirrored_grants.of(&current_mirror(view, context)?, context.database_name(), view)?;
+        let oid = oid.ok_or_else(rights_are_changing)?;
+        if grants.on_relation(reader, oid).is_some_and(|it| it.has_any(Privileges::SELECT)) {
             return Ok(Readable::All);
         }
-        let oid = oid()?;
-        match self.judge(role, oid, &role.rights.grants()) {
-            Verdict::Whole => return Ok(Readable::All),
-            Verdict::Columns(numbers) => return Ok(self.only(numbers)),
-            _ => role.rights.catch_up(view, context.database_name())?,
-        }
-        let grants = role.rights.grants();
-        let denial = match self.judge(role, oid, &grants) {
-            Verdict::Whole => return Ok(Readable::All),
-            Verdict::Columns(numbers) => return Ok(self.only(numbers)),
-            // Only the view's owner is in doubt, and nothing is hidden from a superuser.
-            _ if role.is_superuser() && grants.lacking.is_some() => return Ok(Readable::All),
-            Verdict::Unknown if role.is_superuser() => return Ok(Readable::All),
-            // The relation came and went between two mirrors, or the snapshot is older than they are.
-            Verdict::Unknown if grants.lacking.is_none() && oid.is_some() => {
-                current_mirror(view, context)?;
-                return Err(being_read());
-            }
-            Verdict::NoSchema => denied("schema", &self.name.schema),
-            Verdict::NoRelation | Verdict::Unknown => denied(self.kind, &self.name.table),
-        };
-        // A migration may have granted it, along with a change of the tables.
-        current_mirror(view, context)?;
-        Err(match grants.lacking {
+        self.only(grants.columns_with(reader, oid, Privileges::SELECT)).map_err(|denial| match grants.lacking {
             Some(table) => {
                 denial.with_detail(format!("This replica lacks the source's {table}. `freshet status` says why."))
             }
@@ -91,45 +174,75 @@ impl Request<'_> {
         })
     }
 
-    /// The view whose owner's rights count, if any does.
-    fn defining_view(&self) -> Option<&ViewQuery> {
-        self.within.filter(|view| !view.is_security_invoker)
+    fn only(&self, numbers: Vec<i16>) -> SqlResult<Readable> {
+        let denial = denied(self.kind, &self.name.table);
+        if numbers.is_empty() { Err(denial) } else { Ok(Readable::Columns { numbers, denial: Arc::new(denial) }) }
     }
+}
 
-    fn judge(&self, role: &BoundRole, oid: Option<u32>, grants: &Grants) -> Verdict {
-        let reader: Option<RoleId> = match self.defining_view() {
-            Some(view) => view.source_oid.and_then(|view| grants.owner_of(view)),
-            None => Some(role.oid),
-        };
-        // No grant on the relation could add to this, so a new one need not wait for the mirror.
-        if reader.is_some_and(|reader| grants.reads_all_data(reader)) {
-            return Verdict::Whole;
-        }
-        let Some((reader, oid)) = reader.zip(oid) else { return Verdict::Unknown };
-        // The names in a view were resolved when it was made.
-        if self.within.is_none() {
-            match grants.on_schema(reader, &self.name.schema) {
-                Some(privileges) if privileges.has_any(Privileges::USAGE) => {}
-                Some(_) => return Verdict::NoSchema,
-                None => return Verdict::Unknown,
-            }
-        }
-        match grants.on_relation(reader, oid) {
-            Some(privileges) if privileges.has_any(Privileges::SELECT) => Verdict::Whole,
-            Some(_) => match grants.columns_with(reader, oid, Privileges::SELECT) {
-                numbers if numbers.is_empty() => Verdict::NoRelation,
-                numbers => Verdict::Columns(numbers),
-            },
-            None => Verdict::Unknown,
-        }
+/// The session's search path without the schemas that its role may not use, if it has any such. PostgreSQL skips those.
+///
+/// Fails if the session has set a role that its login may set no longer.
+pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Option<SearchPath>> {
+    let user = &context.user;
+    let (Some(RightsInForce { rights, .. }), Some(login), Some(role)) =
+        (RightsInForce::of(context, view)?, &user.role, user.current_role())
+    else {
+        return Ok(None);
+    };
+    if let Some(assumed) = user.assumed_role.as_ref().filter(|it| !it.is_definer) {
+        let hint = "The source has withdrawn it from this login since. Run SET ROLE NONE.";
+        login.check_may_set(assumed, &rights).map_err(|error| error.with_hint(hint))?;
     }
+    // What is in doubt stays, so that a name which is found there waits.
+    let is_in_doubt = |schema| check_settled(role, &rights).is_err() || rights.changing.schemas.contains::<str>(schema);
+    let unusable = context.search_path.named().filter(|it| rights.may_use(role, it) == Some(false) && !is_in_doubt(it));
+    let unusable: Vec<_> = unusable.collect();
+    Ok((!unusable.is_empty()).then(|| context.search_path.filtered(|schema| !unusable.contains(schema))))
+}
 
-    fn only(&self, numbers: Vec<i16>) -> Readable {
-        Readable::Columns { numbers, denial: Arc::new(denied(self.kind, &self.name.table)) }
+/// Fails unless the current role may call the function, and use its schema if the call `is_named` by the client. A login that
+/// is no role is held to no grant.
+pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context, view: &dyn View) -> SqlResult<()> {
+    let Some(role) = context.user.current_role() else { return Ok(()) };
+    let rights = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?.rights;
+    check_settled(role, &rights)?;
+    if is_named {
+        check_schema(&routine.schema, role, &rights)?;
+    }
+    if rights.roles.is_among(role, &routine.executors) { Ok(()) } else { Err(denied("function", &routine.name)) }
+}
+
+/// Fails if the role is changing, or not known. A login hears of a new role by another way, which may be the quicker.
+fn check_settled(role: RoleId, rights: &SourceRights) -> SqlResult<()> {
+    if rights.roles.get(role).is_none() || rights.is_changing(role) { Err(rights_are_changing()) } else { Ok(()) }
+}
+
+fn check_schema(schema: &str, role: RoleId, rights: &SourceRights) -> SqlResult<()> {
+    match rights.may_use(role, schema).filter(|_| !rights.changing.schemas.contains(schema)) {
+        Some(true) => Ok(()),
+        Some(false) => Err(denied("schema", schema)),
+        None => Err(rights_are_changing()),
+    }
+}
+
+/// A role, and one state of all memberships. What was allowed while a plan was made holds for as long as this is the same.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct RoleStamp {
+    role: RoleId,
+    roles_digest: Option<u64>,
+}
+
+impl RoleStamp {
+    /// `None` for a login that is no role.
+    pub fn of(context: &Context, view: Option<&dyn View>) -> Option<RoleStamp> {
+        let role = context.user.current_role()?;
+        let in_force = view.and_then(|view| RightsInForce::of(context, view).ok()?);
+        Some(RoleStamp { role, roles_digest: in_force.map(|it| it.rights.roles_digest) })
     }
 }
 
 fn denied(kind: &str, name: &str) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {kind} {name}"))
-        .with_hint("This login has the rights of the source's role of its name. A GRANT there counts within seconds.")
+        .with_hint("This session has the rights of one of the source's roles. Run a GRANT there.")
 }

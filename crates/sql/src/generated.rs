@@ -25,7 +25,8 @@ pub fn parse_generated(sql: &str, locale: &Locale) -> SqlResult<Expr> {
     Ok(expr)
 }
 
-fn expression(sql: &str) -> SqlResult<Expr> {
+/// Parses one expression that the source has printed.
+pub fn expression(sql: &str) -> SqlResult<Expr> {
     if let Command::Data(statement) = syntax::parse(&format!("SELECT {sql}"))?
         && let Statement::Query(query) = &*statement
         && let Some([SelectItem::UnnamedExpr(expr)]) = query.body.as_select().map(|select| &select.projection[..])

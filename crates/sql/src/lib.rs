@@ -23,6 +23,7 @@ pub mod memory;
 pub mod namespace;
 pub mod placement;
 pub mod plan;
+mod policies;
 pub mod quote;
 pub mod rights;
 pub mod routines;

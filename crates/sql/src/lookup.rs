@@ -7,7 +7,7 @@ use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 
-use crate::access::{Readable, Request};
+use crate::access::{Permit, Readable, Request};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::statement::Context;
 use crate::system::names::kind_of_relation;
@@ -23,6 +23,8 @@ pub enum Found {
 pub struct Allowed {
     pub found: Found,
     pub readable: Readable,
+    /// The condition that row security puts on a stored table. No other row may reach the statement.
+    pub policy: Option<Arc<ViewQuery>>,
 }
 
 impl Reference<'_> {
@@ -124,17 +126,17 @@ fn find_exactly(
         context.catalog.as_ref().map_or(Ok(()), |catalog| catalog.note_reading(Age::Tables))?;
     }
     let request = Request { name, kind, within };
-    let readable = match &found {
+    let Permit { readable, policy } = match &found {
         Found::Stored(table) => {
-            let readable = request.check(|| Mirror::table_oid(table.id, view), context, view)?;
-            view.check_available(table).map(|()| readable)?
+            let permit = request.check(|| Mirror::table_oid(table.id, view), context, view)?;
+            view.check_available(table).map(|()| permit)?
         }
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
         Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
         // It describes this node, and the source has no say in that.
-        Found::System(_) => Readable::All,
+        Found::System(_) => Permit::default(),
     };
-    Ok(Some(Allowed { found, readable }))
+    Ok(Some(Allowed { found, readable, policy }))
 }
 
 fn find_in_catalog(name: &TableName<'_>, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {

@@ -10,6 +10,9 @@ pub trait SettingValues: Send + Sync {
     /// Each name, and its value as SHOW prints it.
     fn all(&self) -> Vec<(String, String)>;
 
+    /// The value of one setting, as SHOW prints it.
+    fn get(&self, name: &str) -> Option<&str>;
+
     /// What SHOW would print after a SET. With no value, after a RESET.
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String>;
 }

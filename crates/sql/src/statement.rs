@@ -8,6 +8,7 @@ use freshet_env::Random;
 use freshet_net::credentials::Logins;
 use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
+use freshet_types::rights::{RoleId, SourceRights};
 use freshet_types::settings::SourceIdentity;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, TableName, Timestamp, Type, Value};
 use freshet_value::locale::Locale;
@@ -19,7 +20,7 @@ use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
 use crate::plan::{Helpers, Plans, SessionKey};
-use crate::rights::BoundRole;
+use crate::rights::{AssumedRole, BoundRole, rights_are_changing};
 use crate::routines::Frame;
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
@@ -57,9 +58,29 @@ pub struct User {
     pub tables: Option<Arc<[String]>>,
     /// The source's role of their name, whose grants hold them too.
     pub role: Option<Arc<BoundRole>>,
+    /// The role that counts in its place, after `SET ROLE` or within a `SECURITY DEFINER` function.
+    pub assumed_role: Option<Arc<AssumedRole>>,
+    /// Whether they see every row although they are no role, as the operator of a kept copy does.
+    pub bypasses_row_security: bool,
 }
 
 impl User {
+    /// The oid of `current_user`, unless the login is no role of a source.
+    pub fn current_role(&self) -> Option<RoleId> {
+        self.role.as_ref().map(|login| self.assumed_role.as_ref().map_or(login.oid, |role| role.oid))
+    }
+
+    /// `current_user`.
+    pub fn current_name(&self) -> &str {
+        self.assumed_role.as_ref().map_or(&self.name, |role| &role.name)
+    }
+
+    /// The same user within a `SECURITY DEFINER` function of `owner`'s. A login that is no role gains only the name.
+    pub fn as_definer(&self, owner: RoleId, view: &dyn View) -> SqlResult<User> {
+        let rights = SourceRights::read(view)?.ok_or_else(rights_are_changing)?;
+        Ok(User { assumed_role: Some(Arc::new(AssumedRole::new(owner, true, &rights)?)), ..self.clone() })
+    }
+
     pub fn may_read(&self, name: &TableName<'_>) -> bool {
         let covers = |it: TableName<'_>| it.schema == name.schema && (it.table == "*" || it.table == name.table);
         self.tables.as_ref().is_none_or(|tables| tables.iter().filter_map(|it| TableName::parse(it)).any(covers))
@@ -67,7 +88,9 @@ impl User {
 
     /// Whether they may see what the session is doing, and end it.
     pub fn may_oversee(&self, session: &Activity) -> bool {
-        self.may_write && self.role.as_ref().is_none_or(|role| role.is_superuser()) || self.name == session.user
+        let is_superuser = self.role.as_ref().is_none_or(|role| role.is_superuser())
+            && self.assumed_role.as_ref().is_none_or(|role| role.is_superuser);
+        self.may_write && is_superuser || self.name == session.user
     }
 }
 
@@ -187,12 +210,22 @@ impl Context {
 
     /// Each setting's name and value.
     pub fn all_settings(&self) -> SqlResult<Vec<(String, String)>> {
-        let of_transaction = |(name, value): (String, String)| match &*name {
-            "transaction_isolation" => (name, self.isolation.to_owned()),
-            "transaction_read_only" => (name, if self.read_only { "on" } else { "off" }.to_owned()),
-            _ => (name, value),
+        let current = |(name, value): (String, String)| {
+            let value = self.transaction_setting(&name).map_or(value, str::to_owned);
+            (name, value)
         };
-        Ok(self.settings.iter().flat_map(|settings| settings.all()).map(of_transaction).collect())
+        Ok(self.settings.iter().flat_map(|settings| settings.all()).map(current).collect())
+    }
+
+    /// The value of the setting that has this name, in any case.
+    pub fn setting(&self, name: &str) -> Option<&str> {
+        self.transaction_setting(name).or_else(|| self.settings.as_ref()?.get(name))
+    }
+
+    fn transaction_setting(&self, name: &str) -> Option<&'static str> {
+        let read_only = if self.read_only { "on" } else { "off" };
+        let settings = [("transaction_isolation", self.isolation), ("transaction_read_only", read_only)];
+        settings.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| value)
     }
 
     pub fn with_labels(&self, labels: &Arc<LiteralLabels>) -> Box<Context> {
@@ -209,7 +242,7 @@ impl Context {
 
     /// Where among the shared plans this session's are kept.
     pub fn session_key(&self) -> SessionKey {
-        SessionKey::new(&self.search_path, self.locale.zone.name())
+        SessionKey::new(&self.search_path, self.locale.zone.name(), self.user.current_role())
     }
 
     pub fn has_source(&self) -> bool {

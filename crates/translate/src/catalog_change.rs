@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use freshet_types::overrides::Overrides;
+use freshet_types::rights::RightsChange;
 use freshet_types::{Lsn, TableId};
 
 use super::access_paths::AccessPaths;
@@ -51,6 +52,8 @@ pub enum Object {
     /// A table's indexes and partition bounds. No query waits for a change of these alone.
     AccessPaths(Oid, Arc<AccessPaths>),
     Overrides(Box<OverridesChange>),
+    /// Roles, grants, and whether tables have row security.
+    Rights(Box<RightsChange>),
     /// Something that the feeder cannot name, such as a table that came and went.
     Unnamed,
 }

@@ -13,6 +13,9 @@ use freshet_types::name::quoted;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// What `--lift` calls the protection of tables with row security.
+pub const ROW_SECURITY: &str = "row-security";
+
 /// The default protects nothing. Tables are named as replicas spell them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choices {
@@ -23,6 +26,9 @@ pub struct Choices {
     pub heeds_row_security: bool,
     /// In a stream, how its last copy of all tables was followed. That says whose a logical slot is.
     pub reads_wal: bool,
+    /// Whether tables with row security are replicated, for replicas to apply their policies. 0.1.0 set them aside.
+    #[serde(default)]
+    pub follows_policies: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +64,11 @@ impl Choices {
         Some(flags(self)).filter(|ours| *ours != flags(&Choices::default())).map(|ours| xxh3_64(&ours))
     }
 
+    /// Whether tables with row security are set aside, as in a stream that 0.1.0 began.
+    pub fn keeps_guarded_tables_off(&self) -> bool {
+        self.heeds_row_security && !self.follows_policies
+    }
+
     /// For a new session. Only a copy of all tables changes the front end.
     pub fn take_up(&mut self, now: Choices) {
         *self = Choices { reads_wal: self.reads_wal, ..now };
@@ -91,7 +102,7 @@ impl Choices {
         let tables = earlier.excluded.difference(&self.excluded).map(|table| format!("exclude={table}"));
         let columns = earlier.excluded_columns.iter().filter(|column| !is_covered(column));
         (is_wider.then(|| "tables".into()).into_iter())
-            .chain(shows_rows.then(|| "row-security".into()))
+            .chain(shows_rows.then(|| ROW_SECURITY.into()))
             .chain(tables)
             .chain(columns.map(|column| format!("exclude-columns={column}")))
             .collect()

@@ -11,6 +11,7 @@ mod budget;
 mod catalog;
 mod catalog_change;
 pub mod catalog_patch;
+mod changing_rights;
 mod characters;
 pub mod choices;
 mod codec;

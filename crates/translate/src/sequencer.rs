@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use freshet_types::mirror::{Mirror, PageId};
 use freshet_types::overrides::Overrides;
+use freshet_types::rights::{Changing, RightsChange};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::showing::Showing;
 use freshet_types::{
@@ -31,6 +32,7 @@ use super::table_map::Difference;
 use super::told::Told;
 
 const OIDS_OF_A_RUN: usize = 1000;
+const RIGHTS_OF_A_RUN: usize = 256;
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
 /// Each takes about 200 bytes until it is put away.
 const UNPACKED_COLUMNS_MAX: usize = 8 << 10;
@@ -75,6 +77,8 @@ pub struct Sequencer {
     /// Replicas have yet to be told of a change of the catalog.
     is_untold: bool,
     are_overrides_untold: bool,
+    /// Changes of the rows that say who may read what.
+    untold_rights: Vec<Run>,
     untold_mark: Option<Lsn>,
     /// The version whose protections replicas have, if this session has sent them any.
     protected_by: Option<Catalog>,
@@ -103,6 +107,7 @@ impl Sequencer {
             told: Told::default(),
             is_untold: false,
             are_overrides_untold: false,
+            untold_rights: Vec::new(),
             untold_mark: None,
             protected_by: None,
             has_told_oids: false,
@@ -259,6 +264,15 @@ impl Sequencer {
         Arc::make_mut(&mut self.catalog_mut().overrides)
     }
 
+    /// Has these rights commit with the next [changes of the catalog](Sequencer::catalog_changes).
+    pub fn tell_rights(&mut self, change: &RightsChange, changing: &Changing) {
+        let mut rows = change.to_changes().chain([changing.to_change()]).peekable();
+        while rows.peek().is_some() {
+            self.untold_rights.push(pack(&Vec::from_iter(rows.by_ref().take(RIGHTS_OF_A_RUN).flatten())));
+        }
+        self.is_untold = true;
+    }
+
     /// The tables or views are changing here, so the [`Mirror`] that replicas have is out of date.
     pub fn mark_change(&mut self) -> Lsn {
         self.catalog_mut();
@@ -309,6 +323,7 @@ impl Sequencer {
         let protections = are_new.then(|| catalog.protections().to_change());
         let others = overrides.into_iter().chain(protections).chain(self.untold_mark.take().map(Mirror::mark));
         tables.extend(others.chain(oids.chunks(OIDS_OF_A_RUN).map(<[_]>::concat)).map(|changes| pack(&changes)));
+        tables.append(&mut self.untold_rights);
         tables
     }
 

@@ -31,6 +31,7 @@ use tracing::{info, warn};
 use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
+use super::changing_rights::ChangingRights;
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
 use super::sequencer::{Sequencer, pack};
@@ -55,6 +56,7 @@ pub struct Tables {
     next_end: Lsn,
     /// From this place in the source's WAL on, replicas need no overrides but these.
     coming_overrides: Option<(Lsn, Overrides)>,
+    rights: ChangingRights,
     /// From each of these places in the source's WAL on, a table has these access paths.
     coming_paths: BTreeMap<Oid, (Lsn, Arc<AccessPaths>)>,
     /// For each change that no mirror shows yet: the number of the last reading without it, and where it was marked.
@@ -79,6 +81,7 @@ impl Default for Tables {
             published_from_birth,
             next_end: Lsn::ZERO,
             coming_overrides: None,
+            rights: ChangingRights::default(),
             coming_paths: BTreeMap::new(),
             unmirrored: Vec::new(),
             has_news: true,
@@ -125,6 +128,7 @@ impl Tables {
                     }
                     None => *log.overrides_mut() = change.last,
                 },
+                Object::Rights(change) => self.rights.apply(log, &change, None),
                 Object::Unnamed => {}
             }
             log.put_away_columns();
@@ -200,6 +204,7 @@ impl Tables {
                     log.overrides_mut().may_lack_tables = true;
                     self.coming_overrides = Some((until, Overrides { may_lack_tables: false, ..last }));
                 }
+                Object::Rights(change) => self.rights.apply(log, &change, Some(until)),
                 Object::Unnamed => {}
             }
             log.put_away_columns();
@@ -209,6 +214,7 @@ impl Tables {
     /// The stream is at `lsn` in the source's WAL, and every change that may lie before it has been applied.
     pub fn advance(&mut self, log: &mut Sequencer, lsn: Lsn) {
         log.pass_landmarks(lsn);
+        self.rights.advance(log, lsn);
         if let Some((_, overrides)) = self.coming_overrides.take_if(|(until, _)| *until <= lsn) {
             *log.overrides_mut() = overrides;
         }

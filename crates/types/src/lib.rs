@@ -28,6 +28,7 @@ pub mod partial;
 pub mod partitions;
 pub mod position;
 pub mod record;
+pub mod rights;
 pub mod roles;
 pub mod routine;
 pub mod row;

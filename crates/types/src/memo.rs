@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, PoisonError, RwLock};
 
+use crate::rights::{Policy, RelationRights, SourceRights};
 use crate::routine::Routine;
 use crate::{SqlResult, TableId, ViewQuery};
 
@@ -17,6 +18,10 @@ pub struct Memo {
     pub source_views: Found<String, ViewQuery>,
     /// By the function's digest.
     pub source_routines: Found<i64, Arc<Routine>>,
+    pub rights: OnceLock<Arc<SourceRights>>,
+    /// This and the next are by the relation's oid on the source.
+    pub relation_rights: Found<u32, Arc<RelationRights>>,
+    pub policies: Found<u32, Arc<[Policy]>>,
 }
 
 /// Holds only what exists, so it is no larger than the catalog.

@@ -114,6 +114,9 @@ pub struct ViewQuery {
     /// The oid of a source's view. Those are never stored in this form.
     #[serde(skip)]
     pub source_oid: Option<u32>,
+    /// Set if this is no view, but the condition that a table's policies put on this role. Its rights count within that.
+    #[serde(skip)]
+    pub reader: Option<u32>,
 }
 
 impl Table {

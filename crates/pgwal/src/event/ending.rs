@@ -144,6 +144,13 @@ impl<'a> Ending<'a> {
         self.shed_in == Some(database) || self.invalidations.chunks_exact(INVALIDATION_BYTES).any(is_of_it)
     }
 
+    /// Whether it may have changed a cached row of a catalog that all databases share. Such a message has no database, and
+    /// begins with the number of a cache, where other kinds have a negative one.
+    pub fn may_have_changed_roles(&self) -> bool {
+        let is_of_shared_row = |message: &[u8]| message[0] as i8 >= 0 && message[4..8] == [0; 4];
+        self.shed_in.is_some() || self.invalidations.chunks_exact(INVALIDATION_BYTES).any(is_of_shared_row)
+    }
+
     /// The relations of this database that other sessions must look up again. Zero stands for all of them.
     pub fn invalidated(&self, database: Oid) -> impl Iterator<Item = Oid> + use<'a> {
         relations(self.invalidations, database).chain((self.shed_in == Some(database)).then_some(0))

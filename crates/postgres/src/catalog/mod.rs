@@ -17,11 +17,12 @@ pub(crate) mod zones;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_translate::judge::{Judge, Precedent, Rules, ServerFacts};
+use freshet_translate::judge::{Judge, Precedent, RightsWatch, Rules, ServerFacts};
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::TableSchema;
 use freshet_translate::system_catalog::View;
 use freshet_types::overrides::Overrides;
+use freshet_types::rights::RightsChange;
 use overrides::OverrideWatch;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
@@ -82,17 +83,17 @@ pub(crate) async fn schemas_keeping_off(
     Ok(judge_all(&judge, rows.view(), &tables))
 }
 
-/// The same with the overrides, under the snapshot of the connection's transaction, which it ends.
+/// The same with the overrides and the rights, under the snapshot of the connection's transaction, which it ends.
 pub(crate) async fn schemas_and_overrides(
     sql: &mut Connection,
     source: &Source,
     precedent: &Precedent,
-) -> Result<(Vec<TableSchema>, Overrides)> {
+) -> Result<(Vec<TableSchema>, Overrides, RightsChange)> {
     let rows = rows::read_all(sql, source).await?;
     let (judge, tables) = prepare_to_judge_all(sql, source, precedent, rows.view()).await?;
     let overrides = OverrideWatch::default().read_all(sql, source, rows.view()).await?;
     commit(sql).await?;
-    Ok((judge_all(&judge, rows.view(), &tables), overrides))
+    Ok((judge_all(&judge, rows.view(), &tables), overrides, RightsWatch::default().compare_all(&judge, rows.view())))
 }
 
 /// A judge that knows the texts of all tables, and their oids.

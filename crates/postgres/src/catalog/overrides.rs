@@ -106,9 +106,11 @@ fn uses_any_of<'a>(objects: impl Iterator<Item = &'a Oid>) -> String {
     let objects = array(objects);
     format!(
         "oid = ANY ({objects}::oid[] || ARRAY(
-             SELECT (SELECT ev_class FROM pg_rewrite WHERE pg_rewrite.oid = objid) FROM pg_depend
+             SELECT CASE classid WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE pg_policy.oid = objid)
+                 ELSE (SELECT ev_class FROM pg_rewrite WHERE pg_rewrite.oid = objid) END
+             FROM pg_depend
              WHERE refclassid IN ('pg_class'::regclass, 'pg_type'::regclass) AND refobjid = ANY ({objects})
-                 AND classid = 'pg_rewrite'::regclass
+                 AND classid IN ('pg_rewrite'::regclass, 'pg_policy'::regclass)
          ))"
     )
 }

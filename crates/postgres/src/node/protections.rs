@@ -88,6 +88,8 @@ impl Node {
         let is_news = |&(at, _): &(Lsn, _)| files.catalog.1.whole_copy().is_none() || at > files.stream.received();
         inherited.extend(recollection.filter(is_news).map(|(_, protections)| protections));
         let mut earlier = inherited.iter().map(|it| &it.choices).chain([&files.catalog.1.choices]);
+        let keeps_off = earlier.clone().any(Choices::keeps_guarded_tables_off);
+        self.source.seen.has_kept_guarded_tables_off.store(keeps_off, Relaxed);
         let checked = earlier.try_for_each(|choices| self.check_protections(choices));
         let mut kept_off = KeptOff::default();
         inherited.iter().for_each(|it| kept_off.merge(it.kept_off.clone()));

@@ -102,7 +102,7 @@ async fn copy_tables(
     let published: BTreeMap<_, _> = awaited.into_iter().map(|schema| (schema.oid, schema)).collect();
     let precedent = Precedent::of(log.catalog());
     let mut at_snapshot = connect_at(source, &snapshot).await?;
-    let (schemas, overrides) = catalog::schemas_and_overrides(&mut at_snapshot, source, &precedent).await?;
+    let (schemas, overrides, rights) = catalog::schemas_and_overrides(&mut at_snapshot, source, &precedent).await?;
     drop(at_snapshot);
     let replicated = |schema: TableSchema| {
         let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));
@@ -156,6 +156,7 @@ async fn copy_tables(
     // A replica that begins with this copy has none of them.
     catalog.mirror_pages.clear();
     *log.overrides_mut() = overrides;
+    log.tell_rights(&rights, &rights.changed);
     log.mark_change();
     log.catalog_changes().into_iter().for_each(|run| log.add_run(xid, run));
     settings.inspect(|settings| log.add_settings(xid, settings));

@@ -81,10 +81,11 @@ impl Binder<'_> {
                 let relation = match table.schema {
                     None if let Some(relation) = self.common_table(&table.table)? => relation.named(None, &table.table),
                     _ => {
-                        let Allowed { found, readable } = self.find(&table)?;
+                        let Allowed { found, readable, policy } = self.find(&table)?;
                         match found {
                             Found::Stored(table) => {
-                                self.stored(table.clone(), is_only(name))?.held_to(&readable, table.column_numbers())
+                                let rows = self.stored(table.clone(), is_only(name))?;
+                                self.guarded(rows, &table, policy)?.held_to(&readable, table.column_numbers())
                             }
                             Found::System(table) => self.system_table(table)?.held_to(&readable, 1..),
                             Found::View(name, query) => self.expand_view(&name, query)?.held_to(&readable, 1..),

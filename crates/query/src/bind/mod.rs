@@ -25,6 +25,7 @@ mod limits;
 mod lower;
 mod order;
 mod places;
+mod policies;
 mod postpone;
 mod query;
 mod relation;
@@ -98,6 +99,8 @@ struct Binder<'a> {
     excluded_columns: Vec<String>,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
+    /// Whether some table is read under row security.
+    has_policy: bool,
     copying: Copying,
     /// Whether the query has been found too large without that.
     keeps_rows: bool,
@@ -161,6 +164,7 @@ impl<'a> Binder<'a> {
             unlisted_tables: 0,
             excluded_columns: Vec::new(),
             has_outer_join,
+            has_policy: false,
             copying: Copying::Allowed,
             keeps_rows: false,
             has_doubtful_using: false,
@@ -202,6 +206,9 @@ impl<'a> Binder<'a> {
         let (query, explain) = Explain::of(statement)?;
         let relation = self.query(query)?;
         if let Some(options) = explain {
+            if options.analyzes {
+                self.check_may_analyze()?;
+            }
             let plan = build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?;
             return Ok(Report { plan, columns: options.columns(), explain });
         }

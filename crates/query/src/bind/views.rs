@@ -23,14 +23,22 @@ impl Binder<'_> {
         found.ok_or_else(|| table.missing(self.context))
     }
 
-    pub fn expand_view(&mut self, name: &TableName<'_>, query: ViewQuery) -> SqlResult<Relation> {
+    /// Fails unless one more view or policy may be bound within those that are.
+    pub fn check_view_depth(&self) -> SqlResult<()> {
         if self.views.len() == DEPTH_MAX {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("views are nested {DEPTH_MAX} deep")));
         }
+        Ok(())
+    }
+
+    pub fn expand_view(&mut self, name: &TableName<'_>, query: ViewQuery) -> SqlResult<Relation> {
+        self.check_view_depth()?;
         let (query, unlisted_before) = (Arc::new(query), self.unlisted_tables);
         let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
         self.views.push(query.clone());
-        let bound = parse_query(&query.sql).and_then(|query| self.query(&query)).map_err(|error| refusal(name, error));
+        let bound = parse_query(&query.sql)
+            .and_then(|query| self.query(&query))
+            .map_err(|error| refusal(format_args!("view {name}"), error));
         self.views.pop();
         (self.scopes, self.common_tables) = outer;
         let Relation { plan, mut attributes } = self.renumber(bound?)?;
@@ -59,8 +67,9 @@ impl Binder<'_> {
 
 /// The query was valid where it was made, so any fault that we find in it is something that we lack. What is said of a
 /// table's state, or of access to it, stands.
-fn refusal(view: &TableName<'_>, error: SqlError) -> SqlError {
-    let stands = error.state.code().starts_with("55") || error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+pub fn refusal(subject: impl std::fmt::Display, error: SqlError) -> SqlError {
+    let stands = error.state.code().starts_with("55")
+        || [SqlState::INSUFFICIENT_PRIVILEGE, SqlState::INVALID_OBJECT_DEFINITION].contains(&error.state);
     let state = if stands { error.state } else { SqlState::FEATURE_NOT_SUPPORTED };
-    SqlError { state, message: format!("view {view} cannot be read here: {}", error.message), ..error }
+    SqlError { state, message: format!("{subject} cannot be read here: {}", error.message), ..error }
 }

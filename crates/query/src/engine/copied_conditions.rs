@@ -12,7 +12,7 @@ use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use super::fences::{ends_in_fence, pass_fence};
+use super::fences::{ends_in_fence, pass_barrier, pass_fence};
 use crate::bind::can_fail;
 
 /// Stands in for DataFusion's rule, under its name.
@@ -31,6 +31,9 @@ impl OptimizerRule for MoveConditions {
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         if ends_in_fence(&plan) {
             return pass_fence(plan);
+        }
+        if let Some(plan) = pass_barrier(&plan)? {
+            return Ok(Transformed::yes(plan));
         }
         if join_of(&plan).is_none_or(|join| join.on.is_empty()) || !has_failing_condition(&plan) {
             return self.0.rewrite(plan, config);

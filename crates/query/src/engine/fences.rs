@@ -8,6 +8,7 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 
+use crate::barrier::{behind_barrier, beneath_barrier, is_leakproof};
 use crate::bind::can_fail;
 use crate::functions::fence::{fenced, is_fence};
 
@@ -34,6 +35,29 @@ pub fn pass_fence(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         return Ok(Transformed::no(plan));
     }
     filtered(fenced(filtered(rows.clone(), passing)?)?, held).map(Transformed::yes)
+}
+
+/// Moves the plain comparisons of a filter beneath the [barrier](crate::barrier) that it stands on. `None` if there are none.
+pub fn pass_barrier(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let LogicalPlan::Filter(filter) = plan else { return Ok(None) };
+    let Some(rows) = beneath_barrier(&filter.input) else { return Ok(None) };
+    let is_harmless = |condition: &Expr| is_leakproof(condition) && !any_is_computed(&columns_of([condition]), rows);
+    let (passing, held): (Vec<_>, Vec<_>) =
+        split_conjunction(&filter.predicate).into_iter().cloned().partition(is_harmless);
+    if passing.is_empty() {
+        return Ok(None);
+    }
+    filtered(behind_barrier(filtered(rows.clone(), passing)?.into())?.build()?, held).map(Some)
+}
+
+/// Whether any of these columns of `rows` is more than a stored one under another name.
+fn any_is_computed(columns: &HashSet<Column>, rows: &LogicalPlan) -> bool {
+    let LogicalPlan::Projection(projection) = rows else {
+        return rows.inputs().into_iter().any(|input| any_is_computed(columns, input));
+    };
+    let places = columns.iter().filter_map(|id| rows.schema().maybe_index_of_column(id));
+    let values = Vec::from_iter(places.map(|place| projection.expr[place].clone().unalias()));
+    !values.iter().all(is_leakproof) || any_is_computed(&columns_of(&values), &projection.input)
 }
 
 /// Whether any of these columns of `rows` is computed by something that can fail. A condition takes that in as it moves down.

@@ -68,6 +68,7 @@ impl Session<'_> {
             Command::DiscardAll => {
                 self.refuse_block("DISCARD ALL", alone)?;
                 self.settings.reset_all();
+                self.settings.set("role", None, false)?;
                 self.portals.clear();
                 self.deallocate(None).map(|_| Outcome::Done("DISCARD ALL"))?
             }

@@ -256,9 +256,8 @@ impl<'a> Session<'a> {
 
     fn start_statement(&mut self) {
         self.context.statement_time = self.clock.now();
-        let path = self.settings.now().search_path();
-        self.context.search_path =
-            self.context.user.role.as_ref().map_or_else(|| path.clone(), |role| role.usable_part(path));
+        self.context.search_path = self.settings.now().search_path().clone();
+        self.context.user.assumed_role = self.settings.now().assumed_role().cloned();
         self.context.locale.zone = self.settings.now().zone().clone();
         self.context.locale.escapes_bytea = self.settings.now().escapes_bytea();
         self.context.locale.conventions = self.settings.now().conventions();

@@ -15,6 +15,7 @@ use super::reads::{Meaning, TableRead};
 use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
+use crate::access::RoleStamp;
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
 use crate::table_wait::TableWait;
@@ -24,6 +25,7 @@ pub struct Bound {
     pub table: Option<Arc<Table>>,
     /// Its literals were read, and its comparisons chosen, in this one.
     locale: Locale,
+    role: Option<RoleStamp>,
     pub parameters: Vec<Option<Type>>,
     /// An analytical query's are known only once it is described, or started.
     pub columns: Option<Vec<OutputColumn>>,
@@ -71,6 +73,7 @@ impl Bound {
                     return Ok(Bound {
                         table,
                         locale: locale.clone(),
+                        role: RoleStamp::of(execution.context, execution.taken_view()),
                         parameters: inferred,
                         columns,
                         sets,
@@ -109,6 +112,7 @@ impl Bound {
         Some(Bound {
             table: None,
             locale: context.locale.clone(),
+            role: RoleStamp::of(context, view),
             parameters: read.parameters.clone(),
             columns: Some(read.columns.clone()),
             sets: Vec::new(),
@@ -133,7 +137,8 @@ impl Bound {
         binder.labels = context.labels.as_deref();
         let (action, columns) = plan(statement, table.as_ref(), false, &mut binder).ok()?;
         let (parameters, sets, _) = binder.finish();
-        Some(Bound { table, locale: locale.clone(), parameters, columns, sets, has_subqueries: false, action })
+        let role = RoleStamp::of(context, view);
+        Some(Bound { table, locale: locale.clone(), role, parameters, columns, sets, has_subqueries: false, action })
             .filter(Bound::is_shareable)
     }
 
@@ -206,6 +211,7 @@ impl Bound {
         let same = |(ours, theirs): (&Arc<Table>, &Arc<Table>)| Arc::ptr_eq(ours, theirs);
         !self.has_subqueries
             && self.locale == execution.context.locale
+            && self.role == RoleStamp::of(execution.context, execution.taken_view())
             && self.reads().iter().all(holds)
             && (self.table.as_ref().zip(table.as_ref()).is_some_and(same) || self.table == *table)
     }

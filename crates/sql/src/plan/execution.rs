@@ -84,11 +84,18 @@ impl<'a> Execution<'a> {
             return Ok(None);
         }
         let view = self.view().await?;
-        if self.context.locale.overrides.are_those_of(&*view)? {
+        let has_overrides = self.context.locale.overrides.are_those_of(&*view)?;
+        let path = crate::access::narrower_path(self.context, &*view)?;
+        if has_overrides && path.is_none() {
             return Ok(None);
         }
         let mut context = Box::new(self.context.clone());
-        context.locale.overrides = Arc::new(SourceOverrides::read(&*view)?);
+        if !has_overrides {
+            context.locale.overrides = Arc::new(SourceOverrides::read(&*view)?);
+        }
+        if let Some(path) = path {
+            context.search_path = Arc::new(path);
+        }
         Ok(Some(context))
     }
 

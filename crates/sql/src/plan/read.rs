@@ -49,6 +49,9 @@ impl Read {
         let (query, explain) = Explain::of(statement)?;
         let BoundQuery { tree, columns, parameters, sets, reads } = bind(query, declared, context, view)?;
         refuse(&[(reads.is_empty(), "a query of no table here")])?;
+        // Whether a run is given up would tell how many hidden rows it has met.
+        let has_policy = reads.iter().any(|read| read.policy.is_some());
+        refuse(&[(has_policy && explain.is_some_and(|it| it.analyzes), "EXPLAIN ANALYZE under a policy")])?;
         let plan = ShortPlan::new(tree, Planning { context, view })?;
         let explanation = explain.map(|options| Explanation { lines: plan.explain(), options });
         let plan = plan.into_row_plan()?;

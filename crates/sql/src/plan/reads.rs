@@ -19,6 +19,8 @@ pub struct TableRead {
     /// The view in whose query the name stands, if it does. Its owner's rights may then count.
     pub within: Option<Arc<ViewQuery>>,
     pub meaning: Meaning,
+    /// The condition of row security that the plan applies to it.
+    pub policy: Option<Arc<ViewQuery>>,
     /// For each column, whether the query names it.
     pub is_used: Vec<bool>,
 }
@@ -43,7 +45,13 @@ pub enum Meaning {
 impl TableRead {
     /// The mention of a function.
     pub fn of_routine(used: RoutineUse) -> TableRead {
-        TableRead { name: used.name.clone(), within: None, meaning: Meaning::Routine(used), is_used: Vec::new() }
+        TableRead {
+            name: used.name.clone(),
+            within: None,
+            meaning: Meaning::Routine(used),
+            policy: None,
+            is_used: Vec::new(),
+        }
     }
 
     /// The definition of the table, unless it is a view.
@@ -60,9 +68,14 @@ impl TableRead {
         if let Meaning::Routine(used) = &self.meaning {
             return used.holds(context, view);
         }
-        let Ok(Some(Allowed { found, readable })) = self.name.find_within(self.within.as_deref(), context, view) else {
+        let Ok(Some(Allowed { found, readable, policy })) =
+            self.name.find_within(self.within.as_deref(), context, view)
+        else {
             return false;
         };
+        if policy != self.policy {
+            return false;
+        }
         let is_granted = |(number, &is_used): (i16, &bool)| !is_used || readable.denial_of(number).is_none();
         let are_granted = |table: &Table| table.column_numbers().zip(&self.is_used).all(is_granted);
         match (&self.meaning, found) {

@@ -5,7 +5,7 @@
 //!
 //! Whoever takes a plan checks all that it rests on: the locale, and [each table](super::reads) with the rights to
 //! it. So the key only has to keep apart the sessions that would replace each other's plans for ever, such as those
-//! of two tenants with a schema each. The plans that are used least make room for new ones.
+//! of two tenants with a schema or a role each. The plans that are used least make room for new ones.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -47,8 +47,8 @@ pub struct Plans {
 pub struct SessionKey(u64);
 
 impl SessionKey {
-    pub fn new(search_path: &SearchPath, time_zone: &str) -> SessionKey {
-        SessionKey(FxBuildHasher.hash_one((search_path, time_zone)))
+    pub fn new(search_path: &SearchPath, time_zone: &str, role: Option<u32>) -> SessionKey {
+        SessionKey(FxBuildHasher.hash_one((search_path, time_zone, role)))
     }
 }
 

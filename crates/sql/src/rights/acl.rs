@@ -2,14 +2,10 @@
 
 use std::ops::BitOr;
 
+use freshet_types::rights::{PUBLIC, RoleId, Roles};
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::format::parse_printed;
-
-/// The oid of a role.
-pub type RoleId = u32;
-/// Stands for every role.
-pub const PUBLIC: RoleId = 0;
 
 /// Each privilege's letter and name. Its place here is its bit.
 const PRIVILEGES: [(char, &str); 13] = [
@@ -35,7 +31,6 @@ pub struct Privileges(u32);
 
 impl Privileges {
     pub const SELECT: Privileges = Privileges(1);
-    pub const USAGE: Privileges = Privileges(1 << 9);
     pub const ALL: Privileges = Privileges(u32::MAX);
     pub const GRANT_OPTIONS: Privileges = Privileges(u32::MAX << GRANT_OPTION_SHIFT);
 
@@ -89,6 +84,15 @@ pub fn unrecognized(privilege: &str) -> SqlError {
 pub struct Grant {
     pub grantee: RoleId,
     pub privileges: Privileges,
+}
+
+/// What `role` has by a list, on an object of `owner`'s. An owner can always grant, even what it has revoked from itself.
+pub fn privileges(roles: &Roles, role: RoleId, owner: RoleId, grants: &[Grant]) -> Privileges {
+    if roles.is_superuser(role) {
+        return Privileges::ALL;
+    }
+    let own = if roles.is_among(role, &[owner]) { Privileges::GRANT_OPTIONS } else { Privileges::default() };
+    grants.iter().filter(|it| roles.is_among(role, &[it.grantee])).fold(own, |all, grant| all | grant.privileges)
 }
 
 /// Reads a list. An entry is left out if `role_named` does not know its grantee, who was made or renamed during the reading.

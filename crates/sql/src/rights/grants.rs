@@ -2,11 +2,13 @@
 
 use freshet_types::database::View;
 use freshet_types::mirror::{Mirror, PageId};
+use freshet_types::rights::{
+    DATABASE_OWNER, MAINTAIN, Membership, READ_ALL_DATA, Relationship, Role, RoleId, Roles, WRITE_ALL_DATA,
+};
 use freshet_types::{Malformed, SqlResult};
 use rustc_hash::FxHashMap;
 
-use super::acl::{self, Grant, Privileges, RoleId};
-use super::roles::{DATABASE_OWNER, MAINTAIN, Membership, READ_ALL_DATA, Relationship, Roles, WRITE_ALL_DATA};
+use super::acl::{self, Grant, Privileges, privileges};
 
 /// The system tables that grants are read from.
 const TABLES: [&str; 6] = ["pg_roles", "pg_auth_members", "pg_database", "pg_namespace", "pg_class", "pg_attribute"];
@@ -48,9 +50,10 @@ impl Grants {
         let mut roles = Roles::default();
         reader.scan(
             "pg_roles",
-            ["oid", "rolname", "rolsuper", "rolinherit"],
-            |[oid, name, is_superuser, inherits]| {
-                roles.add(number(oid)?, name.unwrap_or_default(), is_superuser == Some("t"), inherits == Some("t"));
+            ["oid", "rolname", "rolsuper", "rolinherit", "rolbypassrls"],
+            |[oid, name, flags @ ..]| {
+                let [is_superuser, inherits, bypasses] = flags.map(|flag| flag == Some("t"));
+                roles.add(number(oid)?, Role::new(name.unwrap_or_default().into(), is_superuser, inherits, bypasses));
                 Ok(())
             },
         )?;
@@ -117,17 +120,7 @@ impl Grants {
     pub fn on_schema(&self, role: RoleId, schema: &str) -> Option<Privileges> {
         let Owned { owner, grants } = self.schemas.get(schema)?;
         let by_role = self.of_built_in_roles(role, &[(READ_ALL_DATA, "U"), (WRITE_ALL_DATA, "U")]);
-        Some(self.roles.privileges(role, *owner, grants) | by_role)
-    }
-
-    /// Whether `role` may read every relation in every schema, through `pg_read_all_data`.
-    pub fn reads_all_data(&self, role: RoleId) -> bool {
-        self.roles.relates(role, Relationship::Usage, READ_ALL_DATA)
-    }
-
-    /// The owner of the relation with this oid, if there is one.
-    pub fn owner_of(&self, relation: u32) -> Option<RoleId> {
-        self.relations.get(&relation).map(|it| it.whole.owner)
+        Some(privileges(&self.roles, role, *owner, grants) | by_role)
     }
 
     /// What `role` has on the whole of the relation, if there is one with this oid. See `pg_class_aclmask` in PostgreSQL.
@@ -135,13 +128,14 @@ impl Grants {
         let RelationGrants { whole, is_catalog, .. } = self.relations.get(&relation)?;
         let writes = if *is_catalog { "" } else { "awd" };
         let by_role = self.of_built_in_roles(role, &[(READ_ALL_DATA, "r"), (WRITE_ALL_DATA, writes), (MAINTAIN, "m")]);
-        Some(self.roles.privileges(role, whole.owner, &whole.grants) | by_role)
+        Some(privileges(&self.roles, role, whole.owner, &whole.grants) | by_role)
     }
 
     /// The numbers of the columns on which `role` has been granted any of `wanted`, beside what it has on the whole relation.
     pub fn columns_with(&self, role: RoleId, relation: u32, wanted: Privileges) -> Vec<i16> {
         let Some(RelationGrants { whole, columns, .. }) = self.relations.get(&relation) else { return Vec::new() };
-        let granted = columns.iter().filter(|it| self.roles.privileges(role, whole.owner, &it.grants).has_any(wanted));
+        let granted =
+            columns.iter().filter(|it| privileges(&self.roles, role, whole.owner, &it.grants).has_any(wanted));
         granted.map(|column| column.number).collect()
     }
 

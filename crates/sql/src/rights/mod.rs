@@ -1,36 +1,45 @@
-//! What a login may read, if it has the name of one of the source's roles: what that role may read on the source.
+//! A login that has the name of one of the source's roles, and the roles that its session takes on.
 //!
-//! Grants come from the [mirror](freshet_types::mirror), which is seconds late. A node keeps the latest that it has seen,
-//! parsed, for all its sessions. As in PostgreSQL those count, and not the ones of a statement's snapshot.
-//!
-//! Tables and views are looked up by oid, and columns by number. So late grants are never those of another object, however
-//! names have been swapped, and no statement needs a current mirror to be let in. One that the grants do not let in
-//! waits for a mirror that is as new as its tables, and is then denied. What is not known has not been granted.
+//! What it may read of the database's own relations is [in the stream](freshet_types::rights), and so changes in commit
+//! order. All other grants, such as those on catalogs or for writing, are parsed from the [mirror](freshet_types::mirror)
+//! when a statement asks about them. A node keeps the last that it has parsed, for all its sessions.
 
 mod acl;
 mod grants;
-mod roles;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_types::database::View;
+use freshet_types::database::{Database, Isolation, View};
 use freshet_types::mirror::Mirror;
-use freshet_types::{Lsn, SqlResult};
-use parking_lot::{Mutex, RwLock};
+use freshet_types::rights::SourceRights;
+pub(crate) use freshet_types::rights::{PUBLIC, Relationship, RoleId};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
+use futures::FutureExt;
+use parking_lot::Mutex;
 
-pub(crate) use self::acl::{Grant, PUBLIC, Privileges, RoleId, parse as parse_acl, unrecognized};
+pub(crate) use self::acl::{Grant, Privileges, parse as parse_acl, privileges, unrecognized};
 pub(crate) use self::grants::Grants;
-pub(crate) use self::roles::Relationship;
-use crate::namespace::SearchPath;
 
 /// The source's role that a session's login is bound to.
 pub struct BoundRole {
     pub oid: RoleId,
-    /// The node keeps this current. A superuser needs no grants, and so no mirror.
+    /// The node keeps this current within a second, for what takes no snapshot.
     pub is_superuser: AtomicBool,
-    pub rights: Arc<Rights>,
+    pub mirrored_grants: Arc<MirroredGrants>,
+    /// The session's.
+    pub database: Arc<dyn Database>,
+}
+
+/// A role whose rights count in place of the login's.
+pub struct AssumedRole {
+    pub oid: RoleId,
+    pub name: String,
+    /// As it was when the role was taken on.
+    pub is_superuser: bool,
+    /// Whether it is the owner of a `SECURITY DEFINER` function, and does not come of `SET ROLE`.
+    pub is_definer: bool,
 }
 
 impl BoundRole {
@@ -39,59 +48,54 @@ impl BoundRole {
         self.is_superuser.load(Relaxed)
     }
 
-    /// Leaves out the schemas that the role may not use, as PostgreSQL does.
-    pub fn usable_part(&self, path: &Arc<SearchPath>) -> Arc<SearchPath> {
-        if self.is_superuser() {
-            return path.clone();
-        }
-        let grants = self.rights.grants();
-        let is_usable =
-            |schema: &&str| grants.on_schema(self.oid, schema).is_none_or(|it| it.has_any(Privileges::USAGE));
-        if path.named().all(|schema| is_usable(&schema)) {
-            return path.clone();
-        }
-        Arc::new(path.filtered(is_usable))
-    }
-}
-
-/// The latest grants that a node has seen.
-#[derive(Default)]
-pub struct Rights {
-    grants: RwLock<Arc<Grants>>,
-    /// The snapshot that they are from. This is locked while they are read, which holds up no use of the former ones.
-    snapshot: Mutex<Lsn>,
-}
-
-impl Rights {
-    pub(crate) fn grants(&self) -> Arc<Grants> {
-        self.grants.read().clone()
+    /// The role that `SET ROLE` names, if the login may take it on.
+    pub fn assume(&self, name: &str) -> SqlResult<AssumedRole> {
+        let rights = SourceRights::read(&*self.latest_view()?)?.ok_or_else(rights_are_changing)?;
+        let missing = || SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("role \"{name}\" does not exist"));
+        let role = AssumedRole::new(rights.roles.named(name).ok_or_else(missing)?, false, &rights)?;
+        self.check_may_set(&role, &rights).map(|()| role)
     }
 
-    /// The position of the snapshot that the grants are from.
-    pub fn snapshot(&self) -> Lsn {
-        *self.snapshot.lock()
-    }
-
-    /// Takes the grants of `view`, unless those of a later snapshot are known. `database` is the followed one.
-    pub fn catch_up(&self, view: &dyn View, database: &str) -> SqlResult<()> {
-        let mut snapshot = self.snapshot.lock();
-        if view.lsn() <= *snapshot {
+    /// Fails unless the login may `SET ROLE` to `role`.
+    pub(crate) fn check_may_set(&self, role: &AssumedRole, rights: &SourceRights) -> SqlResult<()> {
+        if rights.roles.get(role.oid).is_some() && rights.roles.relates(self.oid, Relationship::Set, role.oid) {
             return Ok(());
         }
-        let mirror = Mirror::read(view)?.unwrap_or_default();
-        if !self.grants().are_those_of(&mirror) {
-            let read = Grants::read(&mirror, database, view);
-            // Grants that cannot be read must not leave older ones in force.
-            let (grants, outcome) = read.map_or_else(|error| (Grants::default(), Err(error)), |it| (it, Ok(())));
-            *self.grants.write() = Arc::new(grants);
-            outcome?;
-        }
-        *snapshot = view.lsn();
-        Ok(())
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied to set role \"{}\"", role.name)))
     }
 
-    /// Lets the next view count as the latest, for a node whose positions have begun again.
-    pub fn forget_snapshot(&self) {
-        *self.snapshot.lock() = Lsn::ZERO;
+    /// The last commit that the node shows. Only a replica binds logins, and it never waits for a view.
+    pub(crate) fn latest_view(&self) -> SqlResult<Arc<dyn View>> {
+        let mut transaction = self.database.begin(Isolation::default())?;
+        transaction.view(Lsn::ZERO).now_or_never().unwrap_or_else(|| Err(rights_are_changing()))
+    }
+}
+
+impl AssumedRole {
+    /// The role that has this oid.
+    pub(crate) fn new(oid: RoleId, is_definer: bool, rights: &SourceRights) -> SqlResult<AssumedRole> {
+        let role = rights.roles.get(oid).ok_or_else(rights_are_changing)?;
+        Ok(AssumedRole { oid, name: role.name.clone(), is_superuser: role.is_superuser, is_definer })
+    }
+}
+
+/// The error of a statement whose snapshot does not tell who may read what. Its session tries it again for a while.
+pub(crate) fn rights_are_changing() -> SqlError {
+    SqlError::new(SqlState::OBJECT_IN_USE, "the source's roles or grants are changing")
+        .with_hint("Try again once this replica has caught up.")
+}
+
+/// The grants that a node has last parsed from a mirror.
+#[derive(Default)]
+pub struct MirroredGrants(Mutex<Arc<Grants>>);
+
+impl MirroredGrants {
+    /// The grants of `mirror`, which is that of `view`. `database` is the followed one.
+    pub(crate) fn of(&self, mirror: &Mirror, database: &str, view: &dyn View) -> SqlResult<Arc<Grants>> {
+        let mut kept = self.0.lock();
+        if !kept.are_those_of(mirror) {
+            *kept = Arc::new(Grants::read(mirror, database, view)?);
+        }
+        Ok(kept.clone())
     }
 }

@@ -8,8 +8,8 @@ use freshet_types::name::PUBLIC;
 use freshet_types::routine::{Routine, RoutineEntry};
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState};
 
+use crate::access::check_execute;
 use crate::namespace::{PG_CATALOG, Reference};
-use crate::rights::{Grant, Privileges};
 use crate::statement::Context;
 
 /// Where a call stands.
@@ -97,19 +97,6 @@ impl RoutineUse {
 
     /// Fails unless the session's role has `EXECUTE` on the function, and `USAGE` on its schema.
     pub(crate) fn check_rights(&self, context: &Context, view: &dyn View) -> SqlResult<()> {
-        let Some(role) = context.user.role.as_ref().filter(|role| !role.is_superuser()) else { return Ok(()) };
-        let (routine, execute) = (&self.chosen, Privileges::of_letters("X"));
-        let list = Vec::from_iter(routine.executors.iter().map(|&grantee| Grant { grantee, privileges: execute }));
-        let check = || {
-            let grants = role.rights.grants();
-            let may_use = grants.on_schema(role.oid, &routine.schema).is_some_and(|it| it.has_any(Privileges::USAGE));
-            let denied = match grants.roles.privileges(role.oid, routine.owner, &list).has_any(execute) {
-                _ if !may_use && !self.is_printed => format!("schema {}", routine.schema),
-                false => format!("function {}", routine.name),
-                true => return Ok(()),
-            };
-            Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {denied}")))
-        };
-        check().or_else(|_| role.rights.catch_up(view, context.database_name()).and_then(|()| check()))
+        check_execute(&self.chosen, !self.is_printed, context, view)
     }
 }

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use freshet_types::roles::SourceRoles;
 use freshet_types::routine::Routine;
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult};
 
+use crate::access::narrower_path;
 use crate::namespace::SearchPath;
-use crate::rights::BoundRole;
 use crate::setting::SettingValues;
 use crate::statement::Context;
 
@@ -30,6 +29,10 @@ impl SettingValues for Overlaid {
         others.chain([(self.name.clone(), self.value.clone())]).collect()
     }
 
+    fn get(&self, name: &str) -> Option<&str> {
+        if name.eq_ignore_ascii_case(&self.name) { Some(&self.value) } else { self.outer.as_ref()?.get(name) }
+    }
+
     fn checked(&self, _: &str, _: Option<&str>) -> SqlResult<String> {
         Err(SqlError::unsupported("changing a setting in a function"))
     }
@@ -46,8 +49,10 @@ pub fn enter(routine: &Routine, context: &mut Context) -> SqlResult<()> {
     }
     if routine.is_security_definer || !routine.settings.is_empty() {
         context.frame.is_altered = true;
-        if let Some(role) = &context.user.role {
-            context.search_path = role.usable_part(&context.search_path);
+        if let Some(view) = context.frame.view()
+            && let Some(path) = narrower_path(context, view)?
+        {
+            context.search_path = path.into();
         }
     }
     Ok(())
@@ -56,41 +61,28 @@ pub fn enter(routine: &Routine, context: &mut Context) -> SqlResult<()> {
 /// A login's own list of tables still holds, and one that is no role of the source's gains no rights.
 fn become_owner(routine: &Routine, context: &mut Context) -> SqlResult<()> {
     let view = context.frame.view().ok_or_else(|| SqlError::unsupported("SECURITY DEFINER here"))?;
-    let roles = SourceRoles::read(view)?.unwrap_or_default();
-    let (name, owner) = roles.by_name.iter().find(|(_, role)| role.oid == routine.owner).ok_or_else(|| {
-        SqlError::new(SqlState::OBJECT_IN_USE, format!("the owner of {} is being read from the source", routine.name))
-    })?;
-    context.user.name = name.as_str().into();
-    if let Some(role) = &mut context.user.role {
-        *role = Arc::new(BoundRole {
-            oid: owner.oid,
-            is_superuser: owner.is_superuser.into(),
-            rights: role.rights.clone(),
-        });
-    }
+    context.user = context.user.as_definer(routine.owner, view)?;
     // `$user` now means the owner, who may use other schemas too.
     let sets_path = routine.settings.iter().any(|setting| setting.starts_with("search_path="));
     if !sets_path
         && context.search_path.check_known().is_ok()
-        && let Some(path) = current("search_path", context)?
+        && let Some(path) = context.setting("search_path").map(str::to_owned)
     {
         set("search_path", &path, context)?;
     }
     Ok(())
 }
 
-fn current(name: &str, context: &Context) -> SqlResult<Option<String>> {
-    Ok(context.all_settings()?.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| value))
-}
-
 fn set(name: &str, value: &str, context: &mut Context) -> SqlResult<()> {
     let refusal = || SqlError::unsupported(format_args!("{name} = '{value}' in a function"));
     let mut bearing = DatabaseSettings::FOLLOWED.iter().chain(&BEARING_ON_ANSWERS);
     match &*name.to_ascii_lowercase() {
-        "search_path" => context.search_path = SearchPath::parse(value, &context.user.name).ok_or_else(refusal)?.into(),
+        "search_path" => {
+            context.search_path = SearchPath::parse(value, context.user.current_name()).ok_or_else(refusal)?.into()
+        }
         "timezone" => context.locale.zone = context.locale.zone.for_session(value)?,
         _ if bearing.any(|it| it.eq_ignore_ascii_case(name)) => {
-            let is_unchanged = current(name, context)?.is_some_and(|current| current.eq_ignore_ascii_case(value));
+            let is_unchanged = context.setting(name).is_some_and(|current| current.eq_ignore_ascii_case(value));
             return if is_unchanged { Ok(()) } else { Err(refusal()) };
         }
         _ => {}

@@ -116,11 +116,17 @@ fn set(words: &mut Words) -> SqlResult<Command> {
     if words.take("session characteristics as transaction") {
         return modes(words).map(Command::SetDefaultModes);
     }
-    let refused = ["TRANSACTION SNAPSHOT", "SESSION AUTHORIZATION", "ROLE", "CONSTRAINTS"];
+    let refused = ["TRANSACTION SNAPSHOT", "CONSTRAINTS"];
     if let Some(what) = refused.iter().find(|what| words.take(what)) {
         return Err(SqlError::unsupported(format_args!("SET {what}")));
     }
+    if words.take("session authorization") {
+        return set_user(words, "session_authorization", false);
+    }
     let local = !words.take("session") && words.take("local");
+    if words.take("session authorization") {
+        return set_user(words, "session_authorization", local);
+    }
     if words.take("transaction") {
         return Ok(Command::Transaction(Control::SetModes(modes(words)?)));
     }
@@ -129,8 +135,8 @@ fn set(words: &mut Words) -> SqlResult<Command> {
         Some((_, name)) => (*name).to_owned(),
         None => {
             let name = setting_name(words)?;
-            if !words.take_token(Token::Eq) {
-                words.expect("to")?;
+            if !words.take_token(Token::Eq) && !words.take("to") {
+                return if name == "role" { set_user(words, &name, local) } else { Err(words.unexpected()) };
             }
             name
         }
@@ -143,6 +149,12 @@ fn set(words: &mut Words) -> SqlResult<Command> {
         |words: &mut Words| words.value().map(|it| if name == "search_path" { quoted(&it).into_owned() } else { it });
     let value = if to_default { None } else { Some(words.list(item)?.join(", ")) };
     Ok(Command::Set { name, value, local })
+}
+
+/// The rest of `SET ROLE` or `SET SESSION AUTHORIZATION`.
+fn set_user(words: &mut Words, setting: &str, local: bool) -> SqlResult<Command> {
+    let value = if words.take("default") { None } else { Some(words.value()?) };
+    Ok(Command::Set { name: setting.to_owned(), value, local })
 }
 
 /// `'-08:00' HOUR TO MINUTE`, as a number of hours.

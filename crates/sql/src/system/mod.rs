@@ -46,7 +46,7 @@ pub use catalog::{AwaitedMark, Catalog, Index};
 pub use drivers::TypeLookup;
 use freshet_types::{SqlResult, TableName, Value};
 pub use reading::SystemRelation;
-pub(crate) use reading::{being_read, current_mirror};
+pub(crate) use reading::current_mirror;
 pub use relations::{Kind, Relation, Relations};
 pub use roles::read_users;
 

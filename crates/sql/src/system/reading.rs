@@ -52,9 +52,7 @@ impl Catalog {
             let mirror =
                 self.mirror(context)?.ok_or_else(|| SqlError::unsupported("asking for another user's privileges"))?;
             let grants = match &context.user.role {
-                Some(role) => {
-                    role.rights.catch_up(&*self.view, context.database_name()).map(|()| role.rights.grants())?
-                }
+                Some(role) => role.mirrored_grants.of(mirror, context.database_name(), &*self.view)?,
                 None => Arc::new(Grants::read(mirror, context.database_name(), &*self.view)?),
             };
             match grants.lacking {

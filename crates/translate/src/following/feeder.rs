@@ -14,13 +14,14 @@ use std::sync::Arc;
 use freshet_pgwal::record::File;
 use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
+use freshet_types::rights::RightsChange;
 
 use super::follower::Follower;
 use super::transactions::{CatalogReading, Committed};
 use crate::catalog::Catalog;
 use crate::catalog_change::{Object, OverridesChange, RowsAfter};
 use crate::interruption::{Interruption, Result};
-use crate::judge::{Expressions, Judge, Judging, TextKey, namesakes};
+use crate::judge::{Expressions, Judge, Judging, RightsWatch, TextKey, namesakes};
 use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::TableSchema;
 use crate::system_catalog::SystemTable;
@@ -34,6 +35,7 @@ const READINGS_TO_AGREE: u64 = 3;
 pub struct Feeder {
     pub follower: Follower,
     stage: Stage,
+    rights: RightsWatch,
     /// The texts that must be learned before any table is judged.
     wanted_texts: Vec<TextKey>,
 }
@@ -57,7 +59,7 @@ pub(crate) struct Migration {
 
 impl Feeder {
     pub fn new(follower: Follower) -> Feeder {
-        Feeder { follower, stage: Stage::Joining, wanted_texts: Vec::new() }
+        Feeder { follower, stage: Stage::Joining, rights: RightsWatch::default(), wanted_texts: Vec::new() }
     }
 
     /// Takes the one reading of the catalog. `judge` needs no precedent but that of the `known` tables.
@@ -84,6 +86,12 @@ impl Feeder {
 
     pub(crate) fn is_feeding(&self) -> bool {
         matches!(self.stage, Stage::Feeding(_))
+    }
+
+    /// Every right, for replicas to go on from. Call this as it begins to feed.
+    pub(crate) fn first_rights(&mut self) -> RightsChange {
+        let Stage::Feeding(judge) = &self.stage else { unreachable!("it has begun to feed") };
+        self.rights.compare_all(judge, self.follower.view())
     }
 
     /// Compares some tables with the `known` ones, and begins to feed if that has proved them all.
@@ -165,6 +173,8 @@ impl Feeder {
         if touched.is_empty() && affected.is_empty() {
             return objects;
         }
+        let rights = self.rights.compare(judge, view, &touched, &affected);
+        objects.extend((!rights.is_empty()).then(|| Object::Rights(rights.into())));
         let mut judging = judge.at(view);
         objects.extend(affected.into_iter().flat_map(|oid| differences(&mut judging, known, oid)));
         for object in &objects {

@@ -18,6 +18,7 @@ use crate::wal::chunks::Chunks;
 const GLOBAL_TABLESPACE: Oid = 1664;
 const PG_OPERATOR: Oid = 2617;
 const PG_REWRITE: Oid = 2618;
+const PG_POLICY: Oid = 3256;
 const PG_LARGEOBJECT_METADATA: Oid = 2995;
 
 /// What must be known of a server to follow its catalogs. [`CatalogLayout::query`] answers with one.
@@ -52,7 +53,7 @@ impl CatalogLayout {
     /// SQL for one value of JSON. It must run in a transaction of its own.
     pub fn query() -> String {
         let followed = SystemTable::ALL.iter().map(|table| table.oid());
-        let oids = Vec::from_iter(followed.chain([PG_OPERATOR, PG_REWRITE, PG_LARGEOBJECT_METADATA]));
+        let oids = Vec::from_iter(followed.chain([PG_OPERATOR, PG_REWRITE, PG_POLICY, PG_LARGEOBJECT_METADATA]));
         include_str!("layout.sql").replace("$CATALOGS", &format!("ARRAY{oids:?}::oid[]"))
     }
 
@@ -68,7 +69,7 @@ pub(super) enum Contents {
     Rows(SystemTable),
     /// The long values of a catalog.
     Chunks,
-    /// Operators or rules. It matters only that one has changed.
+    /// Operators, rules or policies. It matters only that one has changed.
     Definitions,
     LargeObjects,
 }

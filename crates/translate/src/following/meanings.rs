@@ -1,6 +1,6 @@
 //! Tells which changes of catalog rows may change the source's [overrides](freshet_types::overrides).
 //!
-//! Views, functions, overloads, casts and collations are read by SQL, since they rest on texts that only the server can print.
+//! Views, policies, functions, overloads, casts and collations are read by SQL, since they rest on texts that only the server can print.
 //! So a commit that may change them still waits for a reading, and all others do not.
 //!
 //! Invariant: this errs only toward waiting. What a view or a function has once used is never forgotten.
@@ -12,11 +12,12 @@ use crate::system_catalog::rows::FIRST_NORMAL_OID;
 use crate::system_catalog::{Row, SystemTable};
 
 const PG_REWRITE: Oid = 2618;
+const PG_POLICY: Oid = 3256;
 
-/// SQL for the oids of all that the database's own rules use, and so of its views too. The types and
+/// SQL for the oids of all that the database's own rules and policies use, and so of its views too. The types and
 /// relations that its functions use count likewise, and so does every composite type's relation.
 pub const USED_BY_VIEWS: &str = "SELECT coalesce(json_agg(oid::int8), '[]') FROM (
-    SELECT refobjid FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid >= 16384
+    SELECT refobjid FROM pg_depend WHERE classid IN ('pg_rewrite'::regclass, 'pg_policy'::regclass) AND objid >= 16384
     UNION SELECT refobjid FROM pg_depend
     WHERE classid = 'pg_proc'::regclass AND objid >= 16384 AND refclassid IN ('pg_type'::regclass, 'pg_class'::regclass)
     UNION SELECT oid FROM pg_class WHERE relkind = 'c'
@@ -36,7 +37,7 @@ impl Meanings {
     /// Takes an insert, an update or a delete, and tells whether it may change what SQL reads of the overrides.
     pub fn note(&mut self, old: Option<&Row>, new: Option<&Row>) -> bool {
         self.used_by_views.extend(match new {
-            Some(Row::PgDepend(it)) if it.classid == PG_REWRITE => Some(it.refobjid),
+            Some(Row::PgDepend(it)) if matches!(it.classid, PG_REWRITE | PG_POLICY) => Some(it.refobjid),
             Some(Row::PgDepend(it)) if it.classid == SystemTable::PgProc.oid() && it.refobjid >= FIRST_NORMAL_OID => {
                 Some(it.refobjid)
             }

@@ -12,6 +12,7 @@
 
 mod bounds;
 mod choice;
+mod grants;
 mod kept_off;
 pub mod namesakes;
 mod obstacle;
@@ -26,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use choice::Candidate;
+pub use grants::RightsWatch;
 pub use kept_off::Precedent;
 use rights::Rights;
 pub use rules::{Rules, ServerFacts};

@@ -102,14 +102,14 @@ impl Checks<'_> {
             return fail(format!("it includes the rows of {child}, which is excluded"), "exclude both or neither");
         }
         let subject = match &self.table.candidate.guard {
-            _ if !self.judging.judge.rules.choices.heeds_row_security => return Ok(()),
+            _ if !self.judging.judge.rules.choices.keeps_guarded_tables_off() => return Ok(()),
             _ if self.class.relrowsecurity => "it".into(),
             Some(guard) => format!("it holds rows of {guard}, which"),
             None => return Ok(()),
         };
         fail(
-            format!("{subject} has row security, and replicas would show every row to every user"),
-            "start the decoder with --ignore-row-security, if that is what you want",
+            format!("{subject} has row security, and this stream has kept such rows off its nodes since release 0.1.0"),
+            "start the decoder once with --lift row-security, and replicas will store them and apply the policies",
         )
     }
 

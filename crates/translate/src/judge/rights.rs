@@ -2,15 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use freshet_types::rights::{DATABASE_OWNER, PUBLIC, READ_ALL_DATA, WRITE_ALL_DATA};
+
 use super::rules::ServerFacts;
 use crate::pgoutput::Oid;
 use crate::system_catalog::rows::{PgAuthMembers, PgAuthid, PgClass, PgDatabase, PgNamespace};
-use crate::system_catalog::{Readers, View, close};
-
-const PUBLIC: Oid = 0;
-const PG_DATABASE_OWNER: Oid = 6171;
-const PG_READ_ALL_DATA: Oid = 6181;
-const PG_WRITE_ALL_DATA: Oid = 6182;
+use crate::system_catalog::{View, close};
 
 #[derive(PartialEq)]
 pub(super) struct Rights {
@@ -28,7 +25,7 @@ impl Rights {
             let grants = view.of::<PgAuthMembers>(role).into_iter();
             let granted = grants.filter(|grant| grant.inherit_option.unwrap_or(inherits)).map(|grant| grant.roleid);
             let owns_database = database_owner == Some(role) && (inherits || facts.major_version >= 16);
-            granted.chain(owns_database.then_some(PG_DATABASE_OWNER)).collect()
+            granted.chain(owns_database.then_some(DATABASE_OWNER)).collect()
         });
         Rights { user: view.get(facts.user).unwrap_or_default(), inherited }
     }
@@ -40,12 +37,12 @@ impl Rights {
 
     /// `has_schema_privilege(schema, 'USAGE')`.
     pub fn may_use(&self, schema: &PgNamespace) -> bool {
-        self.is_reader(schema.nspacl.as_ref(), schema.nspowner) || self.has_those_of(PG_WRITE_ALL_DATA)
+        self.is_reader(schema.nspacl.as_ref().map(|it| &*it.0), schema.nspowner) || self.has_those_of(WRITE_ALL_DATA)
     }
 
     /// `has_table_privilege(table, 'SELECT')`.
     pub fn may_read(&self, table: &PgClass) -> bool {
-        self.is_reader(table.relacl.as_ref(), table.relowner)
+        self.is_reader(table.relacl.as_ref().map(|it| &*it.0), table.relowner)
     }
 
     /// `row_security_active(table)`.
@@ -54,9 +51,9 @@ impl Rights {
         table.relrowsecurity && !self.user.rolsuper && !self.user.rolbypassrls && !is_exempt_owner
     }
 
-    fn is_reader(&self, acl: Option<&Readers>, owner: Oid) -> bool {
-        let readers = acl.map_or(std::slice::from_ref(&owner), |readers| &readers.0);
-        readers.iter().chain(&[PG_READ_ALL_DATA]).any(|&role| self.has_those_of(role))
+    fn is_reader(&self, acl: Option<&[Oid]>, owner: Oid) -> bool {
+        let readers = acl.unwrap_or(std::slice::from_ref(&owner));
+        readers.iter().chain(&[READ_ALL_DATA]).any(|&role| self.has_those_of(role))
     }
 }
 

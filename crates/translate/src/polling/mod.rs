@@ -46,10 +46,11 @@ impl Readings {
 }
 
 fn apply(log: &mut Sequencer, tables: &mut Tables, change: SchemaChange) {
-    let SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone } = change;
+    let SchemaChange { since, until, landmark, schemas, overrides, rights, access_paths, is_of_paths_alone } = change;
     let place = Place::Between { after_reading: since.number, until, landmark };
     let mut objects = Vec::from_iter(access_paths.into_iter().map(|(oid, paths)| Object::AccessPaths(oid, paths)));
     objects.extend(overrides.map(|change| Object::Overrides(Box::new(change))));
+    objects.extend((!rights.is_empty()).then(|| Object::Rights(Box::new(rights))));
     objects.extend(schemas.into_iter().map(|(oid, schema)| match schema {
         Some(schema) => {
             Object::Table { rows: judge_rows(log, tables, &schema, since.number), schema: Box::new(schema) }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use freshet_types::Lsn;
 use freshet_types::overrides::Overrides;
+use freshet_types::rights::RightsChange;
 
 use crate::access_paths::AccessPaths;
 use crate::catalog::Replicated;
@@ -51,6 +52,7 @@ pub struct SchemaChange {
     /// `None` for a table that has been dropped, or is no longer chosen.
     pub schemas: BTreeMap<Oid, Option<TableSchema>>,
     pub overrides: Option<OverridesChange>,
+    pub rights: RightsChange,
     pub access_paths: BTreeMap<Oid, Arc<AccessPaths>>,
     /// Nothing but `access_paths` has changed, so no query need wait.
     pub is_of_paths_alone: bool,
@@ -146,6 +148,7 @@ impl Readings {
                 last.until = change.until;
                 last.landmark = change.landmark.or(last.landmark.take());
                 last.schemas.extend(change.schemas);
+                last.rights.extend(change.rights);
                 last.access_paths.extend(change.access_paths);
                 last.is_of_paths_alone &= change.is_of_paths_alone;
                 if let Some(mut later) = change.overrides {

@@ -183,27 +183,45 @@ impl Field for SortOrder {
     }
 }
 
-/// The roles to which an ACL grants `SELECT` on a table, or `USAGE` on a schema. Zero is `PUBLIC`.
+/// The bits of two privileges in an `aclitem`.
+const SELECT: u32 = 1 << 1;
+const USAGE: u32 = 1 << 8;
+
+/// The roles to which an ACL grants one privilege. Zero is `PUBLIC`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Readers(pub Vec<Oid>);
+pub struct Grantees<const PRIVILEGE: u32>(pub Vec<Oid>);
 
-impl Field for Readers {
-    const SQL: &str = "CASE WHEN cardinality($) = 0 THEN '' WHEN $ IS NOT NULL THEN array_to_string(ARRAY(\
-        SELECT grantee FROM aclexplode($) WHERE privilege_type IN ('SELECT', 'USAGE')), ' ') END";
+/// The roles that have been granted `SELECT` on a relation or a column.
+pub type Readers = Grantees<SELECT>;
+/// The roles that have been granted `USAGE` on a schema.
+pub type Users = Grantees<USAGE>;
 
-    fn from_text(text: &[u8], encoding: &Encoding) -> Option<Readers> {
-        Field::from_text(text, encoding).map(Readers)
+macro_rules! grantees_of {
+    ($privilege:literal) => {
+        concat!(
+            "CASE WHEN cardinality($) = 0 THEN '' WHEN $ IS NOT NULL THEN array_to_string(ARRAY(",
+            "SELECT grantee FROM aclexplode($) WHERE privilege_type = '",
+            $privilege,
+            "'), ' ') END"
+        )
+    };
+}
+
+impl<const PRIVILEGE: u32> Field for Grantees<PRIVILEGE> {
+    const SQL: &str = if PRIVILEGE == SELECT { grantees_of!("SELECT") } else { grantees_of!("USAGE") };
+
+    fn from_text(text: &[u8], encoding: &Encoding) -> Option<Self> {
+        Field::from_text(text, encoding).map(Grantees)
     }
 
     /// An `aclitem` is a grantee, a grantor and a set of rights, which grew to 64 bits in 16.
-    fn from_stored(bytes: &[u8], encoding: &Encoding) -> Option<Readers> {
-        const SELECT_OR_USAGE: u32 = 1 << 1 | 1 << 8;
-        let mut readers = Vec::new();
+    fn from_stored(bytes: &[u8], encoding: &Encoding) -> Option<Self> {
+        let mut grantees = Vec::new();
         for item in fixed_elements(bytes)? {
             let word = |at| u32::from_stored(item.get(at..at + 4)?, encoding);
-            readers.extend((word(8)? & SELECT_OR_USAGE != 0).then_some(word(0)?));
+            grantees.extend((word(8)? & PRIVILEGE != 0).then_some(word(0)?));
         }
-        Some(Readers(readers))
+        Some(Grantees(grantees))
     }
 }
 

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 pub use declare::SystemColumn;
-pub use field::{Cell, ColumnList, Function, IsSet, MissingValue, Readers, SortOrder};
+pub use field::{Cell, ColumnList, Function, IsSet, MissingValue, Readers, SortOrder, Users};
 pub use overlay::Overlay;
 use packed_map::{Key, PackedMap};
 use printed_defaults::Reprinting;

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::declare::{SystemColumn, pack, system_tables, unpack};
-use super::field::{Cell, ColumnList, Field, Function, IsSet, MissingValue, Readers, SortOrder};
+use super::field::{Cell, ColumnList, Field, Function, IsSet, MissingValue, Readers, SortOrder, Users};
 use crate::characters::Encoding;
 use crate::pgoutput::{Oid, SourceXid};
 
@@ -37,7 +37,7 @@ system_tables! {
         xmin: SourceXid,
         nspname: String,
         nspowner: Oid,
-        nspacl: Option<Readers>,
+        nspacl: Option<Users>,
     }
 
     /// A relation that is neither temporary nor the index of a TOAST table.
@@ -107,6 +107,7 @@ system_tables! {
         attgenerated: u8,
         attisdropped: bool,
         attcollation: Oid,
+        attacl: Option<Readers>,
         attmissingval: MissingValue,
     }
 
@@ -280,8 +281,11 @@ system_tables! {
         member: Oid,
         roleid: Oid,
         grantor: Oid,
+        admin_option: bool,
         /// From 16. Before that, the member's `rolinherit` decides.
         inherit_option: Option<bool>,
+        /// From 16. Before that, every member may `SET ROLE`.
+        set_option: Option<bool>,
     }
 
     /// A database.

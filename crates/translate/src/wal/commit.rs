@@ -38,8 +38,8 @@ pub(super) struct Commit {
 }
 
 impl Commit {
-    /// `None` if it has changed neither a row nor a catalog from within the database. What another does to the catalogs that
-    /// all share, such as the roles, has no bearing on how rows are read, and is left to the next reading.
+    /// `None` if it has changed neither a row nor a catalog from within the database, nor from any other one of the
+    /// catalogs that all share, such as the roles.
     pub fn of(
         transaction: Open,
         ending: &Ending,
@@ -49,7 +49,8 @@ impl Commit {
     ) -> Option<Commit> {
         let altered: Vec<_> = ending.invalidated(database).collect();
         let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
-        let has_changed_catalog = ending.has_changed_catalog() && ending.database == Some(database);
+        let has_changed_catalog =
+            ending.has_changed_catalog() && (ending.database == Some(database) || ending.may_have_changed_roles());
         let matters = transaction.has_edits() || has_changed_catalog || migration.is_some();
         let (xid, has_changed_our_catalog) = (ending.xid, ending.has_changed_catalog_of(database));
         matters.then_some(Commit {

@@ -203,6 +203,7 @@ impl WalReader {
             (self.live.feeder, self.live.failure_to_join) = (None, Some(why));
         } else if feeder.is_feeding() {
             (self.is_joining, pace.is_following) = (false, true);
+            log.tell_rights(&feeder.first_rights(), &Default::default());
             pace.unseen.number_from(readings.latest.number);
         }
     }

@@ -7,7 +7,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use freshet_env::Env;
+use freshet_log::control;
 use freshet_net::status::Role;
+use freshet_translate::choices::Choices;
+use freshet_translate::protections::Protections;
 use serde_json::Value;
 use tokio_postgres::Client;
 
@@ -299,4 +303,51 @@ async fn leader_of(voters: &[Node]) -> String {
         None
     })
     .await
+}
+
+/// Without `OLD_FRESHET`, the decoder's directory has only the file in which such a stream leaves its protections.
+#[tokio::test]
+async fn tables_that_were_kept_off_for_their_row_security_stay_off_until_that_is_lifted() {
+    let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+    let guarded = "CREATE TABLE pay (id int PRIMARY KEY, note text); INSERT INTO pay VALUES (1, 'hunter');
+                   ALTER TABLE pay ENABLE ROW LEVEL SECURITY";
+    sql(&postgres.connect().await, guarded).await;
+    let mut decoder = old_node(Role::Decoder, &["--source", &postgres.url()]);
+    let mut replica = old_node(Role::Replica, &["--upstream", &decoder.peer_address]);
+    if old_program().is_none() {
+        let choices = Choices { heeds_row_security: true, ..Choices::default() };
+        std::fs::create_dir_all(&decoder.data).unwrap();
+        std::fs::copy(samples("disk", 7).join("postgres-decoder/role"), decoder.data.join("role")).unwrap();
+        let protections = Protections { choices, ..Protections::default() };
+        control::write(&Env::system(), &decoder.data.join("protections"), &protections).unwrap();
+    }
+    for (flag, wanted) in [
+        (None, "row security"),
+        (None, "--lift row-security"),
+        (Some("--lift=row-security"), "hunter"),
+        (None, "hunter"),
+    ] {
+        decoder.flags.retain(|flag| !flag.starts_with("--lift"));
+        decoder.flags.extend(flag.map(Into::into));
+        decoder.start();
+        replica.start();
+        let answer = async || {
+            Some(format!(
+                "{:?}",
+                connect(&replica.url())
+                    .await
+                    .ok()?
+                    .query_one("SELECT note FROM pay", &[])
+                    .await
+                    .map(|row| row.get::<_, String>(0))
+            ))
+        };
+        wait_for(wanted, async || answer().await.filter(|answer| answer.contains(wanted))).await;
+        for node in [&mut decoder, &mut replica] {
+            node.kill();
+            node.program = None;
+        }
+        let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&decoder.data));
+        assert!(wanted == "hunter" || !stream.contains("hunter"));
+    }
 }

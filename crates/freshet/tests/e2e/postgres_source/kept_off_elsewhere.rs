@@ -3,7 +3,7 @@
 use super::promises::{PGOUTPUT, WAL, drop_slots, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::{Trio, reads_wal};
-use crate::harness::{Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::harness::{assert_mentions, rows_or_refusal, sql, wait_for};
 
 const USERS: &str = "
     CREATE TABLE users (id int PRIMARY KEY, password text); INSERT INTO users VALUES (1, 'hunter-1');";
@@ -72,7 +72,7 @@ async fn a_table_that_holds_rows_which_are_kept_off_is_set_aside() {
 #[tokio::test]
 async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
     let schema = format!(
-        "{USERS} ALTER TABLE users ENABLE ROW LEVEL SECURITY;
+        "{USERS} DELETE FROM users; {GUARD_USERS};
          CREATE TABLE log (id int PRIMARY KEY); INSERT INTO log SELECT generate_series(1, 20000)"
     );
     let trio = Trio::start(&schema).await;
@@ -85,40 +85,31 @@ async fn such_a_column_reaches_no_file_while_only_an_open_job_knows_of_it() {
     assert_has_no_secret(&trio.decoder);
 }
 
-/// Runs a job on `users` that leaves it with row security.
-async fn after_a_job_that_guards_users(read: [&str; 2], job: &str) -> Trio {
-    let trio = Trio::start_with("CREATE TABLE users (id int PRIMARY KEY, password text)", &read).await;
-    trio.assert_returns("users").await;
-    if read == WAL {
-        wait_for_log(&trio.decoder, "the catalog is taken from the WAL").await;
-    }
-    trio.run(job).await;
-    assert_mentions(&trio.wait_until_set_aside("users").await, &["has row security"]);
-    trio.catch_up(&trio.replica).await;
-    trio
-}
-
 #[tokio::test]
-async fn rows_that_a_job_writes_after_enabling_row_security_reach_no_file_from_the_wal() {
-    let trio = after_a_job_that_guards_users(WAL, &format!("{GUARD_USERS}; {LOAD_USERS}")).await;
-    assert_has_no_secret(&trio.decoder);
-}
-
-#[tokio::test]
-async fn no_row_of_a_job_that_enables_row_security_reaches_a_file() {
+async fn no_row_of_a_job_that_enables_row_security_is_shown_to_those_whom_it_binds() {
+    let schema =
+        "CREATE TABLE users (id int PRIMARY KEY, password text); CREATE ROLE ann LOGIN IN ROLE pg_read_all_data";
+    let count = "SELECT count(*) FROM users";
     for (read, first, second) in [(PGOUTPUT, GUARD_USERS, LOAD_USERS), (WAL, LOAD_USERS, GUARD_USERS)] {
-        let trio = after_a_job_that_guards_users(read, &format!("{first}; {second}")).await;
-        expect_failure("job-that-enables-row-security-spools-its-rows", Shows::Always, async {
-            assert_has_no_secret(&trio.decoder)
-        })
-        .await;
+        let trio = Trio::start_with(schema, &read).await;
+        trio.assert_returns("users").await;
+        if read == WAL {
+            wait_for_log(&trio.decoder, "the catalog is taken from the WAL").await;
+        }
+        let (ann, stranger) = (trio.replica_as("ann").await, trio.replica_as("stranger").await);
+        let job = trio.begin(&format!("{first}; {second}")).await;
+        trio.wait_for_staging().await;
+        assert_eq!([sql(&ann, count).await, sql(&stranger, count).await], [["0"], ["0"]]);
+        sql(&job, "COMMIT").await;
+        assert_eq!([trio.read(count).await, sql(&ann, count).await], [["49999"], ["0"]]);
+        assert_mentions(&rows_or_refusal(&stranger, count).await.unwrap_err(), &["permission denied"]);
     }
 }
 
 /// A source with a protected table, and a large one with a column of the composite type `entry`.
 async fn beside_a_log_of_entries(read: [&str; 2]) -> Trio {
     let schema = format!(
-        "{USERS} ALTER TABLE users ENABLE ROW LEVEL SECURITY;
+        "{USERS} DELETE FROM users; {GUARD_USERS};
          CREATE TYPE detail AS (note text); CREATE TYPE entry AS (number int, details detail[]);
          CREATE TABLE log (id int PRIMARY KEY, was entry); INSERT INTO log SELECT generate_series(1, 20000)"
     );

@@ -35,8 +35,15 @@ async fn each_kind_of_change_to_an_older_object_is_followed_at_its_commit() {
     trio.run("ALTER INDEX early_pkey RENAME TO by_id").await;
     assert_eq!(trio.read("SELECT index_name FROM freshet_indexes WHERE table_name = 'orders'").await, ["by_id"]);
     trio.run("ALTER TABLE orders ENABLE ROW LEVEL SECURITY").await;
-    let refusal = rows_or_refusal(&trio.catch_up(&trio.replica).await, "TABLE orders").await.unwrap_err();
-    assert_mentions(&refusal, &["row security"]);
+    trio.catch_up(&trio.replica).await;
+    let refusal = rows_or_refusal(&trio.replica_as("stranger").await, "TABLE orders").await.unwrap_err();
+    assert_mentions(&refusal, &["permission denied"]);
+    trio.run("INSERT INTO orders VALUES (8); CREATE ROLE ann IN ROLE pg_read_all_data").await;
+    for policy in ["CREATE POLICY p ON orders USING (id = 8)", "ALTER POLICY p ON orders USING (id <> 8)"] {
+        trio.run(policy).await;
+        let query = "SET ROLE ann; TABLE orders";
+        assert_eq!(trio.read(query).await, trio.run(query).await, "after {policy}");
+    }
 }
 
 #[tokio::test]

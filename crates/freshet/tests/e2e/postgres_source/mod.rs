@@ -55,6 +55,7 @@ mod right_or_refused;
 mod rivals;
 mod roles;
 mod rollbacks;
+mod row_security;
 mod rows;
 mod schemas;
 mod session_defaults;

@@ -53,18 +53,19 @@ async fn row_security_covers_the_partitions_and_children_that_hold_the_rows() {
     trio.run("CREATE TABLE pay_1 PARTITION OF pay DEFAULT; INSERT INTO pay VALUES (2, 'hunter-2'), (200, 'hunter-3')")
         .await;
     trio.run("INSERT INTO letters VALUES (2, 'hunter-4')").await;
-    let replica = trio.catch_up(&trio.replica).await;
-    for (table, guard) in [("pay_0", "public.pay"), ("pay_1", "public.pay"), ("letters", "public.files")] {
-        assert!(replica.simple_query(&format!("TABLE {table}")).await.is_err(), "{table} can be read");
-        assert_mentions(&trio.wait_until_set_aside(table).await, &["row security", guard]);
+    let strangers_count = async |trio: &Trio, table| {
+        trio.assert_returns(table).await;
+        super::locales::answer(&trio.replica_as("stranger").await, &format!("SELECT count(*) FROM {table}")).await
+    };
+    for table in ["pay_0", "pay_1", "letters"] {
+        assert_mentions(&strangers_count(&trio, table).await.unwrap_err(), &["42501", "row security"]);
     }
-    assert_has_no_secret(&trio.decoder);
 
     trio.run("ALTER TABLE files DISABLE ROW LEVEL SECURITY").await;
-    trio.assert_returns("letters").await;
+    assert_eq!(strangers_count(&trio, "letters").await.unwrap(), ["2"]);
     trio.decoder.flags.push("--ignore-row-security".into());
     trio.decoder.restart().await;
-    trio.assert_returns("pay_0").await;
+    assert_eq!(strangers_count(&trio, "pay_0").await.unwrap(), ["2"]);
 }
 
 #[tokio::test]

@@ -190,9 +190,9 @@ async fn a_revocation_reaches_a_prepared_statement_in_an_open_snapshot() {
     }
 }
 
-/// The mirror is kept from being read, so the replica has the grants from before the migrations.
+/// The mirror is kept from being read, and the grants need none.
 #[tokio::test]
-async fn late_grants_follow_their_tables_and_columns_through_a_swap_of_names() {
+async fn grants_follow_their_tables_and_columns_through_a_swap_of_names() {
     let trio = Trio::start_as("reader", &format!("{} {READER}", include_str!("roles.sql")), &[]).await;
     let (clerk, outsider) = (trio.replica_as("clerk").await, trio.replica_as("outsider").await);
     assert_eq!(sql(&clerk, "SELECT note FROM wages WHERE id = 1").await, ["late"]);
@@ -214,7 +214,7 @@ async fn late_grants_follow_their_tables_and_columns_through_a_swap_of_names() {
         refusal(&outsider, "TABLE notices"),
         refusal(&outsider, "TABLE newest"),
     );
-    assert_eq!(refusals, ("42501".into(), "55006".into(), "55006".into()));
+    assert_eq!(refusals, ("42501".into(), "42501".into(), "42501".into()));
 }
 
 #[tokio::test]

@@ -29,7 +29,6 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
         "ALTER TABLE public.deferred REPLICA IDENTITY FULL",
         "ALTER TABLE public.nameless REPLICA IDENTITY DEFAULT",
         "ALTER TABLE public.indexed REPLICA IDENTITY USING INDEX indexed_n_key",
-        "--ignore-row-security",
         "ALTER TABLE public.fleeting SET LOGGED",
         "GRANT SELECT ON public.part TO ann",
         "GRANT CREATE ON DATABASE postgres TO ann",
@@ -37,7 +36,7 @@ async fn the_check_lists_all_that_must_change_and_changes_nothing() {
     assert_mentions(&error_of(&mut site.up(&format!("--source {url}"))), &advice);
     sql(&source, "GRANT SELECT ON papers, part TO ann").await;
     let check = |flags: &str| error_of(&mut site.freshet(&format!("source check --source {url} {flags}")));
-    assert_mentions(&check("--ignore-row-security"), &["ALTER ROLE ann BYPASSRLS", "have freshet make a publication"]);
+    assert_mentions(&check(""), &["ALTER ROLE ann BYPASSRLS", "have freshet make a publication"]);
     assert_mentions(&check("--tables papers,typo"), &["no permanent table typo"]);
     assert_mentions(&check("--exclude fleeting"), &["whole would be set aside", "fleeting, which is excluded"]);
     assert_mentions(&check("--publication inserts"), &["publication inserts leaves changes out"]);

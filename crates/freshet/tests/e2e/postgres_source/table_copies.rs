@@ -71,7 +71,7 @@ async fn a_user_who_owns_only_some_tables_follows_those_and_the_others_once_it_m
          CREATE TABLE wages (id int PRIMARY KEY); ALTER TABLE wages OWNER TO ann, ENABLE ROW LEVEL SECURITY;
          CREATE TABLE scratch (n int)"
     );
-    let mut trio = Trio::start_as("ann", &schema, &["--read", "pgoutput", "--exclude", "scratch"]).await;
+    let trio = Trio::start_as("ann", &schema, &["--read", "pgoutput", "--exclude", "scratch"]).await;
     trio.run(&format!(
         "{LINES} ALTER TABLE lines OWNER TO bob; INSERT INTO lines VALUES (1); INSERT INTO orders VALUES (1)"
     ))
@@ -87,10 +87,11 @@ async fn a_user_who_owns_only_some_tables_follows_those_and_the_others_once_it_m
     }
     trio.assert_returns("lines").await;
 
-    assert_mentions(&trio.wait_until_set_aside("wages").await, &["row security", "--ignore-row-security"]);
-    trio.decoder.flags.push("--ignore-row-security".into());
-    trio.decoder.restart().await;
+    trio.assert_returns("wages").await;
+    trio.run("ALTER TABLE wages FORCE ROW LEVEL SECURITY").await;
+    assert_mentions(&trio.wait_until_set_aside("wages").await, &["a policy hides", "ALTER ROLE ann BYPASSRLS"]);
+    trio.run("ALTER ROLE ann BYPASSRLS").await;
     trio.run("INSERT INTO wages VALUES (1)").await;
     trio.assert_returns("wages").await;
-    assert_eq!(trio.copies().await, 0);
+    assert_eq!(trio.copies().await, 1, "all tables have been copied again");
 }

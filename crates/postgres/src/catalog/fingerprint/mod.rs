@@ -67,13 +67,13 @@ pub(crate) async fn query(sql: &mut Connection, first_scanned: Oid, older_types:
     Ok(without_comments(include_str!("fingerprint.sql"))
         .replace("$RELATION_ROWS", &relation_rows())
         .replace("$TYPE_ROWS", &type_rows(first_scanned, older_types))
-        .replace("$SHARED_ROWS", &shared_rows(sql, first_scanned, false).await?)
+        .replace("$SHARED_ROWS", &shared_rows(sql, first_scanned).await?)
         .replace("$FIRST_SCANNED", &format!("'{first_scanned}'")))
 }
 
 /// A query for the digest of all the rows in each [`Shared`] group.
 pub(crate) async fn query_of_shared(sql: &mut Connection) -> Result<String> {
-    shared_rows(sql, FIRST_NORMAL_OID, true).await
+    shared_rows(sql, FIRST_NORMAL_OID).await
 }
 
 /// The digest of all the relations in each of these ranges.
@@ -114,11 +114,10 @@ fn type_rows(first_scanned: Oid, older_types: &[Oid]) -> String {
         .replace("$OLDER_TYPES", &array(older_types))
 }
 
-async fn shared_rows(sql: &mut Connection, first_scanned: Oid, has_all_roles: bool) -> Result<String> {
+async fn shared_rows(sql: &mut Connection, first_scanned: Oid) -> Result<String> {
     // Publications of whole schemas came with PostgreSQL 15.
     let listed_schemas = "SELECT to_json(coalesce(to_regclass('pg_publication_namespace'), 'pg_publication'))";
     Ok(without_comments(include_str!("shared-rows.sql"))
         .replace("$LISTED_SCHEMAS", &sql.ask::<String>(listed_schemas).await?)
-        .replace("$FIRST_SCANNED", &format!("'{first_scanned}'"))
-        .replace("$HAS_ALL_ROLES", &has_all_roles.to_string()))
+        .replace("$FIRST_SCANNED", &format!("'{first_scanned}'")))
 }

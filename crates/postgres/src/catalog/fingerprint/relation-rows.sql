@@ -11,6 +11,7 @@ SELECT owner, hashint8extended(version::text::int8, owner::int8 << 24 # member) 
     UNION ALL SELECT attrelid, attnum, xmin FROM pg_attribute WHERE attrelid = ANY ((TABLE typed)::oid[]) AND attnum > 0
     UNION ALL SELECT indrelid, indexrelid::int8, xmin FROM pg_index WHERE indrelid = ANY ((TABLE typed)::oid[])
     UNION ALL SELECT prrelid, oid::int8, xmin FROM pg_publication_rel WHERE prrelid BETWEEN low AND high
+    UNION ALL SELECT polrelid, oid::int8, xmin FROM pg_policy WHERE polrelid = ANY ((TABLE typed)::oid[])
     -- Sessions may be told of a link's change under either of its tables.
     UNION ALL SELECT inhrelid, inhparent::int8, xmin FROM pg_inherits WHERE inhrelid = ANY ((TABLE typed)::oid[])
     UNION ALL SELECT inhparent, inhrelid::int8, xmin FROM pg_inherits WHERE inhparent = ANY ((TABLE typed)::oid[])

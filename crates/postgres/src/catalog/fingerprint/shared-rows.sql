@@ -1,5 +1,5 @@
 -- A digest for each group of the catalog rows that belong to no table or type. Sessions are told of every change to a schema,
--- a function or an operator, so it leaves out those below $FIRST_SCANNED. It has other roles than ours only if $HAS_ALL_ROLES.
+-- a function or an operator, so it leaves out those below $FIRST_SCANNED.
 SELECT json_object_agg(kind, digest) FROM (
     SELECT kind, sum(hashint8extended(version::text::int8, id::int8) >> 20) AS digest FROM (
         SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid >= $FIRST_SCANNED AND nspname !~ '^pg_(toast_)?temp'
@@ -16,6 +16,6 @@ SELECT json_object_agg(kind, digest) FROM (
         UNION ALL SELECT 'Roles', roleid, xmin FROM pg_auth_members
         UNION ALL SELECT 'Roles', datdba, dattablespace::text::xid FROM pg_database WHERE datname = current_database()
         UNION ALL SELECT 'Roles', oid, hashtext(concat(rolname, rolsuper, rolbypassrls, rolinherit))::oid::text::xid
-            FROM pg_roles WHERE $HAS_ALL_ROLES OR rolname = current_user
+            FROM pg_roles
     ) AS versions (kind, id, version) GROUP BY kind
 ) AS digests

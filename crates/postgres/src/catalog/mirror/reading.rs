@@ -13,6 +13,7 @@ use std::time::Duration;
 use freshet_translate::Transcoder;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
 use freshet_types::mirror::{ANSWERS, ROUTINES, VIEWS};
+use freshet_types::rights::POLICIES_SCHEMA;
 use tokio::time::Instant;
 use tracing::debug;
 
@@ -92,7 +93,11 @@ async fn add_views(sql: &mut Connection, content: &mut Content, pages: &mut Page
         let is_steady = digests.as_ref() == after.get(oid);
         if !(is_steady && pages.add(VIEWS, &row)) {
             let why = if is_steady { TOO_LARGE } else { ALTERED };
-            content.gaps.add(&format!("the view {schema}.{name}"), why);
+            let what = match &**schema {
+                POLICIES_SCHEMA => format!("the policies of relation {oid}"),
+                _ => format!("the view {schema}.{name}"),
+            };
+            content.gaps.add(&what, why);
             content.has_gaps = true;
         }
     }
@@ -232,14 +237,10 @@ impl ShardReading<'_> {
     async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 5]>) -> Result<Option<String>> {
         (self.offer)(self.pages)?;
         let relations = format!("{}::oid[]", array(relations));
-        let queries = format!(
-            "SELECT class.oid, nspname, relname, concat(reloptions), concat(pg_get_viewdef(class.oid))
-             FROM pg_class AS class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-             WHERE relkind = 'v' AND class.oid = ANY ({relations});\n{};\nROLLBACK TO clean",
-            include_str!("definitions.sql")
+        let queries =
+            concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
                 .replace("$RELATIONS", &relations)
-                .replace("$IN_SHARD", &self.range.condition())
-        );
+                .replace("$IN_SHARD", &self.range.condition());
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
         if let Some(refusal) = attempt(self.sql, &queries, keep).await? {

@@ -7,12 +7,14 @@ SELECT coalesce(json_object_agg(views.oid, json_build_array(digest, (
         (SELECT sum(hashint8extended(xmin::text::int8, oid::int8)) FROM pg_enum WHERE refclassid = 'pg_type'::regclass)
     ), refobjid::int8)))
     FROM (
-        SELECT DISTINCT refclassid, refobjid FROM pg_rewrite JOIN pg_depend ON objid = pg_rewrite.oid
+        SELECT refclassid, refobjid FROM pg_rewrite JOIN pg_depend ON objid = pg_rewrite.oid
         WHERE ev_class = views.oid AND classid = 'pg_rewrite'::regclass
         UNION
         SELECT refclassid, refobjid FROM pg_depend
         WHERE objid = views.oid AND classid = 'pg_proc'::regclass
             AND (SELECT prosqlbody IS NOT NULL OR pronargdefaults > 0 OR prokind = 'a' FROM pg_proc WHERE oid = views.oid)
+        UNION SELECT refclassid, refobjid FROM pg_policy JOIN pg_depend ON objid = pg_policy.oid
+        WHERE polrelid = views.oid AND classid = 'pg_policy'::regclass
     ) AS used
     LEFT JOIN pg_class AS class ON (refclassid, refobjid) = ('pg_class'::regclass, class.oid)
     LEFT JOIN pg_type AS type ON type.oid = CASE refclassid WHEN 'pg_type'::regclass THEN refobjid ELSE class.reltype END

@@ -25,7 +25,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_translate::judge::{Judge, Precedent};
+use freshet_translate::judge::{Judge, Precedent, RightsWatch};
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::KeptOff;
 use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
@@ -34,6 +34,7 @@ use freshet_translate::{
 };
 use freshet_types::Lsn;
 use freshet_types::overrides::{LARGE_OBJECTS, Overrides};
+use freshet_types::rights::RightsChange;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -113,6 +114,9 @@ pub(crate) struct CatalogPoller<'a> {
     /// As of the last reading that was delivered.
     overrides: Overrides,
     override_watch: OverrideWatch,
+    rights: RightsWatch,
+    /// How the rights differ from those of the last reading that was delivered.
+    undelivered_rights: RightsChange,
     parents: ParentWatch,
     stirrings: Stirrings,
     large_objects: LargeObjects,
@@ -144,6 +148,8 @@ impl<'a> CatalogPoller<'a> {
             tables: ChosenTables::of(known),
             overrides: (*known.overrides).clone(),
             override_watch: OverrideWatch::default(),
+            rights: RightsWatch::default(),
+            undelivered_rights: RightsChange::default(),
             parents: ParentWatch::default(),
             stirrings: Stirrings::default(),
             large_objects: LargeObjects::default(),
@@ -315,7 +321,7 @@ impl<'a> CatalogPoller<'a> {
         sign = sign.max(found.sign);
         let overrides = found.overrides.filter(|read| *read != self.overrides);
         self.deliver(Taken { flushed: flushed.parse()?, snapshot, after, sign }, overrides, probed).await?;
-        // The mirror has more than the stream does, such as roles' memberships.
+        // The mirror has more than the stream does, such as comments.
         if found.sign.is_some() {
             self.mailbox.changed.notify_one();
         }
@@ -329,6 +335,7 @@ impl<'a> CatalogPoller<'a> {
             self.rows.read_all(sql, source, &look).await?;
             let columns = KeptOff::among(self.tables.schemas.borrow().values(), &source.choices());
             let judge = catalog::new_judge(sql, source, Precedent { columns, is_complete: self.has_stream }).await?;
+            self.undelivered_rights.extend(self.rights.compare_all(&judge, self.rows.view()));
             let mut affected = self.judge.insert(judge).all(self.rows.view());
             affected.extend(self.tables.oids());
             let overrides = Some(self.override_watch.read_all(sql, source, self.rows.view()).await?);
@@ -340,6 +347,7 @@ impl<'a> CatalogPoller<'a> {
         }
         let view = self.rows.view();
         let affected = judge.affected(view, &touched);
+        self.undelivered_rights.extend(self.rights.compare(judge, view, &touched, &affected));
         let overrides =
             self.override_watch.read_changed(sql, source, view, &self.overrides, &touched, &affected).await?;
         let sign = Some(if is_redefinition { Sign::Clear } else { Sign::Faint });
@@ -367,7 +375,10 @@ impl<'a> CatalogPoller<'a> {
         let timeline = self.timeline.through(flushed).await?;
         let mut change = None;
         let has_been_away = sign.is_some() && self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
-        let is_of_paths_alone = self.tables.undelivered.is_empty() && overrides.is_none() && !has_been_away;
+        let is_of_paths_alone = self.tables.undelivered.is_empty()
+            && overrides.is_none()
+            && self.undelivered_rights.is_empty()
+            && !has_been_away;
         if !is_of_paths_alone || !self.tables.undelivered_paths.is_empty() {
             let until = wal::inserted(&mut self.sql).await?;
             wal::push(&mut self.sql, 0).await?;
@@ -376,7 +387,17 @@ impl<'a> CatalogPoller<'a> {
             let (schemas, overrides) =
                 (std::mem::take(&mut self.tables.undelivered), overrides.map(OverridesChange::to));
             let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.tables.undelivered_paths));
-            change = Some(SchemaChange { since, until, landmark, schemas, overrides, access_paths, is_of_paths_alone });
+            let rights = std::mem::take(&mut self.undelivered_rights);
+            change = Some(SchemaChange {
+                since,
+                until,
+                landmark,
+                schemas,
+                overrides,
+                rights,
+                access_paths,
+                is_of_paths_alone,
+            });
         }
         let sign = sign.max(change.as_ref().map(|_| if has_been_away { Sign::Clear } else { Sign::Faint }));
         let stretch = Stretch {

@@ -101,6 +101,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("plan_cache_mode", "auto", TUNING),
     setting("quote_all_identifiers", "off", ANY_SWITCH),
     setting("random_page_cost", "4", TUNING),
+    setting("role", "none", Nothing),
     setting("row_security", "on", ANY_SWITCH),
     setting("search_path", "public", Checked(|value| search_path(value, "").map(|_| value.to_owned()))),
     setting("seq_page_cost", "1", TUNING),

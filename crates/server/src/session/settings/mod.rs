@@ -3,20 +3,23 @@
 //! gives some defaults. If one of those is such a value, queries are refused until the session has set another.
 
 mod known;
+mod role;
 mod unfollowed;
 mod values;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_sql::namespace::SearchPath;
+use freshet_sql::rights::{AssumedRole, BoundRole};
 use freshet_sql::setting::{SettingValues, duration, duration_text, switch};
 use freshet_sql::statement::User;
 use freshet_sql::system::server_version;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::{Conventions, TimeZone};
+use parking_lot::Mutex;
 use pgwire::messages::startup::ParameterStatus;
 
 use self::known::{SETTINGS, find};
@@ -71,9 +74,21 @@ struct Others {
     custom: BTreeMap<String, String>,
     /// The source's defaults that we would not act on, by their names in lower case.
     unfollowed: BTreeMap<String, Unfollowed>,
+    /// The name of each custom setting that the session has ever set. As in PostgreSQL, one whose value has been undone
+    /// is empty, and not missing. So all versions of a session's settings share this.
+    placeholders: Arc<Mutex<BTreeSet<String>>>,
+    login: Option<Arc<BoundRole>>,
+    /// What the setting `role` names.
+    assumed_role: Option<Arc<AssumedRole>>,
 }
 
 impl Others {
+    /// The value of a custom setting, whose name is in lower case.
+    fn custom_value(&self, name: &str) -> Option<&str> {
+        let is_placeholder = || name.contains('.') && self.placeholders.lock().contains(name);
+        self.custom.get(name).map(String::as_str).or_else(|| is_placeholder().then_some(""))
+    }
+
     fn custom_bytes(&self) -> usize {
         self.custom.iter().map(|(name, value)| name.len() + value.len()).sum()
     }
@@ -100,7 +115,8 @@ impl Settings {
             let default = source.collations.find(CollationDefinition::DEFAULT);
             changed.extend(default.map(|collation| ("lc_collate", collation.definition().locale.clone())));
         }
-        let mut settings = Settings::new(changed, BTreeMap::new(), source.clone());
+        let mut settings = Settings::new(changed, BTreeMap::new(), source.clone())
+            .with_others(|others| others.login.clone_from(&user.role));
         if let Some(source) = &source {
             let of_database = source.settings.iter().filter(|(name, _)| !is_followed(name));
             let of_role = source.role(&user.name).into_iter().flat_map(|role| &role.settings);
@@ -183,7 +199,7 @@ impl Settings {
         // A hidden search path refuses only the statements that depend on it.
         let mut for_all_queries = DatabaseSettings::FOLLOWED.into_iter().filter(|&name| name != "search_path");
         let unfollowed = for_all_queries.find_map(|name| DatabaseSettings::problem(name, known(name)));
-        let path = |value| search_path(value, texts.get("session_authorization")).unwrap_or_default();
+        let path = |value| search_path(value, texts.current_user()).unwrap_or_default();
         Settings(Arc::new(Values {
             statement_timeout: duration(texts.get("statement_timeout")).expect(CHECKED),
             idle_timeout: duration(texts.get("idle_in_transaction_session_timeout")).expect(CHECKED),
@@ -231,6 +247,8 @@ impl Settings {
     fn with_checked(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         let setting = find(name)?;
         let value = match (value, self.0.at_login.get(setting.name)) {
+            (_, at_login) if setting.name == "role" => return self.with_role(value.or(at_login.map(String::as_str))),
+            _ if setting.name == "session_authorization" => return self.with_session_user(value),
             // A replica takes no locks.
             (Some(value), _) if setting.name == "lock_timeout" && self.get("in_hot_standby") == "on" => {
                 duration_text(duration(value)?)
@@ -255,11 +273,15 @@ impl Settings {
     fn with_custom(&self, name: &str, value: Option<&str>) -> SqlResult<Settings> {
         let (name, at_login) = (name.to_ascii_lowercase(), &self.0.others_at_login);
         let value = value.or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
-        let settings = self.with_others(|others| drop(others.custom.insert(name, value.to_owned())));
-        if settings.0.others.custom_bytes() > at_login.custom_bytes() + CUSTOM_BYTES_MAX {
+        let settings = self.with_others(|others| drop(others.custom.insert(name.clone(), value.to_owned())));
+        let mut placeholders = self.0.others.placeholders.lock();
+        let has_room =
+            placeholders.contains(&name) || placeholders.iter().map(String::len).sum::<usize>() < CUSTOM_BYTES_MAX;
+        if !has_room || settings.0.others.custom_bytes() > at_login.custom_bytes() + CUSTOM_BYTES_MAX {
             let message = format!("a session's own settings may take {CUSTOM_BYTES_MAX} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        placeholders.insert(name);
         Ok(settings)
     }
 
@@ -276,7 +298,7 @@ impl Settings {
     }
 
     pub fn check_exists(&self, name: &str) -> SqlResult<()> {
-        if self.0.others.custom.contains_key(name) { Ok(()) } else { find(name).map(drop) }
+        if self.0.others.custom_value(name).is_some() { Ok(()) } else { find(name).map(drop) }
     }
 
     /// Makes these the settings that statements see.
@@ -296,7 +318,7 @@ impl Settings {
 
     /// The setting must exist.
     pub fn get(&self, name: &str) -> &str {
-        if let Some(value) = self.0.others.custom.get(name) {
+        if let Some(value) = self.0.others.custom_value(name) {
             return value;
         }
         let setting = find(name).expect("the caller knows the setting");
@@ -408,6 +430,14 @@ impl SettingValues for Values {
         known.chain(self.others.custom.clone()).collect()
     }
 
+    fn get(&self, name: &str) -> Option<&str> {
+        if name.contains('.') {
+            return self.others.custom_value(&name.to_ascii_lowercase());
+        }
+        let setting = find(name).ok()?;
+        Some(self.changed.get(setting.name).map_or(setting.default, |value| value))
+    }
+
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {
         let settings = Settings(Arc::new(self.clone())).with(name, value)?;
         // A default of the source's that is not known here has no value but the one that mends it.
@@ -455,10 +485,13 @@ impl Scoped {
         self.local.iter().chain([&self.session])
     }
 
+    /// `RESET ALL`, which leaves the role as it is.
     pub fn reset_all(&mut self) {
         let Values { at_login, others_at_login, source, .. } = &*self.session.0;
         let settings = Settings::new(at_login.clone(), at_login.clone(), source.clone()).with_others_of(&self.session);
-        *self = Scoped::new(settings.with_others(|others| others.clone_from(others_at_login)));
+        let settings = settings.with_others(|others| others.clone_from(others_at_login));
+        let local = self.local.as_ref().map(|local| settings.with_role_of(local));
+        *self = Scoped { session: settings.with_role_of(&self.session), local };
     }
 
     pub fn end_local(&mut self) {

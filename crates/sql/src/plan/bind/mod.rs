@@ -12,6 +12,7 @@ mod compound;
 mod expressions;
 mod from;
 mod names;
+mod policies;
 mod select;
 mod sources;
 mod windows;

@@ -69,18 +69,27 @@ impl QueryBinder<'_> {
         {
             return self.add(source, items, relation(None, &name.table), alias);
         }
-        let meaning = match name.find_within(self.within.as_deref(), self.context, self.view)?.map(|it| it.found) {
-            Some(Found::Stored(table)) => self.stored(table, is_only(written), alias)?,
+        let allowed = name.find_within(self.within.as_deref(), self.context, self.view)?;
+        let policy = allowed.as_ref().and_then(|it| it.policy.clone());
+        let meaning = match allowed.map(|it| it.found) {
+            Some(Found::Stored(table)) => self.stored(table, is_only(written), policy.as_ref(), alias)?,
             Some(Found::View(name, query)) if !is_reserved(&name.schema) => self.view(name, query, alias)?,
             _ => return Err(SqlError::unsupported("this table here")),
         };
         let slots = self.level().tables.last().expect("it was just added").slots.clone();
-        let read = TableRead { name: name.into_owned(), within: self.within.clone(), meaning, is_used: Vec::new() };
+        let read =
+            TableRead { name: name.into_owned(), within: self.within.clone(), meaning, policy, is_used: Vec::new() };
         self.reads.push((read, slots));
         Ok(())
     }
 
-    fn stored(&mut self, table: Arc<Table>, is_only: bool, alias: Option<&TableAlias>) -> SqlResult<Meaning> {
+    fn stored(
+        &mut self,
+        table: Arc<Table>,
+        is_only: bool,
+        policy: Option<&Arc<ViewQuery>>,
+        alias: Option<&TableAlias>,
+    ) -> SqlResult<Meaning> {
         for ty in table.columns.iter().map(|column| element_type(column.ty).unwrap_or(column.ty)) {
             if matches!(ty, Type::Enum(_)) && !self.enums.contains(&ty) {
                 self.enums.push(ty);
@@ -108,11 +117,14 @@ impl QueryBinder<'_> {
             let tables = replace(&mut self.levels, outer).remove(0).tables;
             source = Source::Queries { arms: vec![Query { tables, outputs, ..Query::default() }], admits: Admits::Any };
         }
+        if let Some(policy) = policy {
+            source = self.guarded(source, &table, &is_refused, policy)?;
+        }
         self.add_table(source, &table, &is_refused, alias).map(|()| meaning)
     }
 
     /// [`QueryBinder::add`], for a `source` that has the columns of `table`.
-    fn add_table(
+    pub(super) fn add_table(
         &mut self,
         source: Source,
         table: &Table,

@@ -2,11 +2,13 @@
 //!
 //! - Outputs that nothing reads are [dropped](unused), and so cannot fail.
 //! - A subquery in FROM that only joins and filters is [merged](merge) into its parent.
+//! - So is a security barrier that has [nothing to hold back](barriers).
 //! - Into any other, the planner may [move conditions](pushdown).
 //! - `IN` and `EXISTS` can become [joins](semi_joins), so that their subquery may be read first.
 //!
 //! Each may change how often an expression is evaluated, so none is for a volatile tree.
 
+mod barriers;
 mod merge;
 pub mod pushdown;
 mod semi_joins;
@@ -24,7 +26,7 @@ impl Tree {
         // Merging has copied some uses.
         unused::drop_outputs(self);
         self.find_needs();
-        Ok(())
+        if barriers::lift_idle(self) { self.simplify() } else { Ok(()) }
     }
 
     /// The same query with its `IN` and `EXISTS` as joins, unless it has none that can be.

@@ -47,7 +47,7 @@ fn columns_read(expr: &Expr, slots: &Range<usize>) -> Vec<usize> {
 }
 
 /// Whether `condition` does nothing with the values in `slots` but compare them.
-fn only_compares(condition: &Expr, slots: &Range<usize>) -> bool {
+pub fn only_compares(condition: &Expr, slots: &Range<usize>) -> bool {
     let is_foreign = |expr: &Expr| columns_read(expr, slots).is_empty();
     match condition {
         Expr::And(_) | Expr::Or(_) | Expr::Not(_) => operands(condition).into_iter().all(|it| only_compares(it, slots)),

@@ -28,10 +28,10 @@ fn current(a: Arguments<'_>) -> SqlResult<Value> {
     if a.context.setting_changes.lock().iter().any(|change| change.name.eq_ignore_ascii_case(name)) {
         return Err(SqlError::unsupported("reading a setting in the statement that changes it"));
     }
-    match a.context.all_settings()?.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
-        Some((_, value)) => text(value),
-        // The source may have a default for it that we do not know.
-        None if a.values.get(1) == Some(&Value::Bool(true)) && !a.context.locale.collations.is_from_source() => {
+    match a.context.setting(name) {
+        Some(value) => text(value),
+        // The source has many settings that we lack. A name with a dot is none of those.
+        None if a.values.get(1) == Some(&Value::Bool(true)) && (name.contains('.') || !a.context.has_source()) => {
             Ok(Value::Null)
         }
         None => {

@@ -198,7 +198,7 @@ async fn what_gets_its_excluded_name_only_after_it_is_filled_stays_out_of_the_st
 }
 
 #[tokio::test]
-async fn rows_that_get_their_row_security_only_after_their_load_stay_out_of_the_stream() {
+async fn rows_that_get_their_row_security_only_after_their_load_are_guarded() {
     let guard = |table| format!("ALTER TABLE {table} ENABLE ROW LEVEL SECURITY;");
     let load = |table| format!("INSERT INTO {table} SELECT g, 'hunter' FROM generate_series(1, 20000) g;");
     let trio =
@@ -210,8 +210,11 @@ async fn rows_that_get_their_row_security_only_after_their_load_stay_out_of_the_
     ])
     .await;
     trio.assert_streamed("orders").await;
-    let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
-    assert!(stream.contains("harmless") && !stream.contains("hunter"));
+    for table in ["users", "cards"] {
+        trio.assert_returns(table).await;
+        let refusal = trio.replica_as("stranger").await.simple_query(&format!("TABLE {table}")).await.unwrap_err();
+        assert_eq!(refusal.code().unwrap().code(), "42501");
+    }
 }
 
 #[tokio::test]

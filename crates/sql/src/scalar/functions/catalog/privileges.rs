@@ -10,7 +10,7 @@ use freshet_value::format::oid::OID;
 
 use super::names::existing_oid;
 use super::{Arguments, CLASS, Function, reader};
-use crate::rights::{Grant, Grants, PUBLIC, Privileges, Relationship, RoleId, parse_acl, unrecognized};
+use crate::rights::{Grant, Grants, PUBLIC, Privileges, Relationship, RoleId, parse_acl, privileges, unrecognized};
 use crate::statement::Context;
 use crate::system::names::{RELATIONS, look_up, schema_name};
 use crate::system::{Cell, Index, is_reserved};
@@ -99,10 +99,10 @@ struct Question<'a> {
 
 impl<'a> Question<'a> {
     fn new(a: Arguments<'a>, first: usize) -> SqlResult<Question<'a>> {
-        let (context, own) = (a.context, a.context.user.role.as_ref().map(|role| role.oid));
+        let (context, own) = (a.context, a.context.user.current_role());
         let is_own = match &a.values[0] {
             _ if first == 0 => true,
-            Value::Text(name) => *name == *context.user.name,
+            Value::Text(name) => name == context.user.current_name(),
             _ => own.map(i64::from) == Some(a.integer(0)?),
         };
         if is_own && own.is_none() {
@@ -261,7 +261,7 @@ fn by_list(q: &Question<'_>, kind: &Kind, oid: impl FnOnce() -> SqlResult<String
             .map(|(grantee, letters)| Grant { grantee, privileges: Privileges::of_letters(letters) })
             .into(),
     };
-    Ok(Some(grants.roles.privileges(*role, owner, &list).has_any(wanted)))
+    Ok(Some(privileges(&grants.roles, *role, owner, &list).has_any(wanted)))
 }
 
 fn has_role(q: Question<'_>) -> SqlResult<Option<bool>> {

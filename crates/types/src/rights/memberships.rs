@@ -1,11 +1,14 @@
 //! Which role is a member of which, by the rules of `roles_is_member_of` in PostgreSQL's `acl.c`.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
-use super::acl::{Grant, PUBLIC, Privileges, RoleId};
-
+/// The oid of a role.
+pub type RoleId = u32;
+/// Stands for every role.
+pub const PUBLIC: RoleId = 0;
 /// The built-in role whose only member is the owner of the database.
 pub const DATABASE_OWNER: RoleId = 6171;
 pub const READ_ALL_DATA: RoleId = 6181;
@@ -13,23 +16,32 @@ pub const WRITE_ALL_DATA: RoleId = 6182;
 pub const MAINTAIN: RoleId = 6337;
 
 /// All the roles of a source.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roles {
-    by_oid: FxHashMap<RoleId, Role>,
-    by_name: FxHashMap<String, RoleId>,
+    by_oid: BTreeMap<RoleId, Role>,
+    #[serde(skip)]
+    by_name: OnceLock<BTreeMap<String, RoleId>>,
 }
 
-struct Role {
-    is_superuser: bool,
+/// One row of `pg_roles`, with the role's memberships.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Role {
+    pub name: String,
+    pub is_superuser: bool,
+    pub bypasses_row_security: bool,
     /// `rolinherit`, which before PostgreSQL 16 decides for all of the role's memberships.
     inherits: bool,
     memberships: Vec<Membership>,
     /// The roles whose privileges it has, itself included. Worked out when first asked for.
-    inherited: OnceLock<FxHashSet<RoleId>>,
+    #[serde(skip)]
+    inherited: OnceLock<BTreeSet<RoleId>>,
+    /// The same for the roles that it may set.
+    #[serde(skip)]
+    settable: OnceLock<BTreeSet<RoleId>>,
 }
 
 /// One row of `pg_auth_members`.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Membership {
     pub role: RoleId,
     pub is_admin: bool,
@@ -48,11 +60,27 @@ pub enum Relationship {
     Admin,
 }
 
+impl Role {
+    /// A role that is a member of none.
+    pub fn new(name: String, is_superuser: bool, inherits: bool, bypasses_row_security: bool) -> Role {
+        Role { name, is_superuser, bypasses_row_security, inherits, ..Role::default() }
+    }
+}
+
 impl Roles {
-    /// Adds a role that is a member of none.
-    pub fn add(&mut self, oid: RoleId, name: &str, is_superuser: bool, inherits: bool) {
-        self.by_oid.insert(oid, Role { is_superuser, inherits, memberships: Vec::new(), inherited: OnceLock::new() });
-        self.by_name.insert(name.to_owned(), oid);
+    /// Adds a role. All must be added before any is asked about.
+    pub fn add(&mut self, oid: RoleId, role: Role) {
+        self.by_oid.insert(oid, role);
+    }
+
+    /// Every role.
+    pub fn by_oid(&self) -> &BTreeMap<RoleId, Role> {
+        &self.by_oid
+    }
+
+    /// The role that has this oid.
+    pub fn get(&self, oid: RoleId) -> Option<&Role> {
+        self.by_oid.get(&oid)
     }
 
     /// Makes `member`, which has been added, a member of another role.
@@ -62,7 +90,8 @@ impl Roles {
 
     /// The role that has this name.
     pub fn named(&self, name: &str) -> Option<RoleId> {
-        self.by_name.get(name).copied()
+        let index = || self.by_oid.iter().map(|(&oid, role)| (role.name.clone(), oid)).collect();
+        self.by_name.get_or_init(index).get(name).copied()
     }
 
     /// Whether the role passes every check.
@@ -78,7 +107,10 @@ impl Roles {
         match relationship {
             Relationship::Usage => self.inherits_from(member, role),
             Relationship::Member => self.reached(member, |_, _| true).contains(&role),
-            Relationship::Set => self.reached(member, |_, membership| membership.may_set).contains(&role),
+            Relationship::Set => {
+                let settable = || self.reached(member, |_, membership| membership.may_set);
+                self.get(member).is_some_and(|it| it.settable.get_or_init(settable).contains(&role))
+            }
             Relationship::Admin => {
                 let reached = self.reached(member, |_, _| true);
                 let mut memberships =
@@ -88,14 +120,9 @@ impl Roles {
         }
     }
 
-    /// What `role` has by a list, on an object of `owner`'s. An owner can always grant, even what it has revoked from itself.
-    pub fn privileges(&self, role: RoleId, owner: RoleId, grants: &[Grant]) -> Privileges {
-        if self.is_superuser(role) {
-            return Privileges::ALL;
-        }
-        let own = if self.inherits_from(role, owner) { Privileges::GRANT_OPTIONS } else { Privileges::default() };
-        let applying = grants.iter().filter(|it| it.grantee == PUBLIC || self.inherits_from(role, it.grantee));
-        applying.fold(own, |all, grant| all | grant.privileges)
+    /// Whether `role` has what has been granted to any of `grantees`.
+    pub fn is_among(&self, role: RoleId, grantees: &[RoleId]) -> bool {
+        self.is_superuser(role) || grantees.iter().any(|&it| it == PUBLIC || self.inherits_from(role, it))
     }
 
     fn inherits_from(&self, member: RoleId, role: RoleId) -> bool {
@@ -104,8 +131,8 @@ impl Roles {
     }
 
     /// The roles that `start` reaches through the memberships that `counts` accepts, itself included.
-    fn reached(&self, start: RoleId, counts: impl Fn(&Role, &Membership) -> bool) -> FxHashSet<RoleId> {
-        let (mut reached, mut unvisited) = (FxHashSet::from_iter([start]), vec![start]);
+    fn reached(&self, start: RoleId, counts: impl Fn(&Role, &Membership) -> bool) -> BTreeSet<RoleId> {
+        let (mut reached, mut unvisited) = (BTreeSet::from([start]), vec![start]);
         while let Some(oid) = unvisited.pop() {
             let Some(role) = self.by_oid.get(&oid) else { continue };
             let groups = role.memberships.iter().filter(|it| counts(role, it)).map(|it| it.role);

@@ -1,0 +1,45 @@
+//! A table that is read under row security is filtered by its policies, behind a [barrier](crate::barrier).
+
+use std::mem::take;
+use std::sync::Arc;
+
+use freshet_sql::generated::expression;
+use freshet_types::{SqlError, SqlResult, SqlState, Table, ViewQuery};
+
+use super::Binder;
+use super::relation::{Relation, build};
+use super::scope::Clause;
+use super::views::refusal;
+use crate::barrier::behind_barrier;
+
+impl Binder<'_> {
+    /// The `rows` of `table` for which `policy` holds. The policy sees none of the names around it.
+    pub fn guarded(&mut self, rows: Relation, table: &Table, policy: Option<Arc<ViewQuery>>) -> SqlResult<Relation> {
+        let Some(policy) = policy else { return Ok(rows) };
+        if self.views.contains(&policy) {
+            let message = format!("infinite recursion detected in policy for relation \"{}\"", table.names().table);
+            return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        }
+        self.check_view_depth()?;
+        self.has_policy = true;
+        let outer = (take(&mut self.scopes), take(&mut self.common_tables));
+        self.views.push(policy.clone());
+        let condition = self.in_scope(rows.attributes.clone(), Clause::Rows("a policy"), |binder| {
+            binder.condition(&expression(&policy.sql)?, "a policy")
+        });
+        self.views.pop();
+        (self.scopes, self.common_tables) = outer;
+        let condition =
+            condition.map_err(|error| refusal(format_args!("the policy of table {}", table.name), error))?;
+        Ok(Relation { plan: build(rows.plan, |plan| behind_barrier(plan.filter(condition)?))?, ..rows })
+    }
+
+    /// Fails if the plan's counts of rows would tell of those that a policy hides.
+    pub fn check_may_analyze(&self) -> SqlResult<()> {
+        if !self.has_policy {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "EXPLAIN ANALYZE would count rows that a policy hides")
+            .with_hint("Leave out ANALYZE, or use a role that bypasses row security."))
+    }
+}

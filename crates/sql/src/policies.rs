@@ -1,0 +1,85 @@
+//! Makes one condition of the policies that bind a reader of a table, as `get_row_security_policies` does in PostgreSQL.
+//!
+//! ```text
+//! POLICY own USING (owner = current_user)
+//! POLICY shared TO staff USING (is_shared)             for a member of staff:
+//! POLICY live AS RESTRICTIVE USING (NOT is_deleted)    (NOT is_deleted) AND ((owner = CURRENT_USER) OR (is_shared))
+//! ```
+//!
+//! Each executor binds that over the table, behind a barrier that only plain comparisons pass. The text comes
+//! [as a view's does](crate::system::views), and is used only with the digest that the statement's snapshot has.
+
+use std::sync::Arc;
+
+use freshet_types::database::View;
+use freshet_types::rights::{POLICIES_SCHEMA, Policy, RoleId, Roles};
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState, TableName, ViewQuery};
+use freshet_value::locale::SourceOverrides;
+
+use crate::setting::switch;
+use crate::statement::Context;
+use crate::system::views::source_view;
+use crate::table_wait::TableWait;
+
+/// A table with row security.
+pub(crate) struct Guarded<'a> {
+    pub name: &'a TableName<'a>,
+    pub oid: u32,
+}
+
+impl Guarded<'_> {
+    /// The condition that `reader` is held to, with the role whose rights count within it.
+    pub fn condition_for(
+        &self,
+        reader: RoleId,
+        roles: &Roles,
+        context: &Context,
+        view: &dyn View,
+    ) -> SqlResult<ViewQuery> {
+        if !context.setting("row_security").map_or(Ok(true), switch)? {
+            let message =
+                format!("query would be affected by row-level security policy for table \"{}\"", self.name.table);
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
+        }
+        let policies = self.policies(&context.locale.overrides, view)?;
+        let conditions = |is_permissive| {
+            let binding =
+                policies.iter().filter(|it| it.is_permissive == is_permissive && roles.is_among(reader, &it.roles));
+            Vec::from_iter(binding.map(|policy| format!("({})", policy.condition)))
+        };
+        let (permissive, mut all) = (conditions(true), conditions(false));
+        all.push(format!("({})", permissive.join(" OR ")));
+        let sql = if permissive.is_empty() { "false".to_owned() } else { all.join(" AND ") };
+        Ok(ViewQuery { sql, source_oid: Some(self.oid), reader: Some(reader), ..ViewQuery::default() })
+    }
+
+    /// Fails if a `later` view than the statement's has other policies for the table.
+    pub fn check_unchanged(&self, context: &Context, later: &dyn View) -> SqlResult<()> {
+        let (ours, name) = (&context.locale.overrides, self.oid.to_string());
+        let digests = |overrides: &SourceOverrides| Vec::from_iter(overrides.view_digests(POLICIES_SCHEMA, &name));
+        let are_same = ours.are_those_of(later)? || digests(ours) == digests(&SourceOverrides::read(later)?);
+        if are_same { Ok(()) } else { Err(self.changing()) }
+    }
+
+    fn policies(&self, overrides: &SourceOverrides, view: &dyn View) -> SqlResult<Arc<[Policy]>> {
+        let read = || {
+            let listed = source_view(&TableName::new(POLICIES_SCHEMA, self.oid.to_string()), overrides, view);
+            let listed = listed.map_err(|error| if TableWait::may_help(&error) { self.changing() } else { error })?;
+            let policies = listed.map_or(Ok(Vec::new()), |listed| serde_json::from_str(&listed.sql));
+            Ok(Some(policies.map_err(|_| Malformed("a table's policies do not decode"))?.into()))
+        };
+        // What is kept serves other statements, so it must be by the view's own overrides.
+        if !overrides.are_those_of(view)? {
+            return Err(self.changing());
+        }
+        Ok(view.memo().map_or_else(read, |memo| memo.policies.get_or_read(self.oid, read))?.unwrap_or_default())
+    }
+
+    fn changing(&self) -> SqlError {
+        SqlError::new(
+            SqlState::OBJECT_IN_USE,
+            format!("the policies of table {} are being read from the source", self.name),
+        )
+        .with_hint("Try again shortly. They cannot be read while the source has the table locked.")
+    }
+}
