@@ -9,7 +9,7 @@
 //!
 //! The rough [`Schedule`] adds `traps.toml`, `migrations` and long tables. The keyed one draws an application's
 //! short queries, and asks each of both of the replica's executors. The indexed one does that with
-//! random `indexes`, and also without them.
+//! random `indexes`, and also without them. Any schedule can be played under random `rights`.
 //!
 //! To have a new type or function tried, add it to `families.toml`. Apart from that, `every_type` asks a few
 //! fixed questions of each type that the source has.
@@ -22,6 +22,7 @@ mod indexes;
 mod migrations;
 mod pair;
 mod patterns;
+mod rights;
 mod run;
 mod tables;
 mod tally;

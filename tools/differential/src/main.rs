@@ -36,6 +36,9 @@ enum Command {
         /// Stop at a wrong answer, and leave the tables as they are
         #[arg(long)]
         stop: bool,
+        /// Ask as random roles, under grants and policies that change. It makes and drops roles, and needs a superuser
+        #[arg(long)]
+        rights: bool,
     },
     /// Orders, compares and groups a column of each type that the source has.
     EveryType(Sides),
@@ -67,6 +70,7 @@ async fn main() -> ExitCode {
             time_max,
             sessions,
             stop,
+            rights,
         } => {
             let seeds = first_seed..first_seed + seeds;
             (
@@ -78,6 +82,7 @@ async fn main() -> ExitCode {
                     time_max: time_max.into(),
                     sessions,
                     stops_when_wrong: stop,
+                    draws_rights: rights,
                 })
                 .await,
                 reasons,

@@ -10,7 +10,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::answers::Row;
 use crate::generate::Query;
-use crate::tally::{Failure, Outcome, TIMED_OUT};
+use crate::tally::{DENIED, Failure, Outcome, TIMED_OUT};
 
 /// Joins of joins can give billions of rows. No more than these are kept.
 const ROWS_MAX: usize = 1_000_000;
@@ -37,6 +37,12 @@ impl Pair {
         let position: String = self.source.query_one("SELECT pg_current_wal_lsn()::text", &[]).await?.get(0);
         let wait = format!("WAIT FOR LSN '{position}'");
         self.replica.batch_execute(&wait).await.context("the replica did not catch up")
+    }
+
+    /// Runs statements that change only the session, on both sides.
+    pub async fn set(&self, statements: &str) -> Result<()> {
+        self.source.batch_execute(statements).await?;
+        self.replica.batch_execute(statements).await.context("the replica refused a setting")
     }
 
     /// Also limits the source's time for each query.
@@ -66,9 +72,15 @@ impl Pair {
 
     /// The replica's plan, if it runs the query to its end by row.
     pub async fn plan_by_row(&self, query: &Query) -> Result<Option<String>> {
-        let plan = answer(&self.replica, &format!("EXPLAIN ANALYZE {}", query.sql)).await?.unwrap_or_default();
-        let lines: Vec<_> = plan.into_iter().flatten().flatten().collect();
-        Ok(lines.iter().any(|line| line.starts_with("Rows: ")).then(|| lines.join("\n")))
+        let explain = async |options| {
+            let plan = answer(&self.replica, &format!("EXPLAIN {options} {}", query.sql)).await?;
+            anyhow::Ok(plan.map(|rows| Vec::from_iter(rows.into_iter().flatten().flatten()).join("\n")))
+        };
+        Ok(match explain("ANALYZE").await? {
+            // A policy forbids that, so the plan must do. The nodes of a report's all end in "Exec".
+            Err(failure) if failure.sqlstate == DENIED => explain("").await?.ok().filter(|plan| !plan.contains("Exec")),
+            plan => plan.ok().filter(|plan| plan.lines().any(|line| line.starts_with("Rows: "))),
+        })
     }
 
     /// Waits for the replica to learn of the indexes that have been made, which it does by polling.
@@ -107,6 +119,9 @@ impl Pair {
             return Ok(Outcome::TooLarge);
         }
         Ok(match (source, answer(&self.replica, statement).await?) {
+            (Err(failure), Ok(_)) if failure.sqlstate == DENIED => {
+                Outcome::Wrong(format!("source: {}", failure.message))
+            }
             (Err(failure), replica) => Outcome::Invalid { failure, is_answered: replica.is_ok() },
             (Ok(_), Err(failure)) if query.is_guarded && failure.sqlstate.starts_with('2') => {
                 Outcome::Wrong(format!("replica: {}", failure.message))

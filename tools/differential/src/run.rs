@@ -18,6 +18,7 @@ use crate::indexes::Index;
 use crate::migrations::{migration, restoration};
 use crate::pair::Pair;
 use crate::patterns::pick;
+use crate::rights::{self, Rights};
 use crate::tables::{LONG_TABLES, Schedule, TABLES, Table};
 use crate::tally::{Outcome, Tally};
 use crate::writes::Values;
@@ -26,6 +27,7 @@ use crate::writes::Values;
 const ZONES: [&str; 4] = ["DEFAULT", "'Europe/London'", "DEFAULT", "'Australia/Lord_Howe'"];
 const QUERIES_PER_ROUND: usize = 500;
 const QUERIES_PER_MIGRATION: usize = 250;
+const QUERIES_PER_CHANGE_OF_RIGHTS: usize = 125;
 const MIGRATED_TABLES: usize = 8;
 /// Besides the migrated ones.
 const INDEXED_TABLES: usize = 24;
@@ -44,6 +46,8 @@ pub struct Options {
     pub sessions: usize,
     /// Ends after the first round with a wrong answer, and so leaves its rows in the tables.
     pub stops_when_wrong: bool,
+    /// Asks as random roles, under random grants and policies. The user must be a superuser of the source.
+    pub draws_rights: bool,
 }
 
 pub async fn run(options: &Options) -> Result<Tally> {
@@ -71,6 +75,15 @@ pub async fn run(options: &Options) -> Result<Tally> {
                 indexes.push(Index::draw(indexes.len(), table, &values, dice));
             }
         }
+        let rights = Rights { migrated: &migrated, has_views: long_table.is_some() };
+        if options.draws_rights {
+            writer.write(&format!("{} {}", rights::FRESH_START, rights.first(dice))).await?;
+        }
+        let queries_at_once = match migrated.is_empty() {
+            _ if options.draws_rights => QUERIES_PER_CHANGE_OF_RIGHTS,
+            true => QUERIES_PER_ROUND,
+            false => QUERIES_PER_MIGRATION,
+        };
         let mut kept = Vec::new();
         for (round, zone) in ZONES.into_iter().enumerate() {
             writer.write(&values.changes(dice)).await?;
@@ -82,7 +95,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
             };
             let queries: Vec<_> = (0..QUERIES_PER_ROUND).map(draw).collect();
             let place = format!("seed {seed}, round {round}, time zone {zone}");
-            for queries in queries.chunks(if migrated.is_empty() { QUERIES_PER_ROUND } else { QUERIES_PER_MIGRATION }) {
+            for queries in queries.chunks(queries_at_once) {
                 if let Some(long) = long_table {
                     let tables: Vec<_> = migrated.choose_multiple(dice, MIGRATED_TABLES / 2).collect();
                     let statements: String = tables.iter().map(|table| migration(table, &values, dice)).collect();
@@ -93,6 +106,11 @@ pub async fn run(options: &Options) -> Result<Tally> {
                         |index: &Index| if dice.random_ratio(1, 10) { index.removal() } else { index.creation() };
                     writer.write(&indexes.iter().map(change).collect::<String>()).await?;
                     writer.await_indexes().await?;
+                }
+                if options.draws_rights {
+                    writer.write(&rights.changes(dice)).await?;
+                    let session = rights::session(dice);
+                    try_join_all(pairs.iter().map(|pair| pair.set(&session))).await?;
                 }
                 if is_short {
                     pairs[0].begin_round(zone).await?;

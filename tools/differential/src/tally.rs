@@ -7,6 +7,7 @@ use std::fmt;
 const EXAMPLES_MAX: usize = 25;
 const REASONS_SHOWN: usize = 40;
 pub const TIMED_OUT: &str = "57014";
+pub const DENIED: &str = "42501";
 
 pub struct Failure {
     pub sqlstate: String,
@@ -54,6 +55,8 @@ pub struct Tally {
     pub same_from_kept_plans: u64,
     pub refused: u64,
     pub invalid: u64,
+    /// Those of `invalid` that both sides denied to the session's role.
+    pub denied: u64,
     pub too_large: u64,
     /// An internal error, or no answer in minutes.
     pub broken: u64,
@@ -92,6 +95,7 @@ impl Tally {
             }
             Outcome::Invalid { failure, is_answered } => {
                 self.invalid += 1;
+                self.denied += u64::from(failure.sqlstate == DENIED);
                 if is_answered && failure.sqlstate.starts_with("42") {
                     self.leniencies.count(&failure, sql);
                 }
@@ -156,6 +160,9 @@ impl fmt::Display for Tally {
         )?;
         write!(f, "The replica answered {same} alike ({same_with_rows} with rows), ")?;
         write!(f, "refused {refused} ({:.1}%), broke on {broken}, and got {wrong} wrong.", self.refused_percent())?;
+        if self.denied > 0 {
+            write!(f, " Both denied {}.", self.denied)?;
+        }
         if self.by_row > 0 {
             let Tally { by_row, by_index, same_from_kept_plans, .. } = self;
             write!(

@@ -40,6 +40,7 @@ async fn follow(locale: &str, zone: &str, schema: &str) -> Followed {
         time_max: Duration::MAX,
         sessions: std::env::var("QUERY_SESSIONS").map_or(4, |sessions| sessions.parse().unwrap()),
         stops_when_wrong: false,
+        draws_rights: false,
     };
     Followed { options, _nodes: [replica, decoder], _postgres: postgres }
 }
@@ -112,6 +113,20 @@ async fn random_queries_with_and_without_random_indexes() {
         let drawn = (seeds().count() * QUERIES_PER_SEED) as u64;
         assert!(tally.by_index > drawn / 4, "too few queries were run by an index");
         assert!(tally.same_from_kept_plans > drawn / 20, "too few plans were kept");
+    }
+}
+
+/// With `QUERY_SEEDS`, the other schedules are played too.
+#[tokio::test]
+async fn random_queries_under_roles_grants_and_policies_that_change() {
+    let schedules = [Schedule::Plain, Schedule::Nested, Schedule::Indexed];
+    for schedule in schedules.into_iter().take(if std::env::var("QUERY_SEEDS").is_ok() { usize::MAX } else { 1 }) {
+        let mut followed = follow("C", "UTC", &schema(schedule)).await;
+        (followed.options.schedule, followed.options.draws_rights) = (schedule, true);
+        if std::env::var("QUERY_SEEDS").is_err() {
+            followed.options.seeds = 0..1;
+        }
+        assert!(ask_random_queries(&followed.options).await.denied > 0, "nothing was denied");
     }
 }
 
