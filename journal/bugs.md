@@ -455,3 +455,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A join that gives rows of 100 kB can take the smallest replica just over its budget](bug-join-of-long-rows-can-pass-the-least-budget.md)
 - Fixed: [A replica that crashed soon after a loss raised the alarm for it a second time](bug-old-loss-alarms-a-restarted-replica.md)
 - Fixed: [The first fields of a composite type were missed](bug-first-fields-of-a-composite-type-are-missed.md)
+- Fixed: [An emptied standby decoder could not refill, and `verify` then asked it](bug-refill-meets-a-trimmed-spool.md)

@@ -2,7 +2,7 @@
 //! whom it can serve.
 
 use freshet_net::peer::Holdings;
-use freshet_types::{Lsn, RecoveryPoint};
+use freshet_types::{Lsn, Progress, RecoveryPoint};
 
 use crate::Stream;
 use crate::spool_table::{Committed, SPOOL_MEMORY_BYTES, memory_cap};
@@ -25,12 +25,19 @@ impl Stream {
         is_whole && self.oldest_served() <= position
     }
 
-    /// Where another node's stream may start, so as to hold all that this one does.
-    pub fn oldest_point(&self) -> RecoveryPoint {
-        let (log_start, table) = (self.0.log.start(), self.spool_table());
+    /// Where another node's stream may start, so as to fetch about the last `bytes` of this one, and
+    /// all of its open transactions.
+    pub fn point_within(&self, bytes: u64) -> RecoveryPoint {
+        let (log_start, table) = (self.0.log.start_within(bytes / 2), self.spool_table());
         let applied = log_start.max(table.floor);
-        let begun = table.unfinished(applied).filter(|spool| spool.xid().0 < applied);
-        let mut unfinished: Vec<_> = begun.map(|spool| (spool.xid(), spool.origin())).collect();
+        let (mut unfinished, mut left) = (Vec::new(), bytes / 2);
+        for Committed { spool, last, .. } in table.committed_after(applied).rev() {
+            unfinished.push((spool.xid(), if left > 0 { spool.origin_leaving(left) } else { *last }));
+            left = left.saturating_sub(spool.stored_bytes());
+        }
+        unfinished.extend(table.open.values().map(|spool| (spool.xid(), spool.origin())));
+        // A follower asks for any later transaction from its start, unless it is told otherwise here.
+        unfinished.retain(|&(xid, origin)| xid.0 < applied || origin != Progress::none(xid));
         unfinished.sort_by_key(|&(xid, _)| xid);
         RecoveryPoint { applied, unfinished, history: self.history_through(applied) }
     }

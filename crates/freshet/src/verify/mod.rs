@@ -120,8 +120,7 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
     let role = |node: &Observation| node.status.as_ref().map(|status| status.role);
     let absent = "no primary answers as the leader; start it, or give the voters' --http addresses along with the replicas'. \
                   Behind PostgreSQL, give the decoder's";
-    let source =
-        overview.leader().or_else(|| overview.nodes.iter().find(|node| reads_postgres(node))).context(absent)?;
+    let source = overview.leader().or_else(|| active_decoder(&overview.nodes)).context(absent)?;
     let mut primary = CheckedNode::connect(env, source, None).await.context("the primary failed")?;
 
     let others = overview.nodes.iter().filter(|node| node.http != source.http && role(node) != Some(Role::Decoder));
@@ -167,6 +166,13 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
         replicas,
         is_behind_postgres: reads_postgres(source),
     })
+}
+
+/// Every decoder that follows no partner names the source, even one that is only trying to reach it.
+/// Of two, only the holder of the slot has a duty then. While neither does, the further is better.
+fn active_decoder(nodes: &[Observation]) -> Option<&Observation> {
+    let rank = |node: &&Observation| node.status.as_ref().map(|status| (status.duty.is_some(), status.position));
+    nodes.iter().filter(|node| reads_postgres(node)).max_by_key(rank)
 }
 
 fn reads_postgres(node: &Observation) -> bool {

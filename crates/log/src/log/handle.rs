@@ -102,6 +102,16 @@ impl LogHandle {
         self.0.state.lock().segments.iter().map(|segment| segment.start).collect()
     }
 
+    /// Where the log would start if it were trimmed to `bytes`, but for the last two segments.
+    pub fn start_within(&self, bytes: u64) -> Lsn {
+        let state = self.0.state.lock();
+        let (mut left, mut first) = (state.bytes, 0);
+        while left > bytes && first + 2 < state.segments.len() {
+            (left, first) = (left - state.segments[first].bytes, first + 1);
+        }
+        state.segments[first].start
+    }
+
     /// The size of the segments, without spares.
     pub fn bytes(&self) -> u64 {
         self.0.state.lock().bytes

@@ -20,6 +20,8 @@ use crate::walsender::prober::PERIOD;
 /// For a question that a living node answers at once.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const PIECE_BYTES: usize = 1 << 20;
+/// An emptied decoder cannot take over until it has fetched this much of what its partner retains.
+const REFILL_BYTES: u64 = 1 << 30;
 
 pub(super) struct Partner {
     pub address: String,
@@ -58,7 +60,7 @@ impl Node {
         timeout(ANSWER_TIMEOUT, first).await.ok()?
     }
 
-    /// An empty stream that starts where the partner's does, so that it can serve the same replicas.
+    /// An empty stream that starts well back in the partner's, so that it can serve the same replicas.
     pub(super) async fn begin_from(&self, partner: &Partner) -> Result<Files, Broken> {
         let request = Request::Partner(PartnerRequest::Start);
         let (mut link, database) = peer::dial(&self.shell.env, &partner.address, None, request).await?;
@@ -96,7 +98,7 @@ impl Node {
                 }
             }
             PartnerRequest::Start => {
-                let oldest = self.shell.stream()?.oldest_point();
+                let oldest = self.shell.stream()?.point_within(REFILL_BYTES);
                 let usable = self.usable.lock().clone().filter(|&(end, _)| oldest.applied <= end);
                 let (catalog_at, catalog) = usable.ok_or_else(unusable)?;
                 let mut catalog = Bytes::from(catalog_patch::pack_whole(&catalog));

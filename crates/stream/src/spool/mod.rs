@@ -133,6 +133,11 @@ impl Spool {
         self.state.lock().index.origin()
     }
 
+    /// The origin that the spool would have if it were trimmed to `bytes`.
+    pub(crate) fn origin_leaving(&self, bytes: u64) -> Progress {
+        self.state.lock().index.origin_leaving(bytes)
+    }
+
     /// Where it begins, if that is not with its transaction.
     pub(crate) fn late_origin(&self) -> Option<Lsn> {
         Some(self.origin().through).filter(|&origin| origin > Progress::none(self.xid).through)

@@ -15,7 +15,7 @@ use super::promises::wait_for_log;
 use super::{ORDERS, Trio, decoder_at, lost_in_restores, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, assert_mentions, connect, output_of, sql, wait_for};
+use crate::harness::{Node, assert_mentions, connect, freshet, output_of, sql, wait_for};
 
 /// A decoder's own links, to the source and to its partner.
 struct Links {
@@ -266,6 +266,39 @@ async fn and_if_its_partner_is_lost_in_the_midst_of_a_refill() {
     pair.set_partner_links(State::Cut);
     pair.wait_for_takeover().await;
     pair.finish().await;
+}
+
+#[tokio::test]
+async fn a_refill_gets_past_a_spool_that_its_partner_has_trimmed() {
+    let Pair { mut trio, mut standby, links: _links, load } = Pair::start().await;
+    load.stop().await;
+    standby.wipe();
+    trio.decoder.flags.extend(["--retain", "8MB"].map(String::from));
+    trio.decoder.restart().await;
+    let noise = "(SELECT string_agg(md5(g || ' ' || n), '') FROM generate_series(1, 30) n)";
+    trio.run(&format!("INSERT INTO orders SELECT g, {noise} FROM generate_series(1, 12000) g")).await;
+    trio.catch_up(&trio.replica).await;
+    let end = trio.decoder.wait_until("trims", |status| status.disk.spool_bytes <= 4_000_000).await.position;
+
+    standby.start();
+    let status = standby.wait_until("is filled", |status| status.position >= end || status.totals.refills > 0).await;
+    assert_eq!(status.totals.refills, 0, "{}", standby.log());
+}
+
+#[tokio::test]
+async fn verify_passes_over_a_decoder_that_has_no_stream() {
+    let mut pair = Pair::start().await;
+    pair.standby.wipe();
+    pair.set_partner_links(State::Reset);
+    pair.standby.start();
+    pair.standby.wait_until("finds the slot taken", |it| it.cause.iter().any(|it| it.contains("using the slot"))).await;
+    let [empty, active, replica] = [&pair.standby, &pair.trio.decoder, &pair.trio.replica].map(|it| &it.http_address);
+    for nodes in [[empty, active, replica], [active, empty, replica]] {
+        let mut verify = freshet();
+        verify.arg("verify").args(nodes);
+        // The links to the source are served by this thread.
+        assert_mentions(&tokio::task::spawn_blocking(move || output_of(&mut verify)).await.unwrap(), &["agrees"]);
+    }
 }
 
 /// One chunk takes longer to cross than a partner may be silent.
