@@ -305,3 +305,4 @@ The protocol that Raft replaced, whose code is gone:
 - [279](279-choosing-an-index.md) Choosing an index at each execution
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests
 - [313](313-outside-checks-of-indexes-and-the-followed-catalog.md) Outside checks of indexes and of the followed catalog
+- [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session

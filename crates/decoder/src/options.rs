@@ -13,7 +13,8 @@ pub struct DecoderOptions {
     /// The voters' peer addresses, in any order. Behind PostgreSQL, this only names the source to people.
     pub sources: Vec<String>,
     pub memory_bytes: u64,
-    pub retain_bytes: u64,
+    /// `None` follows the free disk.
+    pub retain_bytes: Option<u64>,
     /// A transaction's buffered changes are sealed once they reach this size, uncompressed,
     pub chunk_bytes: u64,
     /// or this age.
@@ -29,7 +30,7 @@ impl DecoderOptions {
             data,
             sources,
             memory_bytes: 256_000_000,
-            retain_bytes: 1_000_000_000,
+            retain_bytes: None,
             chunk_bytes: 1 << 20,
             chunk_age: Duration::from_millis(200),
             log: LogOptions::default(),

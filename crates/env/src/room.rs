@@ -72,6 +72,11 @@ impl Room {
         self.0.as_ref().map_or(0, |gauge| gauge.reserve_bytes)
     }
 
+    /// What the disk had free a moment ago. Zero if none is watched.
+    pub fn free_bytes(&self) -> u64 {
+        self.gauge().map_or(0, |gauge| gauge.free_bytes.load(Relaxed))
+    }
+
     pub async fn wait(&self) {
         while self.check().is_err() {
             sleep(RETRY_PAUSE).await;

@@ -62,7 +62,8 @@ pub struct ReplicaOptions {
     /// Decoders or other replicas, in order of preference.
     pub upstreams: Vec<String>,
     pub memory_bytes: u64,
-    pub retain_bytes: u64,
+    /// `None` follows the free disk.
+    pub retain_bytes: Option<u64>,
     pub apply: Apply,
     /// How much of a large transaction is sealed at a time. `None` suits it to the memory, and zero seals nothing.
     pub seal_bytes: Option<u64>,
@@ -89,7 +90,7 @@ impl ReplicaOptions {
             data,
             upstreams,
             memory_bytes: 512_000_000,
-            retain_bytes: 1_000_000_000,
+            retain_bytes: None,
             apply: Apply::default(),
             seal_bytes: None,
             source_silence_max: SOURCE_SILENCE_MAX,

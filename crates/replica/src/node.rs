@@ -7,7 +7,7 @@ use freshet_net::peer::RouteId;
 use freshet_net::status::CopyProgress;
 use freshet_store::{Snapshot, Store};
 use freshet_stream::lanes::Consumer;
-use freshet_stream::{LatestVouch, Stream, Trouble};
+use freshet_stream::{LatestVouch, RETAIN_BYTES_MIN, Stream, Trouble};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Tip, Xid};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
@@ -49,8 +49,6 @@ pub(crate) struct Node {
     /// The latest that covered all that the replica held.
     pub vouch: LatestVouch,
     pub parts: RwLock<Parts>,
-    /// When the last term of the outdated store was last known to go on.
-    pub proven_at: Mutex<Instant>,
     pub activity: Mutex<Activity>,
     pub collation_problems: CollationProblems,
     /// Of the commit log.
@@ -142,7 +140,6 @@ impl Node {
             source_history: SourceHistory::default(),
             vouch: LatestVouch::default(),
             parts: RwLock::default(),
-            proven_at: Mutex::new(Instant::now()),
             activity: Mutex::default(),
             collation_problems: CollationProblems::default(),
             unapplied_bytes: AtomicU64::new(0),
@@ -179,7 +176,8 @@ impl Node {
         let copy = self.activity.lock().base_backup;
         // The rest of the copy must still fit, and the backlog once more, in the store.
         let needed_bytes = copy.map(|copy| copy.total_bytes.saturating_sub(copy.copied_bytes) + backlog_bytes);
-        let bytes_max = self.options.retain_bytes.max(BACKLOG_BYTES_MIN.min(self.options.memory_bytes));
+        let retain_bytes = self.options.retain_bytes.unwrap_or(RETAIN_BYTES_MIN);
+        let bytes_max = retain_bytes.max(BACKLOG_BYTES_MIN.min(self.options.memory_bytes));
         let Some(needed_bytes) = needed_bytes else { return limit.admits(backlog_bytes, bytes_max) };
         limit.excuse(backlog_bytes);
         backlog_bytes < bytes_max || self.env.room.check_fits(needed_bytes).is_ok()

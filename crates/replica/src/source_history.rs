@@ -5,7 +5,7 @@
 //!
 //! Invariant: once a decoder has withdrawn our stream, no query is answered until a later session has caught up with the
 //! source, or has disowned our rows. One that has caught up has either proved the history, or copied all tables. So it is too once an upstream that is in a later
-//! session cannot continue our stream: we would never hear what that session has found, and it may never have had ours.
+//! session cannot continue our stream, and does not vouch for it: it may never have had ours.
 //!
 //! A replica that is a whole session behind cannot tell whether the stream that is withdrawn is its own. It stops answering
 //! once for each, until it has caught up.
@@ -66,8 +66,12 @@ pub(crate) fn has_source_rows(store: &Store) -> bool {
     matches!(SourcePosition::passed_in(&store.snapshot()), Ok(Some(passed)) if passed > Lsn::ZERO)
 }
 
-fn is_of_a_later_session(report: &ProgressReport, tip: Tip) -> bool {
-    tip.term.is_some_and(|term| term.start < report.term_start)
+/// Whether the report is of a later session than `tip`, and does not show that the source has kept all up to there.
+fn has_gone_on_unvouched(report: &ProgressReport, tip: Tip) -> bool {
+    let Some(term) = tip.term.filter(|term| term.start < report.term_start) else { return false };
+    // A replica passes on its last vouch even after it has heard of a loss.
+    let has_lost_since = report.withdrawn.is_some_and(|withdrawn| withdrawn.lsn > term.start);
+    has_lost_since || !report.vouch.as_ref().is_some_and(|vouch| vouch.covers(tip))
 }
 
 impl SourceHistory {
@@ -118,7 +122,7 @@ impl SourceHistory {
     pub fn hear_refusal(&self, report: &ProgressReport, tip: Tip) {
         let is_vouched = report.vouch.as_ref().is_some_and(|vouch| vouch.covers(tip));
         self.is_refused_unvouched.store(!is_vouched, Relaxed);
-        if self.is_behind_postgres() && is_of_a_later_session(report, tip) {
+        if self.is_behind_postgres() && has_gone_on_unvouched(report, tip) {
             self.withdraw(tip);
         }
     }
@@ -132,7 +136,7 @@ impl SourceHistory {
     pub fn puts_in_doubt(&self, report: &ProgressReport, tip: Tip) -> bool {
         let is_withdrawn = report.withdrawn.is_some_and(|withdrawn| withdrawn.term == tip.term);
         report.timeline.is_some_and(|timeline| self.hear_of(timeline).is_ok())
-            && (is_withdrawn || is_of_a_later_session(report, tip))
+            && (is_withdrawn || has_gone_on_unvouched(report, tip))
     }
 
     pub fn withdraw(&self, tip: Tip) {

@@ -3,7 +3,7 @@
 //! old one is let go before the new one is.
 //!
 //! This ends if the store is found damaged or of a lost history, or if its room is needed. PostgreSQL can lose commits
-//! between two sessions of a decoder, so behind that it lasts only while the store's own session is known to go on.
+//! between two sessions of a decoder, so a later session must [vouch](crate::silence) for the old store.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,13 +12,13 @@ use freshet_net::peer::{self, Broken, Reach, WhileBehind};
 use freshet_store::Store;
 use freshet_types::SourcePosition;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
+use crate::source_history::has_source_rows;
 use crate::upstreams::{HOPS_MAX, heed_doubts};
 
 const QUESTION_PAUSE: Duration = Duration::from_secs(1);
-const UNPROVEN_MAX: Duration = Duration::from_secs(3);
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
 
 /// For as long as there is no stream that could notice a fork. The questions also show the primary what this node holds.
@@ -28,9 +28,10 @@ pub(crate) async fn watch(node: &Node) -> Infallible {
     unreachable!("there is an upstream, and it is asked for ever")
 }
 
-/// Whether the new store may take over from the old before it has caught up.
+/// Whether the new store may take over from the old before it has caught up. Behind PostgreSQL it may
+/// be further in the stream and yet empty, with a fresh copy to come.
 pub(crate) fn goes_on(old: &Store, new: &Store) -> bool {
-    new.has_applied(old.tip()) && (!is_behind_postgres(old) || new.tip().term == old.tip().term)
+    new.has_applied(old.tip()) && (!is_behind_postgres(old) || has_source_rows(new))
 }
 
 async fn keep_asking(node: &Node, address: &str) -> Infallible {
@@ -40,7 +41,6 @@ async fn keep_asking(node: &Node, address: &str) -> Infallible {
             match peer::ask_position(&node.env, address, database, tip, HOPS_MAX, Reach::Source, WhileBehind::GiveUp)
                 .await
             {
-                Ok(position) if position.term == tip.term => *node.proven_at.lock() = Instant::now(),
                 Ok(_) | Err(Broken::Peer(_)) => {}
                 Err(_) => node.parts.write().end_stopgap(),
             }
@@ -53,8 +53,7 @@ async fn keep_asking(node: &Node, address: &str) -> Infallible {
 async fn keep_looking(node: &Node) {
     let stopgap = || node.parts.read().stopgap.clone();
     while let Some(store) = stopgap() {
-        let is_damaged = timeout(LOOK_PAUSE, store.damaged()).await.is_ok();
-        if is_damaged || node.proven_at.lock().elapsed() > UNPROVEN_MAX && is_behind_postgres(&store) {
+        if timeout(LOOK_PAUSE, store.damaged()).await.is_ok() {
             node.parts.write().end_stopgap();
         }
     }

@@ -26,7 +26,6 @@ use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream, role_names};
 use freshet_types::{Fault, Lsn, Tip};
 use futures::future::join_all;
-use tokio::time::Instant;
 use tracing::info;
 
 use crate::node::{Node, Parts};
@@ -116,9 +115,6 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
 fn close_outdated_store(node: &Node) -> Option<Store> {
     let mut parts = node.parts.write();
     let Parts { store, is_ready, stopgap, passing, .. } = std::mem::take(&mut *parts);
-    if is_ready {
-        *node.proven_at.lock() = Instant::now();
-    }
     parts.stopgap = store.clone().filter(|_| is_ready).or(stopgap);
     parts.passing = passing.filter(|_| parts.stopgap.is_some());
     store

@@ -25,7 +25,7 @@ fn main() -> Outcome {
         return Err("usage: deep_cut DIRECTORY GIGABYTES".into());
     };
     let (env, dir) = (Env::system(), PathBuf::from(dir).join("stream"));
-    let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions::default() };
+    let options = StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions::default() };
     let start = RecoveryPoint::at(Lsn::FIRST);
     let stream = Stream::create(&env, &dir, options, DatabaseId(1), &start)?;
     let tasks = stream.maintain(|| RestartPositions { needed: Lsn::MAX, resume: Lsn::FIRST });

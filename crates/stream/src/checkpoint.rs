@@ -126,8 +126,9 @@ impl Stream {
             positions.needed = positions.needed.min(followers);
         }
         let needs = Needs { own: positions.needed, followers, log_start: self.0.log.start() };
+        let retain_bytes = self.retain_bytes();
         let mut table = self.spool_table();
-        let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, table.finished_bytes());
+        let cap = self.0.env.room.retention(retain_bytes / 2, table.finished_bytes());
         table.retain(cap, self.0.options.memory_bytes, &needs);
         let committed = table.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(table.open.values().map(|spool| (spool.clone(), None))).collect();
@@ -168,7 +169,7 @@ impl Stream {
 
     /// Gives up what the saved draft does without.
     fn let_go(&self, Draft { positions, received, spools, discarded, .. }: Draft) -> Result<Garbage, Fault> {
-        let cap = self.0.env.room.retention(self.0.options.retain_bytes / 2, self.0.log.bytes());
+        let cap = self.0.env.room.retention(self.retain_bytes() / 2, self.0.log.bytes());
         self.0.log.trim(cap, positions.needed.min(received))?;
         discarded.iter().for_each(|spool| spool.close());
         let holes = spools.into_iter().map(|(spool, _)| (spool.clone(), spool.take_holes()));
@@ -198,5 +199,33 @@ impl Stream {
         let dir = self.spools_dir();
         let names = self.0.env.disk.list(&dir).map_err(Fault::disk(&dir))?;
         Ok(names.into_iter().filter_map(|name| Some((owner(&name)?, name))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use freshet_env::sim::World;
+    use freshet_log::LogOptions;
+    use freshet_types::RecoveryPoint;
+
+    use super::*;
+    use crate::StreamOptions;
+
+    #[test]
+    fn the_default_cap_is_a_quarter_of_the_free_disk_or_a_gigabyte() {
+        World::run(1, async |world| {
+            let (machine, at) = (world.machine("decoder"), RecoveryPoint::at(Lsn::FIRST));
+            let env = machine.env().with_reserve(Path::new("/"), None).unwrap();
+            let options =
+                StreamOptions { retain_bytes: None, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &at).unwrap();
+            for (free_gb, cap_gb) in [(400, 100), (8, 2), (1, 1), (40, 10)] {
+                machine.set_disk_capacity(Some(free_gb * 1_000_000_000));
+                tokio::time::sleep(INTERVAL).await;
+                assert_eq!((stream.retain_bytes() as f64 / 1e9).round(), f64::from(cap_gb));
+            }
+        });
     }
 }

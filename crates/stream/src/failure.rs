@@ -58,7 +58,8 @@ mod tests {
     #[test]
     fn stopping_its_tasks_one_by_one_is_not_a_fault_of_the_stream() {
         World::run(1, async |world| {
-            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let options =
+                StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let (env, at) = (world.machine("replica").env(), RecoveryPoint::at(Lsn::FIRST));
             let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &at).unwrap();
             let [mut checkpointer, reclaimer] =

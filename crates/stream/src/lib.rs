@@ -32,7 +32,7 @@ mod vouch;
 pub use checkpoint::RestartPositions;
 pub use feed::{Due, Feed, FeedScope};
 pub use spool::{Chunk, Spool, inspect_spool};
-pub use stream::{Stream, StreamOptions};
+pub use stream::{RETAIN_BYTES_MIN, Stream, StreamOptions};
 pub use traces::{Passage, Traces};
 pub use trouble::Trouble;
 pub use vouch::LatestVouch;

@@ -133,7 +133,8 @@ mod tests {
     fn a_checkpoint_with_an_impossible_commit_is_damaged() {
         World::run(1, async |world| {
             let (env, dir, xid) = (world.machine("replica").env(), Path::new("/stream"), Xid(Lsn::FIRST));
-            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let options =
+                StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let at =
                 RecoveryPoint { unfinished: vec![(xid, Progress::none(xid))], ..RecoveryPoint::at(Lsn::FIRST + 1) };
             Stream::create(&env, dir, options, DatabaseId(1), &at).unwrap();
@@ -148,7 +149,8 @@ mod tests {
     fn a_spool_that_is_ahead_of_the_commit_log_does_not_outlast_a_restart() {
         World::run(1, async |world| {
             let (env, dir, xid) = (world.machine("decoder").env(), Path::new("/stream"), Xid(Lsn::FIRST + 5));
-            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let options =
+                StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let stream = Stream::create(&env, dir, options, DatabaseId(1), &RecoveryPoint::at(Lsn::FIRST)).unwrap();
             stream.spool(xid).unwrap();
             stream.checkpoint(RestartPositions { needed: Lsn::FIRST, resume: Lsn::FIRST }).unwrap();
@@ -161,7 +163,8 @@ mod tests {
     fn a_transaction_that_an_epoch_keeps_outlasts_a_restart_and_commits_whole() {
         World::run(1, async |world| {
             let (env, dir) = (world.machine("replica").env(), Path::new("/stream"));
-            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
+            let options =
+                StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: 1024 } };
             let stream = Stream::create(&env, dir, options, DatabaseId(1), &RecoveryPoint::at(Lsn::FIRST)).unwrap();
             let write_row = |stream: &Stream, xid, start| {
                 let (mut changes, spool) = (Vec::new(), stream.spool(xid).unwrap());

@@ -24,10 +24,15 @@ use crate::spool::Appended;
 use crate::spool_table::SpoolTable;
 use crate::{Spool, Traces};
 
+/// The least that a stream retains by default, until its disk nears the reserve.
+pub const RETAIN_BYTES_MIN: u64 = 1_000_000_000;
+/// By default a stream retains one part in this many of the room that the disk would have without it.
+const FREE_DISK_SHARE: u64 = 4;
+
 #[derive(Clone, Copy)]
 pub struct StreamOptions {
-    /// Half for the commit log, half for finished spools.
-    pub retain_bytes: u64,
+    /// Half for the commit log, half for finished spools. `None` [follows the free disk](Stream::retain_bytes).
+    pub retain_bytes: Option<u64>,
     /// The whole node's. Finished spools are kept only while their entries fit a share of it.
     pub memory_bytes: u64,
     /// Spools use the same size of segment.
@@ -252,6 +257,15 @@ impl Stream {
         self.0.spools.subscribe()
     }
 
+    /// The cap on the commit log and the finished spools together. Unless it was given, it shrinks as
+    /// anything else fills the disk, so several nodes may share one.
+    pub fn retain_bytes(&self) -> u64 {
+        self.0.options.retain_bytes.unwrap_or_else(|| {
+            let room_bytes = self.0.env.room.free_bytes().saturating_add(self.retained_bytes());
+            RETAIN_BYTES_MIN.max(room_bytes / FREE_DISK_SHARE)
+        })
+    }
+
     /// The size of what the cap applies to.
     pub fn retained_bytes(&self) -> u64 {
         self.0.log.bytes() + self.spool_table().finished_bytes()
@@ -304,7 +318,7 @@ impl Stream {
         status.followers = Arc::strong_count(&self.0.followers) as u64 - 1;
         status.lag_seconds = self.0.heartbeat.lock().map(|time| self.0.env.clock.now().seconds_since(time));
         status.open_transactions = unfinished.iter().map(|spool| spool.status(staged(spool.xid()))).collect();
-        status.disk.retain_bytes = self.0.options.retain_bytes;
+        status.disk.retain_bytes = self.retain_bytes();
         status.disk.log_bytes = self.0.log.bytes();
         status.disk.spool_bytes = all.iter().map(|spool| spool.stored_bytes()).sum();
         status.totals = self.totals();

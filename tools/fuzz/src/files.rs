@@ -17,7 +17,7 @@ const DIR: &str = "/stream";
 const COMMITS: &str = "/stream/commits";
 const SPOOLS: &str = "/stream/spools";
 const LOG: LogOptions = LogOptions { segment_bytes: 256 };
-const OPTIONS: StreamOptions = StreamOptions { retain_bytes: 1 << 20, memory_bytes: 0, log: LOG };
+const OPTIONS: StreamOptions = StreamOptions { retain_bytes: Some(1 << 20), memory_bytes: 0, log: LOG };
 const BETWEEN_FILES: &[u8] = b"<next file>";
 
 /// The WAL and the commit log have one format.

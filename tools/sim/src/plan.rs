@@ -6,10 +6,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use freshet_decoder::DecoderOptions;
 use freshet_net::status::Role;
-use freshet_primary::PrimaryOptions;
-use freshet_replica::{Apply, ReplicaOptions};
+use freshet_replica::Apply;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -152,15 +150,9 @@ impl Plan {
         self.nodes.iter_mut().find(|node| node.host == host).expect("the plan has that host")
     }
 
-    pub(crate) fn retain_bytes(&self, node: &NodePlan) -> u64 {
-        match self.retention {
-            Retention::Tight => node.retain_bytes,
-            Retention::Default => match node.role {
-                Role::Primary => PrimaryOptions::new("").retain_bytes,
-                Role::Decoder => DecoderOptions::new("".into(), Vec::new()).retain_bytes,
-                Role::Replica => ReplicaOptions::new("".into(), Vec::new()).retain_bytes,
-            },
-        }
+    /// A follower's `--retain`. With `None` its retention follows the free disk.
+    pub(crate) fn retain_bytes(&self, node: &NodePlan) -> Option<u64> {
+        (self.retention == Retention::Tight).then_some(node.retain_bytes)
     }
 }
 

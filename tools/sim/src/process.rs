@@ -131,7 +131,7 @@ fn voter_options(scene: &Scene, plan: &NodePlan) -> PrimaryOptions {
         election_timeout: scene.plan.election_timeout,
         large_bytes: scene.plan.large_bytes,
         memory_bytes: plan.memory_bytes,
-        retain_bytes: scene.plan.retain_bytes(plan),
+        retain_bytes: scene.plan.retain_bytes(plan).unwrap_or(PrimaryOptions::new("").retain_bytes),
         engine: EngineKind::Simulated,
         log: LogOptions { segment_bytes: plan.segment_bytes },
         ..PrimaryOptions::new(DATA)

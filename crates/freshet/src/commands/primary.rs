@@ -86,7 +86,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         trust_disk: args.trust_disk,
         election_timeout: args.election_timeout.unwrap_or(defaults.election_timeout),
         memory_bytes: (memory - query_memory).as_u64() - PROGRAM_BYTES,
-        retain_bytes: args.node.retain_bytes(),
+        retain_bytes: args.node.retain_bytes().unwrap_or(freshet_stream::RETAIN_BYTES_MIN),
         large_bytes: args.large_transaction.map_or(defaults.large_bytes, |size| size.as_u64()),
         staging_wait: args.wait_for_staging.map(|limit| StagingWait { limit, slowest }),
         log: args.node.log_options(),

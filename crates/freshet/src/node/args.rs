@@ -29,7 +29,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME")]
     pub region: Option<String>,
 
-    /// How much log, and how much of finished spools, to keep for followers that are behind [default: 1GB]
+    /// How much log, and how much of finished spools, to keep for followers that are behind [default: a quarter of the free disk, or 1GB on a voter]
     #[arg(long, value_name = "SIZE")]
     pub retain: Option<ByteSize>,
 
@@ -50,8 +50,8 @@ pub struct NodeArgs {
 }
 
 impl NodeArgs {
-    pub fn retain_bytes(&self) -> u64 {
-        self.retain.unwrap_or(ByteSize::gb(1)).as_u64()
+    pub fn retain_bytes(&self) -> Option<u64> {
+        self.retain.map(|size| size.as_u64())
     }
 
     pub fn log_options(&self) -> LogOptions {

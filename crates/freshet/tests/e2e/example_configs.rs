@@ -40,7 +40,7 @@ fn they_list_every_flag() {
         let text = fs::read_to_string(path(role)).unwrap();
         let chosen = text.split(HEADING).next().unwrap();
         let expected = format!("{chosen}{HEADING}{}", other_settings(role, chosen));
-        assert!(expected.contains("# retain = \"1GB\""), "--help has changed its layout:\n{expected}");
+        assert!(expected.contains("# retain = \"<SIZE>\""), "--help has changed its layout:\n{expected}");
         if std::env::var_os("RECORD").is_some() {
             fs::write(path(role), expected).unwrap();
         } else {

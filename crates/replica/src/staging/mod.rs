@@ -214,8 +214,12 @@ mod tests {
     fn stagers_that_were_held_back_do_not_miss_the_spool_of_a_job_that_has_been_applied() {
         World::run(1, async |world| {
             let (env, defaults) = (world.machine("replica").env(), ReplicaOptions::new("/data".into(), vec![]));
-            let options =
-                ReplicaOptions { retain_bytes: 0, seal_bytes: Some(0), engine: EngineKind::Simulated, ..defaults };
+            let options = ReplicaOptions {
+                retain_bytes: Some(0),
+                seal_bytes: Some(0),
+                engine: EngineKind::Simulated,
+                ..defaults
+            };
             let (node, point) = (Arc::new(Node::new(&env, options, String::new())), RecoveryPoint::at(Lsn(1000)));
             let stream = node.directory.create_stream(DatabaseId(1), &point).unwrap();
             let store = node.directory.create_store(&node.directory.next_store(DatabaseId(1)), &point).unwrap();

@@ -155,8 +155,11 @@ mod tests {
     fn a_modest_transactions_chunk_overtakes_a_huge_ones_and_both_arrive_whole() {
         World::run(1, async |world| {
             let (env, start) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST));
-            let options =
-                StreamOptions { retain_bytes: 1 << 20, memory_bytes: 0, log: LogOptions { segment_bytes: 1 << 20 } };
+            let options = StreamOptions {
+                retain_bytes: Some(1 << 20),
+                memory_bytes: 0,
+                log: LogOptions { segment_bytes: 1 << 20 },
+            };
             let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &start).unwrap();
             let mut splitter = Splitter::new(Feed::new(&stream, (&start).into(), FeedScope::All));
             let (mut joiner, mut arrived) = (Joiner::default(), Vec::new());
@@ -185,7 +188,8 @@ mod tests {
     fn a_chunk_that_is_aborted_while_it_is_under_way_ends_in_a_frame_that_adds_nothing() {
         World::run(1, async |world| {
             let (env, start, xid) = (world.machine("decoder").env(), RecoveryPoint::at(Lsn::FIRST), Xid(Lsn::FIRST));
-            let options = StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: 4000 } };
+            let options =
+                StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: 4000 } };
             let stream = Stream::create(&env, Path::new("/stream"), options, DatabaseId(1), &start).unwrap();
             let mut splitter = Splitter::new(Feed::new(&stream, (&start).into(), FeedScope::All));
             let mut next = || splitter.choose().map(|_| splitter.next_piece(5000)).unwrap();

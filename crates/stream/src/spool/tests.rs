@@ -192,7 +192,7 @@ fn a_stream_that_outruns_the_checkpoints_timer_loses_little_in_a_crash() {
     World::run(1, async |world| {
         let (machine, dir) = (world.machine("replica"), Path::new("/stream"));
         let options =
-            StreamOptions { retain_bytes: 0, memory_bytes: 0, log: LogOptions { segment_bytes: SEGMENT_BYTES } };
+            StreamOptions { retain_bytes: Some(0), memory_bytes: 0, log: LogOptions { segment_bytes: SEGMENT_BYTES } };
         let at = RecoveryPoint { unfinished: vec![(XID, Progress::none(XID))], ..RecoveryPoint::at(XID.0 + 1) };
         let stream = Stream::create(&machine.env(), dir, options, DatabaseId(1), &at).unwrap();
         let _tasks = stream.maintain(move || RestartPositions { needed: at.applied, resume: at.applied });

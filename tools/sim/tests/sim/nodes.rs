@@ -51,12 +51,12 @@ pub async fn start_primary(world: &World) -> Voter {
 
 pub fn start_decoder(world: &World, host: &str, sources: &[&str]) -> Decoder {
     let ((env, peers), defaults) = (boot(world, host), DecoderOptions::new("/data".into(), addresses(sources)));
-    Decoder::start(&env, DecoderOptions { retain_bytes: RETAIN_BYTES, log: LOG, ..defaults }, peers).unwrap()
+    Decoder::start(&env, DecoderOptions { retain_bytes: Some(RETAIN_BYTES), log: LOG, ..defaults }, peers).unwrap()
 }
 
 pub fn replica_options(upstreams: &[&str]) -> ReplicaOptions {
     let defaults = ReplicaOptions::new("/data".into(), addresses(upstreams));
-    ReplicaOptions { engine: EngineKind::Simulated, retain_bytes: RETAIN_BYTES, log: LOG, ..defaults }
+    ReplicaOptions { engine: EngineKind::Simulated, retain_bytes: Some(RETAIN_BYTES), log: LOG, ..defaults }
 }
 
 pub fn launch_replica(world: &World, host: &str, upstreams: &[&str]) -> Replica {

@@ -48,6 +48,7 @@ mod protections;
 mod published_tables;
 mod random;
 mod rare_queries;
+mod recovery;
 mod refusals;
 mod reports;
 mod restores;
