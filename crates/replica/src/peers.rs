@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_net::peer::{
-    self, Broken, Link, Message, PING_INTERVAL, ProgressReport, Request, STALE_AFTER, Service, WhileBehind,
+    self, Broken, Link, Message, PING_INTERVAL, PartnerRequest, ProgressReport, Request, STALE_AFTER, Service,
+    WhileBehind,
 };
-use freshet_store::Store;
+use freshet_store::{Snapshot, Store};
 use freshet_stream::lanes::Consumer;
-use freshet_stream::{Stream, base_backup, lanes, role_names, verify};
+use freshet_stream::{Stream, StreamStart, base_backup, lanes, role_names, verify};
 use freshet_types::database::View;
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{DatabaseId, Lsn};
+use freshet_types::{DatabaseId, Lsn, decoder_catalog};
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -19,6 +20,9 @@ use crate::{source_history, upstreams};
 
 /// How long after copying a base backup it still keeps a follower waiting for one.
 const CATCHING_UP_MAX: Duration = Duration::from_secs(60);
+/// An emptied decoder takes this much of the stream, to serve replicas that are a little behind this
+/// one. No commit moves until it has.
+const START_BYTES: u64 = 128 << 20;
 
 #[async_trait]
 impl Service for Node {
@@ -61,16 +65,17 @@ impl Service for Node {
                 verify::answer(&self.env, link, horizon_pin.earliest(), |at| horizon_pin.snapshot_at(at)).await
             }
             Request::Protections => {
-                let store = self.parts.read().store.clone().ok_or_else(empty)?;
-                // After a restart it has yet to apply what it once showed. It may also lack a commit's rows for good.
-                let (received, mut applied) = (stream.received(), store.watch_applied());
-                while *applied.borrow_and_update() < received
-                    && let Ok(Ok(())) = tokio::time::timeout(STALE_AFTER / 2, applied.changed()).await
-                {}
-                let snapshot = store.snapshot();
+                let snapshot = self.snapshot_once_applied(&stream).await?;
                 let row = snapshot.get(DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY);
                 let row = row.map_err(|error| Broken::Peer(error.message))?.ok_or_else(empty)?.into();
                 link.sender.send(&Message::Protections { at: snapshot.lsn(), row }).await
+            }
+            Request::Partner(PartnerRequest::Start) => {
+                let snapshot = self.snapshot_once_applied(&stream).await?;
+                let (point, catalog_at) = (stream.point_within(START_BYTES, START_BYTES / 2), snapshot.lsn());
+                let catalog = decoder_catalog::read(&snapshot).map_err(|error| Broken::Peer(error.message))?;
+                let catalog = catalog.filter(|_| point.applied < catalog_at).ok_or_else(empty)?;
+                StreamStart { point, catalog_at, catalog }.send(link).await
             }
             _ => Err(Broken::Peer("it is a replica; --source must name the primary's voters".into())),
         }
@@ -78,6 +83,16 @@ impl Service for Node {
 }
 
 impl Node {
+    /// After a restart the store has yet to apply what it once showed. It may also lack a commit's rows for good.
+    async fn snapshot_once_applied(&self, stream: &Stream) -> Result<Snapshot, Broken> {
+        let store = self.parts.read().store.clone().ok_or_else(empty)?;
+        let (received, mut applied) = (stream.received(), store.watch_applied());
+        while *applied.borrow_and_update() < received
+            && let Ok(Ok(())) = tokio::time::timeout(STALE_AFTER / 2, applied.changed()).await
+        {}
+        Ok(store.snapshot())
+    }
+
     /// The store, if it is fit to be copied by another. A stale one may be too old for any upstream to
     /// continue, and two replicas could then fill each other from it for ever.
     fn current_store(&self) -> Option<Store> {

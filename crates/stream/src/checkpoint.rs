@@ -62,6 +62,7 @@ pub struct RestartPositions {
 struct Draft {
     positions: RestartPositions,
     received: Lsn,
+    whole: Lsn,
     floor: Lsn,
     /// Each with its commit, if it has one.
     spools: Vec<(Arc<Spool>, Option<Commit>)>,
@@ -96,6 +97,7 @@ impl Stream {
                     }
                     saved => saved?,
                 }
+                stream.0.checkpointed.send_replace(draft.whole);
                 yield_now().await;
                 garbage.send(stream.let_go(draft)?).await.map_err(|_| Fault::Stopping)?;
             }
@@ -133,7 +135,7 @@ impl Stream {
         let committed = table.committed.iter().map(|entry| (entry.spool.clone(), Some((entry.at, entry.last))));
         let spools: Vec<_> = committed.chain(table.open.values().map(|spool| (spool.clone(), None))).collect();
         let discarded = std::mem::take(&mut table.discarded);
-        Draft { positions, received: table.received, floor: table.floor, spools, discarded }
+        Draft { positions, received: table.received, whole: table.whole(), floor: table.floor, spools, discarded }
     }
 
     fn sync(&self, &Draft { positions, received, floor, ref spools, .. }: &Draft) -> Result<Checkpoint, Fault> {

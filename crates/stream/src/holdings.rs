@@ -26,8 +26,8 @@ impl Stream {
     }
 
     /// Where another node's stream may start, so as to fetch about the last `bytes` of this one, and
-    /// all of its open transactions.
-    pub fn point_within(&self, bytes: u64) -> RecoveryPoint {
+    /// the last `open_bytes` of each open transaction.
+    pub fn point_within(&self, bytes: u64, open_bytes: u64) -> RecoveryPoint {
         let (log_start, table) = (self.0.log.start_within(bytes / 2), self.spool_table());
         let applied = log_start.max(table.floor);
         let (mut unfinished, mut left) = (Vec::new(), bytes / 2);
@@ -35,7 +35,7 @@ impl Stream {
             unfinished.push((spool.xid(), if left > 0 { spool.origin_leaving(left) } else { *last }));
             left = left.saturating_sub(spool.stored_bytes());
         }
-        unfinished.extend(table.open.values().map(|spool| (spool.xid(), spool.origin())));
+        unfinished.extend(table.open.values().map(|spool| (spool.xid(), spool.origin_leaving(open_bytes))));
         // A follower asks for any later transaction from its start, unless it is told otherwise here.
         unfinished.retain(|&(xid, origin)| xid.0 < applied || origin != Progress::none(xid));
         unfinished.sort_by_key(|&(xid, _)| xid);

@@ -49,6 +49,15 @@ pub(crate) struct NodeHistory {
     pub store_end: Lsn,
 }
 
+/// How much of a stream would outlast this node's disk, by what its followers have said.
+#[derive(Clone, Copy, Default)]
+pub struct SecondCopy {
+    /// The furthest that any has synced the commit log, and the spools of its commits.
+    pub through: Lsn,
+    /// When any last said how far it was.
+    pub heard_at: Option<Instant>,
+}
+
 pub(crate) struct Shared {
     pub env: Env,
     pub dir: PathBuf,
@@ -61,6 +70,9 @@ pub(crate) struct Shared {
     pub checkpoint_due: Notify,
     /// A connected follower that has not come this far is kept all that it needs, whatever the cap.
     pub held_through: Mutex<Lsn>,
+    /// Every commit up to here was whole in the last checkpoint.
+    pub checkpointed: watch::Sender<Lsn>,
+    second_copy: Mutex<SecondCopy>,
     pub history: Mutex<NodeHistory>,
     /// See [`Stream::watch_fork`].
     pub fork: watch::Sender<Option<String>>,
@@ -96,6 +108,8 @@ impl Stream {
             followers: Arc::new(()),
             checkpoint_due: Notify::new(),
             held_through: Mutex::default(),
+            checkpointed: watch::Sender::default(),
+            second_copy: Mutex::default(),
             history: Mutex::default(),
             fork: watch::Sender::new(None),
             released: watch::Sender::new(log.handle().end()),
@@ -292,6 +306,17 @@ impl Stream {
         let mut pins = self.0.pins.lock();
         pins.retain(|pin| pin.strong_count() > 0);
         pins.iter().filter_map(|pin| Some(*pin.upgrade()?.lock())).min().unwrap_or(Lsn::MAX)
+    }
+
+    /// What followers have synced of the stream.
+    pub fn second_copy(&self) -> SecondCopy {
+        *self.0.second_copy.lock()
+    }
+
+    /// A follower whose log has proved to be ours says that it has synced so far.
+    pub fn note_second_copy(&self, through: Lsn) {
+        let mut copy = self.0.second_copy.lock();
+        *copy = SecondCopy { through: copy.through.max(through), heard_at: Some(Instant::now()) };
     }
 
     pub fn traces(&self) -> &Traces {

@@ -53,6 +53,16 @@ pub struct Catalog {
     /// Of all the [patches](super::catalog_patch) that have led to this version. Zero before the first.
     #[serde(default)]
     pub history_digest: u64,
+    /// What replicas [store](freshet_types::decoder_catalog) of this version. `None` if they have no whole one.
+    #[serde(default)]
+    pub stored_patches: Option<StoredPatches>,
+}
+
+/// The patches since the last whole version of the catalog that replicas were sent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoredPatches {
+    pub count: u32,
+    pub bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

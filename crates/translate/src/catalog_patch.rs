@@ -9,20 +9,25 @@ use std::io::{self, BufWriter, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
+use freshet_types::decoder_catalog::{self, Update};
 use freshet_types::format::catalog_patch_base;
 use freshet_types::{Format, Malformed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::catalog::{Catalog, Replicated};
+use super::catalog::{Catalog, Replicated, StoredPatches};
 use super::pgoutput::Oid;
 use super::table_map::TableMap;
 
 /// A patch must fit in a row. A larger one is left empty, and does not decode: its reader then starts over from
 /// its partner's whole catalog.
 const PACKED_BYTES_MAX: usize = 8 << 20;
-pub const CATALOG_BYTES_MAX: usize = 1 << 30;
+const CATALOG_BYTES_MAX: usize = 1 << 30;
 const BLOCK_BYTES: usize = 256 << 10;
+/// Replicas store this much of patches for each table, which is less than its part of a whole version,
+const STORED_BYTES_PER_TABLE: usize = 64;
+/// and this much besides.
+const STORED_BYTES_MIN: usize = 64 << 10;
 const MISFIT: Malformed = Malformed("a change of the catalog does not fit the catalog before it");
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +40,8 @@ struct Patch {
     /// `None` if they have not changed.
     overrides: Option<Splice>,
     rest: Splice,
+    #[serde(default)]
+    stored_patches: Option<StoredPatches>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +92,7 @@ impl Encoded {
             tables: TableMap::default(),
             overrides: Arc::default(),
             history_digest: 0,
+            stored_patches: None,
             ..catalog.clone()
         })
     }
@@ -132,6 +140,7 @@ impl Patch {
             table_count: new.tables.len(),
             overrides: (!are_same).then(|| difference(&Encoded::of(&old.overrides), &Encoded::of(&new.overrides))),
             rest: difference(&Encoded::of_rest(old), &Encoded::of_rest(new)),
+            stored_patches: new.stored_patches,
         }
     }
 }
@@ -144,10 +153,37 @@ pub(super) fn advance(sent: &Catalog, catalog: &mut Catalog) -> Vec<u8> {
     if patch.tables.is_empty() && patch.overrides.is_none() && is_rest_same() {
         return Vec::new();
     }
-    catalog.history_digest = xxh3_64(&Format::NEW.encode(&patch)).max(1);
+    let draft = Format::NEW.encode(&patch);
+    let stored = stored_with(draft.len(), sent).filter(|_| catalog.origin == sent.origin).unwrap_or_default();
+    catalog.history_digest = xxh3_64(&draft).max(1);
+    drop(draft);
     patch.history_digests[1] = catalog.history_digest;
+    (catalog.stored_patches, patch.stored_patches) = (Some(stored), Some(stored));
     let bytes = Format::NEW.encode(&patch);
     if bytes.len() <= PACKED_BYTES_MAX { bytes } else { Format::NEW.encode(&()) }
+}
+
+/// What replicas would store after one more patch. `None` if they had better be sent a whole version,
+/// as they must be after a new origin too: a replica that begins there has nothing from before.
+fn stored_with(patch_bytes: usize, sent: &Catalog) -> Option<StoredPatches> {
+    let StoredPatches { count, bytes } = sent.stored_patches?;
+    let bytes_max = STORED_BYTES_MIN + STORED_BYTES_PER_TABLE * sent.tables.len();
+    let fits = patch_bytes <= decoder_catalog::ROW_BYTES_MAX && bytes + patch_bytes <= bytes_max;
+    fits.then_some(StoredPatches { count: count + 1, bytes: bytes + patch_bytes })
+}
+
+/// Has replicas store the version that [`advance`] has just made with this patch.
+pub(super) fn to_stored(catalog: &Catalog, patch: &[u8]) -> Update {
+    match catalog.stored_patches.filter(|_| !patch.is_empty()) {
+        None => Update::default(),
+        Some(StoredPatches { count: 0, .. }) => Update::whole(&pack_whole(catalog)),
+        Some(StoredPatches { count, .. }) => Update::patch(count, patch),
+    }
+}
+
+/// The catalog that a replica has [read](decoder_catalog::read) from its store.
+pub fn from_stored(stored: &[u8]) -> Result<Catalog, Malformed> {
+    decoder_catalog::parts(stored)?.into_iter().try_fold(Catalog::default(), |before, part| patched(&before, part))
 }
 
 /// The patch, of any size, that makes `new` of `old`.

@@ -497,7 +497,11 @@ impl Sequencer {
             self.told.update(&catalog.tables);
             self.protected_by.iter_mut().chain([&mut self.sent_catalog]).for_each(|kept| *kept = catalog.clone());
         }
-        self.commit_small(self.source_position.to_changes(&patch));
+        let stored = catalog_patch::to_stored(&self.catalog, &patch);
+        self.commit_changes(&stored.beforehand);
+        let mut changes = self.source_position.to_changes(&patch);
+        changes.extend(stored.with_position);
+        self.commit_small(changes);
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish_in_memory();
         Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }
     }

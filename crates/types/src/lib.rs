@@ -11,6 +11,7 @@ pub mod columnar;
 pub mod copy;
 mod crc;
 pub mod database;
+pub mod decoder_catalog;
 pub mod fault;
 pub mod format;
 pub mod frame;

@@ -117,7 +117,8 @@ impl SourcePosition {
     #[inline]
     fn row_in(changes: &[u8]) -> Option<&[u8]> {
         changes.get(1).filter(|&&table| u64::from(table) == SourcePosition::TABLE.0)?;
-        Some(Change::decode(&mut Cursor(changes)).ok()?.row)
+        let first = Change::decode(&mut Cursor(changes)).ok()?;
+        (first.key == SourcePosition::KEY).then_some(first.row)
     }
 
     pub fn from_row(row: &[u8]) -> Option<SourcePosition> {

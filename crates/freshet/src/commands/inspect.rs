@@ -177,6 +177,7 @@ fn describe_kept(kept: &[freshet_types::Xid]) -> String {
 fn describe_change(Change { op, table, key, row }: Change) -> anyhow::Result<String> {
     let is_catalog = table == TableId::CATALOG;
     Ok(match op {
+        _ if table == SourcePosition::TABLE && key != SourcePosition::KEY => "The decoder's catalog".into(),
         Op::Update if table == SourcePosition::TABLE => {
             let at = SourcePosition::from_row(row).context("a source position does not decode")?.passed;
             format!("Source position {at} in the source's WAL")

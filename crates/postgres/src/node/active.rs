@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::Node;
+use super::confirmation::Confirmation;
 use super::files::Files;
 use super::protections::AWAITS_A_REPLICA;
 use super::release_gate::Evidence;
@@ -33,7 +34,7 @@ const MAKE_WAY_PAUSE: Duration = Duration::from_secs(1);
 type CopyHold = Option<(Instant, Arc<dyn Send + Sync>)>;
 
 impl Node {
-    /// On return, all that the session delivered is durable. `None` if we should begin from the partner's stream.
+    /// On return, all that the session delivered is durable. `None` if we should begin from another node's stream.
     pub(super) async fn run_session(
         &self,
         files: &mut Files,
@@ -68,10 +69,14 @@ impl Node {
             traces.confirmed.take_if(|_| self.succeeds_a_first_copy(files));
             match self.catch_up(files, traces.confirmed, was_partner_silent).await? {
                 Verdict::GoOn => {}
-                Verdict::BeginFromPartner => return Ok(Verdict::BeginFromPartner),
+                Verdict::BeginAgain => return Ok(Verdict::BeginAgain),
                 other => return wait(other).await,
             }
             let recollection = self.ask_replicas(files, &traces).await;
+            let could_go_on = !files.is_usable() && recollection.is_some() && traces.confirmed.is_some();
+            if could_go_on && self.plan_to_begin_from_replicas(files.stream.database()) {
+                return Ok(Verdict::BeginAgain);
+            }
             if self.has_forgotten(files, &traces, recollection.is_some())? {
                 return wait(Verdict::MightExpose).await;
             }
@@ -82,7 +87,7 @@ impl Node {
             };
             if !files.is_usable() && (traces.confirmed.is_some() || files.last_protections()?.is_some()) {
                 info!(
-                    "all tables will be copied, because this decoder has lost its stream and no partner has given it one"
+                    "all tables will be copied, because this decoder has lost its stream and no node has given it one"
                 );
             }
             self.store_session(files, must_copy(files), witness, kept_off, resume).await.map(|()| Verdict::GoOn)
@@ -97,7 +102,7 @@ impl Node {
         let interruption = ended.await.map_err(|_| Fault::Stopping)?;
         Ok(match verdict {
             Verdict::GoOn => Some(interruption),
-            Verdict::BeginFromPartner => None,
+            Verdict::BeginAgain => None,
             Verdict::WouldExpose(why) => Some(Interruption::Setup(why)),
             Verdict::MightExpose => {
                 sleep(MAKE_WAY_PAUSE).await;
@@ -135,6 +140,8 @@ impl Node {
         let (received, catalog) = (files.stream.received(), (*files.catalog.1).clone());
         let durable = watch::Sender::new(files.source_position.unwrap_or_default());
         self.released.send_replace(Released::new(catalog.clone(), durable.borrow().passed, received));
+        let mut confirmation = Confirmation::new(durable.borrow().needed_from(), self.source.wal_bytes_max);
+        self.status.slot.confirmable.store(0, Relaxed);
         let (deliveries, mut delivered) = mpsc::channel(DELIVERIES_QUEUED_MAX);
         let term = self.shell.env.random.next_u64();
         *self.term.lock() = Some(term);
@@ -156,8 +163,13 @@ impl Node {
             self.are_spools_ours.store(true, Relaxed);
             if self.wait_for_standby(files.stream.received(), &delivered).await {
                 files.stream.release();
-                durable.send_replace(files.source_position.expect("a frame has been stored"));
+                let position = files.source_position.expect("a frame has been stored");
+                durable.send_replace(position);
+                let (end, copy) = (files.stream.received(), files.stream.second_copy());
+                let confirmable = confirmation.advance(end, position.needed_from(), copy, Instant::now());
+                self.status.slot.confirmable.store(confirmable.0, Relaxed);
                 if current_at.is_some() {
+                    *self.from_replicas.lock() = Default::default();
                     self.current_at.send_replace(current_at);
                     self.shell.trouble.clear();
                 }

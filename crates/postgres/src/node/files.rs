@@ -3,7 +3,7 @@
 //!
 //! The catalog's protections are written once more, outside the stream's directory, where they stay if the stream is emptied.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use freshet_decoder::{Durability, Shell, Sorter};
 use freshet_env::Env;
@@ -96,10 +96,12 @@ impl Files {
 
     /// Of the last stream that this directory had. If they are damaged too, it is as if the disk were new.
     pub fn last_protections(&self) -> Result<Option<Protections>, Fault> {
-        match control::read(&self.env, &self.protections_path) {
-            Err(Fault::Damaged { .. }) => Ok(None),
-            read => read,
-        }
+        read_protections(&self.env, &self.protections_path)
+    }
+
+    /// The same for a directory whose stream is not open.
+    pub fn protections_in(shell: &Shell) -> Result<Option<Protections>, Fault> {
+        read_protections(&shell.env, &shell.options.data.join(PROTECTIONS_FILE))
     }
 
     fn keep_protections(&mut self, catalog: &Catalog) -> Result<(), Fault> {
@@ -130,6 +132,13 @@ impl Files {
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
         self.source_position = Some(source_position);
         Ok(())
+    }
+}
+
+fn read_protections(env: &Env, path: &Path) -> Result<Option<Protections>, Fault> {
+    match control::read(env, path) {
+        Err(Fault::Damaged { .. }) => Ok(None),
+        read => read,
     }
 }
 

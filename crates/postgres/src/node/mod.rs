@@ -8,13 +8,16 @@
 //!
 //! Invariant: the slot is confirmed only up to a source position that has been released. That is synced here, with
 //! every commit before it, and on the standby unless the [gate](release_gate) has given up waiting for it.
+//! It also [waits for a second node](confirmation) of any kind.
 //!
 //! The stream is the only copy of the commits that the slot has let go of, but it can be replaced: once the
-//! [`Shell`] has emptied it, the decoder takes its partner's, or copies the source afresh.
+//! [`Shell`] has emptied it, the decoder takes its partner's or [a replica's](from_replicas), or copies the source afresh.
 
 mod active;
+mod confirmation;
 mod files;
 mod following;
+mod from_replicas;
 mod front_end;
 mod full_disk;
 mod partner;
@@ -82,6 +85,7 @@ struct Node {
     first_awaited_replica: OnceLock<Instant>,
     /// See [`Node::has_forgotten`].
     has_forgotten: AtomicBool,
+    from_replicas: Mutex<from_replicas::Attempt>,
     /// See [`rivals`].
     has_rival: AtomicBool,
     status: Arc<SessionStatus>,
@@ -138,6 +142,7 @@ pub fn start_decoder(
         started_at: Instant::now(),
         first_awaited_replica: OnceLock::new(),
         has_forgotten: AtomicBool::default(),
+        from_replicas: Mutex::default(),
         has_rival: AtomicBool::default(),
         term: Mutex::default(),
         synced: watch::Sender::default(),
@@ -285,6 +290,9 @@ impl Node {
                 }
                 sleep(RETRY_PAUSE).await;
                 continue;
+            }
+            if let Some(files) = self.begin_from_replicas().await? {
+                return Ok(files);
             }
             match self.give_way_to_a_rival().and_then(|()| session::identify(&self.source)).await {
                 Ok((database, applied)) => {

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_net::peer::{self, Broken, Link, Message, PartnerReply, PartnerRequest, Request, SILENCE_MAX};
-use freshet_stream::lanes;
-use freshet_translate::catalog_patch::{self, CATALOG_BYTES_MAX};
+use freshet_stream::{StreamStart, lanes};
+use freshet_translate::catalog_patch;
 use freshet_types::{Lsn, Tip};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -19,7 +18,6 @@ use crate::walsender::prober::PERIOD;
 
 /// For a question that a living node answers at once.
 pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-const PIECE_BYTES: usize = 1 << 20;
 /// An emptied decoder cannot take over until it has fetched this much of what its partner retains.
 const REFILL_BYTES: u64 = 1 << 30;
 
@@ -62,24 +60,9 @@ impl Node {
 
     /// An empty stream that starts well back in the partner's, so that it can serve the same replicas.
     pub(super) async fn begin_from(&self, partner: &Partner) -> Result<Files, Broken> {
-        let request = Request::Partner(PartnerRequest::Start);
-        let (mut link, database) = peer::dial(&self.shell.env, &partner.address, None, request).await?;
-        let mut packed = Vec::new();
-        let (oldest, catalog_at) = loop {
-            match link.receiver.receive(SILENCE_MAX).await? {
-                Message::Partner(PartnerReply::CatalogPiece(piece)) if packed.len() < CATALOG_BYTES_MAX => {
-                    packed.extend_from_slice(&piece)
-                }
-                Message::Partner(PartnerReply::Start { oldest, catalog_at, catalog }) => {
-                    packed.extend_from_slice(&catalog);
-                    break (oldest, catalog_at);
-                }
-                other => return Err(Broken::unexpected(&other)),
-            }
-        };
-        let catalog = catalog_patch::unpack_whole(&packed).map_err(|why| Broken::Peer(why.to_string()))?;
-        drop(packed);
-        Ok(Files::create(&self.shell, database, &oldest, (catalog_at, Arc::new(catalog)))?)
+        let (start, database) = StreamStart::request(&self.shell.env, &partner.address, None).await?;
+        let catalog = catalog_patch::unpack_whole(&start.catalog).map_err(|why| Broken::Peer(why.to_string()))?;
+        Ok(Files::create(&self.shell, database, &start.point, (start.catalog_at, Arc::new(catalog)))?)
     }
 
     pub(super) async fn answer_partner(&self, request: PartnerRequest, link: &mut Link) -> Result<(), Broken> {
@@ -98,15 +81,11 @@ impl Node {
                 }
             }
             PartnerRequest::Start => {
-                let oldest = self.shell.stream()?.point_within(REFILL_BYTES);
-                let usable = self.usable.lock().clone().filter(|&(end, _)| oldest.applied <= end);
+                let point = self.shell.stream()?.point_within(REFILL_BYTES, u64::MAX);
+                let usable = self.usable.lock().clone().filter(|&(end, _)| point.applied <= end);
                 let (catalog_at, catalog) = usable.ok_or_else(unusable)?;
-                let mut catalog = Bytes::from(catalog_patch::pack_whole(&catalog));
-                while catalog.len() > PIECE_BYTES {
-                    let piece = PartnerReply::CatalogPiece(catalog.split_to(PIECE_BYTES));
-                    link.sender.send(&Message::Partner(piece)).await?;
-                }
-                PartnerReply::Start { oldest, catalog_at, catalog }
+                let catalog = catalog_patch::pack_whole(&catalog).into();
+                return StreamStart { point, catalog_at, catalog }.send(link).await;
             }
             PartnerRequest::Fetch { after } => return self.send_synced(after, link).await,
             PartnerRequest::Follow { after } => {
@@ -154,7 +133,8 @@ impl Node {
             loop {
                 match link.receiver.receive(SILENCE_MAX).await? {
                     Message::Position(synced) if is_ours.load(Relaxed) => {
-                        _ = self.acknowledged.send_replace(Some(synced))
+                        stream.note_second_copy(synced);
+                        self.acknowledged.send_replace(Some(synced));
                     }
                     Message::Position(_) => {}
                     other => return Err(Broken::unexpected(&other)),

@@ -26,7 +26,7 @@ use crate::{preflight, session};
 /// How long a partner may take to return, when a copy is all that is left without it.
 const PARTNER_PATIENCE: Duration = Duration::from_secs(30);
 /// Every living replica has called on a decoder that has been listening for this long.
-const CALLS_WITHIN: Duration = STALE_AFTER;
+pub(super) const CALLS_WITHIN: Duration = STALE_AFTER;
 const REHEARSAL_PAUSE: Duration = Duration::from_secs(60);
 const FAILED_REHEARSAL_PAUSE: Duration = Duration::from_secs(2);
 const CANNOT_TAKE_OVER: &str = "it stands by, but could not take over";
@@ -34,8 +34,8 @@ const CANNOT_TAKE_OVER: &str = "it stands by, but could not take over";
 /// Whether a session should begin.
 pub(super) enum Verdict {
     GoOn,
-    /// Our stream is empty, and the partner's is not.
-    BeginFromPartner,
+    /// Our stream is empty, and the partner's or a replica's is not.
+    BeginAgain,
     /// The slot or a replica is past our stream, or that has been emptied, and the partner is silent. It may be well, and cut off
     /// only from us, so the slot is left for it to take.
     MakeWay,
@@ -66,7 +66,7 @@ impl Node {
             let have_all_called = self.started_at.elapsed() > CALLS_WITHIN;
             if let Some(Partner { address, received: Some(received), .. }) = &partner {
                 if !files.is_usable() {
-                    return Ok(Verdict::BeginFromPartner);
+                    return Ok(Verdict::BeginAgain);
                 }
                 let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.tip() });
                 self.report_break(address, self.fetch(files, address, request, *received).await)?;
@@ -152,11 +152,11 @@ impl Node {
 
     /// A replica that cannot continue our log is no reason to give that up. Returns the furthest that any holds.
     async fn fetch_from_replicas(&self, files: &mut Files) -> Result<Lsn, Fault> {
-        let replicas = self.shell.followers.all();
+        let (replicas, database) = (self.shell.followers.all(), files.stream.database());
         // One that is silent must not keep us from the others.
         let (answers, mut answered) = mpsc::channel(replicas.len().max(1));
         let ask = |replica, answers: mpsc::Sender<_>| async move {
-            if let Ok(Some(end)) = timeout(ANSWER_TIMEOUT, self.ask_end(replica)).await {
+            if let Ok(Some(end)) = timeout(ANSWER_TIMEOUT, self.ask_end(replica, database)).await {
                 let _ = answers.try_send((replica, end));
             }
         };
@@ -179,9 +179,10 @@ impl Node {
         tokio::join!(asking, fetching).1
     }
 
-    async fn ask_end(&self, replica: &str) -> Option<Lsn> {
+    /// The end of a replica's commit log.
+    pub(super) async fn ask_end(&self, replica: &str, database: DatabaseId) -> Option<Lsn> {
         let request = Request::Watch { follower: String::new(), tip: Default::default() };
-        let (mut link, _) = peer::dial(&self.shell.env, replica, self.database_id(), request).await.ok()?;
+        let (mut link, _) = peer::dial(&self.shell.env, replica, Some(database), request).await.ok()?;
         let Message::ProgressReport(report) = link.receiver.receive(ANSWER_TIMEOUT).await.ok()? else { return None };
         Some(report.commits)
     }

@@ -174,6 +174,7 @@ async fn exchange(
                 if slot.has_been_probed_since(next_known_at) {
                     confirmed = next;
                     next = Some(durable.borrow().needed_from()).filter(|&it| it != inherited).unwrap_or(start);
+                    next = next.min(Lsn(slot.confirmable.load(Relaxed)).max(start));
                     next_known_at = Instant::now();
                 }
                 report(&mut sender.connection, confirmed, env.clock.now()).await?;

@@ -54,6 +54,8 @@ pub(crate) struct Probe {
 pub(crate) struct SlotStatus {
     /// The WAL that it holds there.
     pub retained_bytes: AtomicU64,
+    /// It is confirmed no further, so that a second node can go on from it.
+    pub confirmable: AtomicU64,
     /// Its sender was waiting for a server that is named in `synchronized_standby_slots`.
     pub is_held_back: AtomicBool,
     /// Its logical sender has been working, and over a second behind, at each of the last looks.

@@ -5,15 +5,17 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use freshet_env::Moment;
-use freshet_net::peer::{Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, dial};
+use freshet_net::peer::{
+    Broken, Link, Message, PING_INTERVAL, ProgressReport, Receiver, Request, STALE_AFTER, Sender, dial,
+};
 use freshet_net::trace::{Stage, Trace};
 use freshet_types::{Comparison, Fault, Frame, Lsn, Record, Term, Tip, Xid};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::LISTENING_INTERVAL;
 use super::aside::Aside;
-use super::keep_listening;
 use super::pieces::Joiner;
 use super::progress::hear_reports;
 use crate::Stream;
@@ -83,7 +85,7 @@ impl Follower {
         };
         tokio::select! {
             ended = receiving => ended,
-            ended = keep_listening(&mut link.sender) => ended,
+            ended = acknowledge(&self.stream, &mut link.sender) => ended,
         }
     }
 
@@ -130,6 +132,16 @@ impl Follower {
         self.consumer.on_commits(bytes(&frames));
         self.stream.release();
         Ok(self.stream.tip_at(end))
+    }
+}
+
+/// Tells an upstream how far the stream is durable here, which also shows that we are listening.
+async fn acknowledge(stream: &Stream, sender: &mut Sender) -> Ended {
+    let mut checkpointed = stream.0.checkpointed.subscribe();
+    loop {
+        let position = *checkpointed.borrow_and_update();
+        sender.send(&Message::Position(position)).await?;
+        let _ = timeout(LISTENING_INTERVAL, checkpointed.changed()).await;
     }
 }
 

@@ -2,6 +2,7 @@
 //! queue, so a slow or dead follower costs a thread and nothing else.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_log::{LogReader, Next};
 use freshet_net::peer::{Broken, Holdings, Link, Message, PING_INTERVAL, SILENCE_MAX, Sender};
@@ -83,8 +84,14 @@ fn too_old() -> Broken {
 /// The commit lane.
 pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link) -> Result<(), Broken> {
     let _following = stream.0.followers.clone();
+    let is_ours = AtomicBool::new(false);
+    let hear = |message| match message {
+        Message::Position(synced) if is_ours.load(Relaxed) => stream.note_second_copy(synced),
+        _ => {}
+    };
     let sending = async {
         await_tip(tip, stream.watch_released(), |tip| stream.compare(tip), &mut link.sender).await?;
+        is_ours.store(true, Relaxed);
         let count = |bytes| stream.count(|totals| totals.sent_bytes += bytes);
         let heartbeats = |positions| stream.traces().leaving(positions);
         send_log(stream.read_commits(after)?, stream.watch_released(), &mut link.sender, Ok, heartbeats, count).await
@@ -92,7 +99,7 @@ pub async fn send_commits(stream: &Stream, after: Lsn, tip: Tip, link: &mut Link
     while_served(stream, async {
         tokio::select! {
             outcome = sending => outcome,
-            outcome = listen(&mut link.receiver, drop) => outcome,
+            outcome = listen(&mut link.receiver, hear) => outcome,
         }
     })
     .await

@@ -4,6 +4,7 @@ use freshet_net::status::Role;
 use tokio_postgres::Client;
 
 use super::copies::FORGETFUL;
+use super::load::{ACCOUNTS, Load};
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::link::{Link, State};
@@ -35,4 +36,37 @@ async fn a_replica_that_has_missed_too_much_and_a_reconnect_answers_until_it_has
     };
     answering_throughout(trio.catch_up(&away).await, story).await;
     trio.assert_same_on(&away, "orders").await;
+}
+
+#[tokio::test]
+async fn a_lone_decoder_that_loses_its_disk_under_load_goes_on_from_a_replicas_stream() {
+    for read in ["pgoutput", "wal"] {
+        let mut trio = Trio::start_with(&format!("{ORDERS} {ACCOUNTS} {}", many_orders(0)), &["--read", read]).await;
+        trio.run("CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (0)").await;
+        trio.assert_returns("notes").await;
+        let second = Node::replica(&[&trio.decoder], &[]).await;
+        let mut load = Load::start(&trio.postgres.address, &trio.replica, 20_000);
+        let job = trio.begin(&many_orders(50_000)).await;
+        let reader = trio.catch_up(&trio.replica).await;
+        let story = async {
+            for round in 1..=2 {
+                trio.run(&format!("ALTER TABLE notes ADD added_{round} int DEFAULT {round}")).await;
+                trio.assert_returns("notes").await;
+                load.flows().await;
+                trio.decoder.wipe();
+                trio.run(&format!("INSERT INTO notes VALUES ({round})")).await;
+                trio.decoder.restart().await;
+                trio.assert_same("notes").await;
+                assert_eq!(trio.copies().await, 0, "{}", trio.decoder.log());
+            }
+        };
+        answering_throughout(reader, story).await;
+        sql(&job, "COMMIT").await;
+        load.stop().await;
+        for replica in [&trio.replica, &second] {
+            trio.assert_same_on(replica, "orders").await;
+            trio.assert_same_on(replica, "accounts").await;
+            assert_eq!(replica.status().await.totals.base_backups, 1);
+        }
+    }
 }
