@@ -6,7 +6,8 @@
 //! - **old**, so that a slow transaction has little left to stream when it commits;
 //! - the **largest** while the buffer is over its budget, which is one for all transactions. Eviction
 //!   goes on to a low-water mark, so the next record does not set it off again;
-//! - or end in a cut into **earlier chunks**, so that followers stop fetching those at once.
+//! - or end in a cut into **earlier chunks**, so that followers stop fetching those at once,
+//!   or in a **bookmark**, which the next session looks for in the spool.
 //!
 //! A subtransaction is a suffix of its transaction's records. Rolling one back drops what is still
 //! here of it, but the cut itself is always kept: a follower may hold that range from another decoder.
@@ -59,7 +60,7 @@ impl ReorderBuffer {
         ReorderBuffer { limits, transactions: BTreeMap::new(), arrivals: BTreeSet::new(), memory_bytes: 0, due: vec![] }
     }
 
-    /// Takes a `Changes` or `Cut` record. Call [`ReorderBuffer::poll_evicted`] afterwards.
+    /// Takes a record that belongs in a spool. Call [`ReorderBuffer::poll_evicted`] afterwards.
     pub fn push(&mut self, xid: Xid, mut located: Located, now: Instant) -> Result<(), Malformed> {
         let first = located.start;
         let buffered = self.transactions.entry(xid).or_insert_with(|| {
@@ -67,24 +68,25 @@ impl ReorderBuffer {
             Buffered { contents: Evicted { xid, first, records: vec![], memory_bytes: 0 }, change_bytes: 0, since: now }
         });
         self.memory_bytes -= buffered.contents.memory_bytes;
-        let mut cuts_earlier_chunks = false;
+        let mut is_urgent = false;
         match &mut located.record {
             // There is no room for a copy. It leaves at once, and is written before the next frame is read.
             Record::Changes { run, .. } if run.packed.len() as u64 / 2 > self.limits.budget_bytes => {}
             // A run shares its frame's memory, and would keep all of it alive, uncounted.
             Record::Changes { run, .. } => run.packed = Bytes::copy_from_slice(&run.packed),
             Record::Cut { from, .. } => {
-                cuts_earlier_chunks = *from < buffered.contents.first;
+                is_urgent = *from < buffered.contents.first;
                 buffered.cut(*from)?;
             }
-            _ => unreachable!("only runs and cuts are buffered"),
+            Record::Bookmark { .. } => is_urgent = true,
+            _ => unreachable!("only a spool's records are buffered"),
         }
         buffered.push(located);
         self.memory_bytes += buffered.contents.memory_bytes;
 
         let is_large =
             buffered.change_bytes >= self.limits.chunk_bytes || buffered.contents.memory_bytes >= PACKED_BYTES_MAX;
-        if cuts_earlier_chunks || is_large {
+        if is_urgent || is_large {
             self.evict(xid);
         }
         if self.memory_bytes > self.limits.budget_bytes {

@@ -65,6 +65,7 @@ pub fn apply_large(store: &Store, records: &[Located]) -> Result<Vec<(Lsn, Bytes
             Record::StreamCommit { xid, .. } => store.commit(xid, located.end())?,
             Record::StreamAbort { xid } => store.abort(xid, located.end())?,
             Record::Changes { .. }
+            | Record::Bookmark { .. }
             | Record::Heartbeat { .. }
             | Record::Running { .. }
             | Record::Epoch { .. }

@@ -129,7 +129,7 @@ impl Applier {
                 Record::StreamCommit { xid, last, .. } => self.commit(DeferredCommit { xid, at: end, last }).await?,
                 Record::StreamAbort { xid } => self.store.abort(xid, end)?,
                 Record::Heartbeat { time } => self.heartbeat = Some(time),
-                Record::Changes { .. } | Record::Cut { .. } => {}
+                Record::Changes { .. } | Record::Cut { .. } | Record::Bookmark { .. } => {}
             }
             self.end = end;
         }

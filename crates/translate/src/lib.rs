@@ -79,7 +79,7 @@ pub use transaction::XactStatuses;
 use transaction::{ASKED_MAX, Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
 pub use types::{NAMING_OBJECTS, SourceType, built_in_types};
-pub use wal::{Awaited, WalFormat, WalLane, WalNeed, WalReader, push_wal};
+pub use wal::{Awaited, Resumed, ResumingJobs, WalFormat, WalLane, WalNeed, WalReader, push_wal};
 
 /// A transaction with this much is large, and leaves in runs of this size.
 pub const RUN_BYTES: usize = 256 << 10;
@@ -529,10 +529,12 @@ impl Translator {
         }
         transaction.commit(Some(record.of_transaction(xid)), &mut self.log, &mut self.races);
         self.log.pass(record.end);
-        match self.races.end(xid) {
-            true => Err(Interruption::Reconnect("a COPY must be sent again, after a delete that overtook it".into())),
-            false => Ok(None),
+        if self.races.end(xid) {
+            // Or the next session would go on from the inserter's bookmark.
+            std::mem::take(&mut self.streams).into_values().for_each(|job| job.abort(&mut self.log));
+            return Err(Interruption::Reconnect("a COPY must be sent again, after a delete that overtook it".into()));
         }
+        Ok(None)
     }
 
     /// Of the inserters that a committing transaction seems to have overtaken, forgets those that have rolled back.

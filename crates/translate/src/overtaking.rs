@@ -31,7 +31,7 @@ use crate::Result;
 const UNCHECKED_ROWS_MAX: usize = 1024;
 
 /// The hash of a key.
-type Key = [u8; 8];
+pub(super) type Key = [u8; 8];
 
 pub(super) struct Races {
     budget: Budget,
@@ -115,6 +115,21 @@ impl Races {
             overtaken.extend(holders.map(|(&(inserter, _), _)| inserter));
         }
         overtaken
+    }
+
+    /// The keys that are kept of a transaction, for its bookmark. `None` if it is party to an overtaking.
+    pub fn save(&self, inserter: SourceXid, xid: Xid) -> Option<Vec<Key>> {
+        if self.overtakings.iter().any(|&(deleter, overtaken)| [deleter, overtaken].contains(&inserter)) {
+            return None;
+        }
+        self.inserts.get(&(inserter, xid)).map_or(Some(Vec::new()), |inserts| inserts.keys().ok().map(Cow::into_owned))
+    }
+
+    /// Takes back what [`Races::save`] gave in an earlier session.
+    pub fn restore(&mut self, inserter: SourceXid, xid: Xid, keys: Vec<Key>) {
+        if !keys.is_empty() {
+            self.inserts.insert((inserter, xid), Inserts::Here(keys));
+        }
     }
 
     /// Its latest statement has been rolled back.

@@ -28,7 +28,7 @@ pub(super) enum Start {
     OfNext,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Ranges {
     spilled: Vec<Spilled>,
     spilled_count: usize,

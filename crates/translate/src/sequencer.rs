@@ -7,7 +7,7 @@
 //! catalog may make it as large as that needs.
 //!
 //! Each session begins an epoch, which aborts the transactions that the last one left open. The source
-//! sends them again from their start, and they get new ids.
+//! sends them again from their start, and they get new ids. Only jobs with a bookmark are kept.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::{replace, take};
@@ -19,8 +19,8 @@ use freshet_types::rights::{Changing, RightsChange};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::showing::Showing;
 use freshet_types::{
-    Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run, SourceCommit,
-    SourcePosition, Table, TableId, Timestamp, Xid,
+    Bookmark, Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run,
+    SourceCommit, SourcePosition, Table, TableId, Timestamp, Xid,
 };
 
 use super::catalog::{Catalog, Replicated};
@@ -91,7 +91,19 @@ pub struct Sequencer {
 impl Sequencer {
     /// The stream ends at `after`. `first` is beyond every position that any follower may have seen.
     pub fn new(after: Lsn, first: Lsn, source_position: SourcePosition, catalog: Catalog) -> Sequencer {
-        let (frame, open, committed) = (FrameBuilder::new(after), BTreeMap::new(), Vec::new());
+        Sequencer::keeping(&[], after, first, source_position, catalog)
+    }
+
+    /// As [`Sequencer::new`], but these jobs stay open. Each must then be cut or aborted, before it gets a run.
+    pub fn keeping(
+        jobs: &[Bookmark],
+        after: Lsn,
+        first: Lsn,
+        source_position: SourcePosition,
+        catalog: Catalog,
+    ) -> Sequencer {
+        let (frame, committed) = (FrameBuilder::new(after), Vec::new());
+        let open = jobs.iter().map(|job| (job.xid, Progress::none(job.xid))).collect();
         let mut sequencer = Sequencer {
             frame,
             next: first,
@@ -114,13 +126,13 @@ impl Sequencer {
             committed,
         };
         sequencer.told.update(&sequencer.catalog.tables);
-        sequencer.append(Record::Epoch { after, kept: Vec::new() });
+        sequencer.append(Record::Epoch { after, kept: sequencer.open.keys().copied().collect() });
         sequencer
     }
 
     /// A source that has been restored has the same positions given out again. This tells the two histories apart.
     pub fn begin_term(&mut self, id: u64) {
-        self.append(Record::Term { id, kept: Vec::new() });
+        self.append(Record::Term { id, kept: self.open.keys().copied().collect() });
     }
 
     pub fn began_after(&self) -> Lsn {
@@ -441,6 +453,12 @@ impl Sequencer {
     pub fn cut(&mut self, xid: Xid, Progress { through: from, checksum }: Progress) {
         self.append(Record::Cut { xid, from, checksum });
         self.open.insert(xid, Progress { through: self.next, checksum });
+    }
+
+    /// Leaves a bookmark in the transaction's spool.
+    pub fn add_bookmark(&mut self, xid: Xid, state: Vec<u8>) {
+        self.append(Record::Bookmark { xid, state: state.into() });
+        self.open.insert(xid, self.next_run(xid));
     }
 
     /// Commits a large transaction of the decoder's own.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use freshet_env::{Env, File};
 use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Interruption, Result};
 
@@ -103,6 +104,19 @@ impl Spilled {
     pub fn read(&self) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.append_to(&mut bytes).map(|()| bytes)
+    }
+}
+
+/// A [bookmark](crate::wal) has the plain bytes, so it must hold only what replicas may have.
+impl Serialize for Spilled {
+    fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.read().map_err(serde::ser::Error::custom)?)
+    }
+}
+
+impl<'de> Deserialize<'de> for Spilled {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Spilled, D::Error> {
+        serde_bytes::deserialize(deserializer).map(|bytes| Spilled(Place::Memory(bytes)))
     }
 }
 

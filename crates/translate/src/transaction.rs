@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use freshet_types::{Change, Checksum, Lsn, Op, SourceCommit, Table, TableId, Xid};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::catalog_change::CatalogChange;
 use super::overtaking::Races;
@@ -40,6 +41,8 @@ const SMALL_BYTES_MAX: usize = 1 << 20;
 /// Whether each subtransaction had aborted, at some moment after the messages in hand were sent.
 pub type XactStatuses = FxHashMap<SourceXid, bool>;
 
+/// A bookmark has all of it but what only `pgoutput` uses, and is never left while rows are held.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Transaction {
     pub id: SourceXid,
     /// In the source's WAL. It is not known while the transaction is streamed.
@@ -47,6 +50,7 @@ pub(super) struct Transaction {
     /// Ours, once it is large.
     xid: Option<Xid>,
     /// The changes that have no position yet.
+    #[serde(with = "serde_bytes")]
     pub pending: Vec<u8>,
     /// The same, while it is parked.
     parked: Option<Spilled>,
@@ -58,13 +62,17 @@ pub(super) struct Transaction {
     /// What it has done to tables, each with the height of the stack at the time.
     events: Vec<(usize, TableEvent)>,
     /// Described within its stream, and so for nobody else until it commits.
+    #[serde(skip)]
     pub relations: FxHashMap<Oid, Relation>,
     /// The tables that it has changed so far. Unless it is streamed, only those that are being copied.
     pub written: FxHashSet<Oid>,
     /// See [`Question::Table`](super::Question::Table).
+    #[serde(skip)]
     pub asked_about: FxHashSet<Oid>,
     /// By table, each with a place in the source's WAL that is no later than its first row.
+    #[serde(skip)]
     pub type_uses: FxHashMap<(Oid, TypeUse), Lsn>,
+    #[serde(skip)]
     held: Vec<Held>,
     pub fate: Fate,
     /// The subtransaction that has logged a long value in the physical WAL since the last row that was translated.
@@ -76,11 +84,12 @@ pub(super) struct Transaction {
     /// The ids that it has [announced](Transaction::announce).
     announced: Vec<TableId>,
     /// What it has done to the catalog, if it is committing and that is known exactly.
+    #[serde(skip)]
     pub catalog_change: Option<Box<CatalogChange>>,
 }
 
 /// What the source has said of a transaction, ahead of the stream.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Fate {
     Unasked,
     Asked,
@@ -95,14 +104,16 @@ struct Held {
     rows: Transaction,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) enum TableEvent {
-    /// It has written rows whose layout is a guess.
-    Used(Arc<RowReader>),
     Truncated(Oid, TableId),
     /// It has written a row that could not be translated, for this reason.
     Spoiled(Oid, String),
     /// It has written a row that replicas do not need, of any table.
     Skipped,
+    /// It has written rows whose layout is a guess. Being skipped, this must be the last variant.
+    #[serde(skip)]
+    Used(Arc<RowReader>),
 }
 
 impl Transaction {
@@ -135,6 +146,17 @@ impl Transaction {
 
     pub fn is_large(&self) -> bool {
         self.xid.is_some() || self.held.iter().any(|held| held.rows.is_large())
+    }
+
+    /// The one large transaction of ours that it travels as. `None` if it is small, or holds rows apart.
+    pub fn only_spool(&self) -> Option<Xid> {
+        self.xid.filter(|_| self.held.is_empty())
+    }
+
+    /// Every subtransaction with changes that may survive. This brings them all into memory.
+    pub fn all_subtransactions(&mut self) -> Result<Vec<SourceXid>> {
+        self.wake()?;
+        self.ranges.recall(usize::MAX).map(|()| self.subtransactions().collect())
     }
 
     /// Where in the source's WAL its commit record may start.

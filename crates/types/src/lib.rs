@@ -58,7 +58,7 @@ pub use key::KeyRange;
 pub use labels::Labels;
 pub use name::TableName;
 pub use position::{DatabaseId, Epoch, Lsn, TableId, Timestamp, Xid};
-pub use record::{Located, Progress, Record, RecoveryPoint, SourceCommit};
+pub use record::{Bookmark, Located, Progress, Record, RecoveryPoint, SourceCommit};
 pub use run::Run;
 pub use schema::{Column, Table, ViewQuery};
 pub use source_position::{CommitRecord, Restart, SourcePosition};

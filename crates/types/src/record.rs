@@ -36,6 +36,12 @@ pub enum Record {
         from: Lsn,
         checksum: Checksum,
     },
+    /// Behind PostgreSQL, what a decoder needs to go on with the transaction from here, in a later
+    /// session. It lies in the spool, changes no row, and means nothing to a replica.
+    Bookmark {
+        xid: Xid,
+        state: Bytes,
+    },
     /// A large transaction commits, at this record's end. `last` is how far its spool goes.
     StreamCommit {
         xid: Xid,
@@ -106,7 +112,7 @@ impl SourceCommit {
 /// How much of a large transaction some place holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The end of the last `Changes` or `Cut` record; the id itself before the first.
+    /// The end of its spool's last record; the id itself before the first.
     pub through: Lsn,
     /// Of the changes up to there that no cut up to there has voided.
     pub checksum: Checksum,
@@ -116,6 +122,20 @@ impl Progress {
     pub fn none(xid: Xid) -> Progress {
         Progress { through: xid.0, checksum: Checksum::default() }
     }
+}
+
+/// A [`Record::Bookmark`] that has been found in a spool.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bookmark {
+    pub xid: Xid,
+    /// Of the record. Whoever goes on from it cuts all that follows.
+    pub end: Lsn,
+    pub state: Vec<u8>,
+}
+
+impl Bookmark {
+    /// Only so many of a stream's last positions are searched for bookmarks.
+    pub const SOUGHT_WITHIN: u64 = 512 << 20;
 }
 
 /// Where a copy of the database stands on each lane, and so where its stream must resume.
@@ -187,6 +207,7 @@ mod tag {
     pub const RUNNING: u8 = 8;
     pub const EPOCH: u8 = 9;
     pub const TERM: u8 = 10;
+    pub const BOOKMARK: u8 = 11;
     /// Added to a tag if the record's optional last field follows: its `source`, or what is `kept`.
     pub const EXTENDED: u8 = 0x80;
 }
@@ -204,7 +225,7 @@ impl Record {
     /// The transaction whose spool the record belongs in, or `None` if it belongs in the commit log.
     pub fn spool(&self) -> Option<Xid> {
         match self {
-            Record::Changes { xid, .. } | Record::Cut { xid, .. } => Some(*xid),
+            Record::Changes { xid, .. } | Record::Cut { xid, .. } | Record::Bookmark { xid, .. } => Some(*xid),
             _ => None,
         }
     }
@@ -243,6 +264,11 @@ impl Record {
             Record::Cut { xid, from, checksum } => {
                 out.push(tag::CUT);
                 put_progress(out, *xid, Progress { through: *from, checksum: *checksum });
+            }
+            Record::Bookmark { xid, state } => {
+                out.push(tag::BOOKMARK);
+                put_varint(out, xid.0.0);
+                put_counted(out, state);
             }
             Record::StreamCommit { xid, last, .. } => {
                 out.push(tag::STREAM_COMMIT);
@@ -307,6 +333,9 @@ impl Record {
             }
             tag::CUT => {
                 progress(cursor).map(|(xid, to)| Record::Cut { xid, from: to.through, checksum: to.checksum })?
+            }
+            tag::BOOKMARK => {
+                Record::Bookmark { xid: Xid(Lsn(cursor.varint()?)), state: backing.slice_ref(cursor.counted()?) }
             }
             tag::STREAM_ABORT => Record::StreamAbort { xid: Xid(Lsn(cursor.varint()?)) },
             tag::HEARTBEAT => Record::Heartbeat { time: Timestamp(cursor.varint()?) },

@@ -36,6 +36,7 @@ fn records() -> impl Strategy<Value = Record> {
         Just(Record::Begin),
         (progress(), changes())
             .prop_map(|((xid, _), changes)| Record::Changes { xid, run: Run::pack(&changes.concat()).unwrap() }),
+        progress().prop_map(|(xid, to)| Record::Bookmark { xid, state: to.through.to_string().into() }),
         progress().prop_map(|(xid, to)| Record::Cut { xid, from: to.through, checksum: to.checksum }),
         (progress(), source()).prop_map(|((xid, last), source)| Record::StreamCommit { xid, last, source }),
         progress().prop_map(|(xid, _)| Record::StreamAbort { xid }),

@@ -148,6 +148,7 @@ fn describe_record(located: &Located) -> String {
             format!("Changes of {xid}, {} packed into {}", size(run.length.into()), size(run.packed.len() as u64))
         }
         Record::Cut { xid, from, .. } => format!("Cut of {xid}, back to {from}"),
+        Record::Bookmark { xid, state } => format!("Bookmark of {xid}, {}", size(state.len() as u64)),
         Record::StreamCommit { xid, last, source } => {
             let source = describe_source(source);
             format!("StreamCommit of {xid}, through {}, checksum {:016x}{source}", last.through, last.checksum.0)

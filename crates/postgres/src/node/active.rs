@@ -145,7 +145,12 @@ impl Node {
         let (deliveries, mut delivered) = mpsc::channel(DELIVERIES_QUEUED_MAX);
         let term = self.shell.env.random.next_u64();
         *self.term.lock() = Some(term);
+        let bookmarks = match catalog.choices.reads_wal {
+            true => files.stream.bookmarks(self.status.budget.share_bytes)?,
+            false => Vec::new(),
+        };
         let _ = resume.send(Resumption {
+            bookmarks,
             shown: files.shown(),
             catalog,
             durable: durable.subscribe(),

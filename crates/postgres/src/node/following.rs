@@ -83,6 +83,9 @@ impl Node {
                     self.shell.trouble.clear();
                 }
             }
+            if stream.has_open_spools() {
+                let _ = timeout(STALE_AFTER, wait_for_a_lull(&stream)).await;
+            }
             Ok(())
         };
         let ended = tokio::select! {
@@ -142,6 +145,12 @@ impl Contents {
         }
         Ok(Contents { commits, catalogs })
     }
+}
+
+/// The bookmarks of open jobs are near the ends of their spools, and nothing says where those are.
+async fn wait_for_a_lull(stream: &Stream) {
+    let mut changed = stream.watch_spools();
+    while let Ok(Ok(())) = timeout(PING_INTERVAL, changed.changed()).await {}
 }
 
 /// On a thin link one chunk may take any time, and a new connection would begin it again.

@@ -1,7 +1,7 @@
 //! A decoder whose disk is full runs no session and follows nobody, and so would never come to the abort that frees it.
 //!
-//! If its partner is going on, it [looks ahead](look_ahead) in that one's log. Otherwise the next session will abort all
-//! that is open here, and the source will send it again. So those spools may go at any time, but that would only fill the disk
+//! If its partner is going on, it [looks ahead](look_ahead) in that one's log. Otherwise the source can send again all
+//! that is open here. So those spools may go at any time, but that would only fill the disk
 //! again: they go once the source says that one of their transactions has aborted, or has rolled back its last rows.
 
 use std::convert::Infallible;

@@ -34,7 +34,7 @@ use freshet_translate::lineage::Loss;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::protections::KeptOff;
 use freshet_translate::{Budget, Catalog, Sequencer, Translator, failover};
-use freshet_types::{DatabaseId, Lsn, SourcePosition, Tip};
+use freshet_types::{Bookmark, DatabaseId, Lsn, SourcePosition, Tip};
 use futures::future::maybe_done;
 use outlet::Outlet;
 pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
@@ -146,6 +146,8 @@ pub(crate) struct Resumption {
     pub shown: Shown,
     pub catalog: Catalog,
     pub durable: watch::Receiver<SourcePosition>,
+    /// Of the jobs that the last session left open.
+    pub bookmarks: Vec<Bookmark>,
     pub must_copy: bool,
     pub witness: Witness,
     /// By a stream that we lack.
@@ -162,6 +164,8 @@ struct Session {
     status: Arc<SessionStatus>,
     durable: watch::Receiver<SourcePosition>,
     witness: Witness,
+    /// Of the jobs that the epoch has kept, until the reader of the WAL takes them.
+    bookmarks: Mutex<Vec<Bookmark>>,
 }
 
 /// Which database the source is, and a position for a new stream of it to start at.
@@ -303,7 +307,8 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         *unjudged = (verdict == Verdict::ContinuesIfTheSlotAgrees).then_some(shown);
         return Err(Interruption::Reconnect("the decoder has given up the slot".into()));
     };
-    let Resumption { shown, catalog, durable, must_copy, witness, kept_off, term, deliveries } = resumption;
+    let Resumption { shown, catalog, durable, mut bookmarks, must_copy, witness, kept_off, term, deliveries } =
+        resumption;
     *unjudged = Some(shown.clone());
     slot.check_is_not_replaced(shown.position.timeline)?;
     front_end::check_stands(&mut sql, unsettled, source.front_end()).await?;
@@ -316,7 +321,11 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let verdict = shown.hold_against(&mut slot, is_slot_read).await?;
 
     let received = shown.tip.lsn;
-    let mut log = Sequencer::new(received, position_limit.limit().max(received), shown.position, catalog);
+    if !is_slot_read || verdict != Verdict::Continues || catalog.choices != source.choices() {
+        bookmarks.clear();
+    }
+    let first = position_limit.limit().max(received);
+    let mut log = Sequencer::keeping(&bookmarks, received, first, shown.position, catalog);
     log.begin_term(term);
     log.follow_timeline(slot.timeline);
     log.catalog_mut().whereabouts = whereabouts;
@@ -325,7 +334,9 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
     status.heed(shown.tip, verdict);
 
-    let session = Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness };
+    let bookmarks = Mutex::new(bookmarks);
+    let session =
+        Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness, bookmarks };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
     let sql = sql.repeat_if_lost(Reopener::new(&source.server));
     let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries, &status.budget));
@@ -391,10 +402,10 @@ impl Session {
         let mut poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
         let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;
-        let (position, mut translator) = (log.source_position(), Translator::within(self.status.budget.clone(), log));
+        let mut translator = Translator::within(self.status.budget.clone(), log);
         let (connection, reader) = if self.source.reads_wal() {
             let (connection, feed) =
-                WalFeed::start(self, slot, &mut outlet.sql, position, confirmed, &currency).await?;
+                WalFeed::start(self, slot, &mut outlet.sql, &mut translator, confirmed, &currency).await?;
             (connection, Reader::Wal(feed.into()))
         } else {
             self.status.slot.sender_room.give(&mut slot.connection, &self.source, slot.holder).await?;

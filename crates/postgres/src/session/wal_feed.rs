@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_env::{Priority, Task};
-use freshet_translate::{Translator, WalLane, WalReader};
+use freshet_translate::{Resumed, ResumingJobs, Translator, WalLane, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -18,7 +18,7 @@ use crate::catalog::texts;
 use crate::connection::{Connection, wal};
 use crate::slot::Slot;
 use crate::walsender::gatherer::Gatherer;
-use crate::walsender::{self, Sender};
+use crate::walsender::{self, Sender, xact_status};
 use crate::{Interruption, Result};
 
 /// Before another attempt at joining. It doubles.
@@ -51,15 +51,25 @@ impl WalFeed {
         session: &Session,
         slot: Slot<'_>,
         sql: &mut Connection,
-        position: SourcePosition,
+        translator: &mut Translator,
         confirmed: Lsn,
         currency: &str,
     ) -> Result<(Sender, WalFeed)> {
-        let is_job_running = match position.restart.and_then(|restart| restart.latest_old_xid) {
-            Some(xid) => wal::is_running(sql, xid).await?,
-            None => false,
+        let (position, resumed) = (translator.log.source_position(), resume_jobs(session, sql, translator).await?);
+        let (needed_from, mut backlog_start) = match resumed.needed_from(position.restart, confirmed) {
+            Some(from) => {
+                info!(jobs = resumed.count(), %from, "open jobs go on from their bookmarks");
+                (from, WalReader::backlog_of_resumed(position, from))
+            }
+            None => {
+                let is_job_running = match position.restart.and_then(|restart| restart.latest_old_xid) {
+                    Some(xid) => wal::is_running(sql, xid).await?,
+                    None => false,
+                };
+                (confirmed, WalReader::backlog_start(position, confirmed, is_job_running))
+            }
         };
-        let (mut backlog_start, mut backlog) = (WalReader::backlog_start(position, confirmed, is_job_running), None);
+        let mut backlog = None;
         if let Some(from) = backlog_start {
             match slot.start_beside(from).await {
                 Ok(sender) => {
@@ -72,7 +82,8 @@ impl WalFeed {
                 }
             }
         }
-        let reader = WalReader::new(wal::format(sql).await?, position, confirmed, backlog_start);
+        let mut reader = WalReader::new(wal::format(sql).await?, position, needed_from, backlog_start);
+        reader.resume(resumed);
         let circumstances = Circumstances { timeline: slot.timeline, currency: currency.into() };
         let sender = slot.start_physical(reader.live_from()).await?;
         Ok((
@@ -155,6 +166,15 @@ impl WalFeed {
         }
         Ok(())
     }
+}
+
+/// Takes up or aborts each job that the session's epoch has kept.
+async fn resume_jobs(session: &Session, sql: &mut Connection, translator: &mut Translator) -> Result<Resumed> {
+    let bookmarks = std::mem::take(&mut *session.bookmarks.lock());
+    let mut jobs = ResumingJobs::read(bookmarks, &sql.server_start().await?, translator);
+    let subxids = jobs.subtransactions()?;
+    let aborted = if subxids.is_empty() { subxids } else { xact_status::aborted_among(sql, &subxids).await? };
+    jobs.cut_back(aborted, translator)
 }
 
 impl Backlog {

@@ -62,6 +62,7 @@ pub fn check(records: &[Located]) -> usize {
             }
             Record::Epoch { .. } | Record::Term { .. } => open.clear(),
             Record::Heartbeat { .. } => {}
+            Record::Bookmark { .. } => panic!("only a decoder of PostgreSQL leaves bookmarks"),
         }
     }
     open.len()

@@ -175,7 +175,8 @@ impl Staging {
                     runs.push((located.start, changes.into()));
                 }
                 Record::Cut { from, .. } => self.store.cut(spool.xid(), *from..located.end())?,
-                _ => unreachable!("a spool takes only runs and cuts"),
+                Record::Bookmark { .. } => {}
+                _ => unreachable!("a spool takes only runs, cuts and bookmarks"),
             }
         }
         Ok(())

@@ -8,6 +8,7 @@
 //!
 //! No lock that a reader or the commit lane takes is ever held across I/O.
 
+mod bookmark;
 mod files;
 mod index;
 mod running_sum;
@@ -335,7 +336,13 @@ impl Spool {
     fn sum_before(&self, position: Lsn, primary_says: Checksum) -> Result<RunningSum, Fault> {
         self.unpage(position)?;
         let divided = self.state.lock().index.before(position).map(|entry| entry.span);
-        let Some(chunk) = divided else { return Ok(RunningSum { checksum: primary_says, bytes: 0 }) };
+        let Some(chunk) = divided else {
+            let earlier_cut = self.state.lock().index.after(Lsn::ZERO).and_then(|first| first.span.cuts_from);
+            if earlier_cut.is_some_and(|from| from < position) {
+                return Err(Malformed("a cut counts on changes that an earlier one has voided").into());
+            }
+            return Ok(RunningSum { checksum: primary_says, bytes: 0 });
+        };
         let records = self.files.read(&chunk)?.records()?;
         let run_bytes = |located: &Located| match &located.record {
             Record::Changes { run, .. } => u64::from(run.length),

@@ -27,6 +27,7 @@ impl RunningSum {
             match record {
                 _ if record.spool() != Some(xid) => return Err(Malformed("a chunk holds another's record")),
                 Record::Changes { run, .. } => self.add(run),
+                Record::Bookmark { .. } => {}
                 Record::Cut { checksum, .. } if *checksum == self.checksum => {}
                 _ => return Err(Malformed("what a rollback leaves in a spool does not match the primary's checksum")),
             }

@@ -341,3 +341,67 @@ fn pages_are_cut_trimmed_and_read_at_random_between_power_cuts() {
         });
     }
 }
+
+impl Writer {
+    /// Returns the bookmark's chunk. Its state is the number of rows before it.
+    fn bookmark(&mut self) -> Frame {
+        self.chunk(Record::Bookmark { xid: XID, state: self.survivors.len().to_string().into() })
+    }
+
+    /// As a later session does, whose spool holds only so much.
+    fn resume(&mut self, bookmark: &freshet_types::Bookmark, held: Lsn) -> Frame {
+        self.survivors.truncate(str::from_utf8(&bookmark.state).unwrap().parse().unwrap());
+        (self.sealed, self.end) = (held, self.end + (1 << 32));
+        self.chunk(Record::Cut { xid: XID, from: bookmark.end, checksum: self.checksum() })
+    }
+}
+
+#[test]
+fn followers_ahead_and_behind_agree_with_a_spool_that_has_lost_its_end_and_is_resumed() {
+    for seed in 0..100 {
+        World::run(seed, async |world| {
+            let (machine, follower) = (world.machine("decoder"), new_spool(&world.machine("replica")));
+            let (mut spool, mut writer) = (new_spool(&machine), Writer::new());
+            for _ in 0..5 {
+                let (term_start, mut synced_mark) = (writer.end, Lsn::ZERO);
+                for step in 0..1 + world.random(40) {
+                    if step == 0 || world.random(4) == 0 {
+                        spool.append(writer.bookmark()).unwrap();
+                        if step == 0 || world.random(2) == 0 {
+                            synced_mark = writer.sealed;
+                            spool.append(writer.write(3)).and_then(|_| spool.sync()).unwrap();
+                        }
+                    }
+                    spool.append(writer.write(1 + world.random(9))).unwrap();
+                    if world.random(8) == 0 {
+                        relay(&spool, &follower);
+                    }
+                }
+                spool = new_spool(&machine).recover(spool.synced()).unwrap();
+                let bookmark = spool.last_bookmark(&(term_start..Lsn::MAX)).unwrap().unwrap();
+                assert_eq!(bookmark.end, synced_mark);
+                spool.append(writer.resume(&bookmark, spool.progress().through)).unwrap();
+            }
+            relay(&spool, &follower);
+            assert_eq!(follower.progress(), writer.progress());
+        });
+    }
+}
+
+#[test]
+fn a_bookmark_does_not_count_once_it_is_cut_or_out_of_range() {
+    World::run(1, async |world| {
+        let (spool, mut writer) = (new_spool(&world.machine("decoder")), Writer::new());
+        let [first, second, third] = [(); 3].map(|()| {
+            spool.append(writer.write(10)).and_then(|_| spool.append(writer.bookmark())).unwrap();
+            writer.sealed
+        });
+        let last = |within| spool.last_bookmark(&within).unwrap().map(|bookmark| bookmark.end);
+        assert_eq!(
+            [last(Lsn::ZERO..third), last(Lsn::ZERO..second), last(third..Lsn::MAX)],
+            [Some(third), Some(second), None]
+        );
+        spool.append(writer.roll_back_to(15)).unwrap();
+        assert_eq!(last(Lsn::ZERO..third), Some(first));
+    });
+}

@@ -60,9 +60,15 @@ impl Chunks {
         self.memory_bytes = 0;
     }
 
+    /// Whether no long value waits for its row.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty() && !self.are_incomplete
+    }
+
     #[inline]
     pub fn clear(&mut self) {
-        if !self.values.is_empty() || self.are_incomplete {
+        if !self.is_empty() {
             *self = Chunks::default();
         }
     }

@@ -8,6 +8,7 @@ use freshet_pgwal::record::{File, Record};
 use freshet_types::{CommitRecord, Lsn, Malformed};
 
 use super::WalFormat;
+use super::bookmark::Bookmarker;
 use super::commit::{Awaited, Commit};
 use super::new_files::OpenCatalog;
 use super::open::{Open, OpenTransactions};
@@ -29,6 +30,8 @@ pub(super) struct Cursor {
     pub feeder: Option<Box<Feeder>>,
     /// Why the feeder has been given up before it began to feed.
     pub failure_to_join: Option<Interruption>,
+    /// Only the live cursor has one.
+    pub bookmarker: Option<Bookmarker>,
     pages: Pages,
     database: Oid,
     scope: Scope,
@@ -100,6 +103,7 @@ impl Cursor {
             open,
             feeder: None,
             failure_to_join: None,
+            bookmarker: None,
             pages,
             database,
             scope,
@@ -131,6 +135,19 @@ impl Cursor {
         self.open.has_due() || self.committing.as_ref().is_some_and(Commit::is_amid_rows)
     }
 
+    /// Whether it takes the changes of this top-level transaction.
+    pub fn takes(&self, xid: SourceXid) -> bool {
+        self.scope.has(xid)
+    }
+
+    /// Begins a round of bookmarks, if one is due. It must know every open transaction from its start.
+    pub fn plan_bookmarks(&mut self, translator: &Translator) {
+        if let Some(bookmarker) = self.bookmarker.as_mut().filter(|_| !self.open.has_due() && self.committing.is_none())
+        {
+            bookmarker.plan(&mut self.open, self.pages.end(), translator);
+        }
+    }
+
     /// Of the last record that it has read.
     pub fn end(&self) -> Lsn {
         self.pages.end()
@@ -155,7 +172,10 @@ impl Cursor {
                 return Ok(Stop::Room);
             }
             if self.open.has_due() {
-                self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
+                let ready = self.open.stream(translator, |xid, open, to| stream(xid, open, &mut self.readers, to))?;
+                if let Some((xid, bookmarker)) = ready.zip(self.bookmarker.as_mut()) {
+                    bookmarker.leave(xid, &mut self.open, self.pages.end(), translator);
+                }
                 continue;
             }
             if let Some(commit) = &mut self.committing {
@@ -222,7 +242,7 @@ impl Cursor {
         let is_new = record.start >= self.commits_from;
         let is_ours = |file: File| file.database == self.database && file.number >= FIRST_OWN_FILE;
         if let Some(oids) = invalidated_by_command(&record, self.database) {
-            self.open.note_invalidations(record.xid, oids, &translator.log)?;
+            self.open.note_invalidations(record.xid, record.start, oids, &translator.log)?;
         }
         let mut listed = Subxids::default();
         if let Some(Event::Commit(ending) | Event::Abort(ending)) = &event {
@@ -266,7 +286,7 @@ impl Cursor {
             }
             Event::Abort(ending) => self.open.abort(ending.xid, &listed, translator)?,
             Event::Prepare => self.open.prepare(record.xid),
-            Event::Restart => self.open.abort_unprepared(translator),
+            Event::Restart => self.open.abort_unprepared(record.start, translator),
             Event::DatabaseCopied(database) if database == self.database && is_new => {
                 return Err(Interruption::Recopy("the database has been moved to another tablespace".into()));
             }

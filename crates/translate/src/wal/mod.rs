@@ -16,7 +16,8 @@
 //!
 //! Invariant: every transaction that commits after the source position's last commit has all its changes at or after
 //! its [`Restart`]. A session reads again from there. So that commits need not wait for an hour's job to be read again,
-//! a second cursor does that, and the two become one when it has caught up.
+//! a second cursor does that, and the two become one when it has caught up. A job that is [resuming] is read only from its
+//! bookmark.
 //!
 //! A source that has been restored may have other records at that place, and new commits before it. Its slot was
 //! restored with it, and stands in WAL that both histories share. So a session reads from the slot, and leaves a stretch
@@ -28,6 +29,7 @@
 //!  backlog ─→ old transactions only            live ─→ all others
 //! ```
 
+mod bookmark;
 mod buffer;
 pub(crate) mod chunks;
 mod commit;
@@ -35,17 +37,21 @@ mod cursor;
 mod identity;
 mod new_files;
 mod open;
+mod resuming;
 mod rows;
 mod subxids;
 mod truncations;
 mod verdicts;
 
+use bookmark::Bookmarker;
 use bytes::Bytes;
 pub use commit::Awaited;
 pub use cursor::push_wal;
 use cursor::{Cursor, Scope, Stop};
 use freshet_pgwal::Version;
 use freshet_types::{Lsn, Malformed, Restart, SourcePosition};
+use resuming::ResumedJob;
+pub use resuming::{Resumed, ResumingJobs};
 
 use super::Translator;
 use super::pgoutput::{Message, Oid};
@@ -104,6 +110,13 @@ impl WalReader {
         (has_proof && restart.from < live_start(position, restart.recent_from, confirmed)).then_some(confirmed)
     }
 
+    /// The same for a session that resumes jobs, and [needs](Resumed::needed_from) the WAL only `from` there. Their
+    /// bookmarks prove the history.
+    pub fn backlog_of_resumed(position: SourcePosition, from: Lsn) -> Option<Lsn> {
+        let restart = position.restart.filter(|restart| restart.latest_old_xid.is_some())?;
+        (from < live_start(position, restart.recent_from, from)).then_some(from)
+    }
+
     /// The backlog's bytes must come from `backlog_start`, if that is given, and the others from [`WalReader::live_from`].
     pub fn new(format: WalFormat, position: SourcePosition, confirmed: Lsn, backlog_start: Option<Lsn>) -> WalReader {
         let old = position.restart.zip(backlog_start);
@@ -113,6 +126,15 @@ impl WalReader {
         live.resume_after(position.last_commit);
         let backlog = old.map(|(from, _, xid)| Cursor::new(format, from, Scope::Through(xid)));
         WalReader { format, is_joining: false, live, backlog, live_from, is_live_held: false, next_restart: None }
+    }
+
+    /// Takes up these jobs, if there are any, and leaves bookmarks from now on. Call this before reading.
+    pub fn resume(&mut self, Resumed { jobs, server_start }: Resumed) {
+        for ResumedJob { xid, open, place } in jobs {
+            let cursor = self.backlog.as_mut().filter(|backlog| backlog.takes(xid)).unwrap_or(&mut self.live);
+            cursor.open.resume(xid, open, place.read_through);
+        }
+        self.live.bookmarker = Some(Bookmarker::new(server_start));
     }
 
     pub fn live_from(&self) -> Lsn {
@@ -176,6 +198,10 @@ impl WalReader {
                     _ if self.is_live_held => return Ok(WalNeed::Bytes(WalLane::Backlog)),
                     _ => {}
                 }
+            }
+            let knows_all_open = self.backlog.is_none() || self.is_joining;
+            if knows_all_open && self.live.end() >= translator.log.source_position().passed {
+                self.live.plan_bookmarks(translator);
             }
             match self.live.read(Lsn::MAX, translator)? {
                 Stop::Catalog(awaited) => return Ok(WalNeed::Catalog(awaited)),

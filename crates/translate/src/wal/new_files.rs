@@ -27,6 +27,7 @@ use std::sync::Arc;
 use freshet_pgwal::record::File;
 use freshet_types::TableId;
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::truncations::Truncations;
 use crate::Sequencer;
@@ -57,7 +58,7 @@ pub(crate) trait OpenCatalog {
     fn keeps_anything_off(&self) -> bool;
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct NewFiles {
     /// In the order of the WAL, each with its subtransaction. A rollback voids a suffix.
     steps: Vec<(SourceXid, Step)>,
@@ -76,6 +77,7 @@ pub(super) struct NewFiles {
     pub is_incomplete: bool,
 }
 
+#[derive(Serialize, Deserialize)]
 enum Step {
     Created(FileId),
     Paged(FileId),
@@ -83,17 +85,18 @@ enum Step {
     Wrote(Writing),
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct FileSteps {
     is_created: bool,
     pages: Option<PagesFrom>,
     writings: Vec<StepId>,
     /// The versions of the open and the committed catalog at which the last writing was still right.
+    #[serde(skip)]
     checked_at: Option<(Option<u64>, u64)>,
 }
 
 /// Whose rows are in the pages that a created file has been given.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum PagesFrom {
     File(FileId),
     /// The file that its table had before the transaction.
@@ -102,6 +105,7 @@ enum PagesFrom {
 }
 
 /// Rows that went to one file under one schema.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Writing {
     file: FileId,
     /// `None` if the file was no followed table's.
@@ -120,7 +124,7 @@ pub(super) struct Writing {
 }
 
 /// Where rows go.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Target {
     /// They cannot be sent before the commit. A table that turns out to need them is copied.
     Withheld,
@@ -132,7 +136,7 @@ pub(super) enum Target {
 }
 
 /// All the rows of a table, which may have moved from file to file.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Contents {
     /// Those that the table had before the transaction.
     Committed,
@@ -142,7 +146,7 @@ pub(super) enum Contents {
 }
 
 /// What replicas know a table's rows by.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum RowKey {
     Place,
     /// If there is no column, the rows are counted.
@@ -174,6 +178,18 @@ pub(super) struct Sight<'a, 'b> {
 impl NewFiles {
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
+    }
+
+    /// Whether a later session could go on from here, though it only polls the catalog. That checks
+    /// the rows of new files at the commit, but not those which a table's own file got under an
+    /// uncommitted schema. And a schema whose rows are withheld must not reach replicas either.
+    pub fn can_be_resumed(&self, log: &Sequencer) -> bool {
+        self.steps.iter().all(|(_, step)| match step {
+            Step::Wrote(Writing { schema: Some(schema), target: Target::Present | Target::Withheld, .. }) => {
+                log.catalog().tables.get(&schema.oid).is_some_and(|committed| committed.schema == **schema)
+            }
+            _ => true,
+        })
     }
 
     /// Returns `None` if no more steps are recorded.

@@ -11,6 +11,7 @@ use freshet_pgwal::record::File;
 use freshet_pgwal::tuple::Tuple;
 use freshet_types::{Lsn, Malformed, Restart};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::buffer::{Buffer, Buffered, Kind};
 use super::chunks::Chunks;
@@ -40,21 +41,31 @@ pub(super) struct OpenTransactions {
     chunk_scales: Scales,
 }
 
-#[derive(Default)]
+/// A bookmark has all of it but rows as the WAL has them, and so is left only [between rows](Open::is_between_rows).
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Open {
     /// Of its first record that matters.
-    start: Lsn,
+    pub start: Lsn,
+    /// An earlier session has taken its records before here.
+    #[serde(skip)]
+    resumed_at: Lsn,
+    /// Its buffer is emptied after each record, until it has its bookmark.
+    #[serde(skip)]
+    pub awaits_bookmark: bool,
     /// Those that have not been rolled back, in the order of their first records.
     pub subxids: Subxids,
     is_prepared: bool,
     /// Upserts' rows that are neither confirmed nor withdrawn. There are several only if an index's expression writes.
+    #[serde(skip)]
     tentative: Vec<(SourceXid, File, Vec<u8>)>,
+    #[serde(skip)]
     pub buffer: Buffer,
     /// `None` until it makes a file, or writes a row after it has changed the catalog.
     pub files: Option<Box<NewFiles>>,
     /// The translator has some of its changes.
     pub is_streamed: bool,
     /// Those that have left the buffer.
+    #[serde(skip)]
     pub chunks: Chunks,
     /// The tables in which it may have changed a key unseen, if their replica identity was not what we think.
     pub updated_without_key: FxHashSet<Oid>,
@@ -63,6 +74,11 @@ pub(super) struct Open {
 impl Open {
     pub fn has_edits(&self) -> bool {
         self.is_streamed || self.buffer.bytes() > 0
+    }
+
+    /// Whether the translator has been given all that it has logged.
+    pub fn is_between_rows(&self) -> bool {
+        self.buffer.bytes() == 0 && self.chunks.is_empty() && self.tentative.is_empty()
     }
 
     /// What it takes to know what has been done to files.
@@ -143,6 +159,33 @@ impl OpenTransactions {
         }
     }
 
+    /// Each top-level transaction.
+    pub fn iter(&self) -> impl Iterator<Item = (SourceXid, &Open)> {
+        self.by_xid.iter().map(|(&xid, open)| (xid, open))
+    }
+
+    /// A top-level transaction that is known to be open.
+    pub fn get_mut(&mut self, xid: SourceXid) -> &mut Open {
+        self.by_xid.get_mut(&xid).expect("the transaction is open")
+    }
+
+    /// Has the transaction's buffer emptied now and after each record, until it is between rows.
+    pub fn await_bookmark(&mut self, xid: SourceXid) {
+        self.get_mut(xid).awaits_bookmark = true;
+        self.due.push(xid);
+    }
+
+    /// Takes in a transaction as an earlier session had it, having read the WAL up to `at`.
+    pub fn resume(&mut self, xid: SourceXid, open: Open, at: Lsn) {
+        self.tops.extend(open.subxids.recent.iter().map(|&subxid| (subxid, xid)));
+        self.with_spilled.extend(open.subxids.has_spilled().then_some(xid));
+        self.by_xid.insert(xid, Open { resumed_at: at, ..open });
+    }
+
+    fn has_taken(&self, top: SourceXid, lsn: Lsn) -> bool {
+        self.by_xid.get(&top).is_some_and(|open| lsn < open.resumed_at)
+    }
+
     pub fn top_of(&self, xid: SourceXid) -> Result<SourceXid> {
         if let Some(&top) = self.tops.get(&xid) {
             return Ok(top);
@@ -180,7 +223,7 @@ impl OpenTransactions {
     }
 
     pub fn add_subtransaction(&mut self, top: SourceXid, subxid: SourceXid, lsn: Lsn) {
-        if self.tops.insert(subxid, top).is_none() {
+        if !self.has_taken(top, lsn) && self.tops.insert(subxid, top).is_none() {
             self.begin(top, lsn).subxids.recent.push(subxid);
         }
     }
@@ -213,10 +256,14 @@ impl OpenTransactions {
         // With many transactions open, each is streamed sooner.
         let limit = (budget.share_bytes / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
         let open = self.begin(top, lsn);
+        if lsn < open.resumed_at {
+            return Ok(());
+        }
         let before_bytes = open.buffer.memory_bytes();
         let noted_bytes = open.noted_bytes();
         open.add(xid, event, Sight { log, catalog })?;
-        let (is_due, grown_bytes) = (open.buffer.bytes() >= limit, open.buffer.memory_bytes() - before_bytes);
+        let is_due = open.buffer.bytes() >= limit || open.awaits_bookmark;
+        let grown_bytes = open.buffer.memory_bytes() - before_bytes;
         if open.noted_bytes() > noted_bytes {
             let is_full = self.by_xid.values().map(Open::noted_bytes).sum::<usize>() > budget.share_bytes;
             self.begin(top, lsn).files.get_or_insert_default().is_incomplete |= is_full;
@@ -234,11 +281,13 @@ impl OpenTransactions {
     pub fn note_invalidations(
         &mut self,
         xid: SourceXid,
+        lsn: Lsn,
         oids: impl Iterator<Item = Oid>,
         log: &Sequencer,
     ) -> Result<()> {
         let top = self.top_of(xid)?;
-        if let Some(files) = self.by_xid.get_mut(&top).and_then(|open| open.files.as_mut()) {
+        let open = self.by_xid.get_mut(&top).filter(|open| lsn >= open.resumed_at);
+        if let Some(files) = open.and_then(|open| open.files.as_mut()) {
             files.guesses.note_invalidations(xid, oids, log);
         }
         Ok(())
@@ -249,11 +298,12 @@ impl OpenTransactions {
     }
 
     /// `translate` takes changes from the buffer of a transaction that is due, and says whether that is empty.
+    /// Returns the transaction if its bookmark can now be left.
     pub fn stream(
         &mut self,
         translator: &mut Translator,
         translate: impl FnOnce(SourceXid, &mut Open, &mut Translator) -> Result<bool>,
-    ) -> Result<()> {
+    ) -> Result<Option<SourceXid>> {
         let xid = *self.due.last().expect("one is due");
         let open = self.by_xid.get_mut(&xid).expect("only an open transaction is streamed");
         open.is_streamed = true;
@@ -261,6 +311,7 @@ impl OpenTransactions {
         if translate(xid, open, translator)? {
             self.due.pop();
         }
+        let is_ready = open.awaits_bookmark && open.is_between_rows();
         let grown_bytes = open.chunks.memory_bytes().saturating_sub(before_bytes);
         let weights = self.by_xid.iter().map(|(&xid, open)| (open.chunks.memory_bytes(), xid));
         let heaviest = self.chunk_scales.heaviest(grown_bytes, translator.budget.share_bytes, weights);
@@ -271,7 +322,7 @@ impl OpenTransactions {
         for xid in heaviest {
             self.by_xid.get_mut(&xid).expect("it was weighed").chunks.spill(&translator.budget.spill);
         }
-        Ok(())
+        Ok(is_ready.then_some(xid))
     }
 
     pub fn prepare(&mut self, xid: SourceXid) {
@@ -341,8 +392,10 @@ impl OpenTransactions {
         Ok(())
     }
 
-    pub fn abort_unprepared(&mut self, translator: &mut Translator) {
-        let lost: Vec<_> = self.by_xid.iter().filter(|(_, open)| !open.is_prepared).map(|(&xid, _)| xid).collect();
+    /// The server has restarted at `lsn`.
+    pub fn abort_unprepared(&mut self, lsn: Lsn, translator: &mut Translator) {
+        let is_lost = |open: &Open| !open.is_prepared && lsn >= open.resumed_at;
+        let lost: Vec<_> = self.iter().filter(|(_, open)| is_lost(open)).map(|(xid, _)| xid).collect();
         lost.into_iter().for_each(|xid| self.discard(xid, translator));
     }
 }

@@ -3,18 +3,21 @@
 
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Result;
 use crate::pgoutput::SourceXid;
 use crate::spill::{Spill, Spilled};
 
 const BLOCK_IDS: usize = 2048;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Subxids {
     blocks: Vec<Block>,
     pub recent: Vec<SourceXid>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Block {
     span: RangeInclusive<SourceXid>,
     spilled: Spilled,

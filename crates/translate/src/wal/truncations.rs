@@ -13,6 +13,7 @@
 //! invalidated along with a relation which the transaction may have made, as when two swap files.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::Sequencer;
 use crate::pgoutput::{Oid, SourceXid};
@@ -22,7 +23,7 @@ use crate::schema::{FileId, TableSchema};
 const RELATIONS_MAX: usize = 32 << 10;
 
 /// The guesses about one open transaction.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Truncations {
     /// The file that was created last, if no invalidations have followed.
     unnamed: Option<FileId>,

@@ -38,6 +38,7 @@ fn records() -> Vec<Record> {
         Record::StreamCommit { xid, last, source: source(799, 5_040) },
         Record::Epoch { after: Lsn(990), kept: vec![xid] },
         Record::Term { id: 77, kept: vec![xid] },
+        Record::Bookmark { xid, state: "state".into() },
     ]
 }
 

@@ -8,6 +8,7 @@ mod new_files;
 mod no_identity;
 mod opaque;
 mod records;
+mod resuming;
 mod setup;
 mod transactions;
 mod values;
