@@ -306,3 +306,5 @@ The protocol that Raft replaced, whose code is gone:
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests
 - [313](313-outside-checks-of-indexes-and-the-followed-catalog.md) Outside checks of indexes and of the followed catalog
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
+- [329](329-an-emptied-decoder-goes-on.md) An emptied decoder goes on from a replica
+- [330](330-jobs-that-resume.md) Open jobs resume from bookmarks

@@ -153,9 +153,11 @@ async fn a_restarted_replica_answers_only_once_the_source_has_said_how_far_it_is
 
 /// The source may have lost commits between two sessions of its decoder.
 #[tokio::test]
-async fn a_store_that_is_being_replaced_answers_only_while_its_decoders_session_goes_on() {
+async fn a_store_that_is_being_replaced_answers_only_while_the_source_has_its_commits() {
     let wide = "INSERT INTO orders SELECT g, md5(g::text) FROM generate_series(1, 100000) g";
     let mut trio = Trio::start(&format!("{ORDERS} {wide}")).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (200000, 'lost')").await;
     let donor = Node::replica(&[&trio.decoder], &[]).await;
     let link = Link::to(&trio.replica.peer_address).await;
     let mut leaf = Node::new(Role::Replica, &["--upstream", &link.address]);
@@ -175,10 +177,12 @@ async fn a_store_that_is_being_replaced_answers_only_while_its_decoders_session_
     let count = "SELECT count(*) FROM orders WHERE id <= 1";
     assert_eq!(sql(&reader, count).await, ["1"]);
 
+    trio.restore(&backup).await;
+    trio.run("INSERT INTO orders VALUES (0)").await;
     trio.decoder.restart().await;
     let refusal = wait_for("a refusal", async || reader.simple_query(count).await.err()).await;
     assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
     link.set(State::Open);
     leaf.wait_until("is ready", |status| status.ready).await;
-    assert_eq!(sql(&reader, count).await, ["2"]);
+    assert_eq!(sql(&reader, &format!("{count} OR note = 'lost'")).await, ["2"]);
 }

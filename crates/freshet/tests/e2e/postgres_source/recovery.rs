@@ -8,7 +8,7 @@ use super::load::{ACCOUNTS, Load};
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, sql};
+use crate::harness::{Node, assert_mentions, sql};
 
 /// Fails if the replica refuses a query during the story.
 async fn answering_throughout(replica: Client, story: impl Future<Output = ()>) {
@@ -69,4 +69,17 @@ async fn a_lone_decoder_that_loses_its_disk_under_load_goes_on_from_a_replicas_s
             assert_eq!(replica.status().await.totals.base_backups, 1);
         }
     }
+}
+
+#[tokio::test]
+async fn a_stream_from_a_replica_is_held_against_a_restored_source_like_any_other() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
+    trio.restore(&backup).await;
+    trio.decoder.wipe();
+    trio.run(&many_orders(2)).await;
+    trio.decoder.restart().await;
+    assert_mentions(&trio.decoder.log(), &["takes that of", "has lost commits"]);
+    trio.assert_returns("orders").await;
 }

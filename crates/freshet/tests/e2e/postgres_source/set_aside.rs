@@ -82,6 +82,8 @@ async fn the_decoder_gives_tables_an_identity_only_when_it_is_asked_to() {
     assert_eq!(trio.run(identities).await, ["fiddff"]);
 
     trio.decoder.wipe();
+    trio.replica.wipe();
+    trio.replica.start();
     trio.run("CREATE TABLE zero AS SELECT 0 AS n").await;
     trio.decoder.restart().await;
     trio.assert_returns("zero").await;
