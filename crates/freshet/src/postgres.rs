@@ -42,6 +42,14 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "SIZE")]
     max_source_wal: Option<ByteSize>,
 
+    /// How many connections copy large tables [default: 4 to 16, by their size]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=64))]
+    copy_readers: Option<u16>,
+
+    /// The least that a copy reads under one snapshot. Tests lower it, so that small tables have many ranges
+    #[arg(long, value_name = "SIZE", default_value = "8MB", hide = true)]
+    copy_range: ByteSize,
+
     /// The name of the replication slot, which also begins that of the publication that Freshet makes
     #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
     slot: String,
@@ -100,6 +108,8 @@ impl PostgresArgs {
                 Read::Wal => Some(FrontEnd::Wal),
             },
             wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
+            copy_readers: self.copy_readers,
+            range_bytes_min: self.copy_range.as_u64(),
             selection,
             excluded,
             excluded_columns,
@@ -168,6 +178,7 @@ impl PostgresArgs {
         let stand_ins: Vec<_> = self.collation_stand_in.iter().map(|(name, other)| format!("{name}={other}")).collect();
         settings.extend((!stand_ins.is_empty()).then(|| ("collation-stand-in".into(), stand_ins.into())));
         settings.extend(self.max_source_wal.map(|size| ("max-source-wal".into(), size.as_u64().to_string().into())));
+        settings.extend(self.copy_readers.map(|count| ("copy-readers".into(), i64::from(count).into())));
         settings.to_string()
     }
 }

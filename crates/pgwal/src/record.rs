@@ -24,7 +24,6 @@ pub mod manager {
     pub const STORAGE: u8 = 2;
     pub const DATABASE: u8 = 4;
     pub const RELATION_MAP: u8 = 7;
-    pub const STANDBY: u8 = 8;
     pub const HEAP2: u8 = 9;
     pub const HEAP: u8 = 10;
 }
@@ -151,12 +150,6 @@ impl<'a> Record<'a> {
             blocks.push(Block { id, file, page, is_of_main_fork, starts_page, image, data });
         }
         Ok(blocks)
-    }
-
-    /// The snapshot of a new logical slot is always as of the end of such a record.
-    pub fn lists_running_transactions(&self) -> bool {
-        const RUNNING_TRANSACTIONS: u8 = 0x10;
-        (self.manager, self.info) == (manager::STANDBY, RUNNING_TRANSACTIONS)
     }
 
     pub(crate) fn ends_segment(&self) -> bool {

@@ -14,10 +14,10 @@
 //! | `preflight` | finds what must change on the server before it can be followed |
 //! | `catalog` | reads the server's tables, settings and other definitions |
 //! | `history` | proves that the server has all that replicas show |
-//! | `copy` | reads whole tables at a snapshot |
+//! | `copy` | reads tables, or ranges of their pages |
 //! | `slot`, `publication` | the only objects that the decoder keeps on the server |
 //! | `walsender` | the replication connection, and the queries that accompany it |
-//! | `session` | one connection's story: check, copy if need be, stream |
+//! | `session` | one connection's story: check, stream, and copy beside that |
 //! | `node` | the files, what replicas and `freshet verify` ask, and a new session whenever one ends |
 //!
 //! The state machine from messages to records does no I/O, and is [a crate of its own](freshet_translate).
@@ -63,6 +63,10 @@ pub struct Source {
     pub read: Option<FrontEnd>,
     /// The most WAL that the slot may hold.
     pub wal_bytes_max: u64,
+    /// How many connections copy large tables. `None` goes by their size.
+    pub copy_readers: Option<u16>,
+    /// No table is copied in smaller ranges than this.
+    pub range_bytes_min: u64,
     pub selection: Selection,
     /// Left out of the selection, with their partitions. Named as in SQL.
     pub excluded: Vec<String>,

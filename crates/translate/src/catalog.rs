@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access_paths::AccessPaths;
 use super::choices::Choices;
+use super::copies::{Filling, RangedCopy};
 use super::lineage::Lineage;
 use super::pgoutput::Oid;
 use super::protections::{KeptOff, Protections};
@@ -30,7 +31,7 @@ const UNSUPPORTED: &str = ", as a type that is not supported here";
 pub struct Catalog {
     /// Where the last copy of all tables began. An empty store that follows the stream from here ends up like any other.
     pub origin: Option<Lsn>,
-    /// Whether that copy is, and its rows have not been disowned since.
+    /// Whether that copy has its slot and its list of tables, and no rows have been disowned since.
     pub is_whole: bool,
     /// `None` while replicas show no rows.
     pub lineage: Option<Lineage>,
@@ -56,6 +57,20 @@ pub struct Catalog {
     /// What replicas [store](freshet_types::decoder_catalog) of this version. `None` if they have no whole one.
     #[serde(default)]
     pub stored_patches: Option<StoredPatches>,
+    #[serde(default)]
+    pub copy_of_all: Option<CopyOfAll>,
+    /// A physical slot waits for nobody, so of earlier transactions than this it may have only the end.
+    #[serde(default)]
+    pub first_whole_xid: Option<u64>,
+}
+
+/// A copy of all tables that is under way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CopyOfAll {
+    /// If it is hidden, the names and ids in the catalog that replicas have meanwhile.
+    pub shown_tables: Option<Vec<(String, TableId)>>,
+    /// The size on the source of the tables that are whole. `None` before the first of them.
+    pub whole_bytes: Option<u64>,
 }
 
 /// The patches since the last whole version of the catalog that replicas were sent.
@@ -85,6 +100,11 @@ pub struct Replicated {
     /// Whether its definition on the replicas names its excluded columns. One that 0.1.0 sent does not.
     #[serde(default)]
     pub names_excluded_columns: bool,
+    #[serde(default)]
+    pub filling: Option<Filling>,
+    /// For how many more tries at its copy the [copy of all tables](CopyOfAll) waits.
+    #[serde(default)]
+    pub tries_among_all: u8,
 }
 
 /// What the replicas hold of a table.
@@ -120,7 +140,7 @@ pub enum Alterations {
 }
 
 impl Catalog {
-    /// The origin, unless that copy is still being taken.
+    /// The origin, if the stream can go on from its slot. Its tables may still be [filling](CopyOfAll).
     pub fn whole_copy(&self) -> Option<Lsn> {
         self.origin.filter(|_| self.is_whole)
     }
@@ -173,7 +193,15 @@ impl Replicated {
             transition: None,
             access_paths: Arc::default(),
             names_excluded_columns: true,
+            filling: None,
+            tries_among_all: 0,
         }
+    }
+
+    /// The progress of its copy, if that is under way in ranges.
+    #[inline]
+    pub fn ranged_copy(&self) -> Option<&RangedCopy> {
+        if let Some(Filling::InRanges(copy)) = &self.filling { Some(copy) } else { None }
     }
 
     /// Whether a clone would take less memory.

@@ -27,7 +27,7 @@ pub fn enter_restart(log: &mut Sequencer) {
     forget_coming_landmarks(log);
     let is_altered = |table: &&Replicated| {
         let differs = |Transition { from, .. }: &Transition| from.as_ref().is_some_and(|from| *from != table.schema);
-        table.rows == Rows::Current && table.transition.as_ref().is_some_and(differs)
+        (table.rows == Rows::Current || table.ranged_copy().is_some()) && table.transition.as_ref().is_some_and(differs)
     };
     let doubted: Vec<_> = log.catalog().tables.values().filter(is_altered).map(|table| table.schema.oid).collect();
     for oid in doubted {
@@ -49,6 +49,7 @@ pub fn disown_rows(log: &mut Sequencer, loss: Loss) -> Interruption {
             table.rows = Rows::Stale(loss.to_string());
         }
     }
+    log.end_copy_of_all();
     log.restart_at(Lsn::ZERO);
     let advice = if loss == Loss::Commits { "; if it has failed over, see synchronized_standby_slots" } else { "" };
     Interruption::Recopy(format!("{loss}{advice}"))

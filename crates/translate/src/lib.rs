@@ -16,6 +16,7 @@ mod characters;
 pub mod choices;
 mod codec;
 mod columns;
+pub mod copies;
 pub mod failover;
 pub mod following;
 mod interruption;
@@ -237,6 +238,7 @@ impl Translator {
 
     /// Starts a copy of the table from a snapshot that was taken since the last message, and before the reading of
     /// the catalog with this number. `None` if the snapshot misses a transaction of which changes have gone by.
+    /// The catalog must be committed before the next message.
     pub fn begin_copy(&mut self, oid: Oid, snapshot: CopySnapshot, followed_by: u64) -> Option<TableId> {
         if !self.pace.unseen.are_seen_by(&snapshot) {
             return None;
@@ -395,6 +397,7 @@ impl Translator {
             return Ok(None);
         };
         let Some(id) = transaction.destination(oid, id) else { return Ok(None) };
+        let start_if_in_ranges = table.ranged_copy().map(|_| transaction.pending_for(id).len());
         if *is_streamed && readings.may_have_private_rows {
             match fields.are_known(oid, transaction.writer(), || readings.schemas(table)) {
                 Ok(true) => {}
@@ -430,6 +433,7 @@ impl Translator {
             Edit::Truncate(_) => unreachable!("it has no rows"),
         };
         scratch.trim();
+        start_if_in_ranges.into_iter().for_each(|start| transaction.note_lack(oid, id, start));
         for used in scratch.uses.drain(..) {
             // A streamed row may be ahead of the schemas that it is read with.
             transaction.type_uses.entry((oid, used)).or_insert_with(|| lsn.min(log.source_position().passed));
@@ -571,7 +575,7 @@ impl Translator {
         for event in transaction.events() {
             let oid = match event {
                 TableEvent::Used(reader) => reader.oid,
-                TableEvent::Truncated(oid, _) | TableEvent::Spoiled(oid, _) => *oid,
+                TableEvent::Truncated(oid, _) | TableEvent::Spoiled(oid, _) | TableEvent::Lacking(oid, ..) => *oid,
                 TableEvent::Skipped => continue,
             };
             log.put_away_columns();
@@ -583,6 +587,7 @@ impl Translator {
                 TableEvent::Truncated(_, id) if table.rows == Rows::Current => tables::table_mut(log, oid).id = *id,
                 TableEvent::Truncated(..) => tables.recopy(log, oid, "it was truncated during a copy".into()),
                 TableEvent::Spoiled(_, reason) => tables.recopy(log, oid, reason.clone()),
+                TableEvent::Lacking(_, id, lack) => tables.supply(log, oid, *id, *lack),
             }
         }
         for run in log.catalog_changes() {

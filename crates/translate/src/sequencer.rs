@@ -20,10 +20,10 @@ use freshet_types::settings::DatabaseSettings;
 use freshet_types::showing::Showing;
 use freshet_types::{
     Bookmark, Change, CommitRecord, Frame, FrameBuilder, Located, Lsn, Op, Progress, Record, Restart, Run,
-    SourceCommit, SourcePosition, Table, TableId, Timestamp, Xid,
+    SourceCommit, SourcePosition, Table, TableId, Timestamp, Xid, copy,
 };
 
-use super::catalog::{Catalog, Replicated};
+use super::catalog::{Catalog, Replicated, by_name};
 use super::catalog_patch;
 use super::columns::Columns;
 use super::lineage::{Landmark, Lineage};
@@ -83,6 +83,8 @@ pub struct Sequencer {
     /// The version whose protections replicas have, if this session has sent them any.
     protected_by: Option<Catalog>,
     has_told_oids: bool,
+    /// Replicas lack the last [`Showing::Hold`], since it came during a hidden copy.
+    has_withheld_hold: bool,
     /// As of the last frame.
     sent_catalog: Catalog,
     committed: Vec<Committed>,
@@ -123,6 +125,7 @@ impl Sequencer {
             untold_mark: None,
             protected_by: None,
             has_told_oids: false,
+            has_withheld_hold: false,
             committed,
         };
         sequencer.told.update(&sequencer.catalog.tables);
@@ -193,7 +196,7 @@ impl Sequencer {
         self.committed.push(Committed { xid, end: commit.end, before: self.next });
     }
 
-    /// A copy as of this LSN has been appended. The source may have been put back, so it need not be later.
+    /// The stream goes on from this LSN, with other tables. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
         self.mark_showing(Showing::Resume);
         let last_commit = CommitRecord { start: source_lsn, end: source_lsn, ..CommitRecord::default() };
@@ -291,9 +294,36 @@ impl Sequencer {
         *self.untold_mark.insert(self.next)
     }
 
+    /// Tells replicas what they may show. During a hidden copy they stay where they are.
     pub fn mark_showing(&mut self, mark: Showing) {
         self.commit_catalog();
-        self.commit_small(mark.to_change());
+        let is_hidden = self.catalog.is_hidden();
+        if mark == Showing::Hold {
+            self.has_withheld_hold = is_hidden;
+        }
+        if !(is_hidden || mark == Showing::Prove && self.has_withheld_hold) {
+            self.commit_small(mark.to_change());
+        }
+        self.has_withheld_hold &= mark != Showing::Resume;
+    }
+
+    /// Ends any copy of all tables. If it was hidden, one commit gives replicas the tables as they are.
+    pub(super) fn end_copy_of_all(&mut self) {
+        self.commit_catalog();
+        let Some(shown) = self.catalog_mut().copy_of_all.take().and_then(|all| all.shown_tables) else { return };
+        let (tables, names) = (&self.catalog.tables, by_name(self.catalog.tables.values()));
+        let gone = shown.iter().filter(|(name, _)| !names.contains_key(name));
+        let mut changes = Vec::from_iter(gone.map(|(name, _)| definition_change(name, None)));
+        changes.extend(shown.iter().map(|&(_, id)| Mirror::store_table_oid(id, None)));
+        changes.extend(tables.values().filter(|table| table.filling.is_none()).map(|table| copy::end(table.id)));
+        changes.extend(tables.iter().map(|(&oid, table)| Mirror::store_table_oid(table.id, Some(oid))));
+        let mut runs = Vec::from_iter(changes.chunks(OIDS_OF_A_RUN).map(|changes| pack(&changes.concat())));
+        Told::default().compare_definitions(tables, |name, table| runs.push(pack(&definition_change(name, table))));
+        self.commit_runs(runs);
+        // Within a stretch, readers move on with its next mark.
+        if !self.has_withheld_hold {
+            self.mark_showing(Showing::Resume);
+        }
     }
 
     /// Replicas have been sent these pages. The next mirror removes those that it does not use.
@@ -313,19 +343,12 @@ impl Sequencer {
         if !take(&mut self.is_untold) {
             return Vec::new();
         }
-        let change = |op, name: &str, row: &[u8]| {
-            let mut bytes = Vec::new();
-            Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row }.encode(&mut bytes);
-            pack(&bytes)
-        };
-        let mut tables = Vec::new();
-        self.told.compare_definitions(&self.catalog.tables, |name, table| {
-            tables.push(match table {
-                Some(table) => change(Op::Update, name, &table.to_catalog_row()),
-                None => change(Op::Delete, name, &[]),
-            });
-        });
-        let oids = self.oid_changes();
+        let (mut tables, mut oids) = (Vec::new(), self.filling_changes());
+        if !self.catalog.is_hidden() {
+            let define = |name: &str, table: Option<&Table>| tables.push(pack(&definition_change(name, table)));
+            self.told.compare_definitions(&self.catalog.tables, define);
+            oids.extend(self.oid_changes());
+        }
         self.told.update(&self.catalog.tables);
         let overrides = take(&mut self.are_overrides_untold).then(|| self.catalog.overrides.to_changes());
         // A replica that begins at a new origin has nothing from before.
@@ -337,6 +360,19 @@ impl Sequencer {
         tables.extend(others.chain(oids.chunks(OIDS_OF_A_RUN).map(<[_]>::concat)).map(|changes| pack(&changes)));
         tables.append(&mut self.untold_rights);
         tables
+    }
+
+    /// The changes that tell replicas which ids are being filled. All those of a hidden copy are,
+    /// which keeps replicas from dropping rows for which they have no definition.
+    fn filling_changes(&self) -> Vec<Vec<u8>> {
+        let (is_hidden, mut changes) = (self.catalog.is_hidden(), Vec::new());
+        let filled = |table: Option<&Replicated>| table.filter(|it| is_hidden || it.filling.is_some()).map(|it| it.id);
+        for Difference { old, new, .. } in self.catalog.tables.since(&self.told.tables) {
+            if filled(old) != filled(new) {
+                changes.extend(filled(old).map(copy::end).into_iter().chain(filled(new).map(copy::begin)));
+            }
+        }
+        changes
     }
 
     /// The changes that tell replicas the oid of each table id that is new. The first call tells them all, since a
@@ -529,6 +565,14 @@ impl Sequencer {
         self.frame.place(&located);
         replace(&mut self.next, located.end())
     }
+}
+
+/// The change that gives a name in the replicas' catalog this definition, or none.
+fn definition_change(name: &str, table: Option<&Table>) -> Vec<u8> {
+    let (op, row) = table.map_or((Op::Delete, Vec::new()), |table| (Op::Update, table.to_catalog_row()));
+    let mut bytes = Vec::new();
+    Change { op, table: TableId::CATALOG, key: &Table::catalog_key(name), row: &row }.encode(&mut bytes);
+    bytes
 }
 
 pub(super) fn pack(changes: &[u8]) -> Run {

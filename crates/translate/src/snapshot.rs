@@ -28,6 +28,7 @@ impl SourceSnapshot {
 }
 
 /// Which transactions a copy sees.
+#[derive(Clone)]
 pub enum CopySnapshot {
     OnPrimary(SourceSnapshot),
     /// A standby does not list those that are running. But it shows commits in the order of the WAL, and its replay

@@ -11,10 +11,10 @@
 //! table that has changed is in transition or past it. So replicas never show a commit beside rows that the source had
 //! lost by then. Likewise, between those two readings replicas have the [`Overrides`] of both.
 //!
-//! A copy fills a new table id. Of the transactions that write the table, those that its snapshot sees are
-//! left out and all others go to that id, so the two add up exactly. Copied rows rank below streamed ones.
+//! A [copy](crate::copies) fills a new table id. If it has one snapshot, then of the transactions that write the table,
+//! those that it sees are left out and all others go to that id, so the two add up exactly. In ranges, none is left out.
 //!
-//! A copy keeps what it will need. If a snapshot has missed a writer whose rows were left out, the next copy's id is chosen
+//! A copy keeps what it will need. If its one snapshot has missed a writer whose rows were left out, the next copy's id is chosen
 //! at once, and later writers [hold](Transaction::hold) their rows for it until they commit. So only the writers of that moment
 //! are waited for. Held rows commit apart from the rest of their transaction, so a copy does not end while there are any.
 
@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use freshet_types::mirror::Mirror;
 use freshet_types::overrides::Overrides;
-use freshet_types::{Lsn, Run, TableId, Value, Xid, copy};
+use freshet_types::{Lsn, TableId, TableState, Value};
 use freshet_value::format::parse_printed;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{info, warn};
@@ -32,9 +32,10 @@ use super::access_paths::AccessPaths;
 use super::catalog::{Replicated, Rows, Transition};
 use super::catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 use super::changing_rights::ChangingRights;
+use super::copies::{Filling, Lack, RangedCopy};
 use super::pgoutput::{Oid, SourceXid};
 use super::schema::{ColumnNumber, MISSING_BYTES_MAX, Obstacle, TableSchema};
-use super::sequencer::{Sequencer, pack};
+use super::sequencer::Sequencer;
 use super::snapshot::CopySnapshot;
 use super::transaction::Transaction;
 use super::types::enum_of;
@@ -45,7 +46,10 @@ const UNMIRRORED_MAX: usize = 256;
 const COMING_COPIES_MAX: usize = 64;
 
 pub struct Tables {
+    /// Those that have one snapshot.
     copies: FxHashMap<Oid, TableCopy>,
+    /// The tables whose next copies must have one snapshot, because ranges have failed.
+    unfit_for_ranges: FxHashSet<Oid>,
     /// The ids that these tables' next copies will fill.
     coming_copies: FxHashMap<Oid, TableId>,
     /// The unfit tables that nobody has written since their last copy began, which would fail again.
@@ -65,7 +69,6 @@ pub struct Tables {
 }
 
 struct TableCopy {
-    xid: Xid,
     snapshot: CopySnapshot,
     /// The number of a reading of the catalog that came after the snapshot.
     followed_by: u64,
@@ -76,6 +79,7 @@ impl Default for Tables {
         let (copies, coming_copies, unwritten, published_from_birth) = Default::default();
         Tables {
             copies,
+            unfit_for_ranges: FxHashSet::default(),
             coming_copies,
             unwritten,
             published_from_birth,
@@ -146,7 +150,8 @@ impl Tables {
         self.unwritten.remove(&oid);
         let Some(schema) = schema else {
             self.coming_copies.remove(&oid);
-            self.abandon_copy(log, oid);
+            self.copies.remove(&oid);
+            self.has_news |= state_before.is_some_and(|state| state != TableState::Streaming);
             return log.set_table(oid, None);
         };
         if state_before.is_none() {
@@ -168,8 +173,9 @@ impl Tables {
         let (oid, has_file) = (schema.oid, schema.file.is_some());
         self.coming_copies.remove(&oid);
         let table = table_mut(log, oid);
+        let are_ranges_void = table.ranged_copy().is_some() && table.schema.file != schema.file;
         let doubt = match rows {
-            RowsAfter::Kept => adopt(table, schema, None),
+            RowsAfter::Kept => adopt(table, schema, are_ranges_void.then(|| "it was rewritten during a copy".into())),
             RowsAfter::Unknown(reason) => adopt(table, schema, Some(reason)),
             RowsAfter::Follow(new_rows) => {
                 (table.schema, table.version) = (schema, table.version + 1);
@@ -187,6 +193,7 @@ impl Tables {
         self.published_from_birth.remove(&oid);
         let table = table_mut(log, oid);
         (table.id, table.rows, table.missing) = (new_rows.id, Rows::Current, missing);
+        self.has_news |= std::mem::take(&mut table.tries_among_all) > 0;
         Ok(())
     }
 
@@ -348,7 +355,10 @@ impl Tables {
 
     /// Whether a copy of the table is under way, which may not see the transaction.
     pub(super) fn is_missed_by_copy(&self, log: &Sequencer, oid: Oid, writer: &Transaction) -> bool {
-        self.copies.get(&oid).is_some_and(|copy| copy.snapshot.sees(writer.id, writer.commit_starts(log)) != Some(true))
+        match self.copies.get(&oid) {
+            Some(copy) => copy.snapshot.sees(writer.id, writer.commit_starts(log)) != Some(true),
+            None => log.catalog().tables.get(&oid).is_some_and(|table| table.ranged_copy().is_some()),
+        }
     }
 
     /// A streamed transaction is about to write a row of the table.
@@ -418,18 +428,20 @@ impl Tables {
         std::mem::take(&mut self.has_news)
     }
 
-    /// If a copy of the table is under way, the number of a reading of the catalog that came after its snapshot.
+    /// If the table is being copied under one snapshot, the number of a reading of the catalog that came after that.
     pub(super) fn reading_after_copy(&self, oid: Oid) -> Option<u64> {
         self.copies.get(&oid).map(|copy| copy.followed_by)
     }
 
-    /// Whether a copy of the table is under way that may see this commit.
+    /// Whether the table is being copied under one snapshot, which may see this commit.
     pub(super) fn may_copy_see(&self, oid: Oid, xid: SourceXid, commit_start: Lsn) -> bool {
         self.copies.get(&oid).is_some_and(|copy| copy.snapshot.sees(xid, commit_start..=commit_start) != Some(false))
     }
 
+    /// Whether the copy that fills this id is still under way.
     pub fn is_copying(&self, log: &Sequencer, oid: Oid, id: TableId) -> bool {
-        self.copies.contains_key(&oid) && log.catalog().tables[&oid].id == id
+        let table = log.catalog().tables.get(&oid).filter(|table| table.id == id);
+        table.is_some_and(|table| table.ranged_copy().is_some() || self.copies.contains_key(&oid))
     }
 
     /// Replicas drop what they hold of the table, and any copy of it that is under way is abandoned.
@@ -441,6 +453,7 @@ impl Tables {
         self.renew(log, oid);
         self.published_from_birth.remove(&oid);
         self.has_news = true;
+        log.use_up_try(oid);
         let table = table_mut(log, oid);
         let is_news = std::mem::replace(&mut table.rows, rows) != table.rows;
         if is_news && table.transition.is_none() {
@@ -448,18 +461,11 @@ impl Tables {
         }
     }
 
-    fn abandon_copy(&mut self, log: &mut Sequencer, oid: Oid) {
-        if let Some(TableCopy { xid, .. }) = self.copies.remove(&oid) {
-            log.abort(xid);
-            log.commit_small(copy::end_range(log.catalog().tables[&oid].id, xid));
-        }
-    }
-
     fn renew(&mut self, log: &mut Sequencer, oid: Oid) -> TableId {
-        self.abandon_copy(log, oid);
+        self.copies.remove(&oid);
         let id = self.coming_copies.remove(&oid).unwrap_or_else(|| log.new_table_id());
         let table = table_mut(log, oid);
-        table.id = id;
+        (table.id, table.filling) = (id, None);
         table.missing.clear();
         table.former_labels.clear();
         table.written_parts = Default::default();
@@ -471,6 +477,7 @@ impl Tables {
         let oid = table.schema.oid;
         let is_due = table.rows != Rows::Current && !self.copies.contains_key(&oid) && !self.unwritten.contains(&oid);
         is_due
+            && table.ranged_copy().is_none()
             && table.schema.can_stream()
             && (table.transition.is_none() || self.is_published_from_birth(oid) && log.has_free_name(table))
     }
@@ -500,10 +507,11 @@ impl Tables {
             }
             return None;
         }
-        let (id, xid) = (self.renew(log, oid), log.begin());
-        let Replicated { schema, transition, .. } = table_mut(log, oid);
+        let id = self.renew(log, oid);
+        let Replicated { schema, transition, filling, .. } = table_mut(log, oid);
+        *filling = Some(Filling::AtOneSnapshot);
         transition.iter_mut().for_each(|transition| transition.from = Some(schema.clone()));
-        self.copies.insert(oid, TableCopy { xid, snapshot, followed_by });
+        self.copies.insert(oid, TableCopy { snapshot, followed_by });
         if self.published_from_birth.remove(&oid) {
             // Its writers have not been waited for, and only its parent remembers what became of its types since they began.
             let is_parent = |table: &&Replicated| table.schema.children.iter().any(|&(child, _)| child == oid);
@@ -512,26 +520,81 @@ impl Tables {
             table_mut(log, oid).written_parts = written_parts.unwrap_or_default();
         }
         self.unwritten.insert(oid);
-        let mut runs = log.catalog_changes();
-        runs.push(pack(&copy::begin_range(id, xid)));
-        log.commit_runs(runs);
         Some(id)
     }
 
-    pub fn add_copied(&mut self, log: &mut Sequencer, oid: Oid, run: Run) {
-        log.add_run(self.copies[&oid].xid, run);
+    /// Whether the table's next copy may be in ranges. Counted rows have no rank, and so need one snapshot.
+    pub fn may_copy_in_ranges(&self, table: &Replicated) -> bool {
+        let has_key = !table.schema.key.is_empty() || table.schema.is_keyed_by_place();
+        has_key && table.transition.is_none() && !self.unfit_for_ranges.contains(&table.schema.oid)
     }
 
-    /// All its rows have been added, none is held for it, and the stream has passed the moment at which the last was read.
-    pub fn finish_copy(&mut self, log: &mut Sequencer, oid: Oid) {
-        let TableCopy { xid, .. } = self.copies.remove(&oid).expect("only a copy that is under way is finished");
+    /// Gives the table a new id, to which all its changes go from now on. The stream must have passed
+    /// the ends of those who were writing it when it came to need a copy. Nothing may be read until
+    /// those who are writing it now have ended too.
+    pub fn begin_ranges(&mut self, log: &mut Sequencer, oid: Oid) {
+        self.coming_copies.remove(&oid);
+        self.published_from_birth.remove(&oid);
+        self.renew(log, oid);
+        self.unwritten.insert(oid);
         let table = table_mut(log, oid);
-        table.rows = Rows::Current;
-        info!("table {} has been copied", table.schema.name());
-        let end = pack(&copy::end_range(table.id, xid));
-        log.add_run(xid, end);
-        log.commit(xid);
+        // Each row must be compared with the expressions of such columns, even if it is streamed.
+        let must_read_all = table.schema.stored_and_computed().next().is_some();
+        let copy = if must_read_all { RangedCopy::default().with_sweep() } else { RangedCopy::default() };
+        table.filling = Some(Filling::InRanges(copy.into()));
         log.commit_catalog();
+    }
+
+    /// Saves the progress of a copy in ranges.
+    pub fn save_ranges(&mut self, log: &mut Sequencer, oid: Oid, copy: RangedCopy) {
+        table_mut(log, oid).filling = Some(Filling::InRanges(copy.into()));
+    }
+
+    /// A transaction is committing a row that lacks a value, to this id.
+    pub(super) fn supply(&mut self, log: &mut Sequencer, oid: Oid, id: TableId, lack: Lack) {
+        let table = &log.catalog().tables[&oid];
+        let Some(before) = table.ranged_copy().filter(|_| table.id == id) else { return };
+        let mut copy = before.clone();
+        if !copy.supply(lack) {
+            self.unfit_for_ranges.insert(oid);
+            self.begin_again(log, oid, "a row with a long value changed its key during a copy in ranges".into());
+        } else if copy != *before {
+            self.save_ranges(log, oid, copy);
+        }
+    }
+
+    /// Ends a copy whose rows have all been committed, and for which none is held. The table has
+    /// about this many `bytes` on the source.
+    pub fn finish_copy(&mut self, log: &mut Sequencer, oid: Oid, bytes: u64) {
+        self.copies.remove(&oid);
+        self.unwritten.remove(&oid);
+        self.unfit_for_ranges.remove(&oid);
+        let table = table_mut(log, oid);
+        assert!(table.filling.take().is_some(), "only a copy that is under way is finished");
+        table.rows = Rows::Current;
+        if std::mem::take(&mut table.tries_among_all) == 0 {
+            info!("table {} has been copied", table.schema.name());
+        }
+        if let Some(all) = &mut log.catalog_mut().copy_of_all {
+            *all.whole_bytes.get_or_insert(0) += bytes;
+        }
+    }
+
+    /// As [`Tables::recopy`], but for a reason that passes, so a copy of all tables waits for the next try too.
+    pub fn begin_again(&mut self, log: &mut Sequencer, oid: Oid, reason: String) {
+        let tries = log.catalog().tables[&oid].tries_among_all;
+        self.recopy(log, oid, reason);
+        table_mut(log, oid).tries_among_all = tries;
+    }
+
+    /// Says why a copy in ranges stands still. It keeps what it has.
+    pub fn note_setback(&mut self, log: &mut Sequencer, oid: Oid, reason: String) {
+        let rows = Rows::Stale(reason.clone());
+        if log.catalog().tables[&oid].rows != rows {
+            let table = table_mut(log, oid);
+            info!("the copy of table {} will go on where it was; {reason}", table.schema.name());
+            table.rows = rows;
+        }
     }
 
     /// Gives up a copy that has met a row which replicas cannot hold.
@@ -623,6 +686,7 @@ pub fn report(table: &Replicated) {
         (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
             warn!("table {name} is set aside, because {reason}; {remedy}");
         }
+        (None, Rows::Stale(_)) if table.filling.is_some() => {}
         (None, Rows::Stale(reason)) => info!("table {name} will be copied, because {reason}"),
         (None, Rows::Current) => {}
     }

@@ -24,6 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::catalog_change::CatalogChange;
+use super::copies::Lack;
 use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
 use super::ranges::{Ranges, Start};
@@ -109,6 +110,8 @@ pub(super) enum TableEvent {
     Truncated(Oid, TableId),
     /// It has written a row that could not be translated, for this reason.
     Spoiled(Oid, String),
+    /// It has written a row that lacks a value, to an id that is being filled in ranges.
+    Lacking(Oid, TableId, Lack),
     /// It has written a row that replicas do not need, of any table.
     Skipped,
     /// It has written rows whose layout is a guess. Being skipped, this must be the last variant.

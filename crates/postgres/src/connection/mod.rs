@@ -444,7 +444,7 @@ fn text(datum: Datum<'_>) -> String {
     if let Datum::Text(text) = datum { String::from_utf8_lossy(text).into() } else { String::new() }
 }
 
-fn from_json<T: DeserializeOwned>(json: &str) -> Result<T> {
+pub(crate) fn from_json<T: DeserializeOwned>(json: &str) -> Result<T> {
     Ok(serde_json::from_str(json).map_err(|_| Malformed("a query of its catalog gives something else"))?)
 }
 

@@ -60,10 +60,10 @@ impl Lookout {
         self.sql.ask(&format!("{WAITERS} SELECT to_json(EXISTS ({query}))")).await.unwrap_or(true)
     }
 
-    /// Once the snapshot is awaited, takes the server's process `reader` out of the lock's queue.
-    pub async fn watch_over(&mut self, reader: u32) {
+    /// Once the snapshot is awaited, or at the deadline, takes the server's process `reader` out of the lock's queue.
+    pub async fn watch_over(&mut self, reader: u32, deadline: Option<Instant>) {
         tokio::time::sleep(PERIOD).await;
-        while !self.is_snapshot_awaited().await {
+        while deadline.is_none_or(|deadline| Instant::now() < deadline) && !self.is_snapshot_awaited().await {
             tokio::time::sleep(PERIOD).await;
         }
         let _ = self.sql.ask::<bool>(&format!("SELECT to_json(pg_cancel_backend({reader}))")).await;

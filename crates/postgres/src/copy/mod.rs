@@ -1,5 +1,6 @@
-//! Reads tables as of one snapshot. Several connections share it, and take turns at a list of page ranges, so one
-//! huge table is read in parallel too. Each waits for its rows to be taken, which bounds the memory.
+//! Reads tables. A [`Copier`] either has several connections that share one snapshot, and take turns at a list of
+//! stretches of pages, or one connection that reads range after range, each under a snapshot of its own. Each waits for
+//! its rows to be taken, which bounds the memory.
 //!
 //! A table that cannot be read fails by itself, and the others go on.
 
@@ -16,22 +17,24 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use as_owner::Owner;
 use freshet_env::{Env, Priority, Task};
+use freshet_translate::copies::{Extent, Measure};
+use freshet_translate::lineage::Landmark;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_translate::{CopySnapshot, SourceSnapshot};
-use freshet_types::{Run, TableId};
+use freshet_types::{Lsn, Run, TableId};
 use parking_lot::Mutex;
-use postgres_protocol::escape::escape_literal;
 use reader::Reader;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::connection::{Connection, SAVEPOINT, wal};
+use crate::connection::{Connection, wal};
 use crate::{Interruption, Result, Source, catalog};
 
-const PIECE_PAGES: u64 = 1024;
+const STRETCH_PAGES: u64 = 1024;
 const RUNS_QUEUED_MAX: usize = 2;
 /// A reader holds a wide row several times over, so those of all copies take turns.
 static WIDE_TURN: Semaphore = Semaphore::const_new(1);
@@ -39,72 +42,81 @@ static WIDE_TURN: Semaphore = Semaphore::const_new(1);
 const SNAPSHOTS_MAX: u32 = 4;
 
 pub(crate) enum Copied {
-    /// Comes before any rows, with the size of the tables' files.
-    Measured(u64),
+    /// Comes before any rows, with the bytes of the pages that will be read. The measure is that of an [`Extent::Measure`].
+    Measured(Measure, u64),
     Rows(Run),
-    /// A piece of the source's files, of this many bytes, has been read to its end.
-    Piece(u64),
+    /// So many more bytes of those pages have been read.
+    Read(u64),
     /// The table's rows so far are of no use, and some more may follow.
     Failed(Oid, Failure),
-    Done,
+    /// It has a mark if the [`Site`] has a session.
+    Done(Option<Mark>),
+}
+
+/// Follows all that a reading can have seen, even commits that a crash would have taken back.
+pub(crate) struct Mark {
+    pub landmark: Landmark,
+    pub inserted: Lsn,
 }
 
 pub(crate) enum Failure {
-    /// The table is not what the snapshot shows, or is locked while others wait for that. Another copy may succeed.
+    /// The table is not what the snapshot shows. Another copy may succeed.
     Altered(String),
+    /// It is locked, or a connection has failed.
+    Passing(String),
     Unfit(Obstacle),
 }
 
-/// A table to copy, with its schema as the snapshot shows it.
+/// A table to copy, with the schema that its rows are read by.
 pub(crate) struct Target {
     id: TableId,
     schema: TableSchema,
+    extent: Extent,
+    /// For how long a reader waits for its lock at a time. `None` waits for as long as that holds up nobody.
+    pub patience: Option<Duration>,
     /// If it is read with that role's rights.
     owner: Option<Owner>,
     has_failed: AtomicBool,
 }
 
-struct Piece {
+struct Stretch {
     target: Arc<Target>,
     pages: std::ops::Range<u64>,
 }
 
-/// What the readers of one copy share.
-struct Work {
-    source: Source,
-    snapshot: String,
+/// Where copiers work.
+#[derive(Clone)]
+pub(crate) struct Site {
+    pub env: Env,
+    pub source: Source,
     /// Of `--memory`.
-    share_bytes: usize,
-    pieces: Mutex<VecDeque<Piece>>,
+    pub share_bytes: usize,
+    /// If the rows are for a session's stream, the server's process that holds its slot.
+    pub session: Option<u32>,
+}
+
+/// What the readers of one copier share.
+struct Work {
+    site: Site,
+    /// `None` if each transaction takes its own.
+    snapshot: Option<String>,
+    /// Once a table of the present reading has stayed locked, no other is waited for.
+    has_lost_patience: AtomicBool,
+    stretches: Mutex<VecDeque<Stretch>>,
     copied: mpsc::Sender<Result<Copied>>,
 }
 
 /// Dropping it stops the copy.
 pub(crate) struct Copier {
     copied: mpsc::Receiver<Result<Copied>>,
+    readings: mpsc::Sender<Vec<Target>>,
     _task: Task,
 }
 
 impl Target {
-    pub fn new(id: TableId, schema: TableSchema) -> Target {
-        Target { id, schema, owner: None, has_failed: false.into() }
+    pub fn new(id: TableId, schema: TableSchema, extent: Extent) -> Target {
+        Target { id, schema, extent, patience: None, owner: None, has_failed: false.into() }
     }
-}
-
-/// A connection that sees the source as the snapshot does, and holds no lock between queries. The server hangs up on it if it is left idle.
-pub(crate) async fn connect_at(source: &Source, snapshot: &str) -> Result<Connection> {
-    let mut sql = Connection::for_sql(&source.server).await?;
-    sql.execute(&format!("{}; {SAVEPOINT}", beginning_at(snapshot))).await?;
-    sql.frees_locks = true;
-    Ok(sql)
-}
-
-fn beginning_at(snapshot: &str) -> String {
-    format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}; {}",
-        escape_literal(snapshot),
-        catalog::HANG_UP_IF_SILENT
-    )
 }
 
 /// Begins a transaction, and returns its snapshot and a name by which others can share that while it lasts.
@@ -136,24 +148,40 @@ pub(crate) async fn export_snapshot(sql: &mut Connection) -> Result<(CopySnapsho
 }
 
 impl Copier {
-    pub fn start(
-        env: &Env,
-        source: &Source,
-        snapshot: &str,
-        targets: Vec<Target>,
-        readers_max: usize,
-        share_bytes: usize,
-    ) -> Copier {
-        let (sender, copied) = mpsc::channel(RUNS_QUEUED_MAX);
-        let (source, snapshot) = (source.clone(), snapshot.into());
-        let work = Work { source, snapshot, share_bytes, pieces: Mutex::default(), copied: sender };
-        let (spawner, work) = (env.clone(), Arc::new(work));
-        let _task = env.spawn("copy", Priority::Bulk, async move {
-            let outcome = copy(&spawner, &work, targets, readers_max).await;
-            let _ = work.copied.send(outcome.map(|()| Copied::Done)).await;
+    /// Reads the targets under the snapshot that has this name.
+    pub fn at(site: &Site, snapshot: &str, targets: Vec<Target>, readers_max: usize) -> Copier {
+        let copier = Copier::start(site, Some(snapshot.into()), readers_max);
+        let _ = copier.readings.try_send(targets);
+        copier
+    }
+
+    /// One reader, which waits to be [given a range](Copier::read_range).
+    pub fn of_ranges(site: &Site) -> Copier {
+        Copier::start(site, None, 1)
+    }
+
+    /// The last range must be done. A reader that has failed meanwhile says so in place of the rows.
+    pub fn read_range(&self, target: Target) {
+        let _ = self.readings.try_send(vec![target]);
+    }
+
+    fn start(site: &Site, snapshot: Option<String>, readers_max: usize) -> Copier {
+        let ((sender, copied), (readings, mut to_read)) = (mpsc::channel(RUNS_QUEUED_MAX), mpsc::channel(1));
+        let (has_lost_patience, stretches) = Default::default();
+        let work = Arc::new(Work { site: site.clone(), snapshot, has_lost_patience, stretches, copied: sender });
+        let _task = site.env.spawn("copy", Priority::Bulk, async move {
+            let reading = async {
+                let mut reader = Reader::connect(&work).await?;
+                while let Some(targets) = to_read.recv().await {
+                    copy(&work, &mut reader, targets, readers_max).await?;
+                    work.send(Copied::Done(reader.finish().await?)).await;
+                }
+                Ok(())
+            };
+            work.report(reading.await).await;
             Ok(())
         });
-        Copier { copied, _task }
+        Copier { copied, readings, _task }
     }
 
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Copied>> {
@@ -166,39 +194,45 @@ impl Copier {
     }
 }
 
-async fn copy(env: &Env, work: &Arc<Work>, targets: Vec<Target>, readers_max: usize) -> Result<()> {
-    let (mut reader, mut measured) = (Reader::connect(work).await?, Vec::new());
-    let mut owners = reader.owners(&targets).await?;
+async fn copy(work: &Arc<Work>, reader: &mut Reader<'_>, targets: Vec<Target>, readers_max: usize) -> Result<()> {
+    work.has_lost_patience.store(false, Relaxed);
+    reader.begin_unless_begun().await?;
+    let (mut owners, mut measured, mut measure) = (reader.owners(&targets).await?, Vec::new(), Measure::default());
     for mut target in targets {
         target.owner = owners.remove(&target.schema.oid);
-        match reader.measure(&target).await? {
+        let pages = match &target.extent {
+            Extent::Pages(pages) => Ok(pages.clone()),
+            // A file may shrink after the snapshot, but only by pages that hold nothing for it.
+            _ => reader.measure(&target).await?.map(|pages| 0..pages),
+        };
+        match pages {
+            Ok(pages) if target.extent == Extent::Measure => {
+                measure = Measure { pages: pages.end, oldest_xid: reader.begun.oldest_xid };
+            }
             Ok(pages) => measured.push((pages, Arc::new(target))),
             Err(failure) => work.fail(&target, failure).await,
         }
     }
-    // Small tables go first, since they are the likeliest to be truncated meanwhile. A file may shrink after the
-    // snapshot, but only by pages that hold nothing for it.
-    measured.sort_by_key(|&(pages, _)| pages);
-    for (pages, target) in &measured {
-        let piece = |first: u64| Piece { target: target.clone(), pages: first..(first + PIECE_PAGES).min(*pages) };
-        work.pieces.lock().extend((0..*pages).step_by(PIECE_PAGES as usize).map(piece));
+    let bytes = measured.iter().map(|(pages, _)| (pages.end - pages.start) * reader.begun.page_bytes).sum();
+    work.send(Copied::Measured(measure, bytes)).await;
+    // Small tables go first, since they are the likeliest to be truncated meanwhile.
+    measured.sort_by_key(|(pages, _)| pages.end);
+    for (pages, target) in measured {
+        let from =
+            |first: u64| Stretch { target: target.clone(), pages: first..(first + STRETCH_PAGES).min(pages.end) };
+        work.stretches.lock().extend(pages.clone().step_by(STRETCH_PAGES as usize).map(from));
     }
-    work.send(Copied::Measured(measured.iter().map(|(pages, _)| pages * reader.page_bytes).sum())).await;
-    // So that a table's columns go with its last piece.
-    drop(measured);
 
     let helper = |_| {
-        let work = work.clone();
-        env.spawn("copy", Priority::Bulk, async move {
-            if let Err(interruption) = async { work.read_pieces(Reader::connect(&work).await?).await }.await {
-                let _ = work.copied.send(Err(interruption)).await;
-            }
+        let shared = work.clone();
+        work.site.env.spawn("copy", Priority::Bulk, async move {
+            shared.report(async { shared.read_stretches(&mut Reader::connect(&shared).await?).await }.await).await;
             Ok(())
         })
     };
-    let readers = readers_max.min(work.pieces.lock().len());
+    let readers = readers_max.min(work.stretches.lock().len());
     let helpers: Vec<Task> = (1..readers).map(helper).collect();
-    work.read_pieces(reader).await?;
+    work.read_stretches(reader).await?;
     for mut helper in helpers {
         helper.join().await;
     }
@@ -206,17 +240,23 @@ async fn copy(env: &Env, work: &Arc<Work>, targets: Vec<Target>, readers_max: us
 }
 
 impl Work {
-    async fn read_pieces(&self, mut reader: Reader<'_>) -> Result<()> {
-        let next_piece = || self.pieces.lock().pop_front();
-        while let Some(piece) = next_piece() {
-            if !piece.target.has_failed.load(Relaxed)
-                && let Err(failure) = reader.read(&piece).await?
+    async fn read_stretches(&self, reader: &mut Reader<'_>) -> Result<()> {
+        let next_stretch = || self.stretches.lock().pop_front();
+        while let Some(stretch) = next_stretch() {
+            if !stretch.target.has_failed.load(Relaxed)
+                && let Err(failure) = reader.read(&stretch).await?
             {
-                self.fail(&piece.target, failure).await;
+                self.fail(&stretch.target, failure).await;
             }
-            self.send(Copied::Piece((piece.pages.end - piece.pages.start) * reader.page_bytes)).await;
+            self.send(Copied::Read((stretch.pages.end - stretch.pages.start) * reader.begun.page_bytes)).await;
         }
         Ok(())
+    }
+
+    async fn report(&self, outcome: Result<()>) {
+        if let Err(interruption) = outcome {
+            let _ = self.copied.send(Err(interruption)).await;
+        }
     }
 
     async fn fail(&self, target: &Target, failure: Failure) {

@@ -1,33 +1,31 @@
-//! Makes the slot, and the snapshot for the copy of all tables that goes with it.
+//! Makes the slot. No copy shares its snapshot, so a physical one waits for nobody.
 //!
 //! PostgreSQL makes a logical slot in two waits for open transactions, and ignores the commits of the first. Those who
 //! write during the second are decoded with a catalog that lacks them, so the sender fails, or goes on to leave a table
 //! out or misname its columns. That is over only for a sender that starts to read after the slot was made.
 //!
-//! Invariant: a slot during whose making the catalog changed is never read from where it began. The copy takes a later
-//! snapshot, from a temporary slot, and ours is moved on to that. No further migration matters then.
+//! Invariant: a slot during whose making the catalog changed is never read from where it began. It is moved on first,
+//! which it can be only past a record of who is running. Making a temporary slot has the source log one.
 //!
 //! ```text
 //!  ├── ours is made ──┤├── the temporary one is made ──┤
-//!                        ↑ our sender reads from here    ↑ the copy's snapshot, and the first commit that is sent
+//!                        ↑ our sender reads from here    ↑ the first commit that is sent
 //! ```
 //!
-//! With no second slot free, ours is made again, a few times. Then it is moved on with no snapshot to match, and each
-//! table is left for a copy of its own. So it is too if the source cannot export a slot's snapshot.
+//! With no second slot free, ours is made again, a few times. Then we wait for such a record, which a busy source logs
+//! every 15 seconds.
 
 use std::time::Duration;
 
-use freshet_translate::schema::TableSchema;
 use freshet_types::Lsn;
 use postgres_protocol::escape::escape_literal;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::{connect_at, export_snapshot};
 use crate::catalog;
 use crate::catalog::fingerprint::Fingerprint;
 use crate::connection::{Connection, wal};
-use crate::slot::{Slot, SlotStart};
+use crate::slot::Slot;
 use crate::{Interruption, Result, Source};
 
 const HAS_FREE_SLOT: &str =
@@ -36,99 +34,46 @@ const HAS_FREE_SLOT: &str =
 const ATTEMPTS_MAX: u32 = 3;
 const ADVANCE_PAUSE: Duration = Duration::from_millis(200);
 
-pub(crate) struct NewSlot {
-    pub start: SlotStart,
-    /// The name of the one that the copy takes.
-    pub snapshot: String,
-    /// The tables as they were before the snapshot began to wait. It has waited for the writers of a table only if that
-    /// was published by then.
-    pub awaited: Vec<TableSchema>,
-    /// The snapshot lasts as long as this, unless it is a slot's.
-    pub holder: Option<Connection>,
-}
-
-pub(crate) async fn make(slot: &mut Slot<'_>, source: &Source) -> Result<NewSlot> {
+/// Returns the place in the source's WAL from which the slot sends every commit.
+pub(crate) async fn make(slot: &mut Slot<'_>, source: &Source) -> Result<Lsn> {
+    if source.reads_wal() {
+        return slot.create().await;
+    }
     let (mut sql, mut attempts) = (Connection::for_sql(&source.server).await?, 0);
     loop {
-        let awaited = without_columns(&mut sql, source).await?;
-        if source.reads_wal() {
-            return at(slot.create().await?, awaited, sql).await;
-        }
-        catalog::begin(&mut sql).await?;
         let before = fingerprint(&mut sql).await?;
-        let start = slot.create().await?;
-        let after = match &start.snapshot {
-            Some(snapshot) => fingerprint(&mut connect_at(source, snapshot).await?).await?,
-            None => {
-                catalog::begin(&mut sql).await?;
-                fingerprint(&mut sql).await?
-            }
-        };
-        if after == before {
-            return at(start, awaited, sql).await;
-        }
-        if start.snapshot.is_none() {
-            return at(move_on(slot, source, &mut sql, start.lsn).await?, awaited, sql).await;
+        let made_at = slot.create().await?;
+        if fingerprint(&mut sql).await? == before {
+            return Ok(made_at);
         }
         if sql.ask(HAS_FREE_SLOT).await? {
-            info!("the catalog changed while the slot was made, so the copy waits for a later snapshot");
-            return with_later_snapshot(slot, source, sql, start.lsn).await;
+            info!("the catalog changed while the slot was made, so it is moved on");
+            loop {
+                let start = slot.wait_for_open_transactions().await?;
+                if advance(slot, source, &mut sql, start).await? >= made_at {
+                    return Ok(start);
+                }
+            }
         }
         attempts += 1;
         if attempts == ATTEMPTS_MAX {
             warn!("the catalog keeps changing and no second slot is free");
-            return at(move_on(slot, source, &mut sql, start.lsn).await?, awaited, sql).await;
+            return move_on(slot, source, &mut sql, made_at).await;
         }
         info!("the catalog changed while the slot was made, and no second slot is free, so it is made again");
         slot.connection.execute(&format!("SELECT pg_drop_replication_slot({})", escape_literal(&source.slot))).await?;
     }
 }
 
-/// If the slot has no snapshot, a later one tells which tables there are, and none of their rows is read at it.
-async fn at(start: SlotStart, awaited: Vec<TableSchema>, mut sql: Connection) -> Result<NewSlot> {
-    if let Some(snapshot) = start.snapshot.clone() {
-        return Ok(NewSlot { start, snapshot, awaited, holder: None });
-    }
-    warn!("the source has no snapshot of where the slot begins, so each table will be copied by itself");
-    let (_, snapshot) = export_snapshot(&mut sql).await?;
-    Ok(NewSlot { start, snapshot, awaited: Vec::new(), holder: Some(sql) })
-}
-
-async fn with_later_snapshot(
-    slot: &mut Slot<'_>,
-    source: &Source,
-    mut sql: Connection,
-    made_at: Lsn,
-) -> Result<NewSlot> {
-    loop {
-        let awaited = without_columns(&mut sql, source).await?;
-        let start = slot.take_snapshot().await?;
-        if start.snapshot.is_none() {
-            slot.drop_snapshot().await?;
-            return at(move_on(slot, source, &mut sql, made_at).await?, awaited, sql).await;
-        }
-        if advance(slot, source, &mut sql, start.lsn).await? >= made_at {
-            return at(start, awaited, sql).await;
-        }
-    }
-}
-
-/// The slot's beginning moves only where the source logs who is running, as a busy one does every 15 seconds.
-async fn move_on(slot: &Slot<'_>, source: &Source, sql: &mut Connection, made_at: Lsn) -> Result<SlotStart> {
+async fn move_on(slot: &Slot<'_>, source: &Source, sql: &mut Connection, made_at: Lsn) -> Result<Lsn> {
     loop {
         wal::push(sql, 0).await?;
-        let lsn = wal::flushed(sql).await?;
-        if advance(slot, source, sql, lsn).await? >= made_at {
-            return Ok(SlotStart { lsn, snapshot: None, restart: None });
+        let start = wal::flushed(sql).await?;
+        if advance(slot, source, sql, start).await? >= made_at {
+            return Ok(start);
         }
         sleep(ADVANCE_PAUSE).await;
     }
-}
-
-/// A large catalog is mostly columns, and this reading is kept while another is taken.
-async fn without_columns(sql: &mut Connection, source: &Source) -> Result<Vec<TableSchema>> {
-    let schemas = catalog::schemas(sql, source).await?.into_iter();
-    Ok(schemas.map(|schema| TableSchema { columns: Default::default(), ..schema }).collect())
 }
 
 /// Returns where a sender would then start to read. If our claim has ended, the slot of that name may be a successor's.
@@ -142,8 +87,9 @@ async fn advance(slot: &Slot<'_>, source: &Source, sql: &mut Connection, to: Lsn
     Ok(sql.ask::<String>(&restart).await?.parse()?)
 }
 
-/// Of all tables, chosen or not, since the sender looks up each that is written. It ends the connection's transaction.
+/// Of all tables, chosen or not, since the sender looks up each that is written.
 async fn fingerprint(sql: &mut Connection) -> Result<Fingerprint> {
+    catalog::begin(sql).await?;
     let fingerprint = catalog::fingerprint::of_all(sql).await?;
     catalog::commit(sql).await?;
     Ok(fingerprint)

@@ -15,22 +15,27 @@
 //! [turn](WIDE_TURN) for those or finds it free, and asks again once it has. It waits for no lock with the turn.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_pgwal::event::Tid;
+use freshet_translate::copies::Extent;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
 use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
+use serde::Deserialize;
 use tokio::sync::SemaphorePermit;
+use tokio::time::Instant;
 
 use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
 use super::planned_code::PlannedCode;
-use super::{Copied, Failure, Piece, RUNS_QUEUED_MAX, Target, WIDE_TURN, Work, beginning_at, generated, guard};
-use crate::catalog::{currency, sql_name};
-use crate::connection::{Connection, Refusal};
+use super::{Copied, Failure, Mark, RUNS_QUEUED_MAX, Stretch, Target, WIDE_TURN, Work, generated, guard};
+use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
+use crate::connection::{Connection, Refusal, wal};
+use crate::history::landmark;
 use crate::publication::event_triggers;
 use crate::{Interruption, Result};
 
@@ -45,9 +50,9 @@ const NARROW_ROWS_IN_SHARE: usize = 8;
 const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
 /// With the table locked, we must not wait for one of its indexes. Nor for the table, without a lookout.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
-const LOCK_NOT_AVAILABLE: &str = "55P03";
+pub(super) const LOCK_NOT_AVAILABLE: &str = "55P03";
 const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
-const QUERY_CANCELED: &str = "57014";
+pub(super) const QUERY_CANCELED: &str = "57014";
 /// The server drops a connection's procedures all at once, with a lock on each. It has room for 64 locks a connection.
 const LENDERS_MAX: usize = 32;
 
@@ -57,9 +62,9 @@ type Query<'a> = (&'a str, &'a str);
 pub(super) struct Reader<'a> {
     work: &'a Work,
     sql: Connection,
-    /// The server's, for that connection.
-    process: u32,
-    pub page_bytes: u64,
+    /// What its latest transaction found as it began.
+    pub begun: Begun,
+    is_in_transaction: bool,
     /// For each owner that has been met, whether that connection can read with its rights.
     lenders: BTreeMap<Oid, bool>,
     planned_code: Option<PlannedCode>,
@@ -72,6 +77,16 @@ pub(super) struct Reader<'a> {
     lookout: Option<Lookout>,
     /// For one query that waits for no lock, and until its rows have been taken.
     wide_turn: Option<SemaphorePermit<'static>>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Begun {
+    /// The server's, for the connection.
+    process: u32,
+    pub page_bytes: u64,
+    /// The snapshot sees the end of every transaction before the one, and of none from the other on.
+    pub oldest_xid: u64,
+    next_xid: u64,
 }
 
 /// What one query has returned.
@@ -99,14 +114,14 @@ struct Answer {
 
 impl<'a> Reader<'a> {
     pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
-        let mut sql = Connection::for_sql(&work.source.server).await?;
+        let mut sql = Connection::for_sql(&work.site.source.server).await?;
         let transcoder = sql.euc_characters().await?.map(Transcoder::new);
-        let (process, page_bytes) = begin(&mut sql, work).await?;
+        let begun = begin(&mut sql, work).await?;
         Ok(Reader {
             work,
             sql,
-            process,
-            page_bytes,
+            begun,
+            is_in_transaction: true,
             lenders: BTreeMap::new(),
             planned_code: None,
             limit: (0, 0),
@@ -115,6 +130,33 @@ impl<'a> Reader<'a> {
             lookout: None,
             wide_turn: None,
         })
+    }
+
+    /// Takes a new snapshot if the last has been [given up](Reader::finish).
+    pub async fn begin_unless_begun(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.is_in_transaction, true) {
+            match begin(&mut self.sql, self.work).await {
+                // The server may have hung up on an idle connection.
+                Err(Interruption::Reconnect(_)) => *self = Reader::connect(self.work).await?,
+                begun => self.begun = begun?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up the snapshot, and leaves a mark if the rows are for a session.
+    pub async fn finish(&mut self) -> Result<Option<Mark>> {
+        (self.is_in_transaction, self.lookout, self.wide_turn) = (false, None, None);
+        self.sql.execute("ROLLBACK").await?;
+        let Some(session) = self.work.site.session else { return Ok(None) };
+        let mark =
+            Mark { landmark: landmark::leave(&mut self.sql).await?, inserted: wal::inserted(&mut self.sql).await? };
+        // We may have connected again since some rows were read. A crash in between need not change
+        // the server's start time, but no process outlasts it.
+        match self.sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM pg_stat_get_activity({session})))")).await? {
+            true => Ok(Some(mark)),
+            false => Err(Interruption::Reconnect("it has ended the connection that held the slot".into())),
+        }
     }
 
     pub async fn owners(&mut self, targets: &[Target]) -> Result<BTreeMap<Oid, Owner>> {
@@ -127,10 +169,10 @@ impl<'a> Reader<'a> {
     /// The table's size in pages.
     pub async fn measure(&mut self, target: &Target) -> Result<Result<u64, Failure>> {
         let answer = self.ask(target, ("", "")).await?;
-        Ok(answer.map(|answer| answer.file_bytes.unwrap_or(0) / self.page_bytes))
+        Ok(answer.map(|answer| answer.file_bytes.unwrap_or(0) / self.begun.page_bytes))
     }
 
-    pub async fn read(&mut self, Piece { target, pages }: &Piece) -> Result<Result<(), Failure>> {
+    pub async fn read(&mut self, Stretch { target, pages }: &Stretch) -> Result<Result<(), Failure>> {
         // A value that replicas will not hold is not asked for, since it may be too long for a row.
         let columns = target.schema.columns.iter().map(|column| match column.unreadable_type {
             None => format!(", {}", escape_identifier(&column.name)),
@@ -139,7 +181,7 @@ impl<'a> Reader<'a> {
         let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
         let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
         let printing = guard::usual_printing(&target.schema, self.transcoder.is_some());
-        let rest = format!("ctid < '({},0)' AND {printing}", pages.end);
+        let rest = format!("ctid < '({},0)' {} AND {printing}", pages.end, self.recency(&target.extent));
         let mut last = format!("({},0)", pages.start);
         loop {
             let limit = if self.limit.0 == target.schema.oid { self.limit.1 } else { ROWS_FIRST };
@@ -173,7 +215,7 @@ impl<'a> Reader<'a> {
             if answer.rows < limit && !answer.is_cut_short {
                 return Ok(Ok(()));
             }
-            let fitting = answer.rows * ANSWER_BYTES_MAX.min(self.work.share_bytes / 2) / answer.bytes.max(1);
+            let fitting = answer.rows * ANSWER_BYTES_MAX.min(self.work.site.share_bytes / 2) / answer.bytes.max(1);
             let most = if answer.is_cut_short { limit / 2 } else { limit * 4 };
             self.limit = (
                 target.schema.oid,
@@ -185,6 +227,17 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// A condition that leaves a sweep only the rows that it must read, and perhaps some frozen ones
+    /// whose ids have come round again. Ages tell nothing once that may have happened to the first id.
+    fn recency(&self, extent: &Extent) -> String {
+        match *extent {
+            Extent::Sweep { oldest_xid } if self.begun.next_xid < oldest_xid + (1 << 30) => {
+                format!("AND age(xmin) BETWEEN 0 AND age('{}'::xid)", oldest_xid as u32)
+            }
+            _ => String::new(),
+        }
+    }
+
     /// Runs the query with the table locked. It may wait long for the lock, but holds no other meanwhile.
     async fn ask(&mut self, target: &Target, query: Query<'_>) -> Result<Result<Answer, Failure>> {
         let (posted, mut answer) = (self.lookout.take(), self.try_once(target, LOCK_TIMEOUT, query).await?);
@@ -192,18 +245,26 @@ impl<'a> Reader<'a> {
             return Ok(answer);
         }
         self.wide_turn = None;
-        let lookout = if posted.is_some() { posted } else { Lookout::post(&self.work.source).await.ok() };
+        if self.work.has_lost_patience.load(Relaxed) {
+            return Ok(Err(locked()));
+        }
+        let lookout = if posted.is_some() { posted } else { Lookout::post(&self.work.site.source).await.ok() };
         let Some(mut lookout) = lookout else { return Ok(Err(in_the_way())) };
+        let deadline = target.patience.map(|patience| Instant::now() + patience);
         while let Ok(Answer { has_met_lock: true, file_bytes, .. }) = answer {
             if file_bytes.is_none() && !lookout.is_snapshot_awaited().await {
-                let process = self.process;
+                let process = self.begun.process;
                 tokio::select! {
                     waited = self.try_once(target, "", query) => {
                         answer = waited?;
                         continue;
                     }
-                    () = lookout.watch_over(process) => *self = Reader::connect(self.work).await?,
+                    () = lookout.watch_over(process, deadline) => *self = Reader::connect(self.work).await?,
                 }
+            }
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                self.work.has_lost_patience.store(true, Relaxed);
+                return Ok(Err(locked()));
             }
             lookout.pause().await;
             if lookout.must_give_up().await {
@@ -267,7 +328,7 @@ impl<'a> Reader<'a> {
             currency::hold_for(table)
         );
         let mut answer = Answer::default();
-        let (share_bytes, has_turn) = (self.work.share_bytes, self.wide_turn.is_some());
+        let (share_bytes, has_turn) = (self.work.site.share_bytes, self.wide_turn.is_some());
         let wants = |answer: &mut Answer, bytes| answer.wants(bytes, share_bytes, has_turn);
         let take = |answer: &mut Answer, tag, body: &[u8]| match &self.transcoder {
             Some(transcoder) if tag == b'D' => {
@@ -311,13 +372,16 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Returns the server's process, and the size of its pages.
-async fn begin(sql: &mut Connection, work: &Work) -> Result<(u32, u64)> {
+async fn begin(sql: &mut Connection, work: &Work) -> Result<Begun> {
+    let shared = work.snapshot.as_ref().map(|name| format!("SET TRANSACTION SNAPSHOT {}", escape_literal(name)));
     let start = format!(
-        "{}; SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {}; {HANG_UP_IF_SILENT};
+         SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
          SET idle_in_transaction_session_timeout = 0;
-         SAVEPOINT unlocked; SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int)",
-        beginning_at(&work.snapshot),
+         SAVEPOINT unlocked;
+         SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int,
+             pg_snapshot_xmin(now)::text::int8, pg_snapshot_xmax(now)::text::int8) FROM pg_current_snapshot() AS now",
+        shared.unwrap_or_default(),
         guard::NO_VIEWS
     );
     sql.ask(&start).await
@@ -388,8 +452,12 @@ impl Answer {
     }
 }
 
+fn locked() -> Failure {
+    Failure::Passing("it was locked".into())
+}
+
 fn in_the_way() -> Failure {
-    Failure::Altered("it was locked, and the copy's snapshot might have held up whoever had locked it".into())
+    Failure::Passing("it was locked, and the copy's snapshot might have held up whoever had locked it".into())
 }
 
 /// The planner inlines or calls such a function, under the search path that we have pinned.

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use freshet_translate::pgoutput::Oid;
 use serde::Deserialize;
 
+use super::reader::{LOCK_NOT_AVAILABLE, QUERY_CANCELED};
 use crate::Result;
-use crate::connection::{Connection, array};
+use crate::connection::{Connection, array, from_json, in_time};
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Writers {
@@ -16,30 +17,46 @@ pub(crate) struct Writers {
     /// A standby does not see its primary's locks, so there all transactions count: the oldest that is running, and
     /// the first that has not begun.
     on_standby: Option<(u64, u64)>,
-    /// As the table's statistics have it.
-    pub pages: u64,
+    /// The table's size with its long values, or while it is locked, what its statistics say.
+    pub bytes: u64,
 }
 
 impl Writers {
-    /// Leaves out tables that are gone.
+    /// Leaves out tables that are gone, and all tables if one is locked just as its size is taken.
     pub async fn of(sql: &mut Connection, tables: impl Iterator<Item = Oid>) -> Result<BTreeMap<Oid, Writers>> {
         let query = format!(
-            "WITH held AS MATERIALIZED (
-                 SELECT relation, virtualtransaction FROM pg_locks
-                 WHERE granted AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND NOT pg_is_in_recovery()
+            "SET LOCAL lock_timeout = '10ms';
+             WITH locks AS MATERIALIZED (
+                 SELECT relation, virtualtransaction, mode, granted FROM pg_locks
+                 WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IS NOT NULL
                      AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-             )
+             ), held AS MATERIALIZED (SELECT * FROM locks WHERE granted AND NOT pg_is_in_recovery())
              SELECT coalesce(json_object_agg(oid, json_build_object(
                  'holders', ARRAY(SELECT virtualtransaction FROM held WHERE relation = oid),
                  'on_standby', CASE WHEN pg_is_in_recovery() THEN json_build_array(
                      pg_snapshot_xmin(now)::text::int8,
                      pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid)
                  ) END,
-                 'pages', greatest(relpages, 0)
+                 'bytes', coalesce(
+                     CASE WHEN NOT ARRAY[oid, reltoastrelid] && ARRAY(SELECT relation FROM locks WHERE mode <> 'RowExclusiveLock')
+                         THEN pg_relation_size(oid) + coalesce(pg_relation_size(reltoastrelid), 0) END,
+                     greatest(relpages, 0) * current_setting('block_size')::int8
+                 )
              )), '{{}}') FROM pg_class, pg_current_snapshot() AS now WHERE oid = ANY ({}::oid[])",
             array(tables)
         );
-        sql.ask(&query).await
+        loop {
+            let outcome = in_time(sql.try_execute(&query)).await;
+            match sql.settle(outcome).await? {
+                None => {}
+                Some(Err(refusal)) if [LOCK_NOT_AVAILABLE, QUERY_CANCELED].contains(&&*refusal.code) => {
+                    return Ok(BTreeMap::new());
+                }
+                // The connection may have been ended, in which case this opens it again.
+                Some(Err(_)) => return sql.ask(&query).await,
+                Some(Ok(row)) => return from_json(&row.concat()),
+            }
+        }
     }
 
     pub fn have_ended(&self, now: &Writers) -> bool {

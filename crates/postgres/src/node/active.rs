@@ -26,12 +26,8 @@ use crate::slot::ownership::Witness;
 use crate::slot::traces::Traces;
 use crate::walsender::prober::PERIOD;
 
-/// A copy is kept this long whatever `--retain` says, for replicas that are between two requests for a base backup.
-const COPY_HOLD: Duration = Duration::from_secs(5);
 /// Long enough for a partner that wants the slot to get it.
 const MAKE_WAY_PAUSE: Duration = Duration::from_secs(1);
-
-type CopyHold = Option<(Instant, Arc<dyn Send + Sync>)>;
 
 impl Node {
     /// On return, all that the session delivered is durable. `None` if we should begin from another node's stream.
@@ -161,10 +157,10 @@ impl Node {
             deliveries,
         });
 
-        let (mut group, mut copy_hold) = (Vec::new(), None);
+        let mut group = Vec::new();
         while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
             let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
-            self.store(files, std::mem::take(&mut group), &mut copy_hold).await?;
+            self.store(files, std::mem::take(&mut group)).await?;
             self.are_spools_ours.store(true, Relaxed);
             if self.wait_for_standby(files.stream.received(), &delivered).await {
                 files.stream.release();
@@ -183,19 +179,15 @@ impl Node {
         Ok(())
     }
 
-    async fn store(&self, files: &mut Files, group: Vec<Delivery>, copy_hold: &mut CopyHold) -> Result<(), Fault> {
+    async fn store(&self, files: &mut Files, group: Vec<Delivery>) -> Result<(), Fault> {
         let batches = || group.iter().map(|delivery| &delivery.batch);
         let frames: Vec<_> = batches().map(|batch| batch.frame.clone()).collect();
         let catalogs: Vec<_> =
             batches().filter_map(|batch| Some((batch.frame.end, Arc::new(batch.catalog.clone()?)))).collect();
         let last = batches().next_back().expect("a group is not empty");
 
-        let new_copy = catalogs.last().and_then(|(_, catalog)| catalog.whole_copy());
-        let new_copy = new_copy.filter(|&origin| Some(origin) != files.catalog.1.whole_copy());
-        copy_hold.take_if(|(since, _)| since.elapsed() > COPY_HOLD);
-        if let Some(origin) = new_copy {
-            *copy_hold = Some((Instant::now(), files.stream.hold_for_followers(origin..last.frame.end)));
-        }
+        let new_copy = catalogs.last().and_then(|(_, catalog)| catalog.finished_copy());
+        let new_copy = new_copy.filter(|&origin| Some(origin) != files.catalog.1.finished_copy());
         self.append(files, &frames, catalogs, last.source_position).await?;
         self.released.send_modify(|released| group.into_iter().for_each(|delivery| released.extend(delivery.batch)));
         self.copies.fetch_add(new_copy.is_some().into(), Relaxed);

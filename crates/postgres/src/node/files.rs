@@ -4,6 +4,8 @@
 //! The catalog's protections are written once more, outside the stream's directory, where they stay if the stream is emptied.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_decoder::{Durability, Shell, Sorter};
 use freshet_env::Env;
@@ -12,12 +14,22 @@ use freshet_stream::Stream;
 use freshet_translate::Catalog;
 use freshet_translate::protections::Protections;
 use freshet_types::{DatabaseId, Fault, Frame, Lsn, Record, RecoveryPoint, SourcePosition};
+use tokio::time::Instant;
 
 pub(super) use super::saved_catalog::CatalogVersion;
 use super::saved_catalog::SavedCatalog;
 use crate::session::Shown;
 
 const PROTECTIONS_FILE: &str = "protections";
+/// A copy of all tables is kept for this long after its end, for replicas that are between two requests for a base backup.
+const COPY_HOLD: Duration = Duration::from_secs(5);
+
+/// Keeps the stream from the origin of a copy of all tables on, whatever `--retain` says.
+struct CopyHold {
+    origin: Lsn,
+    ended_at: Option<Instant>,
+    _pin: Arc<dyn Send + Sync>,
+}
 
 pub(super) struct Files {
     env: Env,
@@ -31,6 +43,7 @@ pub(super) struct Files {
     pub catalog: CatalogVersion,
     /// The one that ends the commit log. `None` while that is empty.
     pub source_position: Option<SourcePosition>,
+    copy_hold: Option<CopyHold>,
 }
 
 impl Files {
@@ -66,7 +79,23 @@ impl Files {
         stream.withhold();
         let sorter = shell.offer(&stream, stream.received());
         let protections_path = shell.options.data.join(PROTECTIONS_FILE);
-        Files { env, saved, protections_path, protections: None, stream, sorter, catalog, source_position }
+        let (protections, copy_hold) = (None, None);
+        let mut files =
+            Files { env, saved, protections_path, protections, stream, sorter, catalog, source_position, copy_hold };
+        files.hold_copy(files.catalog.1.finished_copy());
+        files
+    }
+
+    /// No replica has a store to give another until a copy of all tables has ended, so the stream must keep all of that.
+    /// `finished` is the origin of the copy that had ended before the latest frames.
+    fn hold_copy(&mut self, finished: Option<Lsn>) {
+        self.copy_hold.take_if(|hold| hold.ended_at.is_some_and(|at| at.elapsed() > COPY_HOLD));
+        let Some(origin) = self.catalog.1.whole_copy().filter(|&origin| Some(origin) != finished) else { return };
+        let ended_at = self.catalog.1.finished_copy().map(|_| Instant::now());
+        if ended_at.is_some() || self.copy_hold.as_ref().is_none_or(|hold| hold.origin != origin) {
+            let end = if ended_at.is_some() { self.stream.received() } else { Lsn::MAX };
+            self.copy_hold = Some(CopyHold { origin, ended_at, _pin: self.stream.hold_for_followers(origin..end) });
+        }
     }
 
     /// Whether a session could go on from here, and a partner take it over.
@@ -129,7 +158,9 @@ impl Files {
             self.keep_protections(&latest)?;
         }
         self.sorter.sort(frames, Durability::Beforehand).await?;
+        let finished = self.catalog.1.finished_copy();
         self.catalog = catalogs.pop().unwrap_or_else(|| self.catalog.clone());
+        self.hold_copy(finished);
         self.source_position = Some(source_position);
         Ok(())
     }

@@ -219,11 +219,16 @@ impl FrontEnd for Node {
                     .or(self.takeover_problem.lock().clone())
             }
             Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
-            Phase::AwaitingSnapshot => Some("a copy must wait for the source's open transactions to end".into()),
-            Phase::Copying(progress) => {
+            Phase::AwaitingSlot => Some("a copy must wait for the source's open transactions to end".into()),
+            Phase::Copying { progress, time_left } => {
                 status.base_backup = Some(progress);
                 let [copied, total] = [progress.copied_bytes, progress.total_bytes].map(|it| it.div_ceil(1_000_000));
-                Some(format!("copying the source: {copied} of {total} MB"))
+                let left = match time_left.map(|left| left.as_secs() + 1) {
+                    None => String::new(),
+                    Some(seconds @ ..120) => format!(", about {seconds} s left"),
+                    Some(seconds) => format!(", about {} min left", seconds / 60),
+                };
+                Some(format!("copying the source: {copied} of {total} MB{left}"))
             }
             Phase::Streaming if is_held_back && status.lag_seconds > Some(HELD_BACK_SECONDS) => Some(
                 "the source sends nothing until a standby has it; \
@@ -353,7 +358,10 @@ impl Node {
                         }
                         measured_at = Instant::now();
                     }
-                    let was_streaming = matches!(std::mem::take(&mut *self.status.phase.lock()), Phase::Streaming);
+                    let was_streaming = matches!(
+                        std::mem::take(&mut *self.status.phase.lock()),
+                        Phase::Streaming | Phase::Copying { .. }
+                    );
                     if was_streaming {
                         measured_at = Instant::now();
                     }

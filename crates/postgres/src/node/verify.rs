@@ -10,6 +10,7 @@
 use freshet_net::peer::{Broken, Link, Message};
 use freshet_stream::verify::{PATIENCE, add_row};
 use freshet_translate::Catalog;
+use freshet_translate::copies::Extent;
 use freshet_translate::schema::{Attribute, TableSchema};
 use freshet_types::change::positioned;
 use freshet_types::{Lsn, Table, TableState, Type};
@@ -17,7 +18,7 @@ use freshet_types::{Lsn, Table, TableState, Type};
 use super::Node;
 use crate::catalog::schemas_over_any_link;
 use crate::connection::Connection;
-use crate::copy::{Copied, Copier, Failure, Target};
+use crate::copy::{Copied, Copier, Failure, Site, Target};
 use crate::slot::SlotSnapshot;
 use crate::{Interruption, Obstacle, Result, Source};
 
@@ -54,6 +55,9 @@ impl Node {
             let mut released = self.released.subscribe();
             let released = released.wait_for(|it| it.passed >= snapshot.lsn).await.expect("the node holds the sender");
             let is_settled = released.catalog.tables.values().all(|table| table.transition.is_none());
+            if released.catalog.is_hidden() {
+                return Err(Interruption::Reconnect("it is being copied afresh; try again once that has ended".into()));
+            }
             if let Some(at) = released.position_of(snapshot.lsn).filter(|_| is_settled) {
                 return Ok((snapshot, at, released.catalog.clone()));
             }
@@ -68,13 +72,14 @@ impl Node {
         table: &Table,
     ) -> Result<Message> {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
-        let targets = with_rows.clone().map(|it| Target::new(it.id, it.schema.clone())).collect();
+        let targets = with_rows.clone().map(|it| Target::new(it.id, it.schema.clone(), Extent::Table)).collect();
         let share_bytes = self.status.budget.share_bytes;
-        let mut copier = Copier::start(&self.shell.env, source, snapshot, targets, READERS, share_bytes);
+        let site = Site { env: self.shell.env.clone(), source: source.clone(), share_bytes, session: None };
+        let mut copier = Copier::at(&site, snapshot, targets, READERS);
         let (mut summed, mut scratch) = Default::default();
         loop {
             match copier.next().await? {
-                Copied::Measured(_) | Copied::Piece(_) => {}
+                Copied::Measured(..) | Copied::Read(_) => {}
                 Copied::Rows(run) => positioned(Lsn::ZERO, &run.unpack()?).try_for_each(|change| {
                     change.and_then(|(_, change)| add_row(&mut summed, table, (change.key, change.row), &mut scratch))
                 })?,
@@ -83,10 +88,10 @@ impl Node {
                     table.state = TableState::SetAside { reason, remedy };
                     return Ok(Message::Tables(vec![table]));
                 }
-                Copied::Failed(_, Failure::Altered(reason)) => {
+                Copied::Failed(_, Failure::Altered(reason) | Failure::Passing(reason)) => {
                     return Err(Interruption::Reconnect(format!("cannot read table {}: {reason}", table.name)));
                 }
-                Copied::Done => break,
+                Copied::Done(_) => break,
             }
         }
         for it in with_rows {

@@ -1,16 +1,9 @@
-//! The copy of all tables, with which a slot begins. It travels as one large transaction, which fills new tables and
-//! swaps them for the old ones. So replicas stage it as it comes, those that had tables go on answering from them
-//! until its commit, an interrupted copy is simply aborted, and its rows lie below every change that follows.
-//!
-//! A table that cannot be read is left for [a copy of its own](super::table_copies), or set aside.
+//! Begins a stream, or begins it afresh: makes the publication and the slot, and lists the tables. It reads no row. Every
+//! table then awaits [its copy](super::table_copies), which runs beside the stream.
 
-use std::collections::BTreeMap;
-
-use freshet_net::status::CopyProgress;
 use freshet_translate::judge::Precedent;
 use freshet_translate::protections::KeptOff;
-use freshet_translate::schema::TableSchema;
-use freshet_translate::{Catalog, Replicated, Rows, Sequencer, report};
+use freshet_translate::{Catalog, Sequencer};
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Lsn, Restart};
 use futures::FutureExt;
@@ -21,17 +14,18 @@ use crate::catalog;
 use crate::catalog::poller::{CatalogPoller, Mailbox};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::Connection;
-use crate::copy::new_slot::{self, NewSlot};
-use crate::copy::{Copied, Copier, Failure, Target, connect_at};
+use crate::copy::new_slot;
 use crate::history::{self, landmark};
 use crate::slot::ownership::Witness;
-use crate::slot::{Slot, SlotStart, claim};
+use crate::slot::{Slot, claim};
 use crate::{Interruption, Result, preflight, publication};
 
-const READERS: usize = 4;
+/// SQL for the first id that no transaction has yet. A snapshot knows only the latest that has ended.
+const NEXT_XID: &str =
+    "SELECT to_json(next::text::int8 + age(next::xid)) FROM pg_snapshot_xmax(pg_current_snapshot()) AS next";
 
 /// Returns the start of a new slot, which is where the sequencer then stands.
-pub(super) async fn copy(
+pub(super) async fn begin(
     session: &Session,
     slot: &mut Slot<'_>,
     log: &mut Sequencer,
@@ -74,95 +68,57 @@ pub(super) async fn copy(
     let unread = Mailbox::default();
     let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;
     unread.readings.lock().changes.clear();
-    let copied = tokio::select! {
-        copied = copy_tables(session, slot, log, outlet, settings) => copied,
+    let begun = tokio::select! {
+        begun = make_slot(session, slot, log, outlet, settings) => begun,
         Err(interruption) = poller.run() => Err(interruption),
     };
-    if let Err(Interruption::Setup(_)) = copied {
+    if let Err(Interruption::Setup(_)) = begun {
         slot.clear(witness).await?;
     }
-    copied?;
+    begun?;
     if has_no_rows {
         claim::show_first_copy(&mut slot.connection, &session.source, false).await?;
     }
-    slot.drop_snapshot().await?;
     Ok(log.source_position().needed_from())
 }
 
-async fn copy_tables(
-    Session { env, source, status, .. }: &Session,
+async fn make_slot(
+    Session { source, status, .. }: &Session,
     slot: &mut Slot<'_>,
     log: &mut Sequencer,
     outlet: &mut Outlet,
     settings: Option<DatabaseSettings>,
 ) -> Result<()> {
-    *status.phase.lock() = Phase::AwaitingSnapshot;
-    let NewSlot { start: SlotStart { lsn: start, restart, .. }, snapshot, awaited, holder } =
-        outlet.meanwhile(log, new_slot::make(slot, source)).await??;
-    let published: BTreeMap<_, _> = awaited.into_iter().map(|schema| (schema.oid, schema)).collect();
-    let precedent = Precedent::of(log.catalog());
-    let mut at_snapshot = connect_at(source, &snapshot).await?;
-    let (schemas, overrides, rights) = catalog::schemas_and_overrides(&mut at_snapshot, source, &precedent).await?;
-    drop(at_snapshot);
-    let replicated = |schema: TableSchema| {
-        let is_published = published.get(&schema.oid).is_some_and(|it| it.stays_published_until(&schema));
-        let rows = if is_published && schema.can_stream() {
-            Rows::Current
-        } else if holder.is_some() {
-            Rows::Stale("all tables could not be copied at once".into())
-        } else {
-            Rows::Stale("it has only now been published".into())
-        };
-        (schema.oid, Replicated::new(log.new_table_id(), schema, rows))
-    };
-    let mut tables: BTreeMap<_, _> = schemas.into_iter().map(replicated).collect();
-    drop(published);
-    let readable = tables.values().filter(|table| table.rows == Rows::Current && table.schema.file.is_some());
-    let targets = readable.map(|table| Target::new(table.id, table.schema.clone())).collect();
-
-    let mut copier = Copier::start(env, source, &snapshot, targets, READERS, status.budget.share_bytes);
-    let (xid, mut progress) = (log.begin(), CopyProgress { copied_bytes: 0, total_bytes: 0 });
-    loop {
-        *status.phase.lock() = Phase::Copying(progress);
-        match outlet.meanwhile(log, copier.next()).await?? {
-            Copied::Measured(bytes) => {
-                info!(tables = tables.len(), bytes, at = %start, "copying from the source");
-                progress.total_bytes = bytes;
-            }
-            Copied::Rows(run) => log.add_run(xid, run),
-            Copied::Piece(bytes) => progress.copied_bytes += bytes,
-            Copied::Failed(oid, failure) => {
-                let table = tables.get_mut(&oid).expect("only these are read");
-                table.id = log.new_table_id();
-                table.rows = match failure {
-                    Failure::Altered(why) => Rows::Stale(format!("it changed during the last copy: {why}")),
-                    Failure::Unfit(obstacle) => Rows::Unfit(obstacle),
-                };
-            }
-            Copied::Done => break,
-        }
-        outlet.send_if_full(log).await?;
-    }
-
-    tables.values().for_each(report);
+    *status.phase.lock() = Phase::AwaitingSlot;
+    let start = outlet.meanwhile(log, new_slot::make(slot, source)).await??;
+    let (mut sql, precedent) = (Connection::for_sql(&source.server).await?, Precedent::of(log.catalog()));
+    let first_whole_xid = if source.reads_wal() { Some(sql.ask(NEXT_XID).await?) } else { None };
+    catalog::begin(&mut sql).await?;
+    let (schemas, overrides, rights) = catalog::schemas_and_overrides(&mut sql, source, &precedent).await?;
+    drop(sql);
     let mut landmark = landmark::leave(&mut outlet.sql).await?;
     if landmark.fates.is_empty() {
         landmark.lsn = start;
     }
     let lineage = history::lineage(&mut outlet.sql, landmark).await?;
+
+    info!(tables = schemas.len(), at = %start, "copying from the source");
+    log.begin_copy_of_all(schemas);
     let catalog = log.catalog_mut();
-    (catalog.tables, catalog.is_whole, catalog.lineage) = (tables.into_iter().collect(), true, Some(lineage));
+    (catalog.is_whole, catalog.lineage, catalog.first_whole_xid) = (true, Some(lineage), first_whole_xid);
     catalog.kept_off_before.0.clear();
     // A replica that begins with this copy has none of them.
     catalog.mirror_pages.clear();
     *log.overrides_mut() = overrides;
     log.tell_rights(&rights, &rights.changed);
     log.mark_change();
+    let xid = log.begin();
     log.catalog_changes().into_iter().for_each(|run| log.add_run(xid, run));
     settings.inspect(|settings| log.add_settings(xid, settings));
     log.commit(xid);
     log.restart_at(start);
-    restart.inspect(|&from| log.restart_from(Restart { from, recent_from: from, latest_old_xid: None }));
-    info!("the copy is whole");
+    if source.reads_wal() {
+        log.restart_from(Restart { from: start, recent_from: start, latest_old_xid: None });
+    }
     outlet.send(log).await
 }

@@ -1,5 +1,5 @@
-//! One connection's story. A session takes the slot, holds the server's [`history`] against what replicas show, copies
-//! the tables unless the stream can go on from where it stands, and then streams until something interrupts it.
+//! One connection's story. A session takes the slot, holds the server's [`history`] against what replicas show, begins
+//! afresh unless the stream can go on from where it stands, and then streams until something interrupts it.
 //!
 //! Invariant: once a session has found that history broken, replicas are told. Its first frame disowns the rows. That may be
 //! long in coming, so the stream is also [withdrawn](SessionStatus::withdrawn). However a session ends before it has its
@@ -7,6 +7,7 @@
 //!
 //! It writes no files. It hands batches to the node, and hears which source position has become durable.
 
+mod copy_meter;
 mod copying;
 mod jobs;
 mod joining;
@@ -49,6 +50,7 @@ use crate::catalog::poller::{CatalogPoller, Mailbox};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
+use crate::copy::Site;
 use crate::history::{self, Verdict, last_commit};
 use crate::preflight::front_end;
 use crate::slot::former_databases::FormerDatabases;
@@ -136,8 +138,12 @@ impl Shown {
 pub(crate) enum Phase {
     #[default]
     Connecting,
-    AwaitingSnapshot,
-    Copying(CopyProgress),
+    AwaitingSlot,
+    /// It streams, and copies all tables beside that.
+    Copying {
+        progress: CopyProgress,
+        time_left: Option<Duration>,
+    },
     Streaming,
 }
 
@@ -395,7 +401,7 @@ impl Session {
         let mut settings = SettingsWatch::new(self.status.role_names.clone());
         let confirmed = match confirmed {
             Some(confirmed) => confirmed,
-            None => copying::copy(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,
+            None => copying::begin(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,
         };
         let leftovers = in_time(Leftovers::of(&self.source, &mut slot.connection, !self.source.reads_wal())).await?;
         let mailbox = Mailbox::default();
@@ -403,6 +409,8 @@ impl Session {
         let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;
         let mut translator = Translator::within(self.status.budget.clone(), log);
+        let (env, source, share_bytes) = (self.env.clone(), self.source.clone(), self.status.budget.share_bytes);
+        let copies = TableCopies::new(Site { env, source, share_bytes, session: Some(slot.holder) }, &mailbox);
         let (connection, reader) = if self.source.reads_wal() {
             let (connection, feed) =
                 WalFeed::start(self, slot, &mut outlet.sql, &mut translator, confirmed, &currency).await?;
@@ -412,13 +420,15 @@ impl Session {
             let connection = slot.start(translator.resume_at(confirmed), failures.allow_streaming()).await?;
             (connection, Reader::Pgoutput(Default::default()))
         };
-        *self.status.phase.lock() = Phase::Streaming;
+        *self.status.phase.lock() = match translator.log.catalog().copy_of_all {
+            Some(_) => Phase::Copying { progress: CopyProgress::default(), time_left: None },
+            None => Phase::Streaming,
+        };
 
         let (gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
         let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
         let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());
-        let copies = TableCopies::new(&self.env, &self.source, &mailbox);
         let handed_over = &Notify::new();
         let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox, handed_over };
         let reading_catalog = async {

@@ -87,10 +87,6 @@ impl Outlet {
         if log.unsent_bytes() > 0 { self.send(log).await } else { Ok(()) }
     }
 
-    pub async fn send_if_full(&mut self, log: &mut Sequencer) -> Result<()> {
-        if log.is_frame_full() { self.send(log).await } else { Ok(()) }
-    }
-
     /// Waits for `work`. Frames go on leaving meanwhile, or followers would take us for cut off.
     pub async fn meanwhile<T>(&mut self, log: &mut Sequencer, work: impl Future<Output = T>) -> Result<T> {
         let mut work = pin!(work);

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 use tracing::info;
 
+use super::copy_meter::CopyMeter;
 use super::proofs::Proofs;
 use super::table_copies::TableCopies;
 use super::wal_feed::WalFeed;
@@ -63,6 +64,7 @@ impl Streaming<'_> {
         let (mut awaited, mut waiting_mirror, mut asked_at) = (None::<Probe>, None, Instant::now());
         let mut proofs =
             Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
+        let mut meter = CopyMeter::default();
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let input = async {
@@ -103,7 +105,7 @@ impl Streaming<'_> {
             let Streaming { session, translator, outlet, copies, mailbox, .. } = &mut self;
             session.status.jobs.look(translator, &mut outlet.sql).await?;
             if let Some(copied) = copied {
-                copies.take(copied, translator, &mut outlet.sql).await?;
+                copies.take(copied, translator).await;
             }
             for oid in std::mem::take(&mut *session.status.recopies.lock()) {
                 translator.tables.recopy(&mut translator.log, oid, "the operator has asked for it".into());
@@ -112,9 +114,16 @@ impl Streaming<'_> {
                 translator.tables.note_unpublished(&mut translator.log, oid, rows);
             }
             copies.tend(translator, &mut outlet.sql).await?;
+            if let Some(phase) =
+                meter.read(translator.log.catalog().copy_of_all.is_some(), || copies.progress(translator))
+            {
+                *session.status.phase.lock() = phase;
+            }
             while let Some(probe) = awaited.take_if(|probe| translator.is_current_with(probe.lsn, &probe.snapshot)) {
-                outlet.current_at = Some(probe.instant);
-                translator.log.heartbeat(probe.time);
+                if !translator.log.catalog().shows_no_table() {
+                    outlet.current_at = Some(probe.instant);
+                    translator.log.heartbeat(probe.time);
+                }
                 awaited = probed.try_recv().ok();
             }
             if awaited.as_ref().is_some_and(|probe| probe.lsn == translator.log.source_position().passed) {

@@ -39,17 +39,8 @@ const SERIALIZATION_FAILURE: &str = "40001";
 /// SQL for how far a slot of either kind has been confirmed.
 const CONFIRMED: &str = "CASE slot_type WHEN 'physical' THEN restart_lsn ELSE confirmed_flush_lsn END";
 
-/// Where a new slot starts.
-pub(crate) struct SlotStart {
-    pub lsn: Lsn,
-    /// The name of a snapshot of that moment, if there is one. It lasts only until the slot's connection is next used.
-    pub snapshot: Option<String>,
-    /// Of a physical slot: every transaction that the snapshot does not see has all its changes from here on.
-    pub restart: Option<Lsn>,
-}
-
 /// The sole right to make, use and drop the slot, for as long as its connection lasts. The server's own
-/// guard does not cover a copy, during which the slot is idle.
+/// guard does not cover the times when the slot is idle.
 pub(crate) struct Slot<'a> {
     pub(crate) source: &'a Source,
     pub connection: Connection,
@@ -172,12 +163,11 @@ impl<'a> Slot<'a> {
         Ok(dropped)
     }
 
-    /// Waits for every transaction that is open on the source.
-    pub async fn create(&mut self) -> Result<SlotStart> {
+    /// Returns where it starts. A logical slot waits for every transaction that is open on the source.
+    pub async fn create(&mut self) -> Result<Lsn> {
         if !self.source.reads_wal() {
             let name = escape_identifier(&self.source.slot);
-            let (lsn, snapshot) = create_slot(&mut self.connection, self.source, &name, Lifetime::Lasting).await?;
-            return Ok(SlotStart { lsn, snapshot, restart: None });
+            return Ok(create_slot(&mut self.connection, self.source, &name, Purpose::Stream).await?.0);
         }
         let physical = name_in_sql(self.source, FrontEnd::Wal);
         self.connection.execute(&format!("SELECT pg_create_physical_replication_slot({physical}, true)")).await?;
@@ -187,27 +177,14 @@ impl<'a> Slot<'a> {
         wal::push(&mut self.connection, 0).await?;
         let advance = format!("SELECT pg_replication_slot_advance({physical}, '{now}')");
         self.connection.attempt(&advance, |_, _| Ok(())).await?;
-        // A physical slot waits for nobody and has no snapshot.
-        Ok(SlotStart { restart: Some(now), ..self.take_snapshot().await? })
+        Ok(now)
     }
 
-    /// By a logical slot that is made for that alone. Waits for every transaction that is open on the source.
-    pub async fn take_snapshot(&mut self) -> Result<SlotStart> {
-        self.drop_snapshot().await?;
-        let name = self.name_for_snapshot();
-        let (lsn, snapshot) = create_slot(&mut self.connection, self.source, &name, Lifetime::Temporary).await?;
-        Ok(SlotStart { lsn, snapshot, restart: None })
-    }
-
-    pub async fn drop_snapshot(&mut self) -> Result<()> {
-        let name = self.name_for_snapshot();
-        let drop_spent =
-            format!("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{name}'");
-        self.connection.execute(&drop_spent).await.map(drop)
-    }
-
-    fn name_for_snapshot(&self) -> String {
-        format!("freshet_copy_{}", self.holder)
+    /// Makes a logical slot, and drops it. Returns where that would have started.
+    pub async fn wait_for_open_transactions(&mut self) -> Result<Lsn> {
+        let name = format!("freshet_copy_{}", self.holder);
+        let (start, _) = create_slot(&mut self.connection, self.source, &name, Purpose::Wait).await?;
+        self.connection.execute(&format!("SELECT pg_drop_replication_slot('{name}')")).await.map(|_| start)
     }
 
     /// Another connection, for WAL that the slot holds. It begins at the start of the page that `from` is in.
@@ -264,7 +241,7 @@ impl SlotSnapshot {
         let mut connection = Connection::for_replication(&source.server).await?;
         let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
         let (lsn, snapshot) =
-            create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Lifetime::Temporary).await?;
+            create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Purpose::Snapshot).await?;
         let snapshot = snapshot.ok_or_else(|| {
             Interruption::Reconnect("it can give no snapshot beside so many savepoints; try at a quieter time".into())
         })?;
@@ -311,9 +288,12 @@ pub(crate) fn database_id(source: &Source, system: u64, database: &str) -> Datab
     DatabaseId(xxh3_64(format!("{system} {} {database}", source.slot).as_bytes()))
 }
 
-enum Lifetime {
-    Lasting,
-    Temporary,
+/// What a logical slot is made for. Only the stream's outlasts its connection.
+#[derive(PartialEq)]
+enum Purpose {
+    Stream,
+    Snapshot,
+    Wait,
 }
 
 /// Where the server can, it keeps a copy of a lasting slot on its standbys, for a failover.
@@ -324,21 +304,20 @@ async fn create_slot(
     connection: &mut Connection,
     source: &Source,
     name: &str,
-    lifetime: Lifetime,
+    purpose: Purpose,
 ) -> Result<(Lsn, Option<String>)> {
     let (is_standby, version): (bool, u32) = connection
         .ask("SELECT json_build_array(pg_is_in_recovery(), current_setting('server_version_num')::int)")
         .await?;
-    let [exporting, bare] = match lifetime {
-        Lifetime::Temporary => ["EXPORT", "NOEXPORT"].map(|it| format!("TEMPORARY LOGICAL pgoutput {it}_SNAPSHOT")),
-        Lifetime::Lasting if version >= 170_000 && !is_standby => {
-            ["export", "nothing"].map(|it| format!("LOGICAL pgoutput (SNAPSHOT '{it}', FAILOVER)"))
-        }
-        Lifetime::Lasting => ["EXPORT", "NOEXPORT"].map(|it| format!("LOGICAL pgoutput {it}_SNAPSHOT")),
+    let bare = match purpose {
+        Purpose::Stream if version >= 170_000 && !is_standby => "LOGICAL pgoutput (SNAPSHOT 'nothing', FAILOVER)",
+        Purpose::Stream => "LOGICAL pgoutput NOEXPORT_SNAPSHOT",
+        Purpose::Snapshot | Purpose::Wait => "TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT",
     };
     let create = async {
-        for _ in 0..EXPORTS_MAX {
-            match connection.try_execute(&format!("CREATE_REPLICATION_SLOT {name} {exporting}")).await? {
+        let exporting = format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT");
+        for _ in (0..EXPORTS_MAX).filter(|_| purpose == Purpose::Snapshot) {
+            match connection.try_execute(&exporting).await? {
                 Err(refusal) if refusal.code == SERIALIZATION_FAILURE => {}
                 created => return Ok(created?),
             }

@@ -1,5 +1,7 @@
 //! A commit that bears on our database. It is translated once the catalog has been read after it.
 
+use std::collections::BTreeSet;
+
 use freshet_pgwal::event::Ending;
 use freshet_pgwal::record::File;
 use freshet_types::CommitRecord;
@@ -51,7 +53,8 @@ impl Commit {
         let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
         let has_changed_catalog =
             ending.has_changed_catalog() && (ending.database == Some(database) || ending.may_have_changed_roles());
-        let matters = transaction.has_edits() || has_changed_catalog || migration.is_some();
+        let matters =
+            transaction.has_edits() || transaction.strays.is_some() || has_changed_catalog || migration.is_some();
         let (xid, has_changed_our_catalog) = (ending.xid, ending.has_changed_catalog_of(database));
         matters.then_some(Commit {
             xid,
@@ -123,6 +126,11 @@ impl Commit {
         let Translator { log, tables, current, .. } = translator;
         let (committing, _) = current.as_mut().expect("it has begun");
         committing.note(TableEvent::Skipped);
+        if let Some(strays) = &transaction.strays {
+            for oid in BTreeSet::from_iter([readers.still_named(&strays.files, log), strays.tables.clone()].concat()) {
+                committing.note(TableEvent::Spoiled(oid, "a savepoint that is older than the slot wrote it".into()));
+            }
+        }
         if change.is_none() {
             identity::check(log, tables, &altered, &transaction.updated_without_key);
             for oid in readers.still_named(&dropped, log) {

@@ -18,6 +18,7 @@ use crate::following::{Feeder, Migration};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
+use crate::snapshot::precedes;
 use crate::{Interruption, Result};
 use crate::{Sequencer, Translator, failover};
 
@@ -40,7 +41,7 @@ pub(super) struct Cursor {
     commits_from: Lsn,
     /// The last of those. If it is not where it was, the source's history is not ours.
     awaited: Option<CommitRecord>,
-    /// If there has been none since the copy of all tables, the record that gave that its snapshot must end here.
+    /// If there has been none since the slot was made, no record may span the place where that began.
     copied_at: Option<Lsn>,
     /// It waits for a reading of the catalog, or for room.
     committing: Option<Commit>,
@@ -230,9 +231,7 @@ impl Cursor {
         {
             return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
         }
-        if let Some(copied_at) = self.copied_at.take_if(|at| *at <= record.end)
-            && !(copied_at == record.end && record.lists_running_transactions())
-        {
+        if self.copied_at.take_if(|at| *at < record.end).is_some_and(|at| record.start < at) {
             return Err(failover::disown_rows(&mut translator.log, Loss::Commits));
         }
         if let Some(top_xid) = record.top_xid {
@@ -273,6 +272,9 @@ impl Cursor {
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
+                if translator.first_whole_xid().is_some_and(|first| precedes(ending.xid, first)) {
+                    self.open.disown_strays(ending.xid, &listed, record.start, translator)?;
+                }
                 let transaction = self.open.commit(ending.xid, &listed)?;
                 self.committing = Commit::of(transaction, &ending, commit_record(&ending), self.database, migration);
             }

@@ -54,7 +54,8 @@ use resuming::ResumedJob;
 pub use resuming::{Resumed, ResumingJobs};
 
 use super::Translator;
-use super::pgoutput::{Message, Oid};
+use super::pgoutput::{Message, Oid, SourceXid};
+use super::snapshot::precedes;
 use crate::following::{Feeder, Follower};
 use crate::{Interruption, Result};
 
@@ -243,8 +244,23 @@ impl WalReader {
         }
         // While commits are read again, transactions are open here that are known only in part, and have long ended.
         if self.next_restart.is_none() && end >= passed {
-            self.next_restart = Some((end, self.live.open.restart(Lsn(end.0.saturating_sub(RECENT_BYTES)), end)));
+            let mut restart = self.live.open.restart(Lsn(end.0.saturating_sub(RECENT_BYTES)), end);
+            // One cursor must have all that is older than the slot, since it may not know which belong together.
+            if let Some((latest, first)) = restart.latest_old_xid.as_mut().zip(translator.first_whole_xid())
+                && precedes(*latest, first)
+            {
+                *latest = first.wrapping_sub(1);
+            }
+            self.next_restart = Some((end, restart));
         }
+    }
+}
+
+impl Translator {
+    /// Transactions before this one may be older than the slot. `None` once no such can be open.
+    fn first_whole_xid(&self) -> Option<SourceXid> {
+        let is_recent = |first: &u64| self.readings.latest.snapshot.next < first + (1 << 31);
+        self.log.catalog().first_whole_xid.filter(is_recent).map(|first| first as SourceXid)
     }
 }
 

@@ -5,6 +5,7 @@
 //!
 //! A transaction that began before the place where this session did is known only in part, and its subtransactions may
 //! be taken for transactions. It ends before any commit that is new, and the record of its end lists them all.
+//! The exception is one that is older than the slot. What it wrote before that is left to the copies, which wait for it.
 
 use freshet_pgwal::event::{Edit, Event, Tid, Tids, oids};
 use freshet_pgwal::record::File;
@@ -28,6 +29,13 @@ const SUBXID_BYTES: usize = 32;
 const NOBODY: SourceXid = 0;
 const NO_FILE: File = File { tablespace: 0, database: 0, number: 0 };
 
+/// What the subtransactions have written that [were dropped](OpenTransactions::disown_strays).
+#[derive(Default)]
+pub(super) struct Strays {
+    pub files: Vec<File>,
+    pub tables: Vec<Oid>,
+}
+
 #[derive(Default)]
 pub(super) struct OpenTransactions {
     by_xid: FxHashMap<SourceXid, Open>,
@@ -44,6 +52,9 @@ pub(super) struct OpenTransactions {
 /// A bookmark has all of it but rows as the WAL has them, and so is left only [between rows](Open::is_between_rows).
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Open {
+    /// Only as it commits.
+    #[serde(skip)]
+    pub strays: Option<Box<Strays>>,
     /// Of its first record that matters.
     pub start: Lsn,
     /// An earlier session has taken its records before here.
@@ -327,6 +338,32 @@ impl OpenTransactions {
 
     pub fn prepare(&mut self, xid: SourceXid) {
         self.by_xid.entry(xid).and_modify(|open| open.is_prepared = true);
+    }
+
+    /// For a committing transaction that is older than the slot. Drops those of its subtransactions that were taken for
+    /// transactions, and notes their tables, which must be copied again unless their copies have waited for it.
+    pub fn disown_strays(
+        &mut self,
+        xid: SourceXid,
+        listed: &Subxids,
+        lsn: Lsn,
+        translator: &mut Translator,
+    ) -> Result<()> {
+        listed.each_piece(|subxids| {
+            for &subxid in subxids {
+                let Some(stray) = self.by_xid.get(&subxid) else { continue };
+                let mut files = Vec::from_iter(stray.buffer.iter().map(|change| change.file));
+                files.dedup();
+                let tables = translator.streams.get(&subxid).into_iter().flat_map(|stray| &stray.written);
+                let open = self.begin(xid, lsn);
+                let strays = open.strays.get_or_insert_default();
+                strays.files.extend(files);
+                strays.tables.extend(tables);
+                open.files.get_or_insert_default().is_incomplete = true;
+                self.discard(subxid, translator);
+            }
+            Ok(())
+        })
     }
 
     /// Takes the transaction out, and checks that the source agrees on which of its subtransactions survive.

@@ -160,7 +160,7 @@ impl RowReaders {
         Ok(stopped_after.is_none())
     }
 
-    /// The tables that have one of these files, although a reading from after they were dropped has been taken in.
+    /// The tables that have one of these files, as the readings so far have it, and are not being dropped.
     pub fn still_named(&mut self, dropped: &[File], log: &Sequencer) -> Vec<Oid> {
         self.refresh(log);
         let named = dropped.iter().filter_map(|file| Some(self.files.get(&(file.tablespace, file.number))?.0));
@@ -212,11 +212,20 @@ impl Translator {
                 tables.note_writer(log, oid, transaction);
             }
         }
-        let routed = unseen.or_else(|| tables.route(log, oid, transaction).map(|(table, id)| (&table.schema, id)));
+        let mut is_in_ranges = false;
+        let routed = unseen.or_else(|| {
+            let (table, id) = tables.route(log, oid, transaction)?;
+            is_in_ranges = table.ranged_copy().is_some();
+            Some((&table.schema, id))
+        });
         let Some((schema, id)) = routed else { return Ok(()) };
         let Some(id) = transaction.destination(oid, id) else { return Ok(()) };
-        if let Err(why) = encode(schema, id, scratch, transaction.pending_for(id)) {
+        let out = transaction.pending_for(id);
+        let start = out.len();
+        if let Err(why) = encode(schema, id, scratch, out) {
             transaction.note(TableEvent::Spoiled(oid, why.to_string()));
+        } else if is_in_ranges {
+            transaction.note_lack(oid, id, start);
         }
         scratch.uses.clear();
         scratch.trim();

@@ -1,7 +1,7 @@
 //! A decoder that streams one table and copies it meanwhile.
 //!
 //! ```text
-//! a table   new id → earlier writers end → measured → every range kept → owed keys kept → whole
+//! a table   new id → earlier writers end → measured → every range kept → swept → whole
 //! a piece   snapshot → read → marked with a position and a landmark → the stream passes → kept
 //! ```
 //!
@@ -10,19 +10,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_translate::copies::{Extent, Lack, Measure, RangedCopy};
+
 use crate::replica::{Replica, Version};
 use crate::rules::{Rule, Rules};
 use crate::source::{Change, Identity, Key, Lsn, Record, Row, Server, Snapshot, Source, Xid};
 
 /// This reader reads a standby. Its positions and landmarks are still the primary's.
 pub const STANDBY_READER: u8 = 2;
-
-#[derive(PartialEq)]
-enum Extent {
-    Range { page: u8 },
-    Keys(BTreeSet<Key>),
-    Table { pages: u8 },
-}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -38,6 +33,8 @@ struct Piece {
     snapshot: Snapshot,
     /// How often the source had crashed by the snapshot.
     crashes: u32,
+    /// The length of the file, just after the snapshot.
+    pages: u8,
     rows: Vec<(Key, Row)>,
 }
 
@@ -48,14 +45,15 @@ struct Attempt {
     start: Lsn,
     has_one_snapshot: bool,
     earlier_writers: BTreeSet<Xid>,
-    /// `None` until the table is measured.
+    /// `None` until the earlier writers have ended.
     file: Option<u32>,
+    /// The file's length on the primary then.
     pages: u8,
-    /// The insert position when the table was measured, by which the earlier writers had ended.
-    measured_at: Lsn,
-    ranges_left: BTreeSet<u8>,
-    /// The keys to read again.
-    owed: BTreeSet<Key>,
+    /// The insert position then.
+    waited_until: Lsn,
+    copy: RangedCopy,
+    /// The same, but never told of a version that lacks a value.
+    forgetful_copy: RangedCopy,
     /// The commits that went by before the one snapshot was taken.
     left_out: BTreeSet<Xid>,
     one_snapshot_sees: Option<BTreeSet<Xid>>,
@@ -104,11 +102,11 @@ impl Decoder {
             return self.begin(source, true);
         }
         self.pieces.clear();
-        if (1..self.attempt.pages.into()).contains(&self.attempt.ranges_left.len()) {
+        if (0.01..1.0).contains(&self.attempt.copy.share_kept()) {
             self.events.insert("resumed midway");
         }
-        if !self.rules.has(Rule::SaveOwedKeys) {
-            self.attempt.owed.clear();
+        if !self.rules.has(Rule::SaveNeedOfSweep) {
+            self.attempt.copy = self.attempt.forgetful_copy.clone();
         }
         if !self.rules.has(Rule::SaveFile) {
             self.attempt.file = self.attempt.file.map(|_| source.file(Server::Primary));
@@ -163,28 +161,21 @@ impl Decoder {
     }
 
     /// Sees to it that a version of `key` finds its long value at `base`. Returns whether that can be done.
-    ///
-    /// Once every range is kept, only owed keys can lack a base. So the debt stops growing then,
-    /// and one round of reads by key ends the copy, however busy the table is.
     fn provide_base(&mut self, key: Key, base: Key) -> bool {
         let Decoder { rules, attempt, pieces, .. } = self;
         if attempt.has_one_snapshot {
             return true;
         }
-        let are_ranges_kept = attempt.file.is_some() && attempt.ranges_left.is_empty();
-        if key != base {
-            let is_owed = attempt.owed.contains(&base) && rules.has(Rule::WatchMovesOfOwedKeys);
-            return if are_ranges_kept { !is_owed } else { !rules.has(Rule::OneSnapshotAfterMove) };
-        }
-        let is_read = |&page: &u8| {
-            pieces.values().any(|it| it.extent == Extent::Range { page } && it.stage != Stage::HasSnapshot)
+        let lack = if key == base { Lack::AtOwnKey } else { Lack::AtOldKey };
+        let read = Vec::from_iter(pieces.values().filter(|it| it.stage != Stage::HasSnapshot).map(|it| &it.extent));
+        let are_ranges_read = attempt.copy.measure().is_some() && attempt.forgetful_copy.next(&read, 1).is_none();
+        let rule = match lack {
+            Lack::AtOwnKey if are_ranges_read => Rule::OweUntilRangesAreKept,
+            Lack::AtOwnKey => Rule::SweepAfterPartialRows,
+            Lack::AtOldKey if attempt.forgetful_copy.is_whole() => Rule::WatchMovesUntilSwept,
+            Lack::AtOldKey => Rule::OneSnapshotAfterMove,
         };
-        let are_ranges_read = attempt.file.is_some() && attempt.ranges_left.iter().all(is_read);
-        let has_base = if rules.has(Rule::OweUntilRangesAreKept) { are_ranges_kept } else { are_ranges_read };
-        if !has_base && rules.has(Rule::RereadPartialRows) {
-            attempt.owed.insert(key);
-        }
-        true
+        !rules.has(rule) || attempt.copy.supply(lack)
     }
 
     /// Takes one reader's next step, if it can be taken.
@@ -194,8 +185,8 @@ impl Decoder {
         match piece.stage {
             Stage::HasSnapshot if is_cut_off => return self.lose_piece(source),
             Stage::HasSnapshot => {
-                let is_by_key = matches!(piece.extent, Extent::Keys(_));
-                let rule = if is_by_key { Rule::CheckFileOfKeys } else { Rule::CheckFileOfRanges };
+                let is_sweep = matches!(piece.extent, Extent::Sweep { .. });
+                let rule = if is_sweep { Rule::CheckFileOfSweep } else { Rule::CheckFileOfRanges };
                 if self.attempt.file != Some(source.file(piece.snapshot.server)) && self.rules.has(rule) {
                     return self.begin(source, self.attempt.has_one_snapshot);
                 }
@@ -203,10 +194,10 @@ impl Decoder {
                 if !self.rules.has(Rule::StageBesideKeptRows) {
                     self.replica.overwrite(&piece.rows);
                 }
-                if let Extent::Range { page } = piece.extent
+                if let Extent::Pages(_) = piece.extent
                     && !self.rules.has(Rule::SaveProgressWithRows)
                 {
-                    self.attempt.ranges_left.remove(&page);
+                    self.attempt.copy.keep(&piece.extent);
                 }
             }
             Stage::Read if is_cut_off && self.rules.has(Rule::MarkInSameRun) => return self.lose_piece(source),
@@ -232,18 +223,22 @@ impl Decoder {
     }
 
     fn keep(&mut self, piece: Piece) {
-        match piece.extent {
-            Extent::Range { page } => _ = self.attempt.ranges_left.remove(&page),
-            Extent::Keys(keys) => {
-                self.attempt.owed.retain(|key| !keys.contains(key));
-                self.events.insert("read by key");
-            }
-            Extent::Table { .. } => {
-                self.replica.has_ended = true;
-                self.events.insert("one snapshot");
+        let Piece { extent, snapshot, pages, rows, .. } = piece;
+        let oldest_xid = match self.rules.has(Rule::SweepFromOldestRunning) {
+            true => snapshot.oldest_running,
+            false => snapshot.sees.last().unwrap() + 1,
+        };
+        for copy in [&mut self.attempt.copy, &mut self.attempt.forgetful_copy] {
+            match extent {
+                Extent::Measure => copy.keep_measure(Measure { pages: pages.into(), oldest_xid: oldest_xid.into() }),
+                Extent::Pages(_) | Extent::Sweep { .. } => copy.keep(&extent),
+                Extent::Table => self.replica.has_ended = true,
             }
         }
-        self.replica.receive_range(piece.rows);
+        self.replica.has_ended |= self.attempt.copy.is_whole();
+        self.events.extend(matches!(extent, Extent::Sweep { .. }).then_some("swept"));
+        self.events.extend((extent == Extent::Table).then_some("one snapshot"));
+        self.replica.receive_range(rows);
     }
 
     fn find_work(&mut self, source: &Source, reader: u8) {
@@ -254,19 +249,15 @@ impl Decoder {
             return;
         }
         if attempt.file.is_none() {
-            // Whatever comes to lie beyond these pages is streamed, so ranges need no second look.
             attempt.file = Some(source.file(Server::Primary));
-            attempt.pages = source.pages(Server::Primary).max(rules.has(Rule::ReadEmptyFile).into());
-            attempt.measured_at = source.wal.len();
-            attempt.ranges_left = (0..attempt.pages).collect();
+            (attempt.pages, attempt.waited_until) = (source.pages(Server::Primary), source.wal.len());
             return;
         }
         let server = if reader == STANDBY_READER { Server::Standby } else { Server::Primary };
-        if server == Server::Standby && rules.has(Rule::WaitForStandby) && source.replayed < attempt.measured_at {
+        if server == Server::Standby && rules.has(Rule::WaitForStandby) && source.replayed < attempt.waited_until {
             return;
         }
-        let snapshot = source.snapshot(server);
-        let mut ranges = attempt.ranges_left.iter().map(|&page| Extent::Range { page });
+        let (snapshot, mut pages) = (source.snapshot(server), source.pages(server));
         let extent = if attempt.has_one_snapshot {
             let misses_commit =
                 rules.has(Rule::OneSnapshotSeesAllLeftOut) && !attempt.left_out.is_subset(&snapshot.sees);
@@ -274,34 +265,40 @@ impl Decoder {
                 return;
             }
             attempt.one_snapshot_sees = Some(snapshot.sees.clone());
-            Extent::Table {
-                pages: if rules.has(Rule::MeasureAfterOneSnapshot) { source.pages(server) } else { attempt.pages },
+            if !rules.has(Rule::MeasureAfterOneSnapshot) {
+                pages = attempt.pages;
             }
-        } else if let Some(range) = ranges.find(|range| pieces.values().all(|piece| piece.extent != *range)) {
-            range
-        } else if !pieces.is_empty() {
-            return;
-        } else if attempt.owed.is_empty() {
-            replica.has_ended = true;
-            return;
+            Some(Extent::Table)
         } else {
-            Extent::Keys(attempt.owed.clone())
+            attempt.copy.next(&Vec::from_iter(pieces.values().map(|piece| &piece.extent)), 1)
         };
-        pieces.insert(
-            reader,
-            Piece { extent, stage: Stage::HasSnapshot, snapshot, crashes: source.crashes, rows: Vec::new() },
-        );
+        let Some(extent) = extent else {
+            // Only without some rule is a copy whole before its last piece is kept.
+            replica.has_ended = pieces.is_empty() && attempt.copy.is_whole();
+            return;
+        };
+        let is_behind = server == Server::Standby && source.replayed < self.position;
+        if attempt.copy.measure().is_some() && is_behind && rules.has(Rule::FollowKeptPieces) {
+            return;
+        }
+        let piece =
+            Piece { extent, stage: Stage::HasSnapshot, snapshot, crashes: source.crashes, pages, rows: Vec::new() };
+        if piece.extent == Extent::Measure && !rules.has(Rule::PassMeasure) {
+            return self.keep(piece);
+        }
+        pieces.insert(reader, piece);
     }
 }
 
 impl Piece {
     fn read(&mut self, source: &Source) {
-        for &(place, row) in source.read(&self.snapshot) {
+        for &(place, row, writer) in source.read(&self.snapshot) {
             let key = source.identity.key((place, row));
             let is_wanted = match &self.extent {
-                Extent::Range { page } => place.page == *page,
-                Extent::Keys(keys) => keys.contains(&key),
-                Extent::Table { pages } => place.page < *pages,
+                Extent::Measure => false,
+                Extent::Pages(pages) => pages.contains(&place.page.into()),
+                Extent::Sweep { oldest_xid } => u64::from(writer) >= *oldest_xid,
+                Extent::Table => place.page < self.pages,
             };
             if is_wanted {
                 self.rows.push((key, row));

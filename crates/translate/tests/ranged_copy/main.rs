@@ -1,5 +1,5 @@
 //! A model of copying a table beside the stream, in ranges of pages that each have their own
-//! snapshot. **Freshet does not copy this way yet,** and the model runs none of its code.
+//! snapshot. The product's own `RangedCopy` decides what is read, and when the table is whole.
 //!
 //! The promise: once the table is called whole, it equals the source at that commit and at every
 //! later one. With all the [rules] no seed breaks it, and without any one of them some seed does.
@@ -54,7 +54,7 @@ fn a_whole_table_equals_the_source_at_every_commit() {
         events.into_iter().for_each(|event| *counts.entry(event).or_default() += 1);
     }
     println!("{counts:?}");
-    for event in ["resumed midway", "lost a landmark", "read by key", "one snapshot", "copied a key twice"] {
+    for event in ["resumed midway", "lost a landmark", "swept", "one snapshot", "copied a key twice"] {
         assert!(counts.contains_key(event), "no finished copy has this: {event}");
     }
 }

@@ -1,4 +1,4 @@
-//! The rules of a copy in ranges. journal/315-a-model-of-copying-in-ranges.md tells how each fails.
+//! The rules of a copy in ranges. Entries 315 and 318 of the journal tell how each fails.
 
 /// Declares the rules and their list together, so that none goes untested.
 macro_rules! rules {
@@ -23,8 +23,8 @@ rules! {
     StreamWhatRangesSee,
     /// A range is kept only once the stream has passed an insert position from after its snapshot.
     PassInsertPosition,
-    /// An empty file has one range too, so that the stream passes what emptied it.
-    ReadEmptyFile,
+    /// The stream passes the measure like a range, and so passes what has emptied an empty file.
+    PassMeasure,
     /// A range is kept only if the source has a landmark from after its snapshot.
     FindLandmark,
     /// The position and the landmark come from the same run of the server as the snapshot.
@@ -33,20 +33,24 @@ rules! {
     SaveProgressWithRows,
     /// The table begins again if a range finds another file.
     CheckFileOfRanges,
-    /// The table begins again if a read by key finds another file.
-    CheckFileOfKeys,
+    /// The table begins again if the sweep finds another file.
+    CheckFileOfSweep,
     /// The file's number is saved with the progress.
     SaveFile,
-    /// A row that got a partial version is read again by key.
-    RereadPartialRows,
-    /// The keys to read again are saved with the commits that owe them.
-    SaveOwedKeys,
-    /// Partial versions are owed a read until the last range is kept, not only until it is read.
+    /// A copy during which a partial version commits ends with a sweep.
+    SweepAfterPartialRows,
+    /// The sweep reads what transactions wrote that were running at the measure, and not only later ones.
+    SweepFromOldestRunning,
+    /// A standby is read only once it has replayed all that the kept pieces saw.
+    FollowKeptPieces,
+    /// The need of a sweep is saved with the commit that brings it.
+    SaveNeedOfSweep,
+    /// Partial versions call for a sweep until the last range is kept, not only until it is read.
     OweUntilRangesAreKept,
     /// A moved version that lacks a value makes the table begin again, under one snapshot.
     OneSnapshotAfterMove,
-    /// So does one that comes after the last range, if its old key is still owed a read.
-    WatchMovesOfOwedKeys,
+    /// So does one that comes after the last range, until the sweep is kept.
+    WatchMovesUntilSwept,
     /// A counted table is copied under one snapshot.
     OneSnapshotIfCounted,
     /// Under one snapshot, the transactions that it sees are left out of the stream.

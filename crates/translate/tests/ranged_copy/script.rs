@@ -43,8 +43,13 @@ pub fn draw(seed: u64) -> Vec<Step> {
     let random = &mut StdRng::seed_from_u64(seed);
     let [crashes, rewrites, kills, vacuums, begins, changes_keys]: [bool; 6] = random.random();
     let (clients, readers) = (random.random_range(1..=CLIENTS), random.random_range(1..=READERS));
-    let mut script = Vec::new();
+    // A piece takes several steps, so without bursts few copies get far while a commit is unseen.
+    let (mut script, has_bursts) = (Vec::new(), seed.is_multiple_of(3));
     for _ in 0..random.random_range(20..160) {
+        if has_bursts && random.random_bool(0.1) {
+            let reader = Step::Reader(random.random_range(0..readers));
+            script.extend([reader, reader, reader, Step::Flush, Step::Stream(usize::MAX), reader]);
+        }
         script.push(match random.random_range(0..100) {
             0..38 => Step::Client(random.random_range(0..clients), draw_statement(random, changes_keys)),
             38..66 => Step::Reader(random.random_range(0..readers)),

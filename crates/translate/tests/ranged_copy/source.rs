@@ -104,7 +104,9 @@ pub struct Snapshot {
     pub server: Server,
     pub sees: BTreeSet<Xid>,
     file: u32,
-    rows: Vec<(Place, Row)>,
+    /// All earlier transactions had ended.
+    pub oldest_running: Xid,
+    rows: Vec<(Place, Row, Xid)>,
 }
 
 /// All that a crash takes back to the last flush, but for the WAL.
@@ -274,7 +276,8 @@ impl Source {
         self.now = self.durable.clone();
         self.now.open.clear();
         let live = self.now.rows_seen_by(&self.now.committed);
-        self.now.heap = live.into_iter().map(|(place, row)| (place, Tuple { row, xmin: 0, xmax: None })).collect();
+        self.now.heap =
+            live.into_iter().map(|(place, _)| (place, Tuple { xmax: None, ..self.now.heap[&place] })).collect();
         self.crashes += 1;
     }
 
@@ -328,11 +331,14 @@ impl Source {
             Server::Primary => (&self.now, self.seen()),
             Server::Standby => (&self.standby, self.standby.committed.clone()),
         };
-        Snapshot { server, rows: state.rows_seen_by(&sees), sees, file: state.file }
+        let rows = state.rows_seen_by(&sees).into_iter().map(|(place, row)| (place, row, state.heap[&place].xmin));
+        let next = sees.last().map_or(0, |last| last + 1);
+        let oldest_running = state.open.values().map(|open| open.xid).fold(next, Xid::min);
+        Snapshot { server, rows: rows.collect(), sees, oldest_running, file: state.file }
     }
 
-    /// The rows that a snapshot sees: none after a rewrite, as with that of `ALTER TABLE`.
-    pub fn read<'a>(&self, snapshot: &'a Snapshot) -> &'a [(Place, Row)] {
+    /// The rows that a snapshot sees, with their writers: none after a rewrite, as with that of `ALTER TABLE`.
+    pub fn read<'a>(&self, snapshot: &'a Snapshot) -> &'a [(Place, Row, Xid)] {
         if snapshot.file == self.file(snapshot.server) { &snapshot.rows } else { &[] }
     }
 

@@ -30,6 +30,11 @@ impl Tap {
     pub fn allow(&self, bytes: usize) {
         self.allowance.add_permits(bytes);
     }
+
+    /// Allows so much that this many bytes may pass from now on, unless more may already.
+    pub fn top_up(&self, bytes: usize) {
+        self.allow(bytes.saturating_sub(self.allowance.available_permits()));
+    }
 }
 
 async fn carry(mut near: TcpStream, target: String, allowance: Arc<Semaphore>) -> std::io::Result<()> {

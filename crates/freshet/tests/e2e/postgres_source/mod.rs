@@ -47,6 +47,7 @@ mod promises;
 mod protections;
 mod published_tables;
 mod random;
+mod ranged_copies;
 mod rare_queries;
 mod recovery;
 mod refusals;
@@ -113,7 +114,7 @@ async fn source_with(schema: &str) -> Postgres {
     postgres
 }
 
-/// Not yet started. The source streams as early as it can.
+/// Not yet started. The source streams as early as it can, and a table of a few pages is copied in ranges.
 fn decoder_at(address: &str, flags: &[&str]) -> Node {
     decoder_as("freshet", address, flags)
 }
@@ -121,7 +122,8 @@ fn decoder_at(address: &str, flags: &[&str]) -> Node {
 fn decoder_as(user: &str, address: &str, flags: &[&str]) -> Node {
     let url = format!("postgres://{user}@{address}/postgres?options=-clogical_decoding_work_mem%3D64kB");
     let read: &[&str] = if reads_wal() && !flags.contains(&"--read") { &["--read", "wal"] } else { &[] };
-    Node::new(Role::Decoder, &[&["--source", &url], read, flags].concat())
+    let ranges: &[&str] = if flags.contains(&"--copy-range") { &[] } else { &["--copy-range", "20kB"] };
+    Node::new(Role::Decoder, &[&["--source", &url], read, ranges, flags].concat())
 }
 
 /// With `READ=wal`, decoders read the source's physical WAL.

@@ -50,15 +50,12 @@ async fn a_migration_does_not_wait_for_a_decoder_that_was_paused_as_it_read_the_
 async fn nor_does_a_catalog_stay_locked_by_one_that_was_paused_as_it_began_a_copy() {
     let tables: String = (0..300).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY);")).collect();
     let postgres = source_with(&tables).await;
-    let (source, job) = (postgres.connect().await, postgres.connect().await);
-    sql(&job, "BEGIN; INSERT INTO t0 VALUES (1)").await;
+    let source = postgres.connect().await;
     let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
     decoder.start();
-    wait_for_row(&source, "SELECT FROM pg_stat_activity WHERE wait_event = 'transactionid'").await;
-    let holding = "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
-                   WHERE relation = 'pg_attrdef'::regclass AND application_name = 'freshet'";
+    let holding = "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid), pg_replication_slots
+                   WHERE relation = 'pg_attrdef'::regclass AND application_name = 'freshet' AND restart_lsn IS NOT NULL";
     decoder.pause();
-    sql(&job, "COMMIT").await;
     while sql(&source, holding).await.is_empty() && !decoder.log().contains("copying from the source") {
         decoder.resume();
         sql(&source, "SELECT pg_sleep(0.002)").await;

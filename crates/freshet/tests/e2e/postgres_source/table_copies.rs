@@ -52,7 +52,7 @@ async fn a_copy_that_a_kill_interrupts_starts_over() {
 
 #[tokio::test]
 async fn the_first_copy_and_one_tables_copy_both_go_to_segments() {
-    let trio = Trio::start(&format!("{ORDERS} {}", many_orders(1))).await;
+    let trio = Trio::start_with(&format!("{ORDERS} {}", many_orders(1)), &["--copy-range", "8MB"]).await;
     trio.assert_same("orders").await;
     let first = trio.replica.status().await.totals.sealed_segments;
     assert!(first > 0);

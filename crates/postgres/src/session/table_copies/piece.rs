@@ -1,0 +1,129 @@
+//! One piece of a copy, from its snapshot until it is kept.
+
+use std::collections::BTreeMap;
+
+use freshet_translate::Translator;
+use freshet_translate::copies::{CopiedRows, Extent, Measure};
+use freshet_translate::pgoutput::Oid;
+use freshet_translate::schema::TableSchema;
+use freshet_types::{Lsn, TableId};
+use tokio::time::Instant;
+
+use crate::connection::Connection;
+use crate::copy::{Copier, Failure};
+
+pub(super) struct Piece {
+    pub extent: Extent,
+    /// The tables that still want it. A piece of a copy in ranges has only one.
+    pub members: BTreeMap<Oid, Member>,
+    /// By which a piece of a copy in ranges is read. It is void if the stream comes to other columns before it is kept.
+    schema: Option<TableSchema>,
+    /// The version of the catalog by which no member was void.
+    checked_at: Option<u64>,
+    /// The part of its tables that it stands for, in the progress of the copy.
+    share: f64,
+    pub rows: CopiedRows,
+    pub began: Instant,
+    pub reading: Option<Reading>,
+    pub measure: Measure,
+    /// Of the pages that it has to read, and of those that it has read.
+    pub file_bytes: u64,
+    pub read_bytes: u64,
+    /// Of a piece of a copy in ranges. It counts only if the table is still the same once the stream has passed the piece.
+    pub failure: Option<Failure>,
+    /// Once it has been read, the place in the source's WAL that the stream must pass.
+    pub kept_at: Option<Lsn>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Member {
+    pub id: TableId,
+    /// Of the whole table on the source, with its long values.
+    pub bytes: u64,
+}
+
+pub(super) struct Reading {
+    pub copier: Copier,
+    /// If several readers share a snapshot.
+    pub snapshot_holder: Option<Connection>,
+    /// `None` for a batch of small tables.
+    pub large_readers: Option<usize>,
+}
+
+impl Piece {
+    /// A piece that has all rows of its tables.
+    pub fn of_tables(members: BTreeMap<Oid, Member>, reading: Reading) -> Piece {
+        Piece {
+            extent: Extent::Table,
+            rows: CopiedRows::new(members.values().map(|member| member.id).collect()),
+            members,
+            schema: None,
+            checked_at: None,
+            share: 1.0,
+            began: Instant::now(),
+            reading: Some(reading),
+            measure: Measure::default(),
+            file_bytes: 0,
+            read_bytes: 0,
+            failure: None,
+            kept_at: None,
+        }
+    }
+
+    /// A piece of the copy in ranges of a table with so many `pages`.
+    pub fn of_ranges(member: Member, schema: TableSchema, extent: Extent, pages: u64, reading: Reading) -> Piece {
+        let members = [(schema.oid, member)].into();
+        let share = if let Extent::Pages(own) = &extent { (own.end - own.start) as f64 / pages as f64 } else { 0.0 };
+        Piece { extent, schema: Some(schema), share, ..Piece::of_tables(members, reading) }
+    }
+
+    /// Of its whole tables.
+    pub fn bytes(&self) -> u64 {
+        self.members.values().map(|member| member.bytes).sum()
+    }
+
+    /// About how many of those it has read.
+    pub fn copied_bytes(&self) -> u64 {
+        (self.bytes() as f64 * self.share * self.read_bytes as f64 / self.file_bytes.max(1) as f64) as u64
+    }
+
+    /// Drops the tables whose copies have been given up, or no longer fit it.
+    pub fn forget_void_members(&mut self, Translator { log, tables, .. }: &Translator) {
+        if self.checked_at.replace(log.catalog_version()) == Some(log.catalog_version()) {
+            return;
+        }
+        let has_columns =
+            |oid| self.schema.as_ref().is_none_or(|it| it.columns == log.catalog().tables[&oid].schema.columns);
+        self.members.retain(|&oid, member| tables.is_copying(log, oid, member.id) && has_columns(oid));
+    }
+
+    /// Commits its rows, and the progress that they make. Returns the tables that need no further piece.
+    pub fn keep(self, Translator { log, tables, .. }: &mut Translator) -> BTreeMap<Oid, Member> {
+        if self.extent == Extent::Table {
+            self.rows.commit(log);
+            return self.members;
+        }
+        let oid = *self.members.keys().next().expect("a piece with no table is not kept");
+        if let Some(failure) = self.failure {
+            self.rows.abort(log);
+            match failure {
+                _ if self.schema.as_ref() != Some(&log.catalog().tables[&oid].schema) => {}
+                Failure::Unfit(obstacle) => tables.set_aside(log, oid, obstacle),
+                Failure::Altered(why) | Failure::Passing(why) => {
+                    tables.note_setback(log, oid, format!("a part of its copy failed: {why}"));
+                    log.use_up_try(oid);
+                }
+            }
+            return BTreeMap::new();
+        }
+        self.rows.commit(log);
+        let mut copy = log.catalog().tables[&oid].ranged_copy().expect("it is not void").clone();
+        match self.extent {
+            Extent::Measure => copy.keep_measure(self.measure),
+            extent => copy.keep(&extent),
+        }
+        let is_whole = copy.is_whole();
+        tables.save_ranges(log, oid, copy);
+        if is_whole { self.members } else { BTreeMap::new() }
+    }
+}
