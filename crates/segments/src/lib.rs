@@ -12,6 +12,7 @@
 //! | `encode`, `write` | Columns into pages; versions into a file |
 //! | `file`, `decode`, `deltas`, `strings` | Checked bytes out of the columns; values out of their pages |
 //! | `cache`, `segment`, `descriptor` | Shared indexes and row pages; a handle on a segment; its open file |
+//! | `page_cache`, `key_heads` | Trees' pages in memory; searching one of them |
 //! | `cursor`, `column_cursor` | Reading version by version |
 //! | `columns`, `recall` | Reading column by column; what scans need not work out again |
 //! | `excerpt` | Reading version by version in next to no memory |
@@ -32,6 +33,8 @@ mod excerpt;
 mod file;
 mod index;
 pub mod index_runs;
+mod key_heads;
+mod page_cache;
 mod recall;
 mod row_pages;
 mod segment;

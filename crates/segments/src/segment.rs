@@ -12,6 +12,8 @@ use crate::cache::{Cache, Slot};
 use crate::descriptor::Descriptor;
 use crate::file::SegmentFile;
 use crate::index::Strings;
+use crate::page_cache::Slots;
+use crate::row_pages::RowPage;
 use crate::version::Summary;
 
 pub struct Segment {
@@ -20,6 +22,8 @@ pub struct Segment {
     summary: Summary,
     pub(crate) cache: Arc<Cache>,
     pub(crate) slot: Slot,
+    /// Of the root of its row pages.
+    pub(crate) root: Slots<RowPage>,
     cursor_bytes: OnceLock<usize>,
 }
 
@@ -36,6 +40,7 @@ impl Segment {
             summary,
             cache: cache.clone(),
             slot: cache.new_slot(),
+            root: Slots::new(1),
             cursor_bytes: OnceLock::new(),
         }
     }
@@ -49,6 +54,7 @@ impl Segment {
         &self.descriptor.path
     }
 
+    #[inline]
     pub fn summary(&self) -> &Summary {
         &self.summary
     }
@@ -104,7 +110,6 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        self.forget_row_pages();
         self.cache.remove_file(self.slot);
     }
 }

@@ -67,10 +67,12 @@ pub struct Summary {
 }
 
 impl Summary {
+    #[inline]
     pub fn first_key(&self) -> &[u8] {
         self.keys.first().expect("a segment is never empty")
     }
 
+    #[inline]
     pub fn last_key(&self) -> &[u8] {
         self.keys.last().expect("a segment is never empty")
     }

@@ -6,8 +6,10 @@
 //! ```
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use super::files::Extent;
+use crate::key_heads::KeyHeads;
 
 /// A run takes no longer entry. Two of these fit within a block's 16-bit offsets.
 pub const ENTRY_BYTES_MAX: usize = 16 << 10;
@@ -141,26 +143,29 @@ impl<'a> Items<'a> {
         Child { extent, first_rank: u64::from_le_bytes(self.array(at + 12)) }
     }
 
+    /// Abbreviates the entries, for [`Items::count_below`].
+    pub fn heads(self) -> KeyHeads {
+        KeyHeads::new(self.count(), |index| self.rest(index))
+    }
+
     /// How many items come before this entry and number.
     #[inline]
-    pub fn count_below(self, entry: &[u8], number: u32) -> usize {
+    pub fn count_below(self, entry: &[u8], number: u32, heads: &KeyHeads) -> usize {
         let (start, rest) = entry.split_at(self.prefix().len().min(entry.len()));
         match start.cmp(self.prefix()) {
             Ordering::Less => 0,
             Ordering::Greater => self.count(),
-            Ordering::Equal => self.count_while(|index| (self.rest(index), self.number(index)) < (rest, number)),
+            Ordering::Equal => {
+                let tied = heads.tied_with(rest).unwrap_or(0..self.count());
+                first_failing(tied, |index| (self.rest(index), self.number(index)) < (rest, number))
+            }
         }
     }
 
     /// How many items pass a test that holds for all up to some point, and for none after it.
     #[inline]
     pub fn count_while(self, holds: impl Fn(usize) -> bool) -> usize {
-        let (mut low, mut high) = (0, self.count());
-        while low < high {
-            let middle = (low + high) / 2;
-            if holds(middle) { low = middle + 1 } else { high = middle }
-        }
-        low
+        first_failing(0..self.count(), holds)
     }
 
     #[inline]
@@ -187,4 +192,15 @@ impl<'a> Items<'a> {
     fn array<const N: usize>(self, at: usize) -> [u8; N] {
         self.block[at..at + N].try_into().expect("the slice has that length")
     }
+}
+
+/// Searches `indexes` for the point from which a test fails.
+#[inline]
+fn first_failing(indexes: Range<usize>, holds: impl Fn(usize) -> bool) -> usize {
+    let Range { start: mut low, end: mut high } = indexes;
+    while low < high {
+        let middle = (low + high) / 2;
+        if holds(middle) { low = middle + 1 } else { high = middle }
+    }
+    low
 }

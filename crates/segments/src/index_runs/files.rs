@@ -14,9 +14,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use freshet_env::{Env, File};
 use freshet_types::crc32c;
 use quick_cache::sync::Cache;
-use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
+use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+
+use crate::file::allocated;
+use crate::key_heads::KeyHeads;
+use crate::page_cache::{Page, PageCache, Slots};
 
 /// Raising it has every run made again.
 const FORMAT_VERSION: u8 = 1;
@@ -25,13 +29,14 @@ const WRITE_BYTES: usize = 256 << 10;
 /// Runs hold this part of the files that the process may open, and at most so many.
 const OPEN_FILES_SHARE: u64 = 16;
 const OPEN_FILES_MAX: u64 = 4096;
-const SHARD_BYTES_MIN: u64 = 1 << 20;
-const SHARDS_MAX: u64 = 32;
-/// What a cached block costs beyond its bytes and the allocator's rounding.
-const HANDLE_BYTES: usize = 96;
 
-/// A block's bytes, without the checksum.
-pub type Block = Arc<[u8]>;
+/// A block of a run.
+pub struct Block {
+    /// Without the checksum.
+    pub bytes: Vec<u8>,
+    /// Of an inner block's entries, if it is cached.
+    pub heads: KeyHeads,
+}
 
 /// Where a block lies in its file. Its checksum follows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,35 +56,21 @@ impl Extent {
 pub struct RunFiles {
     env: Env,
     dir: PathBuf,
-    /// By the file's id and the block's offset.
-    blocks: Cache<(u64, u64), Block, ByBytes, FxBuildHasher>,
+    blocks: PageCache<Block>,
     open: Cache<u64, Arc<dyn File>, UnitWeighter, FxBuildHasher>,
     disk_bytes: AtomicU64,
-}
-
-#[derive(Clone)]
-struct ByBytes;
-
-impl Weighter<(u64, u64), Block> for ByBytes {
-    fn weight(&self, _: &(u64, u64), block: &Block) -> u64 {
-        (block.len() + block.len() / 16 + HANDLE_BYTES) as u64
-    }
 }
 
 impl RunFiles {
     /// For files in `dir`, of which `cache_bytes` are kept in memory.
     pub fn new(env: &Env, dir: &Path, cache_bytes: u64) -> Arc<RunFiles> {
-        let options = |capacity, shards: u64| {
-            let options = OptionsBuilder::new().weight_capacity(capacity).shards(1 << shards.max(1).ilog2()).build();
-            options.expect("it has a capacity")
-        };
-        let blocks = options(cache_bytes, (cache_bytes / SHARD_BYTES_MIN).min(SHARDS_MAX));
         let open_files = (env.disk.open_files_max() / OPEN_FILES_SHARE).min(OPEN_FILES_MAX);
-        let open = options(open_files, open_files / 256);
+        let shards = 1 << (open_files / 256).max(1).ilog2();
+        let open = OptionsBuilder::new().weight_capacity(open_files).shards(shards).build().expect("it has a capacity");
         Arc::new(RunFiles {
             env: env.clone(),
             dir: dir.to_owned(),
-            blocks: Cache::with_options(blocks, ByBytes, FxBuildHasher, Default::default()),
+            blocks: PageCache::new(cache_bytes),
             open: Cache::with_options(open, UnitWeighter, FxBuildHasher, Default::default()),
             disk_bytes: AtomicU64::new(0),
         })
@@ -94,7 +85,7 @@ impl RunFiles {
 
     /// Takes over a file that an earlier process made, and reads its footer.
     /// The file is removed if that fails.
-    pub fn adopt(self: &Arc<Self>, name: &str) -> io::Result<(Arc<RunFile>, Block)> {
+    pub fn adopt(self: &Arc<Self>, name: &str) -> io::Result<(Arc<RunFile>, Vec<u8>)> {
         let id = name.rsplit('-').next().and_then(|id| u64::from_str_radix(id, 16).ok());
         let file = self.handle(name, id.unwrap_or(0));
         let (handle, mut length) = (file.open()?, [0; 4]);
@@ -105,7 +96,7 @@ impl RunFiles {
         let offset = end.checked_sub(u64::from(bytes) + CHECKSUM_BYTES as u64).ok_or(io::ErrorKind::UnexpectedEof)?;
         let footer = file.read(Extent { offset, bytes })?;
         file.is_kept.store(true, Relaxed);
-        Ok((file, footer))
+        Ok((file, footer.bytes))
     }
 
     /// Removes a file that an earlier process made.
@@ -120,7 +111,7 @@ impl RunFiles {
 
     /// The memory that cached blocks take now.
     pub fn memory_bytes(&self) -> u64 {
-        self.blocks.weight()
+        self.blocks.bytes_used()
     }
 
     fn handle(self: &Arc<Self>, name: &str, id: u64) -> Arc<RunFile> {
@@ -171,14 +162,15 @@ impl RunFile {
         self.bytes.load(Relaxed)
     }
 
-    /// Reads a block through the cache.
-    #[inline]
-    pub(super) fn read_shared(&self, extent: Extent) -> io::Result<Block> {
-        let key = (self.id, extent.offset);
-        if let Some(block) = self.files.blocks.get(&key) {
-            return Ok(block);
-        }
-        self.read(extent).inspect(|block| self.files.blocks.insert(key, block.clone()))
+    /// The cache of all the store's runs.
+    pub(super) fn cache(&self) -> &PageCache<Block> {
+        &self.files.blocks
+    }
+
+    /// Leaves a block in a slot of the cache, with room for its `children`.
+    pub(super) fn share(&self, slots: &Slots<Block>, index: usize, block: Block, children: usize) -> Arc<Page<Block>> {
+        let bytes = allocated(block.bytes.capacity()) + block.heads.memory_bytes();
+        self.cache().keep(slots, index, block, bytes, children)
     }
 
     /// Reads a block, and leaves the cache alone.
@@ -189,7 +181,8 @@ impl RunFile {
         if checksum != self.checksum(offset, block) {
             return Err(self.damaged(io::Error::other(format!("the block at offset {offset} fails its checksum"))));
         }
-        Ok(block.into())
+        buffer.truncate(bytes as usize);
+        Ok(Block { bytes: buffer, heads: KeyHeads::default() })
     }
 
     fn open(&self) -> io::Result<Arc<dyn File>> {

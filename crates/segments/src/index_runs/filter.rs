@@ -3,11 +3,13 @@
 //! cache line, and it is wrong about once in 200 times.
 
 use std::io;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::files::{Appender, Extent, RunFile};
+use super::files::{Appender, Block, Extent, RunFile};
+use crate::page_cache::{Page, Slots};
 
 const BITS_FOR_A_PREFIX: usize = 12;
 const BITS_SET: u32 = 7;
@@ -65,13 +67,22 @@ impl Filter {
         Ok(Some(Filter { first: extents?[0], blocks: blocks as u32 }))
     }
 
+    /// Places in the cache for the filter's blocks.
+    pub fn slots(&self) -> Slots<Block> {
+        Slots::new(self.blocks as usize)
+    }
+
     /// False only if no prefix had this hash.
     #[inline]
-    pub fn may_hold(&self, file: &RunFile, hash: PrefixHash) -> io::Result<bool> {
+    pub fn may_hold(&self, file: &RunFile, slots: &Slots<Block>, hash: PrefixHash) -> io::Result<bool> {
         let block_lines = self.first.bytes as usize / LINE_BYTES;
         let line = hash.line(self.blocks as usize * block_lines);
-        let block = file.read_shared(self.first.later((line / block_lines) as u64))?;
-        let line = &block[line % block_lines * LINE_BYTES..][..LINE_BYTES];
-        Ok(hash.bits().all(|(byte, mask)| line[byte] & mask != 0))
+        let has_bits = |block: &Arc<Page<Block>>| {
+            let line = &block.bytes[line % block_lines * LINE_BYTES..][..LINE_BYTES];
+            hash.bits().all(|(byte, mask)| line[byte] & mask != 0)
+        };
+        let index = line / block_lines;
+        let read = || Ok(has_bits(&file.share(slots, index, file.read(self.first.later(index as u64))?, 0)));
+        slots.inspect(index, has_bits).map_or_else(read, Ok)
     }
 }

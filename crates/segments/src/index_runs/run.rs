@@ -6,9 +6,10 @@ use std::sync::Arc;
 use freshet_types::{KeyRange, key};
 use serde::{Deserialize, Serialize};
 
-use super::files::{Appender, RunFile};
+use super::files::{Appender, Block, RunFile};
 use super::filter::{Filter, PrefixHash};
 use super::tree::{RunReader, Tree, TreeWriter};
+use crate::page_cache::Slots;
 
 /// Bounds stay in memory, so they are cut off at this length.
 const BOUND_BYTES_MAX: usize = 40;
@@ -18,6 +19,10 @@ const BOUND_BYTES_MAX: usize = 40;
 pub struct IndexRun {
     file: Arc<RunFile>,
     layout: Layout,
+    /// The places in the cache of the trees' roots, and of the filter's blocks.
+    entries_root: Slots<Block>,
+    untold_root: Slots<Block>,
+    filter_blocks: Slots<Block>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,6 +36,13 @@ struct Layout {
 }
 
 impl IndexRun {
+    fn new(file: Arc<RunFile>, layout: Layout) -> IndexRun {
+        let [entries_root, untold_root] =
+            [layout.entries, layout.untold].map(|tree| Slots::new(tree.levels.min(1).into()));
+        let filter_blocks = layout.filter.as_ref().map(Filter::slots).unwrap_or_default();
+        IndexRun { file, layout, entries_root, untold_root, filter_blocks }
+    }
+
     /// Writes a list of strings as a run, to be read by rank. Its filter has each whole string.
     pub fn of_list<'a>(out: &mut Appender, strings: impl Iterator<Item = &'a [u8]>) -> io::Result<IndexRun> {
         let (mut writer, mut hashes) = (RunWriter::default(), Vec::new());
@@ -48,7 +60,7 @@ impl IndexRun {
 
     /// The run that the start of `bytes` describes, and the rest of them.
     pub fn from_description(file: Arc<RunFile>, bytes: &[u8]) -> Option<(IndexRun, &[u8])> {
-        postcard::take_from_bytes(bytes).ok().map(|(layout, rest)| (IndexRun { file, layout }, rest))
+        postcard::take_from_bytes(bytes).ok().map(|(layout, rest)| (IndexRun::new(file, layout), rest))
     }
 
     /// The file that holds the run.
@@ -58,12 +70,12 @@ impl IndexRun {
 
     /// A reader of the entries.
     pub fn entries(&self) -> RunReader {
-        RunReader::new(&self.file, self.layout.entries)
+        RunReader::new(&self.file, self.layout.entries, &self.entries_root)
     }
 
     /// A reader of the numbers whose entries could not be told. Its items have empty entries.
     pub fn untold(&self) -> RunReader {
-        RunReader::new(&self.file, self.layout.untold)
+        RunReader::new(&self.file, self.layout.untold, &self.untold_root)
     }
 
     /// How many entries the run has.
@@ -97,7 +109,7 @@ impl IndexRun {
     /// False only if no entry begins with the columns that have this hash.
     #[inline]
     pub fn may_hold(&self, columns: PrefixHash) -> io::Result<bool> {
-        self.layout.filter.map_or(Ok(true), |filter| filter.may_hold(&self.file, columns))
+        self.layout.filter.map_or(Ok(true), |filter| filter.may_hold(&self.file, &self.filter_blocks, columns))
     }
 }
 
@@ -127,6 +139,6 @@ impl RunWriter {
         let (entries, untold) = (self.entries.finish(out)?, self.untold.finish(out)?);
         let filter = Filter::write(out, prefixes)?;
         let (start, end) = (self.first.unwrap_or_default(), key::successor(&self.last));
-        Ok(IndexRun { file: out.file.clone(), layout: Layout { entries, untold, filter, start, end } })
+        Ok(IndexRun::new(out.file.clone(), Layout { entries, untold, filter, start, end }))
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{BlockBuilder, Items};
 use super::files::{Appender, Block, Extent, RunFile};
+use crate::page_cache::{Page, Slots};
 
 /// Where a tree is. An empty one has no block.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -76,19 +77,22 @@ impl TreeWriter {
 pub struct RunReader {
     file: Arc<RunFile>,
     tree: Tree,
+    root: Slots<Block>,
     is_sharing: bool,
     /// The root first.
     path: Vec<Node>,
 }
 
 struct Node {
-    block: Block,
+    block: Arc<Page<Block>>,
+    /// Among its parent's children.
+    index: usize,
     ranks: Range<u64>,
 }
 
 impl RunReader {
-    pub(super) fn new(file: &Arc<RunFile>, tree: Tree) -> RunReader {
-        RunReader { file: file.clone(), tree, is_sharing: true, path: Vec::new() }
+    pub(super) fn new(file: &Arc<RunFile>, tree: Tree, root: &Slots<Block>) -> RunReader {
+        RunReader { file: file.clone(), tree, root: root.clone(), is_sharing: true, path: Vec::new() }
     }
 
     /// The same reader, but one that keeps out of the cache.
@@ -112,11 +116,12 @@ impl RunReader {
         let Some(leaf) = usize::from(self.tree.levels).checked_sub(1) else { return Ok(0) };
         self.load_root()?;
         for depth in 0..leaf {
-            let below = Items::new(&self.path[depth].block, false).count_below(entry, number);
+            let block = &self.path[depth].block;
+            let below = Items::new(&block.bytes, false).count_below(entry, number, &block.heads);
             self.descend(depth, below.saturating_sub(1))?;
         }
-        let Node { block, ranks } = &self.path[leaf];
-        Ok(ranks.start + Items::new(block, true).count_below(entry, number) as u64)
+        let Node { block, ranks, .. } = &self.path[leaf];
+        Ok(ranks.start + Items::new(&block.bytes, true).count_below(entry, number, &block.heads) as u64)
     }
 
     /// Replaces `entry` with that of the item at `rank`, and returns its number.
@@ -127,34 +132,50 @@ impl RunReader {
         if !self.path.get(leaf).is_some_and(|node| node.ranks.contains(&rank)) {
             self.load_root()?;
             for depth in 0..leaf {
-                let items = Items::new(&self.path[depth].block, false);
+                let items = Items::new(&self.path[depth].block.bytes, false);
                 self.descend(depth, items.count_while(|index| items.child(index).first_rank <= rank) - 1)?;
             }
         }
-        let Node { block, ranks } = &self.path[leaf];
-        Ok(Items::new(block, true).read((rank - ranks.start) as usize, entry))
+        let Node { block, ranks, .. } = &self.path[leaf];
+        Ok(Items::new(&block.bytes, true).read((rank - ranks.start) as usize, entry))
     }
 
     fn load_root(&mut self) -> io::Result<()> {
-        if self.path.is_empty() { self.load(self.tree.root, 0..self.tree.count) } else { Ok(()) }
+        if self.path.is_empty() { self.load(0, self.tree.root, 0..self.tree.count) } else { Ok(()) }
     }
 
     /// Makes the path go on with one child of its block at `depth`.
     fn descend(&mut self, depth: usize, index: usize) -> io::Result<()> {
-        let items = Items::new(&self.path[depth].block, false);
-        let child = items.child(index);
-        if self.path.get(depth + 1).is_some_and(|node| node.ranks.start == child.first_rank) {
+        if self.path.get(depth + 1).is_some_and(|node| node.index == index) {
             return Ok(());
         }
+        let items = Items::new(&self.path[depth].block.bytes, false);
+        let child = items.child(index);
         let end =
             if index + 1 < items.count() { items.child(index + 1).first_rank } else { self.path[depth].ranks.end };
         self.path.truncate(depth + 1);
-        self.load(child.extent, child.first_rank..end)
+        self.load(index, child.extent, child.first_rank..end)
     }
 
-    fn load(&mut self, extent: Extent, ranks: Range<u64>) -> io::Result<()> {
-        let block = if self.is_sharing { self.file.read_shared(extent) } else { self.file.read(extent) }?;
-        self.path.push(Node { block, ranks });
+    /// Adds the root to an empty path, or else a child of its last block.
+    fn load(&mut self, index: usize, extent: Extent, ranks: Range<u64>) -> io::Result<()> {
+        let slots = self.path.last().map_or(&self.root, |parent| &parent.block.children);
+        let is_leaf = self.path.len() + 1 == usize::from(self.tree.levels);
+        let block = if !self.is_sharing {
+            Page::private(self.file.read(extent)?)
+        } else if let Some(block) = slots.get(index) {
+            block
+        } else if !is_leaf {
+            let bytes = self.file.read(extent)?.bytes;
+            let items = Items::new(&bytes, false);
+            let (heads, children) = (items.heads(), items.count());
+            self.file.share(slots, index, Block { bytes, heads }, children)
+        } else if self.file.cache().admits(slots, index) {
+            self.file.share(slots, index, self.file.read(extent)?, 0)
+        } else {
+            Page::private(self.file.read(extent)?)
+        };
+        self.path.push(Node { block, index, ranks });
         Ok(())
     }
 }

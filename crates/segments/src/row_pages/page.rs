@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::compression::Codec;
 use crate::file::allocated;
+use crate::key_heads::KeyHeads;
 use crate::version::{Origin, Stamp, Summary, Version};
 
 const MALFORMED: Malformed = Malformed("a page of rows is malformed");
@@ -68,15 +69,40 @@ fn put_record(page: &mut Vec<u8>, key: &[u8], front: &[u8], back: &[u8]) {
 #[derive(Default)]
 pub struct RowPage {
     pub bytes: Vec<u8>,
+    /// Of the versions in or beneath the page.
+    pub numbers: Range<u32>,
     /// Where each record begins.
     starts: Vec<u32>,
+    /// Empty for a leaf that is searched only once.
+    heads: KeyHeads,
+    /// For an inner page, the number of each child's first version.
+    firsts: Vec<u32>,
 }
 
 impl RowPage {
-    /// Finds the records in `bytes`, of which about `expected` are likely. There must be at least one.
-    pub fn parse(&mut self, expected: usize) -> Result<(), Malformed> {
+    /// Finds the records in `bytes`, which must be the versions with these numbers.
+    pub fn parse_leaf(&mut self, numbers: Range<u32>) -> Result<(), Malformed> {
         self.starts.clear();
-        self.starts.reserve_exact(expected.min(self.bytes.len()));
+        self.starts.reserve_exact(numbers.len().min(self.bytes.len()));
+        self.parse(numbers)?;
+        match self.records() == self.numbers.len() {
+            true => Ok(()),
+            false => Err(Malformed("a page of rows has the wrong number of versions")),
+        }
+    }
+
+    /// Finds the children in the `bytes` of a new page, beneath which are the versions with these numbers.
+    pub fn parse_inner(&mut self, numbers: Range<u32>) -> Result<(), Malformed> {
+        self.parse(numbers)?;
+        self.abbreviate_keys();
+        let first = |&start: &u32| Cursor(self.payload_at(start)).varint()?.try_into().map_err(|_| MALFORMED);
+        self.firsts = self.starts.iter().map(first).collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    /// There must be at least one record.
+    fn parse(&mut self, numbers: Range<u32>) -> Result<(), Malformed> {
+        self.numbers = numbers;
         let mut rest = Cursor(&self.bytes);
         loop {
             self.starts.push((self.bytes.len() - rest.0.len()) as u32);
@@ -88,9 +114,15 @@ impl RowPage {
         }
     }
 
+    /// Makes later searches by key cheaper.
+    pub fn abbreviate_keys(&mut self) {
+        self.heads = KeyHeads::new(self.records(), |record| self.key(record));
+    }
+
     /// The memory that the page's contents take.
     pub fn memory_bytes(&self) -> usize {
-        allocated(self.bytes.capacity()) + allocated(self.starts.capacity() * size_of::<u32>())
+        let numbers = |list: &Vec<u32>| allocated(list.capacity() * size_of::<u32>());
+        allocated(self.bytes.capacity()) + numbers(&self.starts) + numbers(&self.firsts) + self.heads.memory_bytes()
     }
 
     pub fn records(&self) -> usize {
@@ -102,10 +134,18 @@ impl RowPage {
         self.key_at(self.starts[record])
     }
 
-    /// How many records, from the first on, have a key that passes the test.
+    /// How many records have a key below `key`.
     #[inline]
-    pub fn count_keys(&self, passes: impl Fn(&[u8]) -> bool) -> usize {
-        self.starts.partition_point(|&start| passes(self.key_at(start)))
+    pub fn count_below(&self, key: &[u8]) -> usize {
+        let tied = self.heads.tied_with(key).unwrap_or(0..self.records());
+        tied.start + self.starts[tied].partition_point(|&start| self.key_at(start) < key)
+    }
+
+    /// How many records have a key that is not above `key`.
+    #[inline]
+    pub fn count_through(&self, key: &[u8]) -> usize {
+        let tied = self.heads.tied_with(key).unwrap_or(0..self.records());
+        tied.start + self.starts[tied].partition_point(|&start| self.key_at(start) <= key)
     }
 
     /// A leaf's version, but for its key.
@@ -130,8 +170,7 @@ impl RowPage {
     /// The record of an inner page beneath which the version with this number lies.
     #[inline]
     pub fn record_above(&self, number: u32) -> usize {
-        let begins_by = |&start: &u32| Cursor(self.payload_at(start)).varint().is_ok_and(|it| it <= number.into());
-        self.starts.partition_point(begins_by).saturating_sub(1)
+        self.firsts.partition_point(|&first| first <= number).saturating_sub(1)
     }
 
     #[inline(always)]
