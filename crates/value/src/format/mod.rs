@@ -19,7 +19,8 @@ mod time;
 mod time_of_day;
 
 pub use binary::{parse_binary, write_binary};
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::row::Field;
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Type, Value};
 pub use identity::{
     array_oid, catalog_name, source_name, type_modifier, type_name, type_of_oid, type_oid, type_size, types,
     with_modifier,
@@ -79,6 +80,20 @@ impl Format {
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
+
+    /// [`Format::write_counted`] for a value that lies in its row. Plain text is not copied out first.
+    #[inline]
+    pub fn write_field(self, field: Field<'_>, ty: Type, out: &mut Vec<u8>, locale: &Locale) -> Result<(), Malformed> {
+        match (field, ty, self) {
+            (Field::Text(text), Type::Text | Type::Varchar(_) | Type::Json, _)
+            | (Field::Text(text), Type::Jsonb, Format::Text) => {
+                out.extend((text.len() as i32).to_be_bytes());
+                out.extend_from_slice(text);
+            }
+            _ => self.write_counted(&field.to_value()?, ty, out, locale),
+        }
+        Ok(())
+    }
 }
 
 fn invalid_text(text: &str, ty: Type) -> SqlError {
@@ -89,6 +104,21 @@ fn invalid_text(text: &str, ty: Type) -> SqlError {
 fn invalid_binary(ty: Type) -> SqlError {
     let message = format!("incorrect binary data format for type {}", identity::base_name(ty));
     SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
+}
+
+/// Writes `separator` and then a number below 100 as two digits, at a tenth of what `format_args!` costs.
+#[inline]
+fn put_two_digits(out: &mut Vec<u8>, separator: u8, number: u32) {
+    out.extend([separator, b'0' + (number / 10) as u8, b'0' + (number % 10) as u8]);
+}
+
+/// Writes a number with zeros before it, up to `width` digits.
+#[inline]
+fn put_padded(out: &mut Vec<u8>, number: u64, width: usize) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(number).as_bytes();
+    out.extend(std::iter::repeat_n(b'0', width.saturating_sub(digits.len())));
+    out.extend_from_slice(digits);
 }
 
 fn put(out: &mut Vec<u8>, text: std::fmt::Arguments) {

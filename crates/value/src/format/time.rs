@@ -4,8 +4,8 @@ use chrono::{Datelike, NaiveDate};
 use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
 use super::identity::base_name;
-use super::put;
 use super::spelled_dates::MONTHS;
+use super::{put_padded, put_two_digits};
 use crate::calendar::{
     MICROS_PER_DAY, MICROS_PER_SECOND, checked_date, checked_timestamp, date_of, is_infinite_timestamp, midnight_of,
 };
@@ -207,7 +207,9 @@ fn write_around(days: i64, out: &mut Vec<u8>, time: impl FnOnce(&mut Vec<u8>)) {
     let date = NaiveDate::from_epoch_days(days.rem_euclid(DAYS_PER_CYCLE) as i32).expect("a date before 2370");
     let year = i64::from(date.year()) + days.div_euclid(DAYS_PER_CYCLE) * 400;
     let (year, era) = if year > 0 { (year, "") } else { (1 - year, " BC") };
-    put(out, format_args!("{year:04}-{:02}-{:02}", date.month(), date.day()));
+    put_padded(out, year as u64, 4);
+    put_two_digits(out, b'-', date.month());
+    put_two_digits(out, b'-', date.day());
     time(out);
     out.extend(era.bytes());
 }
@@ -229,11 +231,14 @@ pub fn write_timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) 
     let of_day = micros.rem_euclid(MICROS_PER_DAY) + i64::from(offset.unwrap_or(0)) * MICROS_PER_SECOND;
     let (days, of_day) =
         (micros.div_euclid(MICROS_PER_DAY) + of_day.div_euclid(MICROS_PER_DAY), of_day.rem_euclid(MICROS_PER_DAY));
-    let (seconds, fraction) = (of_day / MICROS_PER_SECOND, of_day % MICROS_PER_SECOND);
+    let (seconds, fraction) = ((of_day / MICROS_PER_SECOND) as u32, of_day % MICROS_PER_SECOND);
     write_around(days, out, |out| {
-        put(out, format_args!(" {:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60));
+        put_two_digits(out, b' ', seconds / 3600);
+        put_two_digits(out, b':', seconds / 60 % 60);
+        put_two_digits(out, b':', seconds % 60);
         if fraction > 0 {
-            put(out, format_args!(".{fraction:06}"));
+            out.push(b'.');
+            put_padded(out, fraction as u64, 6);
             while out.pop_if(|digit| *digit == b'0').is_some() {}
         }
         offset.into_iter().for_each(|offset| write_offset(offset, out));
@@ -241,12 +246,13 @@ pub fn write_timestamp(micros: i64, zone: Option<&TimeZone>, out: &mut Vec<u8>) 
 }
 
 fn write_offset(offset: i32, out: &mut Vec<u8>) {
-    let (sign, size) = (if offset < 0 { '-' } else { '+' }, offset.abs());
-    put(out, format_args!("{sign}{:02}", size / 3600));
+    let (sign, size) = (if offset < 0 { b'-' } else { b'+' }, offset.unsigned_abs());
+    out.push(sign);
+    put_padded(out, (size / 3600).into(), 2);
     if size % 3600 != 0 {
-        put(out, format_args!(":{:02}", size / 60 % 60));
+        put_two_digits(out, b':', size / 60 % 60);
     }
     if size % 60 != 0 {
-        put(out, format_args!(":{:02}", size % 60));
+        put_two_digits(out, b':', size % 60);
     }
 }
