@@ -15,6 +15,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use freshet_segments::Head;
 use freshet_types::{Lsn, Xid};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -171,6 +172,17 @@ impl StatusLookup {
             },
             None => self.transactions.retired_commit(xid).map_or(VersionStatus::Later(xid), VersionStatus::Retired),
         }
+    }
+
+    /// The status of a segment's version.
+    #[inline]
+    pub fn of_head(&mut self, Head { position, origin, op, .. }: Head) -> VersionStatus {
+        self.of(&Stored { prefix: &[], position, origin, op, row: &[] })
+    }
+
+    /// The table by which statuses are given.
+    pub fn transactions(&self) -> &TransactionTable {
+        &self.transactions
     }
 
     pub fn is_held(&mut self, xid: Xid) -> bool {

@@ -34,6 +34,17 @@ pub trait Index: Send + Sync {
     /// Places that are not inputs may hold NULL instead of their values. The row may end early, if
     /// it is older than a column, and may have more places than the index's table had.
     fn entries(&self, row: &[u8], out: &mut Entries) -> Result<(), CannotTell>;
+
+    /// Whether an entry usually tells a row's exact values at all of these places.
+    fn can_restore(&self, _places: &[usize]) -> bool {
+        false
+    }
+
+    /// Replaces `row` with one that has the entry's values at `places`, which can be restored, and
+    /// anything at the others. Returns false if this entry does not tell them, as when a value was cut.
+    fn restore(&self, _entry: &[u8], _places: &[usize], _row: &mut Vec<u8>) -> bool {
+        false
+    }
 }
 
 /// A row's entries cannot be computed, as when an expression fails.
@@ -144,6 +155,8 @@ pub struct Probe {
     pub order: Order,
     /// Whole entries that a row must have as well, as for containment in a GIN index.
     pub also: Vec<Vec<u8>>,
+    /// If so, a row may come with an empty key, [restored](Index::restore) from its entry alone.
+    pub needs_no_keys: bool,
 }
 
 /// What an [`IndexScan`] found next.

@@ -21,6 +21,7 @@ use sqlparser::ast;
 
 use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part};
+use super::restore::Origin;
 use crate::plan::walk::{conjuncts, each_part};
 use crate::scalar::{Binder, Expr, Purpose, Relation, SetSource, Typed, Volatility, comparison_type, elements_of};
 use crate::statement::Context;
@@ -72,11 +73,15 @@ pub fn bind(definition: &SourceIndex, table: &Table, context: &Arc<Context>) -> 
         predicate: expressions.predicate,
         columns,
         places,
-        missing: inputs.into_iter().map(|column| column.missing).collect(),
+        missing: inputs.iter().map(|column| column.missing.clone()).collect(),
         sets: Vec::new(),
         context: context.clone(),
         statistics: Default::default(),
+        origins: Vec::new(),
     };
+    let sorted_parts = if kind == Kind::Sorted { &index.parts[..] } else { &[] };
+    let origin = |input: usize| Origin::of(input, inputs[input].ty, sorted_parts, &index.predicate, &index.scope(&[]));
+    index.origins = (0..inputs.len()).map(origin).collect();
     for source in &expressions.sets {
         let scope = index.scope(&[]);
         let values = match source {

@@ -10,6 +10,7 @@ use freshet_value::compare::ValueSet;
 use freshet_value::locale::Locale;
 
 use super::part::Part;
+use super::restore::{Origin, append_nulls};
 use super::statistics::Statistics;
 use super::tokens::Tokenizer;
 use crate::scalar::{Expr, Scope};
@@ -31,6 +32,8 @@ pub struct KeptIndex {
     /// For each of `columns`, its place in a stored row, and its value in a row that ends before that.
     pub(super) places: Vec<usize>,
     pub(super) missing: Vec<Value>,
+    /// For each of `columns`, how an entry tells its value, if it does.
+    pub(super) origins: Vec<Option<Origin>>,
     pub(super) sets: Vec<ValueSet>,
     pub(super) context: Arc<Context>,
     pub(super) id: IndexId,
@@ -55,6 +58,10 @@ impl KeptIndex {
     /// The locale in which entries are made.
     pub fn locale(&self) -> &Locale {
         &self.context.locale
+    }
+
+    fn origin_at(&self, place: usize) -> Option<&Origin> {
+        self.origins[self.places.iter().position(|&input| input == place)?].as_ref()
     }
 
     fn write_entries(&self, row: &[u8], out: &mut Entries) -> SqlResult<()> {
@@ -117,5 +124,18 @@ impl Index for KeptIndex {
 
     fn entries(&self, row: &[u8], out: &mut Entries) -> Result<(), CannotTell> {
         self.write_entries(row, out).map_err(|_| CannotTell)
+    }
+
+    fn can_restore(&self, places: &[usize]) -> bool {
+        places.iter().all(|&place| self.origin_at(place).is_some())
+    }
+
+    fn restore(&self, entry: &[u8], places: &[usize], row: &mut Vec<u8>) -> bool {
+        row.clear();
+        let mut next_place = 0;
+        places.iter().all(|&place| {
+            append_nulls(place - std::mem::replace(&mut next_place, place + 1), row);
+            self.origin_at(place).and_then(|origin| origin.append(&self.parts, entry, row)).is_some()
+        })
     }
 }

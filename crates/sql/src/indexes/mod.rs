@@ -6,6 +6,7 @@
 //! bind      a definition's meaning, and id     tokens       a GIN index's entries
 //! kept      from a row to its entries          statistics   how many rows share a key
 //! node      every table's indexes              state        what an operator is told of each
+//! restore   from an entry back to values
 //! ```
 
 mod bind;
@@ -14,6 +15,7 @@ mod detached;
 mod kept;
 mod node;
 mod part;
+mod restore;
 mod state;
 mod statistics;
 mod tokens;

@@ -26,7 +26,7 @@ const VALUE_BYTES_MAX: usize = 256;
 const LETTER_BYTES_MIN: usize = 20;
 
 const NULL_FIRST: u8 = 0;
-const NOT_NULL: u8 = 1;
+pub(super) const NOT_NULL: u8 = 1;
 const NULL_LAST: u8 = 2;
 
 /// A column or an expression of an index.

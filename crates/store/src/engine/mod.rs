@@ -147,23 +147,6 @@ pub trait Cursor: Send {
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault>;
 }
 
-/// A cursor over nothing.
-pub struct NoEntries;
-
-impl Cursor for NoEntries {
-    fn seek(&mut self, _: &[u8]) {}
-
-    fn seek_last(&mut self) {}
-
-    fn step(&mut self) {}
-
-    fn step_back(&mut self) {}
-
-    fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
-        Ok(None)
-    }
-}
-
 /// A key and its value.
 pub type Entry<'a> = (&'a [u8], &'a [u8]);
 

@@ -5,6 +5,7 @@
 //! | The log becomes a sheet | It is full, or probes have wasted as much on it as this costs |
 //! | Sheets are made again from their keys | Several are of like size, or probes have paid likewise |
 //! | All are made again by a rescan | An index is new, a fold has emptied the engine, or they have doubled |
+//! | A visibility map is made | Probes have checked as many versions without one as it has keys to take |
 //!
 //! So each piece of work is paid for by writes or by probes, and neither costs more as time goes on.
 //! One task does all this. Others only ever drop a table's state, and the work is then discarded.
@@ -19,7 +20,7 @@ use freshet_types::{Fault, KeyRange, Lsn, TableId};
 use super::sifter::Sifter;
 use crate::engine::Access;
 use crate::garbage::VersionsSeen;
-use crate::indexes::{IndexList, Log, Recent, Rescan, Sheet, TableIndexes};
+use crate::indexes::{IndexList, Log, Recent, Rescan, Sheet, TableIndexes, VisibilityMap};
 use crate::layout::{self, TABLE_BYTES, Target};
 use crate::shared::Shared;
 
@@ -33,6 +34,10 @@ const STEP_ROWS_MAX: usize = 256 << 10;
 /// as much as scanning so many rows does.
 const UNFOLDED_KEYS_MAX: u64 = 1 << 20;
 const ROWS_SCANNED_FOR_A_WRITE: u64 = 8;
+/// A visibility map reads an inner page for each write, so a table gets one only if most of those fit in the cache.
+const MAPPED_BYTES_FOR_ONE_CACHED: u64 = 128;
+/// A map that no probe has asked for in so many ticks is dropped.
+const IDLE_MAP_TICKS_MAX: u64 = 600;
 
 /// Does the table's most urgent piece of work. Returns whether there was any.
 pub fn step(shared: &Shared, table: TableId) -> Result<bool, Fault> {
@@ -67,7 +72,7 @@ impl Upkeep<'_> {
             self.begin_rescan()?;
         } else {
             self.sort_ahead(log);
-            return Ok(false);
+            return Ok(self.keep_up_map(log));
         }
         Ok(true)
     }
@@ -84,6 +89,28 @@ impl Upkeep<'_> {
         for kept in self.of_table.kept().iter().filter(|kept| indexes.is_in_use(kept)) {
             log.list.position(kept.id).inspect(|&position| _ = log.sort(position, indexes.budget.logs_bytes));
         }
+    }
+
+    /// Makes, extends or drops the visibility map. Returns whether there may be more to do.
+    fn keep_up_map(&mut self, log: &Arc<Log>) -> bool {
+        let (Shared { indexes, engine, .. }, recent) = (self.shared, self.recent.clone());
+        let (set, tick) = (engine.manifest.set(), indexes.tick.load(Relaxed));
+        let tree = set.of(self.table);
+        let is_due = recent.unmapped.load(Relaxed) >= recent.cost_of_map(tree)
+            && recent.map.as_ref().is_none_or(|map| !tree.is(&map.tree))
+            && !recent.covered.indexes.is_empty()
+            && tree.totals().bytes / MAPPED_BYTES_FOR_ONE_CACHED <= indexes.budget.cache_bytes;
+        if is_due {
+            let map = VisibilityMap::new(self.table, tree, recent.all_sheets().cloned().collect(), tick);
+            self.change(|recent| (recent.map, recent.unmapped) = (Some(Arc::new(map)), Arc::default()));
+            return true;
+        }
+        let Some(map) = &recent.map else { return false };
+        let is_idle = map.wanted_at.load(Relaxed) + IDLE_MAP_TICKS_MAX < tick;
+        let take =
+            || map.take_log(&engine.manifest, log).and_then(|()| map.take_sheet(&engine.manifest, indexes.failed()));
+        // Whoever needs a page that could not be read will report that.
+        (!is_idle).then(take).and_then(Result::ok).unwrap_or_else(|| self.change(|recent| recent.map = None))
     }
 
     /// Opens a log for `list`, and makes sheets of the one before.
@@ -106,7 +133,9 @@ impl Upkeep<'_> {
         if self.recent.keys() > UNFOLDED_KEYS_MAX {
             self.shared.note_rows_scanned(self.table, versions.len() as u64 * ROWS_SCANNED_FOR_A_WRITE);
         }
+        let map = self.recent.map.clone().filter(|map| map.take_log(&self.shared.engine.manifest, log).is_ok());
         self.change(|recent| {
+            recent.map = map;
             recent.logs.remove(0);
             recent.sheets.extend(sheets);
         });

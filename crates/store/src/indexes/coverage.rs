@@ -5,16 +5,22 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use freshet_types::index::{Index, IndexId};
-use freshet_types::{TableId, Xid};
+use freshet_types::{Fault, KeyRange, TableId, Xid, key};
 use parking_lot::RwLock;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::keys_only::KeysOnly;
 use super::segment_run::SegmentRun;
-use crate::segments::{SegmentSet, TreeId};
+use crate::segments::{Piece, PieceTree, SegmentSet, TreeId};
+
+/// All of a segment counts as contested if more than so many others overlap it, or more than so many newer ones.
+const OVERLAPPING_MAX: usize = 256;
+const RIVALS_MAX: usize = 4;
 
 /// An index that the store keeps.
 pub struct KeptIndex {
@@ -41,6 +47,8 @@ pub struct Coverage {
     pub runs: Vec<Covering>,
     /// The numbers of the segments that have no run.
     pub lacking: Vec<u64>,
+    /// For each segment, the numbers of its versions whose keys another may have too. Worked out when first needed.
+    contested: FxHashMap<u64, OnceLock<Vec<Range<u32>>>>,
 }
 
 /// A run that covers at least one segment.
@@ -99,7 +107,11 @@ impl KeptIndex {
             return coverage;
         }
         let mut runs = self.runs.write();
-        let coverage = known(&runs).unwrap_or_else(|| Arc::new(Coverage::new(&runs.all, table, set)));
+        let coverage = known(&runs).unwrap_or_else(|| {
+            let mut coverage = Coverage::new(&runs.all, table, set);
+            coverage.lacking.retain(|_| self.id != KeysOnly::ID);
+            Arc::new(coverage)
+        });
         runs.coverage.insert(coverage).clone()
     }
 }
@@ -120,6 +132,32 @@ impl Coverage {
         };
         let runs = runs.iter().filter_map(cover).collect();
         let lacking = set.of(table).iter().map(|piece| piece.number).filter(|number| !covered.contains(number));
-        Coverage { tree: set.of(table).id(), runs, lacking: lacking.collect() }
+        let contested = covered.iter().map(|&number| (number, OnceLock::new())).collect();
+        Coverage { tree: set.of(table).id(), runs, lacking: lacking.collect(), contested }
     }
+
+    /// True only if no segment of `set` has another version of this one's key that is as new.
+    #[inline]
+    pub fn is_uncontested(&self, set: &SegmentSet, piece: &Piece, number: u32) -> Result<bool, Fault> {
+        let Some(known) = self.contested.get(&piece.number) else { return Ok(false) };
+        let ranges = match known.get() {
+            Some(ranges) => ranges,
+            None => contested_in(set.of(piece.table), piece).map(|ranges| known.get_or_init(|| ranges))?,
+        };
+        Ok(!ranges.iter().any(|range| range.contains(&number)))
+    }
+}
+
+/// The numbers of a piece's versions that lie among the keys of another which is not older.
+fn contested_in(tree: &PieceTree, piece: &Piece) -> Result<Vec<Range<u32>>, Fault> {
+    let summary = piece.summary();
+    let keys = KeyRange { start: piece.from.clone(), end: key::successor(piece.last_key()) };
+    let mut rivals = Vec::from_iter(tree.overlapping(&keys).take(OVERLAPPING_MAX + 1));
+    let is_simple = summary.is_plain && piece.from == summary.first_key() && rivals.len() <= OVERLAPPING_MAX;
+    rivals.retain(|other| other.number != piece.number && other.summary().positions.end() >= summary.positions.start());
+    if !is_simple || rivals.len() > RIVALS_MAX {
+        return Ok(Vec::from_iter(Some(0..u32::MAX)));
+    }
+    let mut cursor = piece.segment.sharing_cursor();
+    rivals.iter().map(|rival| Ok(cursor.count_below(&rival.from)?..cursor.count_below(rival.last_key())? + 1)).collect()
 }

@@ -227,7 +227,7 @@ impl Log {
     }
 
     /// Some whole versions, from the one at offset `from`.
-    fn copy_from(&self, from: usize) -> Vec<u8> {
+    pub fn copy_from(&self, from: usize) -> Vec<u8> {
         let rest = &self.written.lock().bytes[from..];
         let end = Log::decode(rest).map(|(_, end)| end).find(|&end| end >= SORTED_AT_ONCE_BYTES);
         rest[..end.unwrap_or(rest.len())].to_vec()

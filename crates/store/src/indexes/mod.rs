@@ -22,6 +22,7 @@
 mod budget;
 mod coverage;
 mod inputs;
+mod keys_only;
 mod log;
 mod queue;
 mod recent;
@@ -29,6 +30,7 @@ mod registry;
 mod replaced;
 mod segment_run;
 mod sheet;
+mod visibility_map;
 
 pub use self::coverage::{Coverage, Covering, KeptIndex};
 pub use self::inputs::{IndexList, Inputs, entries_of, storable_entries_of};
@@ -38,3 +40,4 @@ pub use self::recent::{Recent, Rescan};
 pub use self::registry::{Indexes, TableIndexes};
 pub use self::segment_run::{Member, SegmentRun};
 pub use self::sheet::{Sheet, SheetWriter};
+pub use self::visibility_map::VisibilityMap;

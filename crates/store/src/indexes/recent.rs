@@ -8,12 +8,15 @@
 //! after they have written, so each version is seen by the rescan, or is logged, or both.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use freshet_segments::index_runs::PrefixHash;
 
 use super::inputs::IndexList;
 use super::log::Log;
 use super::sheet::Sheet;
+use super::visibility_map::VisibilityMap;
+use crate::segments::PieceTree;
 
 /// Asking the filters of more sheets than this costs as much as asking the engine.
 const FILTERED_SHEETS_MAX: usize = 24;
@@ -28,6 +31,10 @@ pub struct Recent {
     pub rescan: Option<Rescan>,
     /// How many keys the last rescan found.
     pub rescanned_keys: u64,
+    /// It takes each log before that is dropped, and so goes whenever the table's writes are not followed.
+    pub map: Option<Arc<VisibilityMap>>,
+    /// How many versions probes have asked about in vain since a map was last made.
+    pub unmapped: Arc<AtomicU64>,
 }
 
 /// A rescan that is under way.
@@ -51,6 +58,13 @@ impl Recent {
         self.all_sheets().nth(FILTERED_SHEETS_MAX).is_some()
             || self.logs.iter().any(|log| log.may_have(hash))
             || self.all_sheets().any(|sheet| sheet.keys.may_hold(hash).unwrap_or(true))
+    }
+
+    /// What making a map of `tree` costs, as a number of versions that probes check without one.
+    pub fn cost_of_map(&self, tree: &PieceTree) -> u64 {
+        const LOG_BYTES_FOR_A_KEY: usize = 64;
+        let logged: usize = self.logs.iter().map(|log| log.bytes() / LOG_BYTES_FOR_A_KEY).sum();
+        1 + tree.totals().pieces + self.keys() + logged as u64
     }
 
     /// The keys in the sheets that are to stay. One that is in several counts for each.

@@ -11,13 +11,14 @@ use freshet_env::Env;
 use freshet_segments::index_runs::{RunFiles, RunSorter};
 use freshet_types::database::IndexSource;
 use freshet_types::index::{Index, IndexId};
-use freshet_types::{Change, Fault, Lsn, Op, TableId};
+use freshet_types::{Change, Fault, Lsn, Op, TableId, crc32c};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::budget::Budget;
 use super::coverage::KeptIndex;
 use super::inputs::Inputs;
+use super::keys_only::{KEYS_FOR_A_SAMPLE, KeysOnly, ReadSamples};
 use super::log::{Log, LogMemory};
 use super::queue::Queue;
 use super::recent::Recent;
@@ -53,6 +54,7 @@ pub struct Indexes {
     pub sealed: Mutex<BTreeSet<TableId>>,
     /// Held by the one probe that may be making a run. It turns false once the directory may be another's.
     pub may_probes_write: Mutex<bool>,
+    read_samples: Mutex<ReadSamples>,
     dir: PathBuf,
     tables: RwLock<BTreeMap<TableId, Arc<TableIndexes>>>,
     /// The names of an earlier process's files, for indexes that nobody has asked for yet.
@@ -129,6 +131,7 @@ impl Indexes {
             redefined: Mutex::default(),
             sealed: Mutex::default(),
             may_probes_write: Mutex::new(true),
+            read_samples: Mutex::default(),
             dir: dir.to_owned(),
             tables: RwLock::default(),
             unclaimed: Mutex::new(unclaimed),
@@ -147,6 +150,22 @@ impl Indexes {
     /// What knows all of a table's keys in the engine, if anything does.
     pub fn recent_keys(&self, table: TableId) -> Option<Arc<Recent>> {
         self.tables.read().get(&table).map(|table| table.recent()).filter(|recent| !recent.covered.indexes.is_empty())
+    }
+
+    /// Counts a read by key toward the [filters](super::keys_only) of a table that has no index.
+    #[inline]
+    pub fn note_read_by_key(&self, manifest: &Manifest, table: TableId, key: &[u8]) {
+        if self.source.get().is_none() || !crc32c(&[key]).is_multiple_of(KEYS_FOR_A_SAMPLE) {
+            return;
+        }
+        let tick = self.tick.load(Relaxed);
+        if !self.read_samples.lock().add(table, tick) || manifest.set().of(table).is_empty() {
+            return;
+        }
+        match self.table(table) {
+            Some(table) => table.index(KeysOnly::ID).iter().for_each(|kept| kept.wanted_at.store(tick, Relaxed)),
+            None => _ = self.keep(manifest, table, &[Arc::new(KeysOnly)]),
+        }
     }
 
     /// At most `count` of the tables that have indexes, from the first after `after`.
@@ -266,7 +285,11 @@ impl Indexes {
             kept.edit([SegmentRun { awaited: Arc::downgrade(&piece.segment), ..run }], |_| false);
             Ok(())
         };
-        indexes.iter().filter(|kept| !kept.has_run_of(piece.number)).try_for_each(write).map_err(self.failed())
+        indexes
+            .iter()
+            .filter(|kept| kept.id != KeysOnly::ID && !kept.has_run_of(piece.number))
+            .try_for_each(write)
+            .map_err(self.failed())
     }
 
     /// Turns a failure to read or write a run into a fault.

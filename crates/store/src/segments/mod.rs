@@ -46,7 +46,7 @@ pub use self::merge::{Merge, rank};
 pub use self::piece::{Piece, Run};
 pub use self::set::SegmentSet;
 pub use self::tree::{PieceTree, TreeId};
-use crate::engine::{Access, Batch, Cursor, Engine, NoEntries, Usage};
+use crate::engine::{Access, Batch, Cursor, Engine, Usage};
 use crate::layout::{self, FIRST_TABLE, Span};
 
 /// The engine, and the segments that it names.
@@ -83,11 +83,6 @@ impl Layers {
                 return (cursor, set);
             }
         }
-    }
-
-    /// A row's cursor over the segments of `set` alone.
-    pub fn segments_cursor(&self, set: Arc<SegmentSet>, shown: Shown) -> Box<dyn Cursor> {
-        Box::new(MergedCursor::new(Box::new(NoEntries), set, Access::Row, Some(shown), &self.manifest))
     }
 
     /// With `shown`, it passes over the segments in which that snapshot sees nothing.

@@ -18,7 +18,7 @@ use self::columns::SnapshotColumns;
 pub(crate) use self::copies::{Copies, tables_being_copied};
 use self::probe::{Prober, Sources};
 use self::scan::RowScan;
-use self::settled::SettledRows;
+use self::settled::{Settled, SettledRows};
 use crate::combine::{self, Count};
 use crate::engine::{Access, Engine};
 use crate::layout::{self, Origin, Stored, TABLE_BYTES, Target};
@@ -166,12 +166,16 @@ impl Snapshot {
     }
 
     fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-        let mut target = Target::new(table, key, Lsn::MAX);
-        if let Some(mut settled) = SettledRows::new(self, table)
-            && let Some(versions) = settled.cursor_for(self, key)
-        {
-            return self.row_through(versions, &mut target);
+        match SettledRows::new(self, table).find(key)? {
+            Settled::Row(row) => Ok(Some(row)),
+            Settled::Absent => Ok(None),
+            Settled::Unknown => self.unsettled_row(table, key),
         }
+    }
+
+    /// Tries the memtables alone first, which is the faster way for a row that is written often.
+    fn unsettled_row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
+        let mut target = Target::new(table, key, Lsn::MAX);
         let (mut recent, flush_boundary) = self.shared.read_recent(table);
         if self.find(&mut recent, &mut target)?.is_some_and(|position| position > flush_boundary) {
             let version = Stored::decode(recent.cursor.entry()?.expect("the cursor is at a version"))?;
@@ -225,12 +229,16 @@ impl View for Snapshot {
         let (mut passing, mut caching, mut count) = (None, None, 0);
         let mut settled = SettledRows::new(self, table);
         Box::new(move |key| {
-            if let Some(versions) = settled.as_mut().and_then(|settled| settled.cursor_for(self, key)) {
-                return Ok(self.row_through(versions, &mut Target::new(table, key, Lsn::MAX))?);
+            match settled.find(key)? {
+                Settled::Row(row) => return Ok(Some(row)),
+                Settled::Absent => return Ok(None),
+                Settled::Unknown => count += 1,
             }
-            count += 1;
-            let reading = match count % KEYS_FOR_ONE_CACHED {
-                0 => caching.get_or_insert_with(|| self.read(Access::Row)),
+            let reading = match count {
+                1 => return Ok(self.unsettled_row(table, key)?),
+                _ if count < KEYS_FOR_ONE_CACHED || count % KEYS_FOR_ONE_CACHED == 0 => {
+                    caching.get_or_insert_with(|| self.read(Access::Row))
+                }
                 _ => passing.get_or_insert_with(|| self.read(Access::PassingRow)),
             };
             Ok(self.row_through(reading, &mut Target::new(table, key, Lsn::MAX))?)

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_store::Store;
+use freshet_store::{Snapshot, Store};
 use freshet_types::database::{IndexSource, View};
-use freshet_types::index::{EntryRange, Index, Order, Probe};
+use freshet_types::index::{EntryRange, Found, Index, IndexRead, Order, Probe};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
 use freshet_types::{Change, Column, Lsn, Op, Table, TableId, Type, Value, Xid, row};
@@ -201,6 +201,65 @@ fn a_probe_makes_the_runs_that_it_lacks_and_marks_what_it_finds_replaced() {
     });
 }
 
+/// How many rows have this value, and how many of those a probe that needs only the index has had to fetch.
+fn count_by_index(snapshot: &Snapshot, index: &Arc<dyn Index>, value: i64) -> (usize, usize) {
+    let read = IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX };
+    let (mut scan, mut rows, mut fetched) = (snapshot.scan_index(TABLE, read).unwrap(), 0, 0);
+    scan.seek(Probe { needs_no_keys: true, ..equal_to(value) });
+    while let Found::Row { key, .. } = scan.next().unwrap() {
+        (rows, fetched) = (rows + 1, fetched + usize::from(!key.is_empty()));
+    }
+    (rows, fetched)
+}
+
+#[test]
+fn an_index_alone_answers_only_for_rows_that_nothing_newer_may_cover() {
+    rig::simulated(1, async |rig| {
+        let (mut feeder, index) = (Feeder::new(rig.with_segments(4096).create()), on_places(&[1]));
+        let count = |feeder: &Feeder| count_by_index(&feeder.store.snapshot(), &index, 7);
+        feeder.load(0..20);
+        until("no row is fetched", || count(&feeder) == (20, 0)).await;
+
+        let before = feeder.store.snapshot();
+        feeder.apply([rows(Op::Update, [7], |_| 8), rows(Op::Delete, [107], |_| 0)].concat());
+        assert_eq!(count(&feeder), (18, 0));
+        let job = feeder.begin();
+        feeder.seal(job, rows(Op::Update, 200..300, |_| 8));
+        assert_eq!(count(&feeder), (18, 1));
+        feeder.commit(job);
+        assert_eq!(count(&feeder), (17, 0));
+
+        // Enough follows this change for its log to become a sheet, with no probe in between.
+        feeder.apply(rows(Op::Update, [307], |_| 8));
+        feeder.apply(rows(Op::Insert, 10_000..50_000, |_| 9));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(count(&feeder).0, 16);
+        assert_eq!(count_by_index(&before, &index, 7).0, 20);
+    });
+}
+
+#[test]
+fn a_table_with_no_index_gets_filters_of_its_keys_while_it_is_read_by_key() {
+    rig::simulated(1, async |rig| {
+        let rig = &rig.with_segments(4096);
+        let mut feeder = Feeder::new(rig.create());
+        feeder.apply(definition(TABLE, 1));
+        feeder.store.set_index_source(Arc::new(EveryColumn::default()));
+        feeder.load(0..30);
+        for round in 1..4 {
+            feeder.apply(rows(Op::Update, (round..3000).step_by(10), |_| 100));
+            for number in 0..3000 {
+                let row = feeder.store.snapshot().get(TABLE, &key(number)).unwrap().unwrap();
+                let value = if (1..=round).contains(&(number % 10)) { 100 } else { number % 100 };
+                assert_eq!(field(&row, 1), Field::Int(value as i64));
+            }
+            until("there is a sheet", || feeder.store.status().index_disk_bytes > 0).await;
+        }
+        assert!(run_files(rig).is_empty());
+        until("the sheet is dropped", || feeder.store.status().index_disk_bytes == 0).await;
+    });
+}
+
 /// As in a queue of jobs: each row is pending for a moment, and a worker keeps asking for those that are.
 #[test]
 fn stale_entries_do_not_pile_up_under_endless_updates() {
@@ -274,7 +333,7 @@ fn probes_that_race_with_writers_folds_and_the_indexer_find_each_row_once() {
         feeder.load(0..ROWS / 100);
         let probe = || {
             while !is_done.load(Relaxed) {
-                let all = Probe { ranges: vec![EntryRange::default()], order: Order::Ascending, also: Vec::new() };
+                let all = Probe { ranges: vec![EntryRange::default()], order: Order::Ascending, ..Probe::default() };
                 let found = read(&store.snapshot(), TABLE, &index, all, u64::MAX).unwrap();
                 assert!(found.iter().map(|found| field(&found.row, 1)).eq(sorted.iter().copied().map(Field::Int)));
             }

@@ -29,6 +29,16 @@ impl Index for TestIndex {
     fn entries(&self, row: &[u8], out: &mut Entries) -> Result<(), CannotTell> {
         (self.compute)(row, out)
     }
+
+    fn can_restore(&self, _: &[usize]) -> bool {
+        true
+    }
+
+    /// The row is the entry itself.
+    fn restore(&self, entry: &[u8], _: &[usize], row: &mut Vec<u8>) -> bool {
+        entry.clone_into(row);
+        true
+    }
 }
 
 /// An index whose entries are whatever `compute` writes.

@@ -65,7 +65,7 @@ pub fn check(scene: &Scene, host: &str, view: &dyn View, shown: &State) -> Verdi
     if order == Order::Descending {
         due.reverse();
     }
-    scan.seek(Probe { ranges: vec![range], order, also: Vec::new() });
+    scan.seek(Probe { ranges: vec![range], order, ..Probe::default() });
     for due in due.iter().map(|(_, key, row)| Found::Row { key, row }).chain([Found::End]) {
         match scan.next() {
             // The next row may be wide, or a run's file may be damaged or gone.

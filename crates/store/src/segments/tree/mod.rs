@@ -21,6 +21,7 @@ use std::cmp::Ordering;
 use std::sync::{Arc, Weak};
 
 use freshet_types::{KeyRange, Lsn, Xid};
+use smallvec::SmallVec;
 
 use super::piece::Piece;
 
@@ -117,22 +118,34 @@ impl PieceTree {
         self.reaching(key, |last_key| last_key >= key)
     }
 
+    /// The same as [`PieceTree::holding`], without allocating or counting references.
+    pub fn around(&self, key: &[u8]) -> SmallVec<[&Piece; 4]> {
+        let mut found = SmallVec::new();
+        self.each_reaching(key, &|last_key| last_key >= key, &mut |piece| found.push(&**piece));
+        found
+    }
+
     /// The pieces that begin at or before `key` and whose last keys pass `reaches`, in order.
     /// If `reaches` passes a key, it must pass every later key of the table.
     pub fn reaching(&self, key: &[u8], reaches: impl Fn(&[u8]) -> bool) -> Vec<Arc<Piece>> {
         let mut found = Vec::new();
-        self.collect_reaching(key, &reaches, &mut found);
+        self.each_reaching(key, &reaches, &mut |piece| found.push(piece.clone()));
         found
     }
 
-    fn collect_reaching(&self, key: &[u8], reaches: &impl Fn(&[u8]) -> bool, found: &mut Vec<Arc<Piece>>) {
+    fn each_reaching<'a>(
+        &'a self,
+        key: &[u8],
+        reaches: &impl Fn(&[u8]) -> bool,
+        take: &mut impl FnMut(&'a Arc<Piece>),
+    ) {
         let Some(node) = self.0.as_ref().filter(|node| reaches(node.reach.last_key())) else { return };
-        node.left.collect_reaching(key, reaches, found);
+        node.left.each_reaching(key, reaches, take);
         if node.piece.from[..] <= *key {
             if reaches(node.piece.last_key()) {
-                found.push(node.piece.clone());
+                take(&node.piece);
             }
-            node.right.collect_reaching(key, reaches, found);
+            node.right.each_reaching(key, reaches, take);
         }
     }
 

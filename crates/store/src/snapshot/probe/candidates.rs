@@ -89,6 +89,8 @@ struct Stream {
     ranks: Range<u64>,
     /// One more reader for each of the probe's further entries.
     also: Vec<RunReader>,
+    /// For a run: whether the snapshot may see what each of its writers wrote.
+    may_all_show: bool,
     /// For a sheet.
     keys: Option<RunReader>,
 }
@@ -124,7 +126,13 @@ impl Candidates {
             .chain((0..sources.sheets().count()).map(Holder::Sheet))
             .chain((0..sources.logs().count()).map(Holder::Log))
             .chain([Holder::Nobody]);
-        let streams = holders.map(|holder| Stream { holder, ..Stream::default() }).collect();
+        let may_all_show = |holder| matches!(holder, Holder::Run(run) if sources.coverage.runs[run].writers.iter().all(|it| sources.may_show(*it)));
+        let mut streams = Vec::with_capacity(holders.size_hint().1.unwrap_or(0));
+        streams.extend(holders.map(|holder| Stream {
+            holder,
+            may_all_show: may_all_show(holder),
+            ..Stream::default()
+        }));
         let (open, waiting, loose, present) = Default::default();
         Candidates {
             sources,
@@ -336,7 +344,7 @@ impl Stream {
                 self.head.place = Some(Place { segment: member.segment, number: number - member.first });
                 let may_show =
                     || sources.set.get(member.segment).is_some_and(|it| sources.may_show(it.summary().staged_by));
-                Ok(covering.is_live[index] && (covering.writers.len() == 1 || may_show()))
+                Ok(covering.is_live[index] && (self.may_all_show || may_show()))
             }
             Holder::Sheet(index) => {
                 let keys = self.keys.get_or_insert_with(|| sources.sheet(index).0.keys.entries());

@@ -22,6 +22,10 @@ use crate::transactions::{StatusLookup, VersionStatus};
 
 /// So many segments' cursors are kept from one candidate to the next, with the pages that they hold.
 const CURSORS_MAX: usize = 3;
+/// A probe that fetches its rows anyway asks the visibility map only after so many.
+const CHECKED_BEFORE_MAP: u64 = 8;
+/// An index-only read that has to fetch a row loses as much as so many checks of a key cost.
+const CHECKS_FOR_A_FETCH: u64 = 8;
 
 /// What a candidate turns out to be.
 pub enum Verdict {
@@ -49,6 +53,8 @@ pub struct Checker {
     /// after the first they are read only by a probe that has met such.
     versions_checked: u64,
     has_met_stale: bool,
+    /// For how many versions the visibility map had no answer.
+    unmapped: u64,
     /// By their segments' numbers, with the last to be used last.
     cursors: Vec<(u64, Box<Cursor>)>,
     target: Target,
@@ -82,6 +88,7 @@ impl Checker {
             memtables: None,
             versions_checked: 0,
             has_met_stale: false,
+            unmapped: 0,
             cursors,
             target,
             key,
@@ -93,6 +100,18 @@ impl Checker {
     pub fn rest(&mut self) {
         (self.present, self.memtables) = (None, None);
         self.cursors.clear();
+    }
+
+    /// True only if the snapshot shows this version, which is a whole row. It reads no leaf.
+    #[inline]
+    pub fn surely_shows(&mut self, Place { segment, number }: Place) -> Result<bool, Fault> {
+        let sources = &*self.sources;
+        let Some(is_clean) = sources.map().and_then(|map| map.is_clean(segment, number)) else {
+            self.unmapped += CHECKS_FOR_A_FETCH;
+            return Ok(false);
+        };
+        let piece = sources.set.get(segment).expect("it is one of the probe's");
+        Ok(is_clean && sources.has_all_committed(piece) && sources.is_uncontested(piece, number)?)
     }
 
     /// Checks a segment's version if there is a `place`, and else the engine's row at `key`.
@@ -112,7 +131,14 @@ impl Checker {
 
     fn check_version(&mut self, sources: &Sources, piece: &Piece, number: u32) -> Result<Verdict, Fault> {
         let (replaced, lsn) = (&sources.snapshot.shared.indexes.replaced, sources.snapshot.pin.lsn);
-        let reads_marks = self.has_met_stale || self.versions_checked == 0;
+        let asks_map = self.versions_checked >= CHECKED_BEFORE_MAP;
+        let is_clean = asks_map.then(|| sources.map()?.is_clean(piece.number, number)).flatten();
+        self.unmapped += u64::from(asks_map && is_clean.is_none());
+        let is_uncontested = sources.is_uncontested(piece, number)?;
+        let reads_marks = match is_clean {
+            Some(is_clean) => !(is_clean && is_uncontested),
+            None => self.has_met_stale || self.versions_checked == 0,
+        };
         if reads_marks && piece.wasted_steps.load(Relaxed) > 0 && replaced.is_marked(piece.number, number, lsn) {
             piece.wasted_steps.fetch_add(1, Relaxed);
             return Ok(Verdict::Marked);
@@ -121,7 +147,7 @@ impl Checker {
         cursor.seek_number(number)?;
         let head @ Head { key, position, op, .. } = cursor.head().expect("a run has only its segments' numbers");
         assert!(!op.is_counted(), "a later version replaces this one, which is not so where versions are summed");
-        match status_of(&mut self.statuses, head) {
+        match self.statuses.of_head(head) {
             _ if *key < piece.from[..] => return Ok(Verdict::Hidden),
             VersionStatus::Void => {
                 replaced.mark(piece.number, number, Lsn::ZERO);
@@ -133,12 +159,17 @@ impl Checker {
             }
             _ => key.clone_into(&mut self.key),
         }
-        let is_replaced = sources.engine_may_have(&self.key)
+        let is_replaced = is_clean != Some(true)
+            && sources.engine_may_have(&self.key)
             && match self.find(sources)? {
                 (newest, true) => newest > Some(position),
                 (newest, false) => newest != Some(position),
             };
-        let rival = if is_replaced { Some(Lsn::MAX) } else { self.rival(sources, position, piece.number)? };
+        let rival = match (is_replaced, is_uncontested) {
+            (true, _) => Some(Lsn::MAX),
+            (false, true) => None,
+            (false, false) => self.rival(sources, position, piece.number)?,
+        };
         if rival > Some(position) {
             replaced.mark(piece.number, number, lsn);
         }
@@ -214,7 +245,7 @@ impl Checker {
         if tree.totals().highest_position < position {
             return Ok(None);
         }
-        for piece in tree.holding(&self.key) {
+        for piece in tree.around(&self.key) {
             let (summary, lowest) = (piece.summary(), if piece.number < owner { position } else { position + 1 });
             let is_only_version = piece.number == owner && summary.is_plain;
             if is_only_version || *summary.positions.end() < lowest || !sources.may_show(summary.staged_by) {
@@ -223,10 +254,10 @@ impl Checker {
             if piece.number != owner && !piece.segment.may_hold_key(&self.key)? {
                 continue;
             }
-            let cursor = cursor_of(&mut self.cursors, &piece);
+            let cursor = cursor_of(&mut self.cursors, piece);
             cursor.seek(&self.key)?;
             while let Some(head) = cursor.head().filter(|head| head.key == self.key && head.position >= lowest) {
-                if is_committed_by(status_of(&mut self.statuses, head), sources.snapshot.pin.lsn) {
+                if is_committed_by(self.statuses.of_head(head), sources.snapshot.pin.lsn) {
                     return Ok(Some(head.position));
                 }
                 cursor.step()?;
@@ -255,6 +286,10 @@ fn cursor_of<'a>(cursors: &'a mut Vec<(u64, Box<Cursor>)>, piece: &Piece) -> &'a
     &mut cursors.last_mut().expect("it has just been pushed").1
 }
 
-fn status_of(statuses: &mut StatusLookup, Head { position, origin, op, .. }: Head) -> VersionStatus {
-    statuses.of(&Stored { prefix: &[], position, origin, op, row: &[] })
+impl Drop for Checker {
+    fn drop(&mut self) {
+        if self.unmapped > 0 {
+            self.sources.note_unmapped(self.unmapped);
+        }
+    }
 }

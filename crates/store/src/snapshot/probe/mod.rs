@@ -92,6 +92,8 @@ struct Open {
     waste: u64,
     /// How many more times the checker's row is to be given.
     repeats: u64,
+    /// Whether an entry says all that the present probe wants of a row.
+    is_index_only: bool,
 }
 
 impl Prober {
@@ -108,7 +110,15 @@ impl Prober {
         let open = self.open.get_or_insert_with(|| {
             let sources = Arc::new(complete_sources(snapshot, *table, read));
             let (candidates, checker) = (Candidates::new(sources.clone()), Checker::new(sources.clone()));
-            Open { sources, candidates, checker, entries: Entries::default(), waste: 0, repeats: 0 }
+            Open {
+                sources,
+                candidates,
+                checker,
+                entries: Entries::default(),
+                waste: 0,
+                repeats: 0,
+                is_index_only: false,
+            }
         });
         if self.state == State::Sought {
             self.state = State::Reading;
@@ -183,6 +193,7 @@ impl Open {
     fn begin(&mut self, read: &IndexRead, probe: &Probe, unindexed: &mut u64) -> Result<(), Stop> {
         let (sources, mut loose) = (self.sources.clone(), Loose::default());
         (self.waste, self.repeats) = (*unindexed, 0);
+        self.is_index_only = probe.needs_no_keys && read.places.as_ref().is_some_and(|it| read.index.can_restore(it));
         self.add_waste(read, sources.lacking_versions())?;
         if sources.recent.is_none() {
             self.scan_engine(read, probe, &mut loose)?;
@@ -304,6 +315,17 @@ impl Open {
                 return Ok(false);
             }
             let candidate = self.candidates.present();
+            if let Some(place) = candidate.place.filter(|_| self.is_index_only && self.candidates.is_certain(probe))
+                && self.checker.surely_shows(place)?
+                && read.index.restore(
+                    &candidate.entry,
+                    read.places.as_deref().unwrap_or_default(),
+                    &mut self.checker.row,
+                )
+            {
+                self.checker.key.clear();
+                return Ok(true);
+            }
             match self.checker.check(&candidate.key, candidate.place)? {
                 Verdict::Shown { times } if self.candidates.is_certain(probe) => self.repeats = times,
                 Verdict::Shown { times } => match entries_of(&*read.index, &self.checker.row, &mut self.entries) {

@@ -2,16 +2,16 @@
 
 use std::io;
 use std::ops::Bound;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use freshet_segments::index_runs::{IndexRun, PrefixHash};
 use freshet_types::index::{EntryRange, Index, IndexEstimate};
-use freshet_types::{KeyRange, TableId, Xid};
+use freshet_types::{Fault, KeyRange, TableId, Xid};
 
 use crate::Snapshot;
 use crate::engine::Access;
-use crate::indexes::{Coverage, Covering, KeptIndex, KeyedEntry, Log, Recent, Sheet};
+use crate::indexes::{Coverage, Covering, KeptIndex, KeyedEntry, Log, Recent, Sheet, VisibilityMap};
 use crate::layout;
 use crate::segments::{Piece, SegmentSet};
 use crate::shared::{Shared, VersionCursor};
@@ -34,6 +34,7 @@ pub struct Sources {
     pub(super) are_logs_sorted: bool,
     pub(super) set: Arc<SegmentSet>,
     pub(super) coverage: Arc<Coverage>,
+    is_map_complete: OnceLock<bool>,
 }
 
 impl Sources {
@@ -62,7 +63,17 @@ impl Sources {
             indexes.for_sheets.push(table);
         }
         let (snapshot, coverage) = (snapshot.clone(), kept.coverage(table, &set));
-        Sources { snapshot, table, kept, transactions, recent, are_logs_sorted, set, coverage }
+        Sources {
+            snapshot,
+            table,
+            kept,
+            transactions,
+            recent,
+            are_logs_sorted,
+            set,
+            coverage,
+            is_map_complete: OnceLock::new(),
+        }
     }
 
     /// What a probe of `ranges` would find. A run that cannot be read counts as not indexed.
@@ -106,13 +117,54 @@ impl Sources {
         self.recent.as_ref().is_none_or(|recent| recent.may_have(key))
     }
 
+    /// The visibility map, if there is one that has every key which the snapshot shows outside `set`.
+    #[inline]
+    pub(super) fn map(&self) -> Option<&VisibilityMap> {
+        let recent = self.recent.as_ref()?;
+        let map = recent.map.as_deref()?;
+        let catch_up = || {
+            let Shared { indexes, engine, .. } = &*self.snapshot.shared;
+            map.wanted_at.store(indexes.tick.load(Relaxed), Relaxed);
+            // Keys dirty only the segments that the table has when they are taken.
+            map.catch_up(&engine.manifest, &recent.logs).unwrap_or(false)
+                && self.has_segments_of(&engine.manifest.set())
+        };
+        self.is_map_complete.get_or_init(catch_up).then_some(map)
+    }
+
+    /// Says that a map would have answered for so many versions, which pays for making one.
+    pub(super) fn note_unmapped(&self, versions: u64) {
+        let Some(recent) = &self.recent else { return };
+        let before = recent.unmapped.fetch_add(versions, Relaxed);
+        if (before + 1..=before + versions).contains(&recent.cost_of_map(self.set.of(self.table))) {
+            self.snapshot.shared.indexes.for_sheets.push(self.table);
+        }
+    }
+
+    fn has_segments_of(&self, now: &Arc<SegmentSet>) -> bool {
+        Arc::ptr_eq(now, &self.set) || now.of(self.table).is(&self.set.of(self.table).id())
+    }
+
+    /// True only if no segment of `set` has another version of this one's key that is as new.
+    #[inline]
+    pub(super) fn is_uncontested(&self, piece: &Piece, number: u32) -> Result<bool, Fault> {
+        self.coverage.is_uncontested(&self.set, piece, number)
+    }
+
+    /// True only if each of the piece's versions has committed by the snapshot.
+    #[inline]
+    pub(super) fn has_all_committed(&self, piece: &Piece) -> bool {
+        let transaction = piece.summary().staged_by.and_then(|xid| self.transactions.get(xid));
+        piece.committed_by(&self.transactions).is_some_and(|at| at <= self.snapshot.pin.lsn)
+            && transaction.is_none_or(|it| it.cuts.is_empty())
+    }
+
     /// A cursor over the engine alone, unless the table's segments are no longer those of `set`. Versions
     /// may then have left the engine for segments that the probe does not know.
     pub(super) fn engine_beside_segments(&self, access: Access) -> Option<VersionCursor> {
         let statuses = StatusLookup::new(self.snapshot.shared.visibility.transactions.load());
         let (cursor, now) = self.snapshot.shared.engine.capture(access);
-        (Arc::ptr_eq(&now, &self.set) || now.of(self.table).is(&self.set.of(self.table).id()))
-            .then_some(VersionCursor { statuses, cursor })
+        self.has_segments_of(&now).then_some(VersionCursor { statuses, cursor })
     }
 
     pub(super) fn unindexed_engine_bytes(&self) -> u64 {

@@ -24,6 +24,8 @@ pub struct IndexChecks {
     /// How many probes have met an index that was all built, and how many one that was not.
     built: Cell<u64>,
     unbuilt: Cell<u64>,
+    /// How many rows have come from their entries alone.
+    restored: Cell<u64>,
 }
 
 /// A value as one of a few numbers, so that many rows share an entry.
@@ -71,14 +73,14 @@ impl IndexChecks {
             Ok(())
         });
         let indexes = vec![on_places(&[0]), on_places(&[2]), two_columns, partial, tokens, failing, long];
-        IndexChecks { indexes, is_damaging, built: Cell::new(0), unbuilt: Cell::new(0) }
+        IndexChecks { indexes, is_damaging, built: Cell::new(0), unbuilt: Cell::new(0), restored: Cell::new(0) }
     }
 
     pub fn check(&self, random: &mut StdRng, snapshot: &Snapshot, table: TableId, rows: &Rows) {
         let rows = rows.iter().filter(|((id, _), _)| *id == table);
         let rows = Vec::from_iter(rows.map(|((_, key), row)| (key[..8].to_vec(), row.clone())));
         for index in Vec::from_iter(self.indexes.choose_multiple(random, 2)) {
-            let read = IndexRead { index: index.clone(), places: None, waste_max: u64::MAX };
+            let read = IndexRead { index: index.clone(), places: Some([].into()), waste_max: u64::MAX };
             let Some(mut scan) = snapshot.scan_index(table, read) else { return };
             if is_built(snapshot, table, index) { &self.built } else { &self.unbuilt }.update(|count| count + 1);
             for _ in 0..3 {
@@ -86,6 +88,7 @@ impl IndexChecks {
                 // Some probes are dropped half way.
                 let rows_max = if random.random_bool(0.2) { 2 } else { usize::MAX };
                 probing.go_on(self, &mut *scan, rows_max);
+                probing.repeat_without_keys(self, &mut *scan);
             }
         }
     }
@@ -124,7 +127,8 @@ impl Probing {
         };
         let order = *[Order::Any, Order::Ascending, Order::Descending].choose(random).unwrap();
         let count = *[0, 0, 0, 1, 2].choose(random).unwrap();
-        let probe = Probe { ranges, order, also: entries.choose_multiple(random, count).cloned().collect() };
+        let also = entries.choose_multiple(random, count).cloned().collect();
+        let probe = Probe { ranges, order, also, needs_no_keys: false };
         scan.seek(probe.clone());
         Probing { index: index.clone(), probe, all_rows, found: Vec::new() }
     }
@@ -137,6 +141,28 @@ impl Probing {
         let has_all = self.probe.also.iter().all(|wanted| entries.contains(wanted));
         entries.retain(|entry| has_all && self.probe.ranges.iter().any(|range| range.entries.contains(entry)));
         Ok(if self.probe.order == Order::Descending { entries.into_iter().max() } else { entries.into_iter().min() })
+    }
+
+    /// Makes the probe again as one that may read the index alone, and checks the entries that it gives.
+    fn repeat_without_keys(&self, checks: &IndexChecks, scan: &mut dyn IndexScan) {
+        scan.seek(Probe { needs_no_keys: true, ..self.probe.clone() });
+        let mut found = Vec::new();
+        loop {
+            match scan.next().unwrap() {
+                Found::Row { key: [], row } => {
+                    checks.restored.update(|count| count + 1);
+                    found.push(Some(row.to_vec()));
+                }
+                Found::Row { row, .. } => found.push(self.entry_of(row).unwrap_or(None)),
+                Found::GaveUp => return,
+                Found::End => break,
+            }
+        }
+        let expected = self.all_rows.iter().map(|(_, row)| self.entry_of(row)).filter(|entry| *entry != Ok(None));
+        let mut expected = Vec::from_iter(expected.map(|entry| entry.unwrap_or(None)));
+        found.sort();
+        expected.sort();
+        assert_eq!(found, expected, "{:?}", self.index.id());
     }
 
     /// Reads at most so many rows. Returns whether the probe has ended, and has been checked.
@@ -222,7 +248,7 @@ impl Follower<'_> {
 }
 
 fn simulate(seeds: std::ops::Range<u64>, source: Source) {
-    let (mut tally, mut built, mut unbuilt) = (Tally::default(), 0, 0);
+    let (mut tally, mut built, mut unbuilt, mut restored) = (Tally::default(), 0, 0, 0);
     for seed in chosen(seeds) {
         let checks = IndexChecks::new(seed % 11 < 2);
         rig::simulated(seed, async |rig| {
@@ -231,7 +257,10 @@ fn simulate(seeds: std::ops::Range<u64>, source: Source) {
             tally.merge(follow_and_probe(&rig, seed, source, Some(&checks)).await);
         });
         (built, unbuilt) = (built + checks.built.get(), unbuilt + checks.unbuilt.get());
+        restored += checks.restored.get();
     }
+    assert!(restored > 0, "no probe read the index alone");
+    eprintln!("{restored} rows came from their entries alone");
     tally.check_all_happened();
     assert!(built > unbuilt && unbuilt > 0, "{built} probes met a built index, and {unbuilt} did not");
 }
