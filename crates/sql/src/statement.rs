@@ -9,6 +9,7 @@ use freshet_net::credentials::Logins;
 use freshet_net::status_report::ReceivedReport;
 use freshet_types::database::{Database, Transaction, View};
 use freshet_types::rights::{RoleId, SourceRights};
+use freshet_types::row::Field;
 use freshet_types::settings::SourceIdentity;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, TableName, Timestamp, Type, Value};
 use freshet_value::locale::Locale;
@@ -277,6 +278,16 @@ pub trait RowSink: Send {
 
     /// Waits while the client is slow. The rows leave only once `rests_on` is durable.
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()>;
+
+    /// Takes the columns and all the rows of a small answer, with no copy and no wait. `None` if it cannot.
+    fn take_answer(
+        &mut self,
+        _columns: &[OutputColumn],
+        _rows: &[&[Field<'_>]],
+        _rests_on: Lsn,
+    ) -> Option<SqlResult<()>> {
+        None
+    }
 
     /// If so, it has taken a single row as soon as [`RowSink::rows`] is polled, and the wait after that may be given up.
     fn is_client(&self) -> bool {

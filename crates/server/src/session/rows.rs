@@ -6,6 +6,7 @@ use std::fmt;
 use async_trait::async_trait;
 use freshet_sql::plan::Tag;
 use freshet_sql::statement::{OutputColumn, RowSink, Signature};
+use freshet_types::row::Field;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::{Format, type_modifier, type_oid, type_size};
 use freshet_value::locale::Locale;
@@ -116,6 +117,27 @@ impl<'a> RowWriter<'a> {
     ) -> Self {
         RowWriter { replies, columns: columns.into(), formats, announces: false, notices, locale }
     }
+
+    fn begin_rows(&self, rests_on: Lsn) -> SqlResult<()> {
+        for (index, column) in self.columns.iter().enumerate() {
+            self.formats.of(index).check_writable(column.ty, self.locale)?;
+        }
+        self.replies.rest_on(rests_on);
+        Ok(())
+    }
+
+    /// Appends a row whose values still lie where they were read. After an error nothing has been appended.
+    fn put_fields(&self, out: &mut Vec<u8>, row: &[Field<'_>]) -> SqlResult<()> {
+        assert_eq!(row.len(), self.columns.len(), "a row has the columns that were described");
+        let (start, mut outcome) = (out.len(), Ok(()));
+        put_message(out, b'D', |out| {
+            out.extend((row.len() as u16).to_be_bytes());
+            outcome = row.iter().zip(&*self.columns).enumerate().try_for_each(|(index, (field, column))| {
+                self.formats.of(index).write_field(*field, column.ty, out, self.locale)
+            });
+        });
+        Ok(outcome.inspect_err(|_| out.truncate(start))?)
+    }
 }
 
 #[async_trait]
@@ -129,16 +151,22 @@ impl RowSink for RowWriter<'_> {
     }
 
     async fn rows(&mut self, rows: &[Vec<Value>], rests_on: Lsn) -> SqlResult<()> {
-        for (index, column) in self.columns.iter().enumerate() {
-            self.formats.of(index).check_writable(column.ty, self.locale)?;
-        }
-        self.replies.rest_on(rests_on);
+        self.begin_rows(rests_on)?;
         for row in rows {
             if self.replies.append(|out| put_row(out, row, &self.columns, self.formats, self.locale)) {
                 self.replies.flush().await?;
             }
         }
         Ok(())
+    }
+
+    fn take_answer(&mut self, columns: &[OutputColumn], rows: &[&[Field<'_>]], rests_on: Lsn) -> Option<SqlResult<()>> {
+        self.describe(columns);
+        let mut outcome = if rows.is_empty() { Ok(()) } else { self.begin_rows(rests_on) };
+        if outcome.is_ok() {
+            self.replies.append(|out| outcome = rows.iter().try_for_each(|row| self.put_fields(out, row)));
+        }
+        Some(outcome)
     }
 
     fn is_client(&self) -> bool {

@@ -56,7 +56,7 @@ pub struct Cursor<'a> {
 }
 
 /// Where rows come from. It never waits.
-pub enum Feed {
+enum Feed {
     /// Found and locked in one step, with no view.
     LockedKey(TableId, Vec<u8>),
     Keys(Arc<dyn View>, TableId, vec::IntoIter<Vec<u8>>),
@@ -74,7 +74,7 @@ pub enum Feed {
 }
 
 /// What one step of a feed has come to.
-pub enum Fed {
+enum Fed {
     Found(KeyedRow),
     Skipped,
     End,
@@ -246,7 +246,7 @@ impl<'a> Cursor<'a> {
 
 impl Feed {
     /// The rows at `keys`, read on the caller's thread.
-    pub fn of_keys(view: Arc<dyn View>, table: TableId, keys: Keys, descending: bool) -> Feed {
+    fn of_keys(view: Arc<dyn View>, table: TableId, keys: Keys, descending: bool) -> Feed {
         match keys {
             Keys::One(key) => Feed::Keys(view, table, vec![key].into_iter()),
             Keys::List(mut keys) => {
@@ -292,7 +292,7 @@ impl Feed {
     }
 
     /// Looks at one row at most.
-    pub fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Fed> {
+    fn step(&mut self, filter: &Filter<'_>) -> SqlResult<Fed> {
         let offer = |row: KeyedRow| Ok(if filter.passes(&row.row)? { Fed::Found(row) } else { Fed::Skipped });
         match self {
             Feed::LockedKey(..) | Feed::Lookups(_) => Ok(Fed::End),

@@ -38,7 +38,16 @@ impl Default for Budget {
     }
 }
 
+/// A query that could be streamed is first tried as a run if it is to give no more rows than this.
+pub const TRIED_ROWS_MAX: usize = 1024;
+
 impl Budget {
+    /// For a run that is only a quicker way to what streaming would give, so that little is lost if it is given up.
+    pub fn for_a_try() -> Budget {
+        let (rows, bytes) = (Allowance(TRIED_ROWS_MAX), Allowance(256 << 10));
+        Budget { lookups: Allowance(128), rows, bytes, answer_bytes: Allowance(256 << 10), ..Budget::default() }
+    }
+
     /// Pays for a partition and for one lookup in it. A key that cannot prune is sought in each, and
     /// a miss costs far less than the row that a lookup is priced for.
     pub fn open_partition(&mut self) -> SqlResult<()> {

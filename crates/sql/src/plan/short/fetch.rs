@@ -3,18 +3,19 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::vec;
 
 use bumpalo::Bump;
-use freshet_types::database::View;
-use freshet_types::index::{Found, IndexRead, IndexScan};
-use freshet_types::{KeyRange, SqlResult, Table, WideRows};
+use freshet_types::database::{Finder, Scan, View};
+use freshet_types::index::{Found, IndexRead, IndexScan, Probe};
+use freshet_types::{KeyRange, SqlResult, Table, TableId, WideRows};
 
 use super::budget::{Budget, too_long};
 use super::choice::Read;
 use super::way::Way;
 use crate::indexes::rows_within;
-use crate::plan::cursor::{Fed, Feed};
-use crate::plan::filter::Filter;
+use crate::plan::access::Keys;
+use crate::plan::backwards::Backwards;
 use crate::plan::search::Search;
 use crate::scalar::Scope;
 
@@ -72,8 +73,12 @@ pub struct Fetched<'a> {
 }
 
 /// A read that has begun.
-pub enum Fetch {
-    Keys(Feed),
+pub enum Fetch<'a> {
+    /// The key is taken when it is looked up.
+    Key(TableId, Option<Vec<u8>>),
+    Keys(Finder<'a>, vec::IntoIter<Vec<u8>>),
+    Ranges(TableId, vec::IntoIter<KeyRange>, Option<Box<dyn Scan>>),
+    Backwards(Box<Backwards>),
     Probe(BorrowedScan),
 }
 
@@ -93,7 +98,13 @@ impl<'a> Store<'a> {
         budget.bytes.raise(more * EXTRA_BYTES_PER_ROW);
     }
 
-    pub(super) fn begin(&mut self, way: &'a Way, read: Read<'a>, budget: &mut Budget) -> SqlResult<Fetch> {
+    pub(super) fn begin(
+        &mut self,
+        way: &'a Way,
+        read: Read<'a>,
+        wants_key: bool,
+        budget: &mut Budget,
+    ) -> SqlResult<Fetch<'a>> {
         let table = way.table.id;
         let (search, probe) = match read {
             Read::Probe(search, probe) => (search, probe),
@@ -103,7 +114,19 @@ impl<'a> Store<'a> {
                 if self.wide_rows.as_ref().is_some_and(|wide| keys.widest_row(table, wide) > 0) {
                     return Err(too_long());
                 }
-                return Ok(Fetch::Keys(Feed::of_keys(self.view.clone(), table, keys, descending)));
+                return Ok(match keys {
+                    Keys::One(key) => Fetch::Key(table, Some(key)),
+                    Keys::List(mut keys) => {
+                        if descending {
+                            keys.reverse();
+                        }
+                        Fetch::Keys(self.view.finder(table), keys.into_iter())
+                    }
+                    Keys::Ranges(ranges) if descending => {
+                        Fetch::Backwards(Box::new(Backwards::new(self.view.clone(), table, ranges)))
+                    }
+                    Keys::Ranges(ranges) => Fetch::Ranges(table, ranges.into_iter(), None),
+                });
             }
         };
         let lookups = probe.ranges.len().max(1);
@@ -118,14 +141,14 @@ impl<'a> Store<'a> {
             self.view.scan_index(table, read)
         };
         let mut scan = kept.map(|(_, scan)| scan).or_else(new).ok_or_else(too_long)?;
-        scan.seek(probe);
+        scan.seek(Probe { needs_no_keys: !wants_key, ..probe });
         Ok(Fetch::Probe(BorrowedScan { search, scan: Some(scan), idle }))
     }
 
     /// The next row of a read. `None` at its end.
     pub(super) fn fetch(
         &mut self,
-        fetch: &mut Fetch,
+        fetch: &mut Fetch<'a>,
         wants_key: bool,
         budget: &mut Budget,
     ) -> SqlResult<Option<Fetched<'a>>> {
@@ -139,11 +162,31 @@ impl<'a> Store<'a> {
         loop {
             self.scope.context.interrupt.check()?;
             match fetch {
-                Fetch::Keys(feed) => match feed.step(&Filter { columns: &[], condition: None, scope: self.scope })? {
-                    Fed::Found(found) => return keep(&found.key, &found.row),
-                    Fed::Skipped => {}
-                    Fed::End => return Ok(None),
-                },
+                Fetch::Key(table, key) => {
+                    let Some(key) = key.take() else { return Ok(None) };
+                    return self.view.get(*table, &key)?.map_or(Ok(None), |row| keep(&key, &row));
+                }
+                Fetch::Keys(find, keys) => {
+                    let Some(key) = keys.next() else { return Ok(None) };
+                    if let Some(row) = find(&key)? {
+                        return keep(&key, &row);
+                    }
+                }
+                Fetch::Ranges(table, ranges, scan) => {
+                    if let Some(scan) = scan
+                        && let Some((key, row)) = scan.next()?
+                    {
+                        return keep(key, row);
+                    }
+                    let Some(range) = ranges.next() else { return Ok(None) };
+                    *scan = Some(self.view.scan(*table, &range)?);
+                }
+                Fetch::Backwards(rows) if rows.has_ended() => return Ok(None),
+                Fetch::Backwards(rows) => {
+                    if let Some(found) = rows.next()? {
+                        return keep(&found.key, &found.row);
+                    }
+                }
                 Fetch::Probe(borrowed) => {
                     return match borrowed.scan.as_mut().expect("it has not been dropped").next()? {
                         Found::Row { key, row } => keep(key, row),

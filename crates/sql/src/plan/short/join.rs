@@ -17,7 +17,6 @@ use crate::plan::tree::Source;
 use crate::scalar::Expr;
 
 /// One pass over what feeds a loop.
-#[expect(clippy::large_enum_variant, reason = "it lives on the stack, and a box would cost each lookup")]
 enum Rows<'a> {
     Table(Reader<'a>, &'a Table),
     Partitions(PartitionRows<'a>),

@@ -19,6 +19,7 @@ mod choice;
 mod explain;
 mod fetch;
 mod groups;
+mod invariants;
 mod join;
 mod loops;
 mod partition_rows;
@@ -34,11 +35,15 @@ use std::sync::Arc;
 use freshet_types::database::View;
 use freshet_types::{SqlResult, Value};
 
+use self::budget::{Budget, TRIED_ROWS_MAX};
+use self::invariants::Invariants;
 use self::loops::{Feed, Loops, Planner, Step, Wanted};
 pub use self::partitions::MEMBERS_KEPT_MAX;
+pub use self::run::Answered;
+use self::run::Offer;
 pub use self::way::Planning;
 use super::refuse;
-use super::select::Select;
+use super::select::{Select, row_bounds};
 use super::tree::{Joined, NODES_MAX, Query, Source, Subquery, Tree, Usage};
 use super::walk::operands;
 use crate::scalar::{Expr, Scope};
@@ -50,15 +55,20 @@ pub struct ShortPlan {
     subqueries: Vec<Loops>,
     /// Whether the query, as it was written, reads one stored table and nothing else.
     is_one_table: bool,
-    /// The same query by its key alone. If there is one, a run that is too long starts again as this.
-    pub streamed: Option<Box<Select>>,
+    invariants: Invariants,
 }
 
 /// How a query is run by row.
 pub enum RowPlan {
     /// One table in the order of its key. It holds nothing back, and so may be of any length.
     Streamed(Box<Select>),
-    Short(Box<ShortPlan>),
+    /// The same, but it is first tried as a run, which is cheaper if its rows are few.
+    Tried { plan: Box<ShortPlan>, select: Box<Select> },
+    Short {
+        plan: Box<ShortPlan>,
+        /// The same query by its key alone. If there is one, a run that is too long starts again as this.
+        streamed: Option<Box<Select>>,
+    },
 }
 
 impl ShortPlan {
@@ -87,7 +97,7 @@ impl ShortPlan {
         let wanted = |subquery: &Subquery| if let Usage::Exists = subquery.usage { Wanted::One } else { Wanted::All };
         let subqueries =
             tree.subqueries.iter().map(|it| planner.loops(&it.query, wanted(it))).collect::<SqlResult<_>>()?;
-        Ok(ShortPlan { tree, loops, subqueries, is_one_table, streamed: None })
+        Ok(ShortPlan { tree, loops, subqueries, is_one_table, invariants: Invariants::default() })
     }
 
     /// About how many rows a run reads.
@@ -107,12 +117,13 @@ impl ShortPlan {
         self.tree.runs_routines
     }
 
-    /// Chooses between streaming the rows and gathering them.
-    pub fn into_row_plan(self) -> SqlResult<RowPlan> {
+    /// Chooses between streaming the rows and gathering them. The statement has so many `parameters`.
+    pub fn into_row_plan(mut self, parameters: usize) -> SqlResult<RowPlan> {
         // A call may turn out too long for this thread, and then no row must have been sent.
         if self.tree.runs_routines {
-            return self.gathered().map(RowPlan::Short);
+            return self.gathered().map(|plan| RowPlan::Short { plan, streamed: None });
         }
+        self.invariants = Invariants::take(self.subqueries.iter_mut().chain([&mut self.loops]), parameters);
         let keys = match &self.loops.steps[..] {
             // A search of a whole table may find nothing for long, and must then become a report.
             [Step { feed: Feed::Table(way), .. }] if !way.is_full_scan() || self.tree.query.filter.is_empty() => {
@@ -124,7 +135,7 @@ impl ShortPlan {
             if self.is_one_table {
                 check_can_start_again(&self.tree)?;
             }
-            return Ok(RowPlan::Short(Box::new(self)));
+            return Ok(RowPlan::Short { plan: Box::new(self), streamed: None });
         };
         let Query { filter, offset, limit, .. } = &self.tree.query;
         let filter = (!filter.is_empty()).then(|| Expr::And(filter.iter().map(|it| it.expr.clone()).collect()));
@@ -134,9 +145,10 @@ impl ShortPlan {
             false => select.within(offset.clone(), limit.clone()),
         });
         let may_use_index = matches!(&self.loops.steps[0].feed, Feed::Table(way) if way.has_other_paths());
-        Ok(match may_use_index && check_can_start_again(&self.tree).is_ok() {
-            true => RowPlan::Short(Box::new(ShortPlan { streamed: Some(select), ..self })),
-            false => RowPlan::Streamed(select),
+        Ok(match check_can_start_again(&self.tree).is_ok().then(|| Box::new(self)) {
+            Some(plan) if may_use_index => RowPlan::Short { plan, streamed: Some(select) },
+            Some(plan) => RowPlan::Tried { plan, select },
+            None => RowPlan::Streamed(select),
         })
     }
 
@@ -159,7 +171,29 @@ impl ShortPlan {
 
     /// All the rows of the answer. After an error, the statement is to be run as a report.
     pub fn run(&self, view: &Arc<dyn View>, scope: Scope<'_>) -> SqlResult<Vec<Vec<Value>>> {
-        run::all_rows(self, view, scope)
+        match self.answer(view, scope, &mut |_| None)? {
+            Answered::Gathered(rows) => Ok(rows),
+            Answered::Sent(_) => unreachable!("the offer was refused"),
+        }
+    }
+
+    /// The same, but a small answer is first offered as it lies.
+    pub fn answer(&self, view: &Arc<dyn View>, scope: Scope<'_>, offer: Offer<'_>) -> SqlResult<Answered> {
+        run::all_rows(self, view, scope, Budget::default(), offer)
+    }
+
+    /// The same for a plan that is tried before it is streamed. `None` if it is likely to be long.
+    pub fn try_to_answer(
+        &self,
+        view: &Arc<dyn View>,
+        scope: Scope<'_>,
+        offer: Offer<'_>,
+    ) -> Option<SqlResult<Answered>> {
+        let Query { offset, limit, .. } = &self.tree.query;
+        let has_few_keys = matches!(&self.loops.steps[0].feed, Feed::Table(way) if way.rows() <= TRIED_ROWS_MAX as f64);
+        let is_page = |(skip, take): (usize, usize)| skip.saturating_add(take) <= TRIED_ROWS_MAX;
+        (has_few_keys || row_bounds(offset, limit, &scope).is_ok_and(is_page))
+            .then(|| run::all_rows(self, view, scope, Budget::for_a_try(), offer))
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Reader<'a> {
     /// The values of the way's outer slots, as they were when it was opened.
     outer_row: &'a [Field<'a>],
     opened: Opened<'a>,
-    fetch: Option<Fetch>,
+    fetch: Option<Fetch<'a>>,
     fetched_rows: usize,
     /// The path to turn to if this one has not stopped early after all.
     narrowest: Option<Opened<'a>>,
@@ -99,6 +99,7 @@ impl<'a> Reader<'a> {
     /// The next row as the store gives it.
     fn next_unsorted(&mut self, store: &mut Store<'a>, budget: &mut Budget) -> SqlResult<Option<Fetched<'a>>> {
         let is_union = self.opened.path.legs.len() > 1;
+        let wants_key = is_union || self.narrowest.is_some() || !self.keys.is_empty() || !self.earlier_keys.is_empty();
         loop {
             let fetch = match &mut self.fetch {
                 Some(fetch) => fetch,
@@ -106,13 +107,12 @@ impl<'a> Reader<'a> {
                     let Some(read) = self.opened.reads.pop() else { return Ok(None) };
                     budget.bytes.spend(2 * size_of_val(&self.keys[..]))?;
                     self.earlier_keys.extend(self.keys.drain(..));
-                    self.fetch.insert(store.begin(self.way, read, budget)?)
+                    self.fetch.insert(store.begin(self.way, read, wants_key, budget)?)
                 }
             };
             if matches!(fetch, Fetch::Probe(_)) && budget.rows.check(1).is_err() {
                 store.raise_budget(&self.way.table, budget);
             }
-            let wants_key = is_union || self.narrowest.is_some() || !self.earlier_keys.is_empty();
             let Some(fetched) = store.fetch(fetch, wants_key, budget)? else {
                 self.fetch = None;
                 continue;
@@ -123,7 +123,7 @@ impl<'a> Reader<'a> {
                 ROWS_BEFORE_ESTIMATE => self.check_length(store, budget)?,
                 _ => {}
             }
-            if !self.earlier_keys.contains(fetched.key) {
+            if !wants_key || !self.earlier_keys.contains(fetched.key) {
                 self.keys.extend(is_union.then_some(fetched.key));
                 return Ok(Some(fetched));
             }

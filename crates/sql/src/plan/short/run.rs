@@ -25,10 +25,16 @@ use super::reader::{Reader, Store};
 use super::way::{Planning, Way};
 use crate::error::too_many_rows;
 use crate::memory::footprint;
+use crate::plan::answer::UNCLAIMED_BYTES_MAX;
 use crate::plan::order::SortKey;
 use crate::plan::select::row_bounds;
 use crate::plan::tree::{Condition, Query, Usage};
 use crate::scalar::{Expr, Scope};
+
+/// With its footer, this is the largest size that the allocator keeps at hand for each thread.
+const FIRST_ARENA_BYTES: usize = 4000;
+/// About what a number or a time takes in a reply.
+const WRITTEN_FIELD_BYTES: usize = 16;
 
 pub type Fields<'a> = &'a [Field<'a>];
 
@@ -74,9 +80,26 @@ struct Gathered<'a> {
 /// Values in the form in which they are compared. NULLs are equal, as for GROUP BY and DISTINCT.
 pub struct Key<'a>(pub Fields<'a>);
 
+/// What has become of a run's rows.
+pub enum Answered {
+    /// The sink has had so many, or has failed.
+    Sent(SqlResult<usize>),
+    Gathered(Vec<Vec<Value>>),
+}
+
+/// Is offered a small answer as it lies in the run's memory. `None` if it has not taken it.
+pub type Offer<'o> = &'o mut dyn FnMut(&[Fields<'_>]) -> Option<SqlResult<()>>;
+
 /// The whole answer of `plan`.
-pub fn all_rows(plan: &ShortPlan, view: &Arc<dyn View>, scope: Scope<'_>) -> SqlResult<Vec<Vec<Value>>> {
-    let (arena, members) = (Bump::with_capacity(4 << 10), Arena::with_capacity(0));
+pub fn all_rows(
+    plan: &ShortPlan,
+    view: &Arc<dyn View>,
+    scope: Scope<'_>,
+    mut budget: Budget,
+    offer: Offer<'_>,
+) -> SqlResult<Answered> {
+    let scope = Scope { parameters: &plan.invariants.parameters(&scope, &mut budget)?, ..scope };
+    let (arena, members) = (Bump::with_capacity(FIRST_ARENA_BYTES), Arena::with_capacity(0));
     let mut run = Run {
         plan,
         store: Store::new(view, scope, &arena),
@@ -87,9 +110,14 @@ pub fn all_rows(plan: &ShortPlan, view: &Arc<dyn View>, scope: Scope<'_>) -> Sql
         planning: Planning { context: scope.context, view: &**view },
         members: &members,
         scratch: Vec::new(),
-        budget: Budget::default(),
+        budget,
     };
     let rows = run.select(&plan.tree.query, &plan.loops, usize::MAX)?;
+    if is_small(&rows)
+        && let Some(sent) = offer(&rows)
+    {
+        return Ok(Answered::Sent(sent.map(|()| rows.len())));
+    }
     let mut answer = Vec::with_capacity(rows.len());
     for fields in rows {
         let mut values = Vec::with_capacity(fields.len());
@@ -100,7 +128,16 @@ pub fn all_rows(plan: &ShortPlan, view: &Arc<dyn View>, scope: Scope<'_>) -> Sql
         }
         answer.push(values);
     }
-    Ok(answer)
+    Ok(Answered::Gathered(answer))
+}
+
+/// Whether the rows, once they are written out, will be so few bytes that they are part of their connection's cost.
+fn is_small(rows: &[Fields<'_>]) -> bool {
+    let bytes = |field: &Field<'_>| match field {
+        Field::Text(bytes) | Field::Bytes(bytes) | Field::BigNumeric(bytes) => WRITTEN_FIELD_BYTES + bytes.len(),
+        _ => WRITTEN_FIELD_BYTES,
+    };
+    rows.iter().copied().flatten().map(bytes).sum::<usize>() <= UNCLAIMED_BYTES_MAX
 }
 
 impl<'a> Run<'a> {
@@ -283,7 +320,13 @@ impl<'a> Run<'a> {
 
     /// Copies a value into the arena.
     pub fn keep(&mut self, value: &Value) -> SqlResult<Field<'a>> {
-        self.budget.bytes.check(footprint(value))?;
+        match *value {
+            Value::Int(value) => return Ok(Field::Int(value)),
+            Value::Date(days) => return Ok(Field::Date(days)),
+            Value::Timestamp(micros) => return Ok(Field::Timestamp(micros)),
+            Value::Numeric(number) => return Ok(Field::Numeric(number)),
+            _ => self.budget.bytes.check(footprint(value))?,
+        }
         self.scratch.clear();
         Field::from(value).encode(&mut self.scratch);
         self.budget.bytes.spend(self.scratch.len())?;
