@@ -20,6 +20,9 @@ use crate::indexes::KeyedEntry;
 const UNTOLD_MAX: u64 = 32 << 10;
 /// Stepping over an entry costs about this part of looking at a version.
 pub const STEPS_FOR_A_VERSION: u64 = 16;
+/// A stream steps over at most so many entries before the merge has come as far. A folded segment may
+/// have left a hundred thousand in a row, and a probe that wants one page must not pay for them all.
+const STEPS_AHEAD_MAX: u64 = 8;
 /// The indexer looks at a sheet or a log each time that so many more of its candidates were of no use.
 const WASTE_FOR_A_CALL: u64 = 32;
 
@@ -84,6 +87,8 @@ pub struct Candidates {
 struct Stream {
     holder: Holder,
     head: Candidate,
+    /// If so, the head is of no use, and only says how far the stream has come.
+    has_paused: bool,
     /// For a run or a sheet: its entries, and the ranks that are left.
     entries: Option<RunReader>,
     ranks: Range<u64>,
@@ -220,6 +225,8 @@ impl Candidates {
                 if self.streams[index].search(&self.sources, range, self.hash)? {
                     self.move_stream(probe, index, true, steps_max)?;
                 }
+            } else if let Some(index) = self.open.pop_if(|index| self.streams[*index].has_paused) {
+                self.move_stream(probe, index, false, steps_max)?;
             } else if let Some(index) = self.open.pop() {
                 let head = &self.streams[index].head;
                 let is_repeat = self.has_present && head.rank() == self.present.rank();
@@ -274,6 +281,7 @@ impl Candidates {
     fn move_stream(&mut self, probe: &Probe, index: usize, is_first: bool, steps_max: u64) -> io::Result<()> {
         let (range, steps_before) = (self.range(probe), self.steps);
         let (sources, stream) = (&*self.sources, &mut self.streams[index]);
+        stream.has_paused = false;
         let has_candidate = match stream.holder {
             Holder::Log(log) => stream.move_in_log(sources, log, probe, range, is_first),
             Holder::Nobody => {
@@ -281,6 +289,10 @@ impl Candidates {
             }
             Holder::Run(_) | Holder::Sheet(_) => loop {
                 match stream.move_in_run(sources, probe)? {
+                    Moved::Past if self.steps - steps_before == STEPS_AHEAD_MAX && probe.also.is_empty() => {
+                        (self.steps, stream.has_paused) = (self.steps + 1, true);
+                        break true;
+                    }
                     Moved::Past if self.steps <= steps_max => self.steps += 1,
                     moved => break matches!(moved, Moved::ToCandidate),
                 }
