@@ -21,6 +21,8 @@ use crate::scalar::Scope;
 const ROWS_BEFORE_ESTIMATE: usize = 128;
 /// Estimates are rough, and count stale versions. A path is given up only if this share of one is too many.
 const ESTIMATE_TRUSTED: f64 = 0.5;
+/// A range of keys is estimated from the mean size of every table's recent rows, and may be far off.
+const KEY_ESTIMATE_TRUSTED: f64 = 0.05;
 
 /// One pass over the rows that a way finds.
 pub struct Reader<'a> {
@@ -146,7 +148,8 @@ impl<'a> Reader<'a> {
             let chooser = Chooser { way, view: &**store.view, scope: Scope { row: &row, ..store.scope } };
             self.opened.rows = chooser.open(path)?.map(|again| chooser.estimate(&again.reads));
         }
-        budget.rows.check((self.opened.rows.unwrap_or(0.0) * ESTIMATE_TRUSTED) as usize)
+        let trusted = if path.uses_index() { ESTIMATE_TRUSTED } else { KEY_ESTIMATE_TRUSTED };
+        budget.rows.check((self.opened.rows.unwrap_or(0.0) * trusted) as usize)
     }
 
     /// Reads the next rows among which the index has no order.
