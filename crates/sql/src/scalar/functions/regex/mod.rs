@@ -1,5 +1,6 @@
 //! The operators and functions of regular expressions.
 
+mod pieces;
 mod search;
 mod translate;
 mod ways;

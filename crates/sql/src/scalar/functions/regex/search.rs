@@ -3,8 +3,8 @@
 //! PostgreSQL and the regex crate agree on whether there is a match, and on where it starts. But PostgreSQL then takes the
 //! longest match (or the shortest, if the first quantifier is lazy) and gives earlier groups the most, where the crate takes
 //! the first that it finds. The two are the same for a *plain* expression: one with no alternatives, no repeated group, and
-//! quantifiers of one kind. For any other we find PostgreSQL's end, and give the groups only if [all the ways](super::ways) to
-//! match up to there agree on them.
+//! quantifiers of one kind. For any other we find PostgreSQL's end, and its groups [piece by piece](super::pieces).
+//! Where that cannot be done, we give the groups only if [all the ways](super::ways) to match up to there agree on them.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -17,6 +17,7 @@ use regex_automata::meta::Regex;
 use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::hir::{Hir, HirKind, Repetition};
 
+use super::pieces::Pieces;
 use super::translate::{Flags, Translation, refusal, translate};
 use super::ways::only_groups;
 
@@ -40,6 +41,7 @@ pub struct Compiled {
     regex: Regex,
     /// For an expression that is not plain.
     longest: OnceLock<Option<Regex>>,
+    pieces: OnceLock<Option<Pieces>>,
 }
 
 impl Compiled {
@@ -69,8 +71,9 @@ impl Compiled {
         let tree = regex_syntax::parse(&translation.pattern).map_err(|_| refusal(pattern))?;
         let regex = build(&tree, MatchKind::LeftmostFirst, &translation).ok_or_else(|| refusal(pattern))?;
         let key = (pattern.to_owned(), flags, collation.map(Collation::id));
+        let (longest, pieces) = Default::default();
         let (compiled, mut kept) =
-            (Arc::new(Compiled { key, translation, tree, regex, longest: OnceLock::new() }), KEPT.write());
+            (Arc::new(Compiled { key, translation, tree, regex, longest, pieces }), KEPT.write());
         if kept.len() == KEPT_MAX {
             kept.remove(0);
         }
@@ -108,6 +111,12 @@ impl Compiled {
     fn is_plain(&self) -> bool {
         let Translation { has_alternatives, repeats_group, lazy, .. } = &self.translation;
         !has_alternatives && !repeats_group && lazy.iter().all(|it| *it == lazy[0])
+    }
+
+    fn pieces(&self) -> Option<&Pieces> {
+        let suits = !self.translation.nests_group && !self.translation.lazy.contains(&true);
+        let pieces = || Pieces::of(&self.tree, |piece| build(piece, MatchKind::All, &self.translation));
+        suits.then(|| self.pieces.get_or_init(pieces))?.as_ref()
     }
 
     fn ambiguous(&self) -> SqlError {
@@ -154,6 +163,9 @@ impl Compiled {
             let mut captures = self.regex.create_captures();
             self.regex.search_captures(&Input::new(text).range(found.start..).anchored(Anchored::Yes), &mut captures);
             return Ok(captures.iter().map(|group| group.map(|span| &text[span.range()])).collect());
+        }
+        if let Some(groups) = self.pieces().and_then(|pieces| pieces.groups(text, found.clone())) {
+            return Ok(groups);
         }
         let groups = only_groups(&self.tree, text, found.clone()).filter(|_| !may_keep_old_group(&self.tree));
         let groups = groups

@@ -53,6 +53,8 @@ pub struct Translation {
     pub repeats_group: bool,
     /// How many capture. The crate drops one that is repeated no times.
     pub groups: usize,
+    /// One that captures is within other parentheses, which the crate may drop, but which to PostgreSQL are a piece.
+    pub nests_group: bool,
 }
 
 struct Translator<'a> {
@@ -61,6 +63,8 @@ struct Translator<'a> {
     collation: Option<&'a Collation>,
     out: Translation,
     refusal: SqlError,
+    /// How many parentheses are open.
+    depth: isize,
 }
 
 /// With no collation, only ASCII has case and classes.
@@ -72,7 +76,7 @@ pub fn translate(pattern: &str, mut flags: Flags, collation: Option<&Collation>)
         (flags, body) = (flags.with(letters)?, rest);
     }
     let mut translator =
-        Translator { rest: body.chars().peekable(), flags, collation, out: Translation::default(), refusal };
+        Translator { rest: body.chars().peekable(), flags, collation, out: Translation::default(), refusal, depth: 0 };
     translator.pattern().map(|()| translator.out)
 }
 
@@ -112,6 +116,7 @@ impl Translator<'_> {
                 }
                 _ => self.atom(next).map(|()| true)?,
             };
+            self.depth += isize::from(next == '(') - isize::from(next == ')');
             (may_repeat, after_group) = (is_atom, next == ')');
             if self.out.pattern.len() > TRANSLATED_BYTES_MAX {
                 return Err(self.refusal.clone());
@@ -127,6 +132,7 @@ impl Translator<'_> {
             _ => next.to_string(),
         };
         self.out.has_alternatives |= next == '|';
+        self.out.nests_group |= text == "(" && self.depth > 0;
         self.out.groups += usize::from(text == "(");
         self.push(&text);
         Ok(())
