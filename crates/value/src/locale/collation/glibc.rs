@@ -130,6 +130,11 @@ fn sort_as_one(locale: &LibcLocale, first: &str, second: char) -> bool {
     (0..3).any(|number| joined[level(&joined, number)] != apart[level(&apart, number)])
 }
 
+/// The primary weights in a key: those of the letters.
+pub fn first_level(key: &[u8]) -> &[u8] {
+    &key[level(key, 0)]
+}
+
 /// Where a level's weights are in a key, counting from 0.
 fn level(key: &[u8], number: usize) -> Range<usize> {
     let mut lengths = key.split(|&byte| byte == LEVEL_END).map(<[u8]>::len);

@@ -7,6 +7,7 @@
 //! Strings are equal only if their bytes are, except under a nondeterministic collation. So most statements that only
 //! test for equality, group or join need no library at all.
 
+mod ascii;
 mod characters;
 mod glibc;
 mod libraries;
@@ -174,6 +175,11 @@ impl Collation {
     pub fn compare(&self, left: &str, right: &str) -> SqlResult<Ordering> {
         let order = self.order()?.compare(left, right);
         Ok(if self.is_nondeterministic() { order } else { order.then_with(|| left.cmp(right)) })
+    }
+
+    /// Appends the weights of the text's letters, without their accents and case. Texts whose weights differ are ordered as those are.
+    pub fn primary_weights(&self, text: &str, out: &mut Vec<u8>) -> SqlResult<()> {
+        self.order().map(|order| order.primary_weights(text, out))
     }
 
     /// Bytes that compare as the text does.

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use freshet_types::settings::{CollationDefinition, CollationProvider};
 
-use super::glibc::SortKeys;
+use super::ascii::AsciiWeights;
+use super::glibc::{SortKeys, first_level};
 use super::libraries::{is_c, open_icu};
 use super::native::{IcuLocale, LibcLocale, libc_version};
 use super::{Unmatched, probe};
 
 pub enum Order {
     Bytes,
-    Libc(LibcLocale, SortKeys),
+    Libc(LibcLocale, SortKeys, Option<Box<AsciiWeights>>),
     Icu(Arc<IcuLocale>),
 }
 
@@ -62,7 +63,8 @@ impl Order {
                     let reason = format!("the C library's sort keys for {name} disagree with its comparisons");
                     Unmatched::new(reason, "Please report this, with the C library's version.")
                 })?;
-                Ok(Order::Libc(locale, keys))
+                let ascii = AsciiWeights::new(&locale).map(Box::new);
+                Ok(Order::Libc(locale, keys, ascii))
             }
             CollationProvider::Icu => open_icu(source).map(Order::Icu),
         }
@@ -72,7 +74,10 @@ impl Order {
     pub fn compare(&self, left: &str, right: &str) -> Ordering {
         match self {
             Order::Bytes => left.cmp(right),
-            Order::Libc(locale, _) => locale.compare(left, right),
+            Order::Libc(locale, _, ascii) => ascii
+                .as_ref()
+                .and_then(|ascii| ascii.compare(left, right))
+                .unwrap_or_else(|| locale.compare(left, right)),
             Order::Icu(locale) => locale.compare(left, right),
         }
     }
@@ -81,8 +86,18 @@ impl Order {
     pub fn weights(&self, text: &str) -> Vec<u8> {
         match self {
             Order::Bytes => text.into(),
-            Order::Libc(locale, keys) => keys.of(locale, text),
+            Order::Libc(locale, keys, _) => keys.of(locale, text),
             Order::Icu(locale) => locale.sort_key(text),
+        }
+    }
+
+    /// Appends bytes that compare as the text does, unless they are equal.
+    pub fn primary_weights(&self, text: &str, out: &mut Vec<u8>) {
+        match self {
+            Order::Bytes => out.extend_from_slice(text.as_bytes()),
+            Order::Libc(_, _, Some(ascii)) if text.is_ascii() => ascii.append(text, out),
+            Order::Libc(locale, ..) => out.extend_from_slice(first_level(&locale.transform(text))),
+            Order::Icu(locale) => out.extend(locale.sort_key(text)),
         }
     }
 

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use proptest::test_runner::TestRunner;
 
 use super::characters::Characters;
-use super::native::libc_version;
+use super::native::{LibcLocale, libc_version};
 use super::order::Order;
 use super::{Collations, probe};
 
@@ -26,7 +26,9 @@ fn english() -> CollationDefinition {
 fn sort_keys_order_text_as_the_c_library_compares_it() {
     let collations = Collations::of_source(&[english()]);
     let english = collations.find("english").unwrap();
+    let (library, ascii) = (LibcLocale::open("en_US.UTF-8").unwrap(), String::from_iter('\u{1}'..='\u{7f}'));
     let alphabets = [
+        &ascii,
         "aA1 -",
         "aé\u{301}\u{300}½²12'’",
         "a日本😀\u{200b}яЯ1 ",
@@ -47,6 +49,12 @@ fn sort_keys_order_text_as_the_c_library_compares_it() {
             words.sort_by_cached_key(|word| english.sort_key(word).unwrap());
             let disorder = words.windows(2).find(|pair| english.compare(&pair[0], &pair[1]).unwrap().is_gt());
             assert_eq!(disorder, None);
+            assert!(words.windows(2).all(|pair| library.compare(&pair[0], &pair[1]).is_le()));
+            assert!(words.iter().is_sorted_by_key(|word| {
+                let mut weights = Vec::new();
+                english.primary_weights(word, &mut weights).unwrap();
+                weights
+            }));
             Ok(())
         });
         assert!(outcome.is_ok(), "in {alphabet}");
