@@ -10,7 +10,7 @@ use datafusion::arrow::array::{
     FixedSizeBinaryBuilder, Float64Array, Float64Builder, Int64Array, Int64Builder, RecordBatch, RecordBatchOptions,
     StringArray, StringBuilder,
 };
-use datafusion::arrow::datatypes::{DataType, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::arrow::error::ArrowError;
 use datafusion::common::ScalarValue;
 use freshet_types::row::Field;
@@ -52,6 +52,12 @@ pub fn data_type(ty: Type) -> DataType {
 pub fn under_schema(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, ArrowError> {
     let (_, columns, rows) = batch.into_parts();
     RecordBatch::try_new_with_options(schema.clone(), columns, &RecordBatchOptions::new().with_row_count(Some(rows)))
+}
+
+/// The schema of `rows`, for those and others like them. The arms of a union need not agree on which columns may be NULL.
+pub fn all_nullable(rows: &RecordBatch) -> SchemaRef {
+    let fields = rows.schema_ref().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
 }
 
 /// The makings of a batch.

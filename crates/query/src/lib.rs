@@ -11,12 +11,14 @@
 //!
 //! columns        how values lie in Arrow arrays      pool   the memory that all queries share
 //! numerics       how numerics do                     joins  their order, from samples of the tables
+//! collator       a collation that a plan can own
 //! dependencies   keeps DataFusion from a false inference
 //! ```
 
 mod barrier;
 mod bind;
 mod cache;
+mod collator;
 mod columns;
 mod dependencies;
 mod engine;
@@ -89,8 +91,7 @@ impl QueryEngine for Reports {
     ) -> SqlResult<Box<dyn QueryRows>> {
         let (frame, calls) = Frame::of_report(view.clone());
         let report = bind::bind(statement, parameters, view, &Context { frame, ..context.clone() })?;
-        let first_rows = context.first_rows.as_ref().and_then(|rows| rows.get().copied()).unwrap_or(usize::MAX);
-        let batches = Some(self.engine.start(report.plan, row_reservation, first_rows));
+        let batches = Some(self.engine.start(report.plan, row_reservation, context));
         Ok(Box::new(Rows {
             columns: report.columns,
             explain: report.explain,
@@ -111,11 +112,8 @@ impl QueryEngine for Reports {
         engine::on_own_thread(&context.interrupt, async || {
             let bind::Report { plan, columns, explain } = bind::bind(statement, parameters, view, context)?;
             // The caller may hold memory for wide rows itself, so this must not wait for that for ever.
-            let batches = Some(self.engine.start_nested(
-                plan,
-                RowReservation::new(context.memory.clone(), true),
-                context.frame.depth,
-            ));
+            let batches =
+                Some(self.engine.start_nested(plan, RowReservation::new(context.memory.clone(), true), context));
             let mut rows = Rows { columns, explain, batches, unread: None, _calls: None };
             while let Some(next) = rows.next().await?
                 && take(next)?

@@ -1,6 +1,6 @@
 //! The memory that all queries share. Operators that can spill get equal shares of what the others
-//! leave. A hash join cannot spill, and would leave them nothing: it is refused early instead, and its
-//! query starts again with joins that sort. The [`Cache`] has what nobody else wants.
+//! leave. A hash join's table is of use only whole, and would leave them nothing: it is refused early instead, and then
+//! spills or has its query start again. The [`Cache`] has what nobody else wants.
 
 use std::fmt;
 use std::sync::Arc;
@@ -11,6 +11,9 @@ use datafusion::execution::memory_pool::{FairSpillPool, MemoryConsumer, MemoryLi
 use super::cache::Cache;
 
 const CACHE_SCAN: &str = "CacheScan";
+/// The name for an operator that can spill, but for which one partition's share would be too little. It is refused once half
+/// of the pool is taken.
+pub const SPILLS_LATE: &str = "SpillsLate";
 
 pub struct Pool {
     fair: FairSpillPool,
@@ -75,6 +78,9 @@ impl MemoryPool for Pool {
         let name = reservation.consumer().name();
         if name.starts_with("HashJoin") && self.reserved() + bytes > self.bytes / 3 * 2 {
             return resources_err!("there is no room for a hash join");
+        }
+        if name == SPILLS_LATE && self.reserved() + bytes > self.bytes / 2 {
+            return resources_err!("there is no room for more rows");
         }
         if name == CACHE_SCAN && self.reserved() + bytes > self.bytes / 6 {
             return resources_err!("there is no room for a zone");

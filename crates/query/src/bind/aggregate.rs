@@ -25,8 +25,10 @@ use super::relation::{Attribute, Typed};
 use super::scope::{Clause, columns_used};
 use super::window::{self, Window};
 use super::{Binder, refuse};
+use crate::collator::Collator;
 use crate::columns::data_type;
 use crate::error::Explained;
+use crate::functions::collated_extreme::collated_extreme;
 use crate::functions::comparable::{comparable, sorts_as_stored};
 use crate::functions::exact::Fold;
 use crate::functions::extreme::extreme;
@@ -223,9 +225,9 @@ impl Binder<'_> {
                 &feed,
             ));
         }
+        let (better, is_char) = (if name == "min" { Ordering::Less } else { Ordering::Greater }, matches!(ty, Char(_)));
         if matches!((name, rest), ("min" | "max", [])) && self.shows_order_of_ties(value, &feed)? {
-            let is_char = matches!(ty, Char(_));
-            let function = extreme(if name == "min" { Ordering::Less } else { Ordering::Greater }, is_char);
+            let function = extreme(better, is_char);
             let args = vec![self.key(Purpose::Order, value.clone())?, expr];
             return Ok(self.fold_in_order(function, args, if matches!(ty, Varchar(_)) { Text } else { ty }, &feed));
         }
@@ -238,6 +240,11 @@ impl Binder<'_> {
             && is_string(ty)
             && let Some(collation) = self.collation_for(Purpose::Order, value)?
         {
+            if feed.window.is_none() && matches!(ty, Text | Varchar(_) | Char(_)) {
+                let function =
+                    collated_extreme(Collator::new(&self.context.locale, collation.number()), better, is_char);
+                return Ok(self.fold(function, vec![expr], if is_char { Char(None) } else { Text }, &feed));
+            }
             return self
                 .collated_extreme(value.clone(), collation, |it, key| it.fold(extreme(), vec![key], Bytea, &feed));
         }

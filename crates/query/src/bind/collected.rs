@@ -1,6 +1,7 @@
 //! The aggregates that need all of a group's values at once. Each [collects](crate::functions::collect) them into an array,
-//! and hands that to a scalar function.
+//! and hands that to a scalar function. Most [percentiles](crate::functions::percentile) do without the array, whose size is limited.
 
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit, scalar_subquery, when};
 use freshet_sql::scalar::check_overloads;
@@ -17,6 +18,7 @@ use super::{Binder, refuse};
 use crate::error::Explained;
 use crate::functions::collect::collect;
 use crate::functions::in_order::in_order;
+use crate::functions::percentile::{Percentile, Pick};
 
 impl Binder<'_> {
     pub fn collecting(&mut self, name: &str, args: &[Typed], feed: &Feed) -> SqlResult<Typed> {
@@ -89,7 +91,7 @@ impl Binder<'_> {
             return Err(misplaced(clause));
         }
         check_overloads(&call.name, (0..=direct.len()).map(|_| None), &self.context.locale)?;
-        let (values, sort) = self.in_clause(Clause::Rows(IN_AGGREGATE), |binder| {
+        let (values, sort, value, feed) = self.in_clause(Clause::Rows(IN_AGGREGATE), |binder| {
             let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
             let (value, mut feed) =
                 (binder.expr(&by.expr)?, Feed { distinct: false, filter, order: Vec::new(), window: None });
@@ -98,13 +100,28 @@ impl Binder<'_> {
             if name == "percentile_cont" && category(value.ty) == Some(Category::Number) {
                 value = Typed::new(binder.cast(value, Type::Float8)?, Type::Float8);
             }
-            Ok((binder.collect(&value, &feed)?, binder.sort(value, by)?))
+            Ok((binder.collect(&value, &feed)?, binder.sort(value.clone(), by)?, value, feed))
         })?;
-        let mut first = vec![values, flag(!sort.asc)];
+        let mut first = vec![values.clone(), flag(!sort.asc)];
         if matches!(name, "rank" | "percent_rank" | "cume_dist") {
             first.push(flag(sort.nulls_first));
         }
-        self.apply_with(&format!("ordered {name}"), first, direct)
+        let result = self.apply_with(&format!("ordered {name}"), first, direct)?;
+
+        // Binding that has settled the types. If it is now replaced, nothing reads the array, and the optimiser drops it.
+        let Expr::ScalarFunction(of_array) = &result.expr else { return Ok(result) };
+        let (pick, fractions) = match (name, &of_array.args[..]) {
+            (_, [array, ..]) if *array != values.expr => return Ok(result),
+            ("percentile_cont", [_, _, Expr::Literal(fractions, _)]) => (Pick::Continuous, fractions.clone()),
+            ("percentile_disc", [_, _, Expr::Literal(fractions, _)]) => (Pick::Discrete, fractions.clone()),
+            ("mode", [_, _]) => (Pick::Mode, ScalarValue::Null),
+            _ => return Ok(result),
+        };
+        let (is_descending, value_type, returns) = (!sort.asc, value.ty, result.ty);
+        let function = Percentile { pick, fractions, is_descending, value_type, returns, is_ranked: false }.function();
+        let key = Some(sort.expr).filter(|key| *key != value.expr && !matches!(value.ty, Type::Float4 | Type::Float8));
+        let args = [value.expr].into_iter().chain(key).collect();
+        Ok(Typed { expr: self.fold(function, args, returns, &feed).expr, ..result })
     }
 }
 

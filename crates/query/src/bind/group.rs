@@ -4,7 +4,6 @@
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::functions_aggregate::count::count;
-use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use freshet_sql::scalar::Purpose;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
@@ -14,12 +13,13 @@ use super::keys::{GroupKeys, Key, ambiguous_key};
 use super::relation::{Attribute, Relation, build, extend};
 use super::scope::columns_used;
 use super::shared::{has_varying_argument, share};
-use super::window::row_number;
 use super::{Binder, refuse};
 use crate::columns;
 use crate::error::{Explained, external};
+use crate::functions::any_value;
 use crate::functions::comparable::sorts_as_stored;
 use crate::functions::fence::fenced;
+use crate::functions::first_row::first_row;
 
 /// How to ask of a group what was asked of a row.
 pub struct Grouping {
@@ -106,7 +106,7 @@ impl Binder<'_> {
         let (mut plan, group_by, mut aggregates) = self.keyed(plan, &grouped)?;
         let scope = self.scope();
         for (repeat, values) in &scope.repeats {
-            let numbered = row_number([&group_by[..], values].concat(), Vec::new());
+            let numbered = first_row([&group_by[..], values].concat());
             plan = build(plan, |plan| plan.window([repeat.defined_as(numbered)]))?;
         }
         for (result, call) in &scope.aggregates {
@@ -167,7 +167,7 @@ impl Binder<'_> {
 }
 
 fn any_value(column: &Attribute) -> Expr {
-    column.defined_as(first_value(column.expr(), Vec::new()))
+    column.defined_as(any_value::any_value(column.expr()))
 }
 
 impl Grouping {

@@ -67,6 +67,7 @@ use self::query::CommonTable;
 use self::relation::build;
 use self::scope::Scope;
 pub use self::shared::ROWS_MAX;
+pub use self::window::row_number;
 use super::error::Explained;
 
 pub struct Report {

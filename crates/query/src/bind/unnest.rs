@@ -12,7 +12,6 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType};
 use datafusion::functions_aggregate::count::count;
-use datafusion::functions_aggregate::first_last::first_value;
 use datafusion::functions_aggregate::min_max::max;
 use datafusion::logical_expr::expr::{Case, ScalarFunction, SetComparison};
 use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction_owned};
@@ -31,6 +30,7 @@ use super::shared::{count_nodes, is_volatile, share, varies_anywhere};
 use super::{Binder, refuse};
 use crate::dependencies::erase_dependencies;
 use crate::error::{Explained, external};
+use crate::functions::any_value::any_value;
 use crate::functions::deferred::{Failure, is_deferred};
 use crate::functions::only::only;
 use crate::functions::operation::Operation;
@@ -280,7 +280,7 @@ impl Binder<'_> {
         if inner.max_rows().is_some_and(|rows| rows <= 1) {
             return Ok((build(inner, |plan| plan.project([first.defined_as(value)]))?, first.expr()));
         }
-        let aggregates = [first.defined_as(first_value(value, Vec::new())), rows.defined_as(count(lit(1)))];
+        let aggregates = [first.defined_as(any_value(value)), rows.defined_as(count(lit(1)))];
         Ok((build(inner, |plan| plan.aggregate(Vec::<Expr>::new(), aggregates))?, only(first.expr(), rows.expr())))
     }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::concat_batches;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
@@ -16,6 +16,7 @@ use datafusion::physical_plan::projection::{ProjectionExec, ProjectionExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::gathering::may_be_long;
+use super::spilled::weigh;
 use super::tap::Tap;
 use crate::error::external;
 use crate::scan::reader::BatchGauge;
@@ -43,7 +44,7 @@ fn long_columns(list: &ProjectionExec) -> Vec<usize> {
 fn in_slices(list: &ProjectionExec) -> Arc<dyn ExecutionPlan> {
     // Not the operator itself, which would keep the tables of the joins beneath it.
     let (columns, schema, long_columns) = (list.expr().to_vec(), list.schema(), long_columns(list));
-    Tap::computing(list, list.input().clone(), move |batches, task| {
+    Tap::computing(list, list.input().clone(), "InPlace", move |batches, task| {
         let slicer = Slicer {
             columns: columns.clone(),
             schema: schema.clone(),
@@ -111,8 +112,4 @@ impl Slicer {
         let options = RecordBatchOptions::new().with_row_count(Some(input.num_rows()));
         Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns.collect::<Result<_>>()?, &options)?)
     }
-}
-
-fn weigh<'a>(arrays: impl IntoIterator<Item = &'a ArrayRef>) -> Result<usize> {
-    arrays.into_iter().map(|array| Ok(array.to_data().get_slice_memory_size()?)).sum()
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{concat, take};
-use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -18,11 +17,10 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, GroupClusteringMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 
+use super::begun::begun;
 use crate::kernels::groups::Groups;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -105,9 +103,7 @@ async fn aggregate(
         }
     };
     let (given, schema) = (totals.finish()?, input.schema());
-    let rest = Box::pin(RecordBatchStreamAdapter::new(schema.clone(), stream::iter([Ok(left_over)]).chain(input)));
-    let rest = Arc::new(Rest { schema: schema.clone(), batches: Mutex::new(Some(rest)) });
-    let rest = Arc::new(StreamingTableExec::try_new(schema, vec![rest], None, [], false, None)?);
+    let rest = begun(schema, stream::iter([Ok(left_over)]).chain(input))?;
     let general = plan.replace_children(vec![rest], ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))?;
     Ok(stream::iter(given.map(Ok)).chain(general.execute(0, task)?).boxed())
 }
@@ -172,27 +168,5 @@ impl<'a> Totals<'a> {
             columns.extend(accumulator.state(EmitTo::All)?);
         }
         Ok(Some(RecordBatch::try_new(self.aggregate.schema(), columns)?))
-    }
-}
-
-/// An input that has been begun.
-struct Rest {
-    schema: SchemaRef,
-    batches: Mutex<Option<SendableRecordBatchStream>>,
-}
-
-impl fmt::Debug for Rest {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Rest")
-    }
-}
-
-impl PartitionStream for Rest {
-    fn schema(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        self.batches.lock().take().expect("it is executed once")
     }
 }

@@ -59,8 +59,10 @@ fn has_arms(plan: &Plan) -> bool {
         || !reads_all_first(plan) && plan.children().into_iter().any(has_arms)
 }
 
-fn reads_all_first(plan: &Plan) -> bool {
-    (plan.is::<SortExec>() || plan.is::<AggregateExec>()) && plan.properties().emission_type == EmissionType::Final
+/// Whether `plan` gives no row until it has read all of its input.
+pub fn reads_all_first(plan: &Plan) -> bool {
+    let may = plan.is::<SortExec>() || plan.is::<AggregateExec>();
+    may && plan.properties().emission_type == EmissionType::Final || ["WholeSort", "ManyGroups"].contains(&plan.name())
 }
 
 fn gather(plan: Plan, everywhere: bool) -> Result<Plan> {

@@ -6,13 +6,14 @@
 //! A query is as wide as its input is worth, and narrower when others are running, so that the
 //! batches in flight, which the pool does not see, do not grow with the number of queries.
 //!
-//! Until a query has given its first row it can start again, and does so for several reasons. A hash join
-//! cannot spill, so one that runs out of memory is tried with joins that sort, and sorts that spill. And DataFusion
-//! sizes its batches in rows, so a scan that meets wide rows asks for smaller ones, and so does a sort by long keys.
+//! Until a query has given its first row it can start again, and does so for several reasons. One that runs out of
+//! memory although its operators spill is tried with smaller batches, and with joins and percentiles that sort.
+//! DataFusion sizes its batches in rows, so a scan that meets wide rows asks for smaller ones, and so does a sort by long keys.
 //! And what fails on the data may have been computed for a row that is dropped later, so the query gets [a second plan](carry_failures).
 
 mod admission;
 mod arms_in_turn;
+mod begun;
 mod cancel;
 mod cancellation;
 mod computed_rows;
@@ -22,24 +23,36 @@ mod deferring;
 mod estimate;
 mod fences;
 mod few_groups;
+mod first_rows;
 mod gathering;
+mod held_rows;
 mod join_sides;
+mod join_table;
 mod last_projection;
+mod many_groups;
 mod nested;
 mod optimizer;
 mod orderings;
 mod projections;
+mod ranked_percentiles;
 mod runtimes;
 mod semi_joins;
+mod shared_keys;
 mod slow_orders;
 mod sort_memory;
+mod sorts;
 mod spill_room;
+mod spilled;
+mod spilling_joins;
 mod spilling_sorts;
 mod subquery_order;
 mod tap;
+mod top_rows;
 mod unordered;
 mod watched_window;
+mod window_calls;
 mod window_memory;
+mod windows;
 
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
@@ -49,8 +62,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::compute::concat_batches;
-use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStateBuilder};
@@ -58,10 +69,9 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use freshet_sql::memory::{Claim, RowReservation};
-use freshet_sql::statement::Ahead;
+use freshet_sql::statement::{Ahead, Context};
 use freshet_sql::threads::Background;
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
-use futures::stream::Fuse;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -76,32 +86,34 @@ use self::deferring::defer_failures;
 use self::estimate::Estimate;
 use self::few_groups::expect_few_groups;
 use self::gathering::{MatchedRows, gather_by_weight};
+use self::held_rows::{Answer, Holding, joins_end_first};
 use self::last_projection::slice_last_projection;
+use self::many_groups::share_groups;
 pub use self::nested::on_own_thread;
 use self::optimizer::{first_rules, optimize};
 use self::orderings::physical_rules;
+use self::ranked_percentiles::rank_percentiles;
 use self::runtimes::Runtimes;
 use self::sort_memory::{Spills, is_of_a_sort, share_sorts_memory};
+use self::sorts::sort_in_one_piece;
 use self::spill_room::SpillRoom;
+use self::spilling_joins::let_joins_spill;
 use self::spilling_sorts::{let_sorts_spill, let_whole_sorts_spill};
 use self::subquery_order::sequence_subqueries;
+use self::top_rows::bound_top_rows;
 use self::window_memory::charge_windows;
+use self::windows::stream_windows;
 use crate::bind::{carry_failures, may_fail_late};
 use crate::error::{Explained, blames_data, panicked};
 use crate::joins::Samples;
 use crate::patience::while_wanted;
-use crate::pool::Pool;
+use crate::pool::{Pool, SPILLS_LATE};
 use crate::scan::join_keys::pass_keys_to_scans;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
 use crate::scan::table::PARTITION_BYTES_MIN;
 
 /// Batches computed ahead of the client.
 const BATCHES_AHEAD_MAX: usize = 1;
-
-/// So much of an answer is held back until there is more, or no more, if the query may need its second plan.
-/// But never more than its client is waiting for: the rows after those may fail, or never come.
-const HELD_ROWS_MAX: usize = 1024;
-const HELD_BYTES_MAX: usize = 1 << 20;
 
 /// For a query that has run out of memory once. Merging spilled runs takes a batch of each.
 const BATCH_ROWS_FRUGAL: usize = 512;
@@ -153,7 +165,9 @@ struct Query {
     has_given_rows: AtomicBool,
     /// How many of the source's functions enclose it. Unless none does, it is [nested].
     call_depth: u32,
-    first_rows: usize,
+    /// The first plan was stopped because its answer could not be held back.
+    is_too_long_to_hold: AtomicBool,
+    context: Arc<Context>,
 }
 
 struct Output {
@@ -163,6 +177,25 @@ struct Output {
     /// Only the first has it.
     place: Option<OwnedSemaphorePermit>,
     ahead: Ahead,
+}
+
+/// Which of a query's plans runs.
+#[derive(Clone, Copy, PartialEq)]
+enum Version {
+    /// Its rows are [held back](held_rows) while the second might still be needed.
+    First,
+    /// It carries failures to where they are read.
+    Second,
+    /// The first, when the second has been refused.
+    Only,
+}
+
+/// A plan that has been optimised.
+struct Planned {
+    plan: LogicalPlan,
+    /// As it was bound, if a second plan may yet be made of that.
+    bound: Option<LogicalPlan>,
+    has_wide_rows: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -247,13 +280,13 @@ impl Engine {
         MemoryConsumer::new(name).register(&self.shared.template.runtime_env().memory_pool)
     }
 
-    pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, first_rows: usize) -> Batches {
-        self.start_on(&self.planners, plan, row_reservation, first_rows, 0)
+    pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, context: &Context) -> Batches {
+        self.start_on(&self.planners, plan, row_reservation, context, 0)
     }
 
     /// Starts a function's query in the runtime of [`on_own_thread`].
-    pub fn start_nested(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, call_depth: u32) -> Batches {
-        self.start_on(&Handle::current(), plan, row_reservation, usize::MAX, call_depth)
+    pub fn start_nested(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, context: &Context) -> Batches {
+        self.start_on(&Handle::current(), plan, row_reservation, context, context.frame.depth)
     }
 
     fn start_on(
@@ -261,7 +294,7 @@ impl Engine {
         runtime: &Handle,
         plan: LogicalPlan,
         row_reservation: Arc<RowReservation>,
-        first_rows: usize,
+        context: &Context,
         call_depth: u32,
     ) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
@@ -273,7 +306,8 @@ impl Engine {
             row_reservation,
             out,
             has_given_rows,
-            first_rows,
+            is_too_long_to_hold: false.into(),
+            context: Arc::new(context.clone()),
             call_depth,
         });
         let task = runtime.spawn(async move {
@@ -288,22 +322,34 @@ impl Engine {
 
 impl Query {
     async fn run(self: Arc<Self>, plan: LogicalPlan) -> SqlResult<()> {
-        let error = match self.run_plan(plan.clone(), false).await {
-            Err(error) if self.call_depth > SECOND_PLAN_DEPTH_MAX => return Err(error),
-            Err(error) if blames_data(&error) && !self.has_given_rows.load(Relaxed) => error,
+        if self.call_depth > SECOND_PLAN_DEPTH_MAX {
+            return self.run_plan(&plan, Version::Only).await;
+        }
+        let is_too_long = || self.is_too_long_to_hold.load(Relaxed);
+        let error = match self.run_plan(&plan, Version::First).await {
+            Err(error) if (blames_data(&error) || is_too_long()) && !self.has_given_rows.load(Relaxed) => error,
             outcome => return outcome,
         };
         let is_refusal = |state| [SqlState::FEATURE_NOT_SUPPORTED, SqlState::OUT_OF_MEMORY].contains(&state);
-        match self.run_plan(plan, true).await {
-            Err(second) if is_refusal(second.state) && !self.has_given_rows.load(Relaxed) => Err(error),
+        match self.run_plan(&plan, Version::Second).await {
+            outcome if self.has_given_rows.load(Relaxed) => outcome,
+            Err(second) if is_too_long() && !blames_data(&second) => self.run_plan(&plan, Version::Only).await,
+            Err(second) if is_refusal(second.state) => Err(error),
             outcome => outcome,
         }
     }
 
-    async fn run_plan(self: &Arc<Self>, plan: LogicalPlan, carries_failures: bool) -> SqlResult<()> {
+    async fn run_plan(self: &Arc<Self>, bound: &LogicalPlan, version: Version) -> SqlResult<()> {
         let Shared { template, admission, spill_room, .. } = &*self.shared;
-        let plan = Arc::new(self.cancellation.watch(self.optimize_in_turn(plan, carries_failures).await?).explained()?);
+        let plan = self.optimize_in_turn(bound.clone(), version == Version::Second).await?;
+        let plan = self.cancellation.watch(plan).explained()?;
         let estimate = Estimate::of(&plan)?;
+        let may_change = version == Version::First && !self.row_reservation.is_for_a_write() && may_fail_late(&plan);
+        let plan = Arc::new(Planned {
+            plan,
+            bound: may_change.then(|| bound.clone()),
+            has_wide_rows: estimate.taken_bytes_max > 0,
+        });
         let (width, matched_rows) = (self.width(estimate), MatchedRows::new(estimate.taken_bytes_max));
         let mut next = Some(Tuning { width, batch_rows: BATCH_ROWS_MAX, hash_joins: true, matched_rows });
         while let Some(tuning) = next {
@@ -375,7 +421,7 @@ impl Query {
     /// Sends all the rows, or none of them and returns how to try again.
     async fn attempt(
         self: Arc<Self>,
-        plan: Arc<LogicalPlan>,
+        plan: Arc<Planned>,
         tuning: Tuning,
         mut place: Option<OwnedSemaphorePermit>,
     ) -> SqlResult<Option<Tuning>> {
@@ -410,11 +456,11 @@ impl Query {
 
     async fn first_batch(
         &self,
-        plan: &LogicalPlan,
+        Planned { plan, bound, has_wide_rows }: &Planned,
         tuning: Tuning,
         sizing: &Arc<BatchSizing>,
         spills: &Arc<Spills>,
-    ) -> SqlResult<(Option<RecordBatch>, Fuse<SendableRecordBatchStream>)> {
+    ) -> SqlResult<(Option<RecordBatch>, Answer)> {
         let mut planner = self.shared.template.clone();
         let config = planner.config_mut();
         *config = config.clone().with_target_partitions(tuning.width).with_batch_size(tuning.batch_rows);
@@ -422,36 +468,49 @@ impl Query {
         config.set_extension(spills.clone());
         config.set_extension(Arc::new(tuning.matched_rows));
         config.set_extension(self.row_reservation.clone());
+        config.set_extension(self.context.clone());
         config.options_mut().optimizer.prefer_hash_join = tuning.hash_joins;
-        let physical = planner.query_planner().create_physical_plan(plan, &planner).await;
+        let ranked = (!tuning.hash_joins).then(|| rank_percentiles(plan.clone())).transpose().explained()?;
+        let physical = planner.query_planner().create_physical_plan(ranked.as_ref().unwrap_or(plan), &planner).await;
+        // Operators that hold batches of their own, uncounted, are only for rows of an ordinary length.
+        let is_roomy = tuning.batch_rows == BATCH_ROWS_MAX && !has_wide_rows;
         let physical = physical
             .and_then(pass_keys_to_scans)
+            .and_then(bound_top_rows)
+            .and_then(|plan| if *has_wide_rows { Ok(plan) } else { let_joins_spill(plan) })
             .and_then(|plan| if tuning.hash_joins { let_whole_sorts_spill(plan) } else { let_sorts_spill(plan) })
             .and_then(defer_failures)
             .and_then(sequence_subqueries)
+            .and_then(stream_windows)
             .and_then(charge_windows)
             .and_then(expect_few_groups)
             .and_then(gather_by_weight)
             .and_then(yield_after_joins)
+            .and_then(|plan| if is_roomy { share_groups(plan).and_then(sort_in_one_piece) } else { Ok(plan) })
             .and_then(share_sorts_memory)
             .and_then(|plan| if self.row_reservation.is_for_a_write() { Ok(plan) } else { slice_last_projection(plan) })
             .and_then(compute_in_slices)
             .explained()?;
-        let mut stream = execute_stream(physical, planner.task_ctx()).explained()?.fuse();
-        let Some(mut first) = stream.try_next().await.explained()? else { return Ok((None, stream)) };
-        let is_small = |rows: &RecordBatch| {
-            rows.num_rows() < HELD_ROWS_MAX.min(self.first_rows)
-                && rows.get_array_memory_size() < HELD_BYTES_MAX
-                && self.row_reservation.claim().is_none()
+        let bound = bound.as_ref().filter(|_| !joins_end_first(&physical));
+        let rows = execute_stream(physical, planner.task_ctx()).explained()?;
+        let mut answer = match bound {
+            Some(bound) => self.hold(rows, bound).await?,
+            None => rows.boxed(),
         };
-        let holds_back = is_small(&first) && !self.row_reservation.is_for_a_write() && may_fail_late(plan);
-        while holds_back
-            && is_small(&first)
-            && let Some(next) = stream.try_next().await.explained()?
-        {
-            first = concat_batches(&all_nullable(&first), [&first, &next]).map_err(Into::into).explained()?;
-        }
-        Ok((Some(first), stream))
+        Ok((answer.try_next().await.explained()?, answer))
+    }
+
+    async fn hold(&self, rows: SendableRecordBatchStream, bound: &LogicalPlan) -> SqlResult<Answer> {
+        let reservation = MemoryConsumer::new(SPILLS_LATE).register(&self.shared.template.runtime_env().memory_pool);
+        let first_rows = self.context.first_rows.as_ref().filter(|_| self.call_depth == 0);
+        let first_rows = first_rows.and_then(|rows| rows.get().copied()).unwrap_or(usize::MAX);
+        let holding = Holding { first_rows, row_reservation: &self.row_reservation, reservation };
+        let cancellation = self.cancellation.clone();
+        let has_second_plan = || while_wanted(move || cancellation.check(), || carry_failures(bound.clone())).is_ok();
+        holding.hold(rows, has_second_plan).await.explained()?.ok_or_else(|| {
+            self.is_too_long_to_hold.store(true, Relaxed);
+            SqlError::new(SqlState::INTERNAL_ERROR, "the answer is too long to hold back")
+        })
     }
 }
 
@@ -472,6 +531,9 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
     options.explain.physical_plan_only = true;
     // Its two planners can disagree on whether a CASE may be NULL.
     options.execution.skip_physical_aggregate_schema_check = true;
+    // A first stage pays only while its groups fit a processor's cache. After that it passes its rows on as they are.
+    options.execution.skip_partial_aggregation_probe_rows_threshold = 8 * BATCH_ROWS_MAX;
+    options.execution.skip_partial_aggregation_probe_ratio_threshold = 0.4;
     // It may interleave a UNION's inputs, and then change their partitions.
     options.optimizer.prefer_existing_union = true;
     // It takes memory for as many groups as a LIMIT allows, before it has read a row, and the pool does not see that.
@@ -486,10 +548,4 @@ fn template(resources: Arc<RuntimeEnv>, pool: Arc<Pool>, pool_bytes: usize) -> S
         .with_config(config)
         .with_runtime_env(resources)
         .build()
-}
-
-/// The arms of a union need not agree on which columns may be NULL.
-fn all_nullable(rows: &RecordBatch) -> SchemaRef {
-    let fields = rows.schema_ref().fields().iter().map(|field| Field::clone(field).with_nullable(true));
-    Arc::new(Schema::new(Vec::from_iter(fields)))
 }

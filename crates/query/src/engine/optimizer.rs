@@ -15,6 +15,7 @@ use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule};
 
 use super::copied_conditions::MoveConditions;
+use super::first_rows::count_first_rows;
 use super::semi_joins::reduce_semi_joins;
 use crate::dependencies::{Rule, without_dependencies};
 use crate::functions::bound::specialize;
@@ -46,7 +47,7 @@ fn stoppable(rules: Vec<Rule>) -> Vec<Rule> {
 /// The session has the [`first_rules`].
 pub fn optimize(plan: &LogicalPlan, samples: &Samples, session: &SessionState) -> Result<LogicalPlan> {
     let plan = reduce_semi_joins(session.optimize(plan)?)?;
-    let plan = use_kernels(without_fences(order_joins(plan, samples, session)?)?)?;
+    let plan = use_kernels(count_first_rows(without_fences(order_joins(plan, samples, session)?)?)?)?;
     let last_rules: Vec<Rule> = vec![Arc::new(CommonSubexprEliminate::new()), Arc::new(OptimizeProjections::new())];
     let once = OptimizerContext::new().with_max_passes(1);
     Optimizer::with_rules(stoppable(last_rules)).optimize(plan, &once, |_, _| {})

@@ -24,13 +24,14 @@ use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use datafusion::physical_plan::joins::{NestedLoopJoinExec, SortMergeJoinExec};
 use datafusion::physical_plan::union::UnionExec;
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use super::arms_in_turn::TakeArmsInTurn;
+use super::first_rows::HashFirstRows;
 use super::join_sides::HoldLeftSides;
 use super::projections::ProjectKeptRows;
 use super::slow_orders::AvoidSlowOrders;
 use super::unordered::Unordered;
+use super::window_calls::window_calls;
 use crate::functions::sliding::retracts;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -51,6 +52,7 @@ pub fn physical_rules(pool_bytes: usize) -> Vec<Arc<dyn PhysicalOptimizerRule + 
     rules.insert(places_sorts, Arc::new(HideOrderings));
     rules.insert(places_sorts, Arc::new(AvoidSlowOrders { pool_bytes }));
     rules.insert(places_sorts, Arc::new(TakeArmsInTurn));
+    rules.insert(places_sorts, Arc::new(HashFirstRows));
     rules
 }
 
@@ -101,11 +103,6 @@ fn hide(node: Plan) -> Result<Transformed<Plan>> {
 fn is_one_total(node: &Plan) -> bool {
     node.downcast_ref::<AggregateExec>()
         .is_some_and(|it| it.group_expr().is_empty() && *it.mode() != AggregateMode::Partial)
-}
-
-fn window_calls(node: &Plan) -> Option<&[Arc<dyn WindowExpr>]> {
-    let bounded = node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr);
-    bounded.or(node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
 }
 
 fn can_run_backwards(call: &Arc<dyn WindowExpr>) -> bool {

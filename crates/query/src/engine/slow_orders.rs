@@ -79,7 +79,8 @@ fn is_join(node: &Plan) -> bool {
     node.is::<HashJoinExec>() || keeps_rows_apart(node) && is_join(node.children()[0])
 }
 
-fn scanned_rows(node: &Plan) -> usize {
+/// About how many rows the scans within `node` read.
+pub fn scanned_rows(node: &Plan) -> usize {
     node.downcast_ref::<TableScan>()
         .map_or_else(|| node.children().into_iter().map(scanned_rows).sum(), |scan| scan.rows)
 }

@@ -21,7 +21,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use freshet_types::{SqlError, SqlState};
 use parking_lot::Mutex;
 
-use super::tap::Tap;
+use super::tap::{Tap, with_pool};
 use crate::pool::Pool;
 
 /// A merge holds each row and its keys, as its sort allowed for. But the keys' encoding adds up to one part in so many.
@@ -50,23 +50,11 @@ pub fn is_of_a_sort(error: &SqlError) -> bool {
     error.state == SqlState::OUT_OF_MEMORY && error.detail.as_ref().is_some_and(|detail| detail.contains(" for Sort"))
 }
 
-/// The engine has no functions by name.
 fn with_share(task: Arc<TaskContext>) -> Arc<TaskContext> {
-    let (config, mut resources) = (task.session_config().clone(), (*task.runtime_env()).clone());
+    let config = task.session_config();
     let pool = config.get_extension::<Pool>().expect("every query has the pool");
     let spills = config.get_extension().unwrap_or_default();
-    resources.memory_pool = Arc::new(SortPool { pool, spills, usage: Mutex::default() });
-    let (scalar, higher_order, aggregate, window) = Default::default();
-    Arc::new(TaskContext::new(
-        None,
-        task.session_id(),
-        config,
-        scalar,
-        higher_order,
-        aggregate,
-        window,
-        Arc::new(resources),
-    ))
+    with_pool(&task, Arc::new(SortPool { pool, spills, usage: Mutex::default() }))
 }
 
 /// The operators beneath the sort are given it too, and go straight to the pool.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -47,18 +48,36 @@ impl Tap {
 
     /// For an `input` that gives the same rows as `original`, in the same order and partitions.
     pub fn in_place_of(original: &dyn ExecutionPlan, input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-        Tap::computing(original, input, |batches, _| Box::pin(batches))
+        Tap::computing(original, input, "InPlace", |batches, _| Box::pin(batches))
     }
 
     /// For an `input` of which `wrap` makes those rows.
     pub fn computing(
         original: &dyn ExecutionPlan,
         input: Arc<dyn ExecutionPlan>,
+        name: &'static str,
         wrap: impl Fn(SendableRecordBatchStream, &TaskContext) -> Batches + Send + Sync + 'static,
     ) -> Arc<dyn ExecutionPlan> {
         let properties = Some(original.properties().clone());
-        Arc::new(Tap { input, name: "InPlace", wrap: Arc::new(wrap), equip: identity, properties })
+        Arc::new(Tap { input, name, wrap: Arc::new(wrap), equip: identity, properties })
     }
+}
+
+/// The same as `task`, with another pool of memory. The engine has no functions by name.
+pub fn with_pool(task: &TaskContext, pool: Arc<dyn MemoryPool>) -> Arc<TaskContext> {
+    let (config, mut resources) = (task.session_config().clone(), (*task.runtime_env()).clone());
+    resources.memory_pool = pool;
+    let (scalar, higher_order, aggregate, window) = Default::default();
+    Arc::new(TaskContext::new(
+        None,
+        task.session_id(),
+        config,
+        scalar,
+        higher_order,
+        aggregate,
+        window,
+        resources.into(),
+    ))
 }
 
 impl fmt::Debug for Tap {

@@ -29,9 +29,9 @@ pub fn specialize(expr: Expr) -> Expr {
     specialized.expect("nothing above fails").data
 }
 
-fn as_bound(expr: &Expr) -> Option<Expr> {
-    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else { return None };
-    let comparison = match op {
+/// The comparison that `operator` is, if it is one.
+pub fn comparison_of(operator: Operator) -> Option<Comparison> {
+    Some(match operator {
         Operator::Eq => Comparison::Equal,
         Operator::NotEq => Comparison::NotEqual,
         Operator::Lt => Comparison::Less,
@@ -39,7 +39,12 @@ fn as_bound(expr: &Expr) -> Option<Expr> {
         Operator::Gt => Comparison::Greater,
         Operator::GtEq => Comparison::GreaterOrEqual,
         _ => return None,
-    };
+    })
+}
+
+fn as_bound(expr: &Expr) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = expr else { return None };
+    let comparison = comparison_of(*op)?;
     [(left, comparison, right), (right, comparison.mirrored(), left)].into_iter().find_map(
         |(ours, comparison, theirs)| {
             let (number, ScalarValue::Binary(Some(key))) = (original_numeric(ours)?, theirs.as_literal()?) else {

@@ -99,6 +99,24 @@ pub fn keys(values: &ArrayRef, ty: Type) -> ArrayRef {
     Arc::new(keys.finish())
 }
 
+/// Whether `function` is the one that [`comparable`] calls.
+pub fn is_comparable(function: &ScalarUDF) -> bool {
+    function.inner().downcast_ref::<Comparable>().is_some()
+}
+
+/// The comparable form of floats, chars, numerics or intervals.
+pub fn comparable_array(values: ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::Float64 => canonical_floats(values),
+        DataType::Utf8 => {
+            let trimmed = values.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
+            Arc::new(trimmed.collect::<StringArray>())
+        }
+        DataType::Binary => keys(&values, NUMERIC),
+        _ => keys(&values, Type::Interval),
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Comparable {
     of_numerics: bool,
@@ -126,16 +144,6 @@ impl ScalarUDFImpl for Comparable {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         check_typed(&call)?;
-        let values = call.args[0].to_array(1)?;
-        let compared: ArrayRef = match values.data_type() {
-            DataType::Float64 => canonical_floats(values),
-            DataType::Utf8 => {
-                let trimmed = values.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
-                Arc::new(trimmed.collect::<StringArray>())
-            }
-            DataType::Binary => keys(&values, NUMERIC),
-            _ => keys(&values, Type::Interval),
-        };
-        like_operand(compared, &call.args[0])
+        like_operand(comparable_array(call.args[0].to_array(1)?), &call.args[0])
     }
 }

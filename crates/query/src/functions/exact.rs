@@ -1,6 +1,5 @@
 //! Exact `sum`, `min` and `max` of numerics, and `sum` of bigints and intervals. DataFusion's own sum wraps around.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
@@ -52,6 +51,14 @@ impl Fold {
             && let Some(sum) = numeric::add_small(*total, next)
         {
             *total = sum;
+            return Ok(());
+        }
+        if let (Fold::Min | Fold::Max, Value::Numeric(best), Field::Numeric(next)) = (self, &mut *total, next)
+            && best.scale == next.scale
+            && best.is_finite()
+            && next.is_finite()
+        {
+            best.digits = if self == Fold::Min { best.digits.min(next.digits) } else { best.digits.max(next.digits) };
             return Ok(());
         }
         self.add_any(total, next).map_err(external)
@@ -145,7 +152,7 @@ impl AggregateUDFImpl for Exact {
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         match self.fold {
-            Fold::Sum => Ok(Box::new(SlidingSum { total: Value::Null, scales: BTreeMap::new(), specials: [0; _] })),
+            Fold::Sum => Ok(Box::new(SlidingSum::default())),
             _ => self.accumulator(call),
         }
     }
@@ -168,7 +175,10 @@ struct Total {
 
 impl Accumulator for Total {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        if let Some(Narrow { digits, scale, nulls: None }) = self.fold.summands(&values[0], None) {
+        if let Some(Narrow { mut digits, scale, nulls }) = self.fold.summands(&values[0], None)
+            && values[0].null_count() < digits.len()
+        {
+            nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| digits[row] = 0));
             let sum = Numeric { digits: digits.into_iter().map(i128::from).sum(), scale };
             return self.fold.add(&mut self.total, Field::Numeric(sum));
         }
@@ -197,30 +207,75 @@ fn big_bytes(total: &Value) -> usize {
 }
 
 /// For a frame that values leave, too.
-#[derive(Debug)]
-struct SlidingSum {
+#[derive(Clone, Debug)]
+pub struct SlidingSum {
     total: Value,
-    /// How many values of each scale are in the total. A sum has the largest scale among them.
-    scales: BTreeMap<i64, u64>,
+    /// Each scale that values in the total have, and how many do. A sum has the largest scale among them.
+    scales: Vec<(i64, u64)>,
     /// How many there are of each of [`SPECIALS`]. They stay out of the total, which could not give them back.
     specials: [u64; SPECIALS.len()],
 }
 
+impl Default for SlidingSum {
+    fn default() -> SlidingSum {
+        SlidingSum { total: Value::Null, scales: Vec::new(), specials: [0; _] }
+    }
+}
+
 impl SlidingSum {
-    fn count_of(&mut self, number: Field<'_>) -> &mut u64 {
-        match SPECIALS.iter().position(|&special| number == Field::Numeric(special)) {
-            Some(index) => &mut self.specials[index],
-            None => self.scales.entry(numeric::scale(number)).or_default(),
+    /// Adds a numeric.
+    #[inline(always)]
+    pub fn enter(&mut self, number: Field<'_>) -> Result<()> {
+        *self.count_of(number) += 1;
+        if numeric::special(number).is_none() { Fold::Sum.add(&mut self.total, number) } else { Ok(()) }
+    }
+
+    /// Takes out a numeric that was added.
+    pub fn leave(&mut self, number: Field<'_>) -> Result<()> {
+        *self.count_of(number) -= 1;
+        if numeric::special(number).is_none() {
+            self.total = Arithmetic::Subtract.on_numerics((&self.total).into(), number).map_err(external)?;
         }
+        if self.scales.extract_if(.., |(_, count)| *count == 0).count() > 0 {
+            self.total = match self.scales.iter().max() {
+                Some(&(scale, _)) => {
+                    numeric::round((&self.total).into(), scale, Rounding::TowardZero).map_err(external)?
+                }
+                None => Value::Null,
+            };
+        }
+        Ok(())
+    }
+
+    /// The sum of the numerics that are in it.
+    #[inline(always)]
+    pub fn sum(&self) -> Result<Value> {
+        let mut total = self.total.clone();
+        for (special, _) in SPECIALS.iter().zip(&self.specials).filter(|(_, count)| **count > 0) {
+            Fold::Sum.add(&mut total, Field::Numeric(*special))?;
+        }
+        Ok(total)
+    }
+
+    #[inline(always)]
+    fn count_of(&mut self, number: Field<'_>) -> &mut u64 {
+        if numeric::special(number).is_some()
+            && let Some(index) = SPECIALS.iter().position(|&special| number == Field::Numeric(special))
+        {
+            return &mut self.specials[index];
+        }
+        let scale = numeric::scale(number);
+        let index = self.scales.iter().position(|known| known.0 == scale).unwrap_or_else(|| {
+            self.scales.push((scale, 0));
+            self.scales.len() - 1
+        });
+        &mut self.scales[index].1
     }
 }
 
 impl Accumulator for SlidingSum {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for_each(&values[0], None, |_, number| {
-            *self.count_of(number) += 1;
-            if numeric::special(number).is_none() { Fold::Sum.add(&mut self.total, number) } else { Ok(()) }
-        })
+        for_each(&values[0], None, |_, number| self.enter(number))
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -228,19 +283,7 @@ impl Accumulator for SlidingSum {
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for_each(&values[0], None, |_, number| {
-            *self.count_of(number) -= 1;
-            if numeric::special(number).is_none() {
-                self.total = Arithmetic::Subtract.on_numerics((&self.total).into(), number).map_err(external)?;
-            }
-            Ok(())
-        })?;
-        self.scales.retain(|_, count| *count > 0);
-        self.total = match self.scales.last_key_value() {
-            Some((&scale, _)) => numeric::round((&self.total).into(), scale, Rounding::TowardZero).map_err(external)?,
-            None => Value::Null,
-        };
-        Ok(())
+        for_each(&values[0], None, |_, number| self.leave(number))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
@@ -248,11 +291,7 @@ impl Accumulator for SlidingSum {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut total = self.total.clone();
-        for (special, _) in SPECIALS.into_iter().zip(self.specials).filter(|&(_, count)| count > 0) {
-            Fold::Sum.add(&mut total, Field::Numeric(special))?;
-        }
-        columns::scalar(&total, NUMERIC).map_err(external)
+        columns::scalar(&self.sum()?, NUMERIC).map_err(external)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

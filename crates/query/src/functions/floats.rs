@@ -28,8 +28,9 @@ pub enum Statistic {
     },
 }
 
+/// What a statistic keeps of its values so far.
 #[derive(Clone, Copy, Debug, Default)]
-struct Moments {
+pub struct Moments {
     count: f64,
     sum: f64,
     /// The sum of the squared distances from the mean.
@@ -51,8 +52,9 @@ impl Statistic {
         unless_overflowed(sum, left, right)
     }
 
+    /// The moments with one value more.
     #[inline(always)]
-    fn add(self, old: Moments, value: f64) -> Result<Moments> {
+    pub fn add(self, old: Moments, value: f64) -> Result<Moments> {
         if old.count == 0.0 {
             // A mean starts from 0 and a sum from its first value, which shows if that is -0.
             let sum = if self.is_sum() { value } else { 0.0 + value };
@@ -80,7 +82,8 @@ impl Statistic {
         Ok(Moments { count, sum, spread: unless_overflowed(spread, left.spread, right.spread)? })
     }
 
-    fn of(self, Moments { count, sum, spread }: Moments) -> Option<f64> {
+    /// The result, unless it is NULL.
+    pub fn of(self, Moments { count, sum, spread }: Moments) -> Option<f64> {
         let variance = |of_sample| Some(count - f64::from(of_sample)).filter(|n| *n > 0.0).map(|n| spread / n);
         match self {
             Statistic::Sum | Statistic::SumOfReals => (count > 0.0).then_some(sum),

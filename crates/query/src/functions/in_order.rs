@@ -1,4 +1,4 @@
-//! An aggregate that is given its values in a set order. It keeps them all, each behind its sort keys, and folds them at the end.
+//! An aggregate that is given its values in a set order. It [gathers](super::gathered) them with their sort keys, and folds them at the end.
 //! So it does not matter how the plan splits or shuffles the rows, and each aggregate of a query may have its own order.
 //!
 //! Ties stay in the order in which they came. All of a query's aggregates are given their rows, and merge their states, in one
@@ -6,15 +6,20 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, BinaryArray};
-use datafusion::arrow::compute::SortOptions;
-use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema};
+use datafusion::arrow::array::{ArrayRef, UInt32Array, new_empty_array};
+use datafusion::arrow::buffer::OffsetBuffer;
+use datafusion::arrow::compute::{SortOptions, take_arrays};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Schema};
 use datafusion::arrow::row::{RowConverter, SortField};
-use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
-use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, SortExpr, Volatility};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, GroupsAccumulator, Signature, SortExpr, Volatility,
+};
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+
+use super::gathered::{Finish, gathered, state_fields};
+use super::one_group::one_group;
 
 /// The aggregate to call instead of `function`, and its arguments.
 pub fn in_order(function: Arc<AggregateUDF>, args: Vec<Expr>, order: &[SortExpr]) -> (Arc<AggregateUDF>, Vec<Expr>) {
@@ -47,81 +52,57 @@ impl AggregateUDFImpl for InOrder {
     }
 
     fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        let rows = Field::new_list(format!("{}[rows]", call.name), Field::new_list_field(DataType::Binary, true), true);
-        Ok(vec![Arc::new(rows)])
+        Ok(state_fields(&call))
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let keys = self.directions.len();
-        let aggregate = AggregateExprBuilder::new(self.function.clone(), call.exprs[keys..].to_vec());
+        one_group(self, call)
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        let aggregate = AggregateExprBuilder::new(self.function.clone(), call.exprs[self.directions.len()..].to_vec());
         let aggregate = aggregate.schema(Arc::new(Schema::clone(call.schema))).alias(call.name).build()?;
-        let field = |(index, field): (usize, &FieldRef)| {
-            let direction = self.directions.get(index).copied().unwrap_or_default();
-            SortField::new_with_options(field.data_type().clone(), direction)
-        };
-        let mut fields: Vec<_> = call.expr_fields.iter().enumerate().map(field).collect();
-        let values = RowConverter::new(fields.split_off(keys))?;
-        let keys = (keys, RowConverter::new(fields)?);
-        Ok(Box::new(Kept { aggregate, keys, values, rows: Vec::new(), row_bytes: 0 }))
+        let field =
+            |(field, direction): (&FieldRef, &_)| SortField::new_with_options(field.data_type().clone(), *direction);
+        let keys = call.expr_fields.iter().zip(&self.directions).map(field).collect();
+        Ok(gathered(&call, Sorted { aggregate, keys }))
     }
 }
 
-#[derive(Debug)]
-struct Kept {
+struct Sorted {
     aggregate: AggregateFunctionExpr,
-    /// With how many there are.
-    keys: (usize, RowConverter),
-    values: RowConverter,
-    /// The length of the keys, the keys, and the values. They are in Arrow's row format, whose bytes sort as the keys do.
-    rows: Vec<Box<[u8]>>,
-    row_bytes: usize,
+    keys: Vec<SortField>,
 }
 
-impl Kept {
-    fn keep(&mut self, row: Box<[u8]>) {
-        self.row_bytes += row.len();
-        self.rows.push(row);
-    }
-}
-
-fn keys_and_values(row: &[u8]) -> (&[u8], &[u8]) {
-    let (length, rest) = row.split_first_chunk().expect("a row begins with the length of its keys");
-    rest.split_at(u32::from_le_bytes(*length) as usize)
-}
-
-impl Accumulator for Kept {
-    fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        let (keys, values) = arguments.split_at(self.keys.0);
-        let (keys, values) = (self.keys.1.convert_columns(keys)?, self.values.convert_columns(values)?);
-        for (keys, values) in keys.iter().zip(&values) {
-            self.keep([&(keys.data().len() as u32).to_le_bytes(), keys.data(), values.data()].concat().into());
+impl Sorted {
+    /// The rows of each group, in the order of their keys.
+    fn order(&self, keys: &[ArrayRef], groups: &OffsetBuffer<i32>) -> Result<UInt32Array> {
+        let keys = RowConverter::new(self.keys.clone())?.convert_columns(keys)?;
+        let mut order = Vec::from_iter(0..keys.num_rows() as u32);
+        for ends in groups.windows(2) {
+            order[ends[0] as usize..ends[1] as usize].sort_by_key(|&row| keys.row(row as usize));
         }
-        Ok(())
+        Ok(order.into())
     }
+}
 
-    fn merge_batch(&mut self, state: &[ArrayRef]) -> Result<()> {
-        for rows in state[0].as_list::<i32>().iter().flatten() {
-            rows.as_binary::<i32>().iter().flatten().for_each(|row| self.keep(row.into()));
+impl Finish for Sorted {
+    fn finish(&self, arguments: &[ArrayRef], groups: &OffsetBuffer<i32>) -> Result<ArrayRef> {
+        if groups.len() == 1 {
+            return Ok(new_empty_array(self.aggregate.field().data_type()));
         }
-        Ok(())
-    }
-
-    fn evaluate(&mut self) -> Result<ScalarValue> {
-        self.rows.sort_by(|first, second| keys_and_values(first).0.cmp(keys_and_values(second).0));
-        let parser = self.values.parser();
-        let values = self.values.convert_rows(self.rows.iter().map(|row| parser.parse(keys_and_values(row).1)))?;
-        let mut accumulator = self.aggregate.create_accumulator()?;
-        accumulator.update_batch(&values)?;
-        accumulator.evaluate()
-    }
-
-    fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let rows = Arc::new(BinaryArray::from_iter_values(&self.rows));
-        Ok(vec![SingleRowListArrayBuilder::new(rows).build_list_scalar()])
-    }
-
-    fn size(&self) -> usize {
-        let converters = self.keys.1.size() + self.values.size();
-        size_of::<Kept>() + converters + self.rows.capacity() * size_of::<Box<[u8]>>() + self.row_bytes
+        let (keys, values) = arguments.split_at(self.keys.len());
+        let order = self.order(keys, groups)?;
+        let fold = |ends: &[i32]| {
+            let rows = order.slice(ends[0] as usize, (ends[1] - ends[0]) as usize);
+            let mut accumulator = self.aggregate.create_accumulator()?;
+            accumulator.update_batch(&take_arrays(values, &rows, None)?)?;
+            accumulator.evaluate()
+        };
+        ScalarValue::iter_to_array(groups.windows(2).map(fold).collect::<Result<Vec<_>>>()?)
     }
 }

@@ -4,26 +4,32 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::expressions::Literal;
 use freshet_sql::scalar;
 use freshet_sql::statement::Context;
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::row::Field;
 use freshet_types::{Numeric, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic::{Divide, Modulo};
-use freshet_value::locale::Encoding;
 use freshet_value::typing::is_integer;
 
+use crate::collator::Collator;
 use crate::columns::{self, Builder, Reader, data_type};
 use crate::error::{external, out_of_memory};
 use crate::kernels;
 use crate::kernels::days::Days;
+use crate::kernels::repeats::Repeats;
 
 /// A literal is copied for each row of a batch where no bound sees it, so long ones are not made.
 const FOLDED_BYTES_MAX: usize = 4096;
@@ -43,6 +49,7 @@ pub struct Operation {
     /// Equal for equal operations, which is how GROUP BY recognises its expressions.
     identity: String,
     days: Days,
+    repeats: Repeats,
 }
 
 impl Operation {
@@ -52,7 +59,8 @@ impl Operation {
         let identity = format!("{node:?}");
         let signature =
             if types.is_empty() { Signature::nullary(volatility) } else { Signature::exact(types, volatility) };
-        Operation { name, node, inputs, returns, context: context.clone(), signature, identity, days: Days::default() }
+        let (days, repeats) = Default::default();
+        Operation { name, node, inputs, returns, context: context.clone(), signature, identity, days, repeats }
     }
 
     /// A call that fails on constants is left for later, since its branch may never be taken.
@@ -73,6 +81,21 @@ impl Operation {
             Arithmetic { ty, .. } => !matches!(ty, Type::Numeric(_)),
             _ => true,
         }
+    }
+
+    /// The node over the operands that `operand` gives by their places and types, and its own type. `None` for a kind of node
+    /// that indexes seldom have.
+    pub fn over(&self, operand: impl Fn(usize, Type) -> Option<scalar::Expr>) -> Option<(scalar::Expr, Type)> {
+        use scalar::Expr::*;
+        let mut operands =
+            self.inputs.iter().enumerate().map(|(index, &ty)| operand(index, ty)).collect::<Option<Vec<_>>>()?;
+        let mut node = self.node.clone();
+        match &mut node {
+            Call(_, own) | Generic(_, own) | Polymorphic(_, own) | Coalesce(own) | Concat(own) => *own = operands,
+            Cast { value, .. } | Md5(value) => **value = operands.pop()?,
+            _ => return None,
+        }
+        Some((node, self.returns))
     }
 
     pub fn is_coalesce(&self) -> bool {
@@ -102,12 +125,25 @@ impl Operation {
         self.node.value(&scalar::Scope { row, parameters: &[], sets: &[], context: &self.context })
     }
 
+    /// `None` unless only one operand varies, and it has [repeats](Repeats).
+    fn once_for_each_text(&self, arrays: &[ArrayRef], bytes_max: usize) -> SqlResult<Option<ArrayRef>> {
+        let mut varying = (0..arrays.len()).filter(|&index| arrays[index].len() > 1);
+        let (Some(index), None, Volatility::Immutable) = (varying.next(), varying.next(), self.signature.volatility)
+        else {
+            return Ok(None);
+        };
+        let Some(distinct) = self.repeats.find(&arrays[index]) else { return Ok(None) };
+        let mut arrays = arrays.to_vec();
+        arrays[index] = distinct.values.clone();
+        Ok(distinct.spread(&self.row_by_row(&arrays, distinct.values.len(), bytes_max)?))
+    }
+
     fn row_by_row(&self, arrays: &[ArrayRef], rows: usize, bytes_max: usize) -> SqlResult<ArrayRef> {
         let readers: Vec<_> = arrays.iter().zip(&self.inputs).map(|(array, ty)| Reader::new(array, *ty)).collect();
         let varying: Vec<_> = (0..arrays.len()).filter(|&index| arrays[index].len() > 1).collect();
         let mut fields: Vec<_> = readers.iter().filter(|_| rows > 0).map(|reader| reader.field(0)).collect();
         let mut arguments = Vec::new();
-        if let scalar::Expr::Call(..) = self.node {
+        if let scalar::Expr::Call(..) | scalar::Expr::Polymorphic(..) = self.node {
             arguments = fields.iter().map(|field| field.to_value()).collect::<Result<_, _>>()?;
         }
         let mut days = match varying[..] {
@@ -123,6 +159,12 @@ impl Operation {
                     arguments[index] = readers[index].field(row).to_value()?;
                 }
                 function.call(&arguments, &self.context)
+            }
+            scalar::Expr::Polymorphic(call, _) => {
+                for &index in &varying {
+                    arguments[index] = readers[index].field(row).to_value()?;
+                }
+                call.apply(&arguments, &self.context)
             }
             _ => {
                 varying.iter().for_each(|&index| fields[index] = readers[index].field(row));
@@ -170,13 +212,31 @@ impl ScalarUDFImpl for Operation {
         check_typed(&call)?;
         // An operand that is the same throughout this batch is an array of one.
         let arrays = call.args.iter().map(|operand| operand.to_array(1)).collect::<Result<Vec<_>>>()?;
-        let counts_characters = self.context.locale.conventions.encoding != Encoding::SqlAscii;
-        if counts_characters && let Some(results) = kernels::compute(&self.node, &arrays, call.number_rows) {
+        if let Some(results) = kernels::compute(&self.node, &arrays, call.number_rows, &self.context.locale) {
             return Ok(results.into());
         }
         let bytes_max = (RESULT_BYTES_MAX / call.config_options.execution.target_partitions).max(ROW_BYTES_MAX);
-        Ok(self.row_by_row(&arrays, call.number_rows, bytes_max).map_err(external)?.into())
+        let results = self.once_for_each_text(&arrays, bytes_max).transpose();
+        Ok(results.unwrap_or_else(|| self.row_by_row(&arrays, call.number_rows, bytes_max)).map_err(external)?.into())
     }
+}
+
+/// Whether `value` may be computed once more, even for rows that a condition would drop. A function of the source's may run
+/// queries for such a row, or never end.
+pub fn may_be_tried(value: &Arc<dyn PhysicalExpr>) -> bool {
+    let is_routine = |node: &Arc<dyn PhysicalExpr>| {
+        let operation =
+            node.downcast_ref::<ScalarFunctionExpr>().and_then(|call| call.fun().inner().downcast_ref::<Operation>());
+        operation.is_some_and(|operation| matches!(operation.node, scalar::Expr::Routine(..)))
+    };
+    matches!(value.exists(|node| Ok(node.is_volatile_node() || is_routine(node))), Ok(false))
+}
+
+/// The collation whose sort key `call` makes of its first operand, if that is what it does.
+pub fn collator_of_key(call: &ScalarFunctionExpr) -> Option<Collator> {
+    let operation = call.fun().inner().downcast_ref::<Operation>().filter(|it| it.name == "collated key")?;
+    let ScalarValue::Int64(number) = call.args().last()?.downcast_ref::<Literal>()?.value() else { return None };
+    Some(Collator::new(&operation.context.locale, (*number)? as usize))
 }
 
 /// The results of a function of one operand, which was made an array of one if it was a constant.

@@ -24,6 +24,12 @@ fn convert(value: Expr, to: DataType) -> Expr {
     ScalarUDF::from(Convert { to, signature: Signature::any(1, Volatility::Immutable) }).call(vec![value])
 }
 
+/// The ordinal of one float.
+#[inline(always)]
+pub fn ordinal_of(float: f64) -> i64 {
+    mirror_negatives(if float.is_nan() { f64::NAN.abs() } else { float }.to_bits().cast_signed())
+}
+
 /// The bits of negative floats count the wrong way. This is its own inverse.
 fn mirror_negatives(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
@@ -55,9 +61,7 @@ impl ScalarUDFImpl for Convert {
             let float = |ordinal| f64::from_bits(mirror_negatives(ordinal).cast_unsigned());
             Arc::new(values.as_primitive::<Int64Type>().unary::<_, Float64Type>(float))
         } else {
-            let one_nan = |float: f64| if float.is_nan() { f64::NAN.abs() } else { float };
-            let ordinal = |float| mirror_negatives(one_nan(float).to_bits().cast_signed());
-            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Int64Type>(ordinal))
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Int64Type>(ordinal_of))
         }))
     }
 }

@@ -1,13 +1,16 @@
-//! Arithmetic and casts of integers, floats and [narrow](Narrow) numerics.
+//! Arithmetic, casts and rounding of integers, floats and [narrow](Narrow) numerics.
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array};
-use datafusion::arrow::buffer::NullBuffer;
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array, Int64Array};
+use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer};
+use datafusion::arrow::compute::nullif;
 use datafusion::arrow::datatypes::{Float64Type, Int64Type};
 use freshet_types::{Numeric, Type};
 use freshet_value::arithmetic::Arithmetic;
+use freshet_value::compare::Comparison;
 
+use super::texts::constant_integer;
 use crate::numerics::Narrow;
 
 /// A float holds these exactly, so dividing one by the other rounds once, as reading the number's text does.
@@ -54,6 +57,10 @@ pub fn cast(values: &ArrayRef, from: Type, to: Type) -> Option<ArrayRef> {
             let digits = values.as_primitive::<Int64Type>().values().to_vec();
             Some(Narrow { digits, scale: 0, nulls: values.nulls().cloned() }.into_array())
         }
+        (Type::Numeric(_), Int2 | Int4 | Int8) => {
+            let Narrow { digits, nulls, .. } = rounded("round", Narrow::of(values.as_binary())?, 0)?;
+            narrowed(Int64Array::new(digits.into(), nulls), to)
+        }
         (Type::Numeric(_), Float8) => {
             let Narrow { digits, scale, nulls } = Narrow::of(values.as_binary())?;
             let is_exact = scale <= EXACT_SCALE_MAX && digits.iter().all(|it| it.unsigned_abs() <= EXACT_DIGITS_MAX);
@@ -64,17 +71,87 @@ pub fn cast(values: &ArrayRef, from: Type, to: Type) -> Option<ArrayRef> {
     }
 }
 
+/// `abs`, or a function that rounds to so many places.
+pub fn of_numerics(name: &str, values: &BinaryArray, places: u8) -> Option<ArrayRef> {
+    let mut numbers =
+        matches!(name, "abs" | "round" | "trunc" | "floor" | "ceil" | "ceiling").then(|| Narrow::of(values))??;
+    if name == "abs" {
+        numbers.digits = numbers.digits.into_iter().map(i64::checked_abs).collect::<Option<_>>()?;
+        return Some(numbers.into_array());
+    }
+    rounded(name, numbers, places).filter(|_| places <= Numeric::PRECISION_MAX).map(Narrow::into_array)
+}
+
+fn rounded(name: &str, mut numbers: Narrow, places: u8) -> Option<Narrow> {
+    let Some(dropped @ 1..) = numbers.scale.checked_sub(places) else { return numbers.rescaled(places) };
+    let unit = 10_i64.checked_pow(dropped.into())?;
+    // What is added to a positive number and to a negative one, before a division that rounds toward zero.
+    let (up, down) = match name {
+        "round" => (unit / 2, -unit / 2),
+        "trunc" => (0, 0),
+        "floor" => (0, 1 - unit),
+        _ => (unit - 1, 0),
+    };
+    for digits in &mut numbers.digits {
+        *digits = digits.checked_add(if *digits < 0 { down } else { up })? / unit;
+    }
+    Some(Narrow { scale: places, ..numbers })
+}
+
+/// A function of one float that cannot fail for these values.
+pub fn of_floats(name: &str, values: &Float64Array) -> Option<ArrayRef> {
+    Some(Arc::<Float64Array>::new(match name {
+        "abs" => values.unary(f64::abs),
+        "round" => values.unary(f64::round_ties_even),
+        "trunc" => values.unary(f64::trunc),
+        "floor" => values.unary(f64::floor),
+        "ceil" | "ceiling" => values.unary(f64::ceil),
+        "sqrt" if values.values().iter().all(|&value| value >= 0.0) => values.unary(f64::sqrt),
+        _ => return None,
+    }))
+}
+
+/// `abs` of integers of the type `ty`.
+pub fn absolute(values: &Int64Array, ty: Type) -> Option<ArrayRef> {
+    narrowed(values.try_unary(|value| value.checked_abs().ok_or(())).ok()?, ty)
+}
+
+/// `nullif` of integers and a constant.
+pub fn null_if(values: &ArrayRef, other: &ArrayRef) -> Option<ArrayRef> {
+    let (integers, other) = (values.as_primitive_opt::<Int64Type>()?, constant_integer(other)?);
+    let are_equal = BooleanBuffer::collect_bool(integers.len(), |row| integers.value(row) == other);
+    nullif(values, &BooleanArray::from(are_equal)).ok()
+}
+
+/// `least` or `greatest` of two integers that are never NULL.
+pub fn extreme(beats: Comparison, left: &ArrayRef, right: &ArrayRef) -> Option<ArrayRef> {
+    let [left, right] = [left, right].map(|it| it.as_primitive_opt::<Int64Type>().filter(|it| it.null_count() == 0));
+    let best = |a: i64, b: i64| Some(if beats == Comparison::Less { a.min(b) } else { a.max(b) });
+    Some(Arc::new(Int64Array::from(pairwise(left?.values(), right?.values(), &None, best)?)))
+}
+
 fn narrowed(values: Int64Array, ty: Type) -> Option<ArrayRef> {
+    // With no branch, so that it is done for several values at once.
+    let fits_in =
+        |bits: u32| values.values().iter().fold(0, |all, value| all | value.wrapping_add(1 << (bits - 1))) >> bits == 0;
     let fits = match ty {
-        Type::Int2 => values.values().iter().all(|&value| i16::try_from(value).is_ok()),
-        Type::Int4 => values.values().iter().all(|&value| i32::try_from(value).is_ok()),
+        Type::Int2 => fits_in(i16::BITS),
+        Type::Int4 => fits_in(i32::BITS),
         _ => true,
     };
     fits.then(|| Arc::new(values) as _)
 }
 
 fn integers(operator: Arithmetic, left: &[i64], right: &[i64], nulls: &Option<NullBuffer>) -> Option<Vec<i64>> {
+    // No sum or difference of 32-bit integers overflows, and without the check several are computed at once.
+    let are_small = |values: &[i64]| values.iter().fold(0, |all, value| all | value.wrapping_add(1 << 31)) >> 32 == 0;
     match operator {
+        Arithmetic::Add if are_small(left) && are_small(right) => {
+            pairwise(left, right, nulls, |a, b| Some(a.wrapping_add(b)))
+        }
+        Arithmetic::Subtract if are_small(left) && are_small(right) => {
+            pairwise(left, right, nulls, |a, b| Some(a.wrapping_sub(b)))
+        }
         Arithmetic::Add => pairwise(left, right, nulls, i64::checked_add),
         Arithmetic::Subtract => pairwise(left, right, nulls, i64::checked_sub),
         Arithmetic::Multiply => pairwise(left, right, nulls, i64::checked_mul),

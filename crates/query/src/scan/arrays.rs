@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array, Int64Array, StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, Float64Array, Int64Array, StringArray,
+    new_null_array,
 };
 use datafusion::arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use datafusion::arrow::compute::take;
@@ -32,6 +33,9 @@ pub enum Read {
 
 impl Read {
     pub fn new(mut values: Values, column: &Column) -> SqlResult<Read> {
+        if values.kind == Kind::NULL && values.kinds.is_empty() {
+            return Ok(Read::Plain(new_null_array(&data_type(column.ty), values.rows)));
+        }
         let Some((kind, nulls)) = only_kind(&values) else { return one_by_one(&values, column) };
         Ok(Read::Plain(match (data_type(column.ty), kind.tag()) {
             (DataType::Int64, tag::INT | tag::DATE | tag::TIMESTAMP) => {
@@ -62,6 +66,7 @@ impl Read {
                 let Strings { offsets, bytes } = values.strings;
                 Arc::new(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls))
             }
+            (DataType::FixedSizeBinary(_), tag::UUID | tag::INTERVAL) => fixed_size(values, nulls),
             _ => return one_by_one(&values, column),
         }))
     }
@@ -114,6 +119,23 @@ fn texts(Strings { offsets, mut bytes }: Strings, nulls: Option<NullBuffer>) -> 
     bytes.shrink_to_fit();
     let texts = StringArray::try_new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls);
     Ok(Arc::new(texts.map_err(|_| Malformed("text is not UTF-8"))?))
+}
+
+/// UUIDs or intervals.
+fn fixed_size(values: Values, nulls: Option<NullBuffer>) -> ArrayRef {
+    const BYTES: usize = 16;
+    let mut bytes = match &values.codes {
+        None if nulls.is_none() => values.strings.bytes,
+        codes => {
+            let string = |row: usize| values.strings.get(codes.as_ref().map_or(row, |codes| codes[row] as usize));
+            let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+            let value =
+                |row| is_valid(row).then(|| <[u8; BYTES]>::try_from(string(row)).ok()).flatten().unwrap_or_default();
+            Vec::from_iter((0..values.rows).map(value)).into_flattened()
+        }
+    };
+    bytes.shrink_to_fit();
+    Arc::new(FixedSizeBinaryArray::new(BYTES as i32, bytes.into(), nulls))
 }
 
 fn one_by_one(values: &Values, column: &Column) -> SqlResult<Read> {

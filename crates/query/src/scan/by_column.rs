@@ -7,14 +7,17 @@ use std::time::Instant;
 use datafusion::arrow::array::{Array, ArrayRef, BooleanArray};
 use datafusion::arrow::buffer::BooleanBuffer;
 use datafusion::arrow::compute::filter;
+use datafusion::arrow::datatypes::DataType;
 use freshet_types::columnar::{ColumnScan, Wanted};
 use freshet_types::{Column, KeyRange, SqlResult};
 
 use super::StoredTable;
 use super::arrays::Read;
 use super::key_set::{KeySet, RequiredKeys};
-use super::sieve::Sieve;
-use crate::columns::Decoded;
+use super::leaders::Leaders;
+use super::origins::index_of;
+use super::sieve::{Sieve, Test};
+use crate::columns::{Decoded, data_type};
 use crate::error::Explained;
 
 /// Batches start small, for a query that wants a few rows.
@@ -24,6 +27,8 @@ const ROWS_FIRST: usize = 1024;
 pub struct ColumnPlan {
     pub wanted: Wanted,
     pub sieves: Vec<Sieve>,
+    /// The place of a column that is the first key of an `ORDER BY … LIMIT`, and is never NULL where that comes first.
+    pub ranked: Option<(usize, Arc<Leaders>)>,
 }
 
 pub struct ByColumn {
@@ -31,6 +36,7 @@ pub struct ByColumn {
     projection: Vec<usize>,
     wanted: Wanted,
     sieves: Vec<Sieve>,
+    ranked: Option<(usize, Arc<Leaders>)>,
     scan: Option<Box<dyn ColumnScan>>,
     /// How many rows to ask the store for, so that about a batch of them is left.
     rows_asked: usize,
@@ -45,17 +51,26 @@ struct Batch<'a> {
 }
 
 impl ByColumn {
-    pub fn new(source: StoredTable, projection: Vec<usize>, ColumnPlan { wanted, sieves }: ColumnPlan) -> ByColumn {
-        ByColumn { source, projection, wanted, sieves, scan: None, rows_asked: ROWS_FIRST }
+    pub fn new(
+        source: StoredTable,
+        projection: Vec<usize>,
+        ColumnPlan { wanted, sieves, ranked }: ColumnPlan,
+    ) -> ByColumn {
+        ByColumn { source, projection, wanted, sieves, ranked, scan: None, rows_asked: ROWS_FIRST }
     }
 
-    pub fn require(&mut self, &RequiredKeys { column, is_grouped, .. }: &RequiredKeys, keys: Arc<KeySet>) {
-        self.wanted.bounds.push((self.wanted.places[column], keys.bounds.clone()));
-        self.sieves.push(Sieve::of_keys(column, keys, is_grouped));
+    pub fn require(&mut self, required: &RequiredKeys, keys: Arc<KeySet>) {
+        let is_integer =
+            |&column: &usize| data_type(self.source.table.columns[self.projection[column]].ty) == DataType::Int64;
+        let column = index_of(&required.value).filter(is_integer);
+        self.wanted.bounds.extend(column.map(|column| (self.wanted.places[column], keys.bounds.clone())));
+        self.sieves.push(Sieve::of_value(&required.value, Test::Among(keys), required.is_grouped));
     }
 
     pub fn begin(&mut self, range: &KeyRange) {
-        self.scan = Some(self.source.view.scan_columns(self.source.table.id, range, &self.wanted));
+        let mut wanted = self.wanted.clone();
+        wanted.bounds.extend(self.ranked.as_ref().and_then(|(place, leaders)| Some((*place, leaders.integers()?))));
+        self.scan = Some(self.source.view.scan_columns(self.source.table.id, range, &wanted));
     }
 
     /// About `rows_wanted` rows of the range, at most `rows_max`, and maybe none. `None` at its end.
@@ -104,7 +119,7 @@ impl Batch<'_> {
     fn sift(&mut self, sieve: &mut Sieve) -> SqlResult<()> {
         let began = Instant::now();
         let passed = match sieve.columns[..] {
-            [only] => match self.read(only)? {
+            [only] if sieve.tests_values_alone() => match self.read(only)? {
                 Read::Plain(array) => sieve.test(vec![array]),
                 Read::Coded { entries, codes } => sieve.test(vec![entries]).map(|passed| {
                     let passed = Vec::from_iter(&passed);

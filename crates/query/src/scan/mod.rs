@@ -3,16 +3,21 @@
 //! ```text
 //! table       what DataFusion plans with           hierarchy   a table with its descendants
 //! ranges      the keys that its filters leave      join_keys   the keys that its joins leave, as a key_set
+//! leaders     the bound that a LIMIT sets          origins     how such keys and bounds reach a scan
 //! reader      one partition, row by row            cached      a zone's way through the cache
 //! by_column   one partition, from segments         sieve       thins out its batches; arrays makes them Arrow's
+//! by_index    the few rows that an index finds
 //! ```
 
 mod arrays;
 mod by_column;
+mod by_index;
 mod cached;
 pub mod hierarchy;
 pub mod join_keys;
 mod key_set;
+pub mod leaders;
+pub mod origins;
 pub mod ranges;
 pub mod reader;
 mod sieve;

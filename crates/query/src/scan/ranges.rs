@@ -1,10 +1,15 @@
 //! Turns a scan's filters into ranges of the primary key: equalities on its leading columns, then
 //! bounds on the next one. The ranges hold every row that passes, and the filters are still applied.
 
+use std::collections::BTreeSet;
+
+use datafusion::arrow::array::ArrayRef;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
 use freshet_types::row::Field;
 use freshet_types::{KeyRange, Table, Type, key};
 
+use crate::columns::{Reader, data_type};
 use crate::functions::comparable;
 
 /// Lists of values on several columns multiply.
@@ -31,15 +36,28 @@ pub fn key_ranges(table: &Table, filters: &[Expr]) -> Vec<KeyRange> {
     prefixes.into_iter().map(KeyRange::with_prefix).collect()
 }
 
-/// The parts of `range` whose keys begin with one of these integers, dates or times, which ascend.
-pub fn beginning_with(values: &[i64], range: KeyRange) -> impl Iterator<Item = KeyRange> {
-    let within = move |&value: &i64| {
+/// What the primary keys begin with whose first column, of the type `ty`, is among `values`: each once, and ascending.
+/// `None` if equal values of that type need not begin them alike.
+pub fn key_prefixes(values: &[ArrayRef], ty: Type) -> Option<BTreeSet<Vec<u8>>> {
+    // The other side may have wider integers, or timestamps for dates. All are keyed alike.
+    let ty = if data_type(ty) == DataType::Int64 { Type::Int8 } else { ty };
+    let fields = values.iter().flat_map(|values| (0..values.len()).map(move |row| Reader::new(values, ty).field(row)));
+    let prefix = |field| {
         let mut prefix = Vec::new();
-        key::encode(Field::Int(value), Type::Int8, &mut prefix);
-        let KeyRange { start, end } = KeyRange::with_prefix(prefix);
+        key::encode(field, ty, &mut prefix);
+        prefix
+    };
+    let is_exact = matches!(ty, Type::Int8 | Type::Uuid | Type::Text | Type::Varchar(_));
+    is_exact.then(|| fields.filter(|field| *field != Field::Null).map(prefix).collect())
+}
+
+/// The parts of `range` whose keys begin with one of `prefixes`.
+pub fn beginning_with(prefixes: &BTreeSet<Vec<u8>>, range: KeyRange) -> impl Iterator<Item = KeyRange> {
+    let within = move |prefix: &Vec<u8>| {
+        let KeyRange { start, end } = KeyRange::with_prefix(prefix.clone());
         KeyRange { start: start.max(range.start.clone()), end: end.into_iter().chain(range.end.clone()).min() }
     };
-    values.iter().map(within).filter(|range| !range.is_empty())
+    prefixes.iter().map(within).filter(|range| !range.is_empty())
 }
 
 fn bounded(prefix: Vec<u8>, bounds: &[(Operator, Vec<u8>)]) -> Option<KeyRange> {

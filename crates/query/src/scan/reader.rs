@@ -26,8 +26,10 @@ use futures::stream;
 use parking_lot::Mutex;
 
 use super::by_column::{ByColumn, ColumnPlan};
+use super::by_index::ByIndex;
 use super::cached::CacheScan;
 use super::key_set::RequiredKeys;
+use super::origins::index_of;
 use super::{StoredTable, ranges};
 use crate::cache::Reading;
 use crate::columns::{Builder, Decoded};
@@ -112,6 +114,7 @@ pub struct ScanPlan {
     pub is_zoned: bool,
     pub limit: Option<usize>,
     pub by_column: Option<ColumnPlan>,
+    pub by_index: Option<Arc<ByIndex>>,
     pub required: Vec<RequiredKeys>,
     /// So many keys cost less to look up than the scan does.
     pub lookups_max: usize,
@@ -132,6 +135,7 @@ pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> Sen
         scan: None,
         cache_scan: None,
         by_column: plan.by_column.clone().map(|it| ByColumn::new(plan.source.clone(), plan.projection.clone(), it)),
+        by_index: plan.by_index.clone().map(|by_index| (by_index, partition)),
         required: plan.required.clone(),
         lookups_max: plan.lookups_max,
         pool: config.get_extension().filter(|_| config.batch_size() == BATCH_ROWS_MAX),
@@ -142,7 +146,7 @@ pub fn batches(plan: &ScanPlan, partition: usize, config: &SessionConfig) -> Sen
         carried: None,
     };
     let batches = stream::try_unfold(reader, async |mut reader| {
-        reader.take_join_keys().await;
+        reader.narrow().await.map_err(external)?;
         loop {
             tokio::task::yield_now().await;
             match reader.next().await.map_err(external)? {
@@ -165,7 +169,8 @@ struct Reader {
     scan: Option<Box<dyn Scan>>,
     cache_scan: Option<CacheScan>,
     by_column: Option<ByColumn>,
-    /// Until the first batch.
+    /// With the number of its partition. It has these two until the first batch.
+    by_index: Option<(Arc<ByIndex>, usize)>,
     required: Vec<RequiredKeys>,
     lookups_max: usize,
     /// Unless the query wants smaller batches than the cache has.
@@ -180,19 +185,32 @@ struct Reader {
 }
 
 impl Reader {
-    async fn take_join_keys(&mut self) {
+    /// Before the first batch, waits for the keys of its joins, and chooses how to find its rows.
+    async fn narrow(&mut self) -> SqlResult<()> {
+        let mut listed = Vec::new();
         for required in mem::take(&mut self.required) {
             let Some(keys) = required.keys.wait().await.clone() else { continue };
-            let (table, index) = (&self.source.table, self.projection[required.column]);
-            let few = keys.listed.as_ref().filter(|listed| listed.len() <= self.lookups_max);
-            if let Some(few) = few.filter(|few| few.is_empty() || table.primary_key.first() == Some(&index)) {
-                let ranges = self.zones.by_ref().flat_map(|zone| ranges::beginning_with(few, zone.range));
+            let (table, index) = (&self.source.table, index_of(&required.value).map(|column| self.projection[column]));
+            // An index may find some rows of other keys too, which must not be taken for whole groups.
+            listed.extend(index.zip(keys.listed.clone()).filter(|_| !required.is_grouped));
+            let few = match index.filter(|index| table.primary_key.first() == Some(index)).zip(keys.listed.as_ref()) {
+                Some((index, listed)) => ranges::key_prefixes(listed, table.columns[index].ty),
+                None => keys.bounds.is_empty().then(Default::default),
+            };
+            if let Some(few) = few.filter(|few| few.len() <= self.lookups_max) {
+                let ranges = self.zones.by_ref().flat_map(|zone| ranges::beginning_with(&few, zone.range));
                 self.zones = Vec::from_iter(ranges.map(Zone::from)).into_iter().peekable();
-                self.is_zoned = false;
+                (self.is_zoned, self.by_index) = (false, None);
             } else if let Some(by_column) = &mut self.by_column {
                 by_column.require(&required, keys);
             }
         }
+        if let Some((by_index, partition)) = self.by_index.take()
+            && let Some(rows) = by_index.scan(partition, &listed).await?
+        {
+            (self.scan, self.by_column, self.zones) = (Some(rows), None, Vec::new().into_iter().peekable());
+        }
+        Ok(())
     }
 
     async fn next(&mut self) -> SqlResult<Option<RecordBatch>> {

@@ -3,20 +3,24 @@
 //! The query's own filter or join still sees every row that is left. So a sieve may let through any row, and does: it rests
 //! while it removes too few to pay for itself, and it gives up at an error, which is the filter's to raise or to avoid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::buffer::BooleanBuffer;
-use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::catalog::Session;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::utils::collect_columns;
 
 use super::key_set::KeySet;
+use super::leaders::Leaders;
+use super::origins::with_columns;
 use crate::functions::bound::specialize;
 
 /// A sieve pays if it passes no more than this share of a batch.
@@ -30,6 +34,8 @@ const BATCHES_OF_REST: usize = 16;
 pub struct Sieve {
     /// Those of the scan's columns that it tests.
     pub columns: Vec<usize>,
+    /// What it tests, of a batch of those columns.
+    value: Arc<dyn PhysicalExpr>,
     test: Test,
     rests_for: usize,
     never_rests: bool,
@@ -37,10 +43,15 @@ pub struct Sieve {
     pub cost: f64,
 }
 
+/// What a value must be to pass.
 #[derive(Clone, Debug)]
-enum Test {
-    Filter(Arc<dyn PhysicalExpr>, SchemaRef),
-    Keys(Arc<KeySet>),
+pub enum Test {
+    True,
+    Among(Arc<KeySet>),
+    /// It can be in the answer to an `ORDER BY … LIMIT`.
+    Contender(Arc<Leaders>),
+    /// The same, where every row that the scan gives reaches the sort.
+    BestOfBatch(Arc<Leaders>),
 }
 
 impl Sieve {
@@ -57,14 +68,18 @@ impl Sieve {
         let sieve = |(columns, filters): (Vec<usize>, Vec<Expr>)| {
             let schema = Arc::new(schema.project(&columns).ok()?);
             let all = filters.into_iter().reduce(Expr::and)?;
-            let filter = session.create_physical_expr(all, &DFSchema::try_from(schema.clone()).ok()?).ok()?;
-            Some(Sieve { columns, test: Test::Filter(filter, schema), rests_for: 0, never_rests: false, cost: 0.0 })
+            let filter = session.create_physical_expr(all, &DFSchema::try_from(schema).ok()?).ok()?;
+            Some(Sieve { columns, value: filter, test: Test::True, rests_for: 0, never_rests: false, cost: 0.0 })
         };
         by_columns.into_iter().filter_map(sieve).collect()
     }
 
-    pub fn of_keys(column: usize, keys: Arc<KeySet>, never_rests: bool) -> Sieve {
-        Sieve { columns: vec![column], test: Test::Keys(keys), rests_for: 0, never_rests, cost: 0.0 }
+    /// For a `value` that is computed from the scan's columns.
+    pub fn of_value(value: &Arc<dyn PhysicalExpr>, test: Test, never_rests: bool) -> Sieve {
+        let columns = Vec::from_iter(BTreeSet::from_iter(collect_columns(value).iter().map(Column::index)));
+        let place = |column: &Column| columns.partition_point(|&index| index < column.index());
+        let value = with_columns(value, |column| Arc::new(Column::new(column.name(), place(column))));
+        Sieve { columns, value, test, rests_for: 0, never_rests, cost: 0.0 }
     }
 
     /// Is asked once for each batch.
@@ -74,22 +89,32 @@ impl Sieve {
 
     /// Which rows of its columns pass. `None` if it cannot tell.
     pub fn test(&self, arrays: Vec<ArrayRef>) -> Option<BooleanBuffer> {
-        let (filter, schema) = match &self.test {
-            Test::Keys(keys) => return Some(keys.may_hold(arrays[0].as_primitive_opt()?)),
-            Test::Filter(filter, schema) => (filter, schema),
-        };
-        let batch = RecordBatch::try_new(schema.clone(), arrays).ok()?;
-        let passed = filter.evaluate(&batch).and_then(|passed| passed.into_array(batch.num_rows())).ok()?;
-        let passed = passed.as_boolean_opt()?;
-        Some(passed.nulls().map_or_else(|| passed.values().clone(), |nulls| passed.values() & nulls.inner()))
+        let fields = Vec::from_iter(arrays.iter().map(|array| Field::new("", array.data_type().clone(), true)));
+        let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays).ok()?;
+        let values = self.value.evaluate(&batch).and_then(|values| values.into_array(batch.num_rows())).ok()?;
+        match &self.test {
+            Test::True => values.as_boolean_opt().map(|passed| match passed.nulls() {
+                Some(nulls) => passed.values() & nulls.inner(),
+                None => passed.values().clone(),
+            }),
+            Test::Among(keys) => keys.may_hold(&values),
+            Test::Contender(leaders) => leaders.contenders(&values),
+            Test::BestOfBatch(leaders) => leaders.contenders_among(&values),
+        }
+    }
+
+    /// Whether a value passes or fails whatever its neighbours are, so that a dictionary's entries can be tested for its rows.
+    pub fn tests_values_alone(&self) -> bool {
+        !matches!(self.test, Test::BestOfBatch(_))
     }
 
     /// Notes how a batch went, and says whether leaving out the rows that failed is worth it.
     pub fn has_paid(&mut self, passed: usize, rows: usize, took: Duration) -> bool {
         self.cost = took.as_secs_f64() / (rows - passed).max(1) as f64;
-        let is_cheap = matches!(self.test, Test::Filter(..)) && took.as_secs_f64() < CHEAP_FILTER_SECONDS * rows as f64;
+        let is_cheap = matches!(self.test, Test::True) && took.as_secs_f64() < CHEAP_FILTER_SECONDS * rows as f64;
         let has_paid = self.never_rests || (is_cheap && passed < rows) || passed as f64 <= PASSED_MAX * rows as f64;
-        self.rests_for = if has_paid { 0 } else { BATCHES_OF_REST };
+        let has_begun = !matches!(&self.test, Test::Contender(leaders) if leaders.bound().is_none());
+        self.rests_for = if has_paid || !has_begun { 0 } else { BATCHES_OF_REST };
         has_paid
     }
 }

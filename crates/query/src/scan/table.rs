@@ -23,9 +23,12 @@ use freshet_types::database::Zone;
 use freshet_types::{KeyRange, SqlError, SqlResult};
 
 use super::by_column::ColumnPlan;
+use super::by_index::ByIndex;
 use super::key_set::RequiredKeys;
+use super::leaders::Leaders;
+use super::origins::index_of;
 use super::reader::{ScanPlan, batches};
-use super::sieve::{Sieve, bounds_of};
+use super::sieve::{Sieve, Test, bounds_of};
 use super::{StoredTable, ranges};
 use crate::columns;
 use crate::error::external;
@@ -70,9 +73,14 @@ impl StoredTable {
         let by_column = is_by_column.then(|| ColumnPlan {
             wanted: self.wanted(&projection, filters),
             sieves: Sieve::of_filters(filters, &schema, session),
+            ranked: None,
         });
         let rows = (1 + bytes / (COLUMN_BYTES_GUESS * self.table.columns.len().max(1) as u64)) as usize;
         let lookups_max = rows / if is_by_column { ROWS_BY_COLUMN_FOR_A_LOOKUP } else { ROWS_FOR_A_LOOKUP };
+        let context = session.config().get_extension().filter(|_| limit.is_none());
+        // A row that is read by itself costs twenty times what it does in a column.
+        let cost = rows / partitions.len() * if is_by_column { 1 } else { 20 };
+        let by_index = context.and_then(|context| ByIndex::new(self, &projection, filters, cost, context));
         let properties = PlanProperties::new(
             EquivalenceProperties::new_with_orderings(schema.clone(), [self.key_order(&projection)]),
             Partitioning::UnknownPartitioning(partitions.len()),
@@ -88,6 +96,7 @@ impl StoredTable {
                 is_zoned,
                 limit,
                 by_column,
+                by_index,
                 required: Vec::new(),
                 lookups_max,
             },
@@ -204,11 +213,44 @@ pub struct TableScan {
     properties: Arc<PlanProperties>,
 }
 
+/// An `ORDER BY … LIMIT` above a plan.
+#[derive(Clone)]
+pub struct Contest {
+    pub leaders: Arc<Leaders>,
+    /// The first key, of the plan's columns.
+    pub value: Arc<dyn PhysicalExpr>,
+    /// Whether every row of the plan reaches the sort.
+    pub takes_all_rows: bool,
+    /// Whether nothing from here to the sort relies on the order of the rows.
+    pub takes_any_order: bool,
+}
+
 impl TableScan {
+    /// The same scan, but that it may leave out the rows that cannot win `contest`.
+    pub fn entering(&self, Contest { leaders, value, takes_all_rows, takes_any_order }: &Contest) -> TableScan {
+        let mut scan = self.clone();
+        let ScanPlan { by_column: Some(by_column), partitions, schema, required, .. } = &mut scan.plan else {
+            return scan;
+        };
+        let is_sifted = !by_column.sieves.is_empty() || !required.is_empty();
+        let test = if *takes_all_rows && !is_sifted { Test::BestOfBatch } else { Test::Contender };
+        by_column.sieves.push(Sieve::of_value(value, test(leaders.clone()), false));
+        // The store's bounds leave out NULLs too.
+        let column =
+            index_of(value).filter(|&column| !leaders.options.nulls_first || !schema.field(column).is_nullable());
+        by_column.ranked = column.map(|column| (by_column.wanted.places[column], leaders.clone()));
+        // Times and serial numbers mostly rise with the primary key, so the greatest are found soonest at the table's end.
+        if *takes_any_order && leaders.options.descending {
+            partitions.iter_mut().for_each(|zones| zones.reverse());
+        }
+        scan
+    }
+
     /// `None` if it could do nothing with the keys.
     pub fn requiring(&self, required: RequiredKeys) -> Option<TableScan> {
         let ScanPlan { source, projection, by_column, limit, lookups_max, .. } = &self.plan;
-        let can_look_up = *lookups_max > 0 && source.table.primary_key.first() == Some(&projection[required.column]);
+        let begins_key = |column: usize| source.table.primary_key.first() == Some(&projection[column]);
+        let can_look_up = *lookups_max > 0 && index_of(&required.value).is_some_and(begins_key);
         let mut scan = (limit.is_none() && (can_look_up || by_column.is_some())).then(|| self.clone())?;
         scan.plan.required.push(required);
         Some(scan)
@@ -222,7 +264,8 @@ impl DisplayAs for TableScan {
         let (keys, partitions) = (&self.keys, self.plan.partitions.len());
         write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))?;
         self.plan.by_column.iter().try_for_each(|_| f.write_str(", by column"))?;
-        self.plan.required.iter().try_for_each(|required| write!(f, ", join keys for {}", names[required.column]))
+        let name = |value| index_of(value).map_or("an expression", |column| names[column]);
+        self.plan.required.iter().try_for_each(|required| write!(f, ", join keys for {}", name(&required.value)))
     }
 }
 

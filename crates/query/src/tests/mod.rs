@@ -201,6 +201,8 @@ async fn sorts_groups_and_joins_larger_than_memory_spill() {
     assert!(sorted.len() == 300_000 && sorted.is_sorted());
     let groups = "SELECT count(*), sum(total) FROM (SELECT note, sum(id) AS total FROM events GROUP BY note) g";
     assert_eq!(fixture.query(groups).await, ["300000|45000150000"]);
+    let counted = "SELECT count(*) FROM (SELECT note, count(*) OVER () AS n FROM events) w WHERE length(note) < n";
+    assert_eq!(fixture.query(counted).await, ["300000"]);
     assert_eq!(fixture.query("SELECT count(DISTINCT note) FROM events").await, ["300000"]);
     assert_eq!(fixture.query("SELECT count(*) FROM events a JOIN events b USING (note)").await, ["300000"]);
 }
@@ -208,7 +210,7 @@ async fn sorts_groups_and_joins_larger_than_memory_spill() {
 #[tokio::test]
 async fn a_query_that_cannot_fit_fails_alone_and_names_the_setting() {
     let fixture = events(8 * MB, 300_000);
-    for sql in ["SELECT length(string_agg(note, '')) FROM events", "SELECT note, count(*) OVER () FROM events"] {
+    for sql in ["SELECT length(string_agg(note, '')) FROM events", "SELECT note, max(note) OVER () FROM events"] {
         let error = fixture.error(sql).await;
         assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
         assert!(error.hint.unwrap().contains("--query-memory"));

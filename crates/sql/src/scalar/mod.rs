@@ -26,7 +26,9 @@ pub use bind::{
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
-pub use functions::{Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, set_columns};
+pub use functions::{
+    Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, percentiles_among, set_columns,
+};
 pub use labels::LiteralLabels;
 pub use output_names::{alias_name, output_name, output_name_given};
 pub use stored_literals::StoredLiterals;

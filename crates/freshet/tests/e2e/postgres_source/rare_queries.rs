@@ -629,11 +629,25 @@ async fn a_key_that_a_subquery_looks_up_fails_only_where_its_result_is_read() {
 }
 
 #[tokio::test]
-async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row_and_nor_is_a_column_of_a_long_answer() {
+async fn a_column_of_a_long_answer_is_not_computed_for_a_dropped_row() {
+    let trio = Trio::start(&format!("{SHARES}; {PARTS}")).await;
+    let query = |rows: &str| {
+        format!("SELECT 0, {rows} UNION ALL SELECT part - 100, '' FROM parts JOIN wanted ON wanted.id = units + 20")
+    };
+    // The first can be held back whole, and the second cannot.
+    let (long, heavy) =
+        (query("'' FROM generate_series(1, 50000)"), query("repeat('x', 200) || g FROM generate_series(1, 50000) g"));
+    let mut answers = Answers::to_each(&trio, &[&long, &heavy]).await;
+    let declare = format!("DECLARE c CURSOR FOR {long}");
+    answers.push(Answers::to(&trio, &["BEGIN", &declare, "FETCH 3 FROM c", "FETCH ALL FROM c"]).await);
+    assert_right(&answers);
+}
+
+#[tokio::test]
+async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row() {
     let queries = [
         "WITH found AS (SELECT id, (SELECT id FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1) AS other FROM shares)
             SELECT other FROM found WHERE id = 1",
-        "SELECT 0 FROM generate_series(1, 50000) UNION ALL SELECT part - 100 FROM parts JOIN wanted ON wanted.id = units + 20",
     ];
     let answers = answers(&format!("{SHARES}; {PARTS}"), &queries).await;
     expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Always, async {

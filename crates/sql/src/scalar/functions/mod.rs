@@ -38,6 +38,7 @@ use freshet_value::locale::Collation;
 use freshet_value::sort_key::SortKeys;
 use freshet_value::typing::{check_known, element_type, unbounded};
 pub use math::frame_place;
+pub use ordered::percentiles_among;
 use polymorphic::Polymorphic;
 pub use polymorphic::{CollationUse, PolymorphicCall};
 pub use sets::{SetColumn, set_columns};

@@ -8,9 +8,9 @@ use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use freshet_value::compare::compare;
 use freshet_value::error::mistyped;
-use freshet_value::interval;
 use freshet_value::sort_key::needs_key;
 use freshet_value::typing::element_type;
+use freshet_value::{array, interval};
 
 use super::Arguments;
 use super::polymorphic::CollationUse::Order;
@@ -67,42 +67,52 @@ fn sorted(a: Arguments<'_>) -> SqlResult<Vec<Field<'_>>> {
     Ok(values)
 }
 
-/// The third argument is one fraction, or an array of them.
-fn percentiles(a: Arguments<'_>, at: fn(&[Field<'_>], f64) -> SqlResult<Value>) -> SqlResult<Value> {
-    let values = sorted(a)?;
-    let one = |fraction| match fraction {
+/// `percentile_cont` or `percentile_disc` of `count` values, which `nth` gives by their places in the order, from 0.
+/// `fractions` is one fraction, or an array of them.
+pub fn percentiles_among<'a>(
+    fractions: &Value,
+    is_continuous: bool,
+    count: usize,
+    mut nth: impl FnMut(usize) -> Field<'a>,
+) -> SqlResult<Value> {
+    let mut one = |fraction| match fraction {
         Value::Float(fraction) if !(0.0..=1.0).contains(&fraction) => Err(SqlError::new(
             SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
             format!("percentile value {fraction} is not between 0 and 1"),
         )),
-        Value::Float(fraction) if !values.is_empty() => at(&values, fraction),
+        Value::Float(fraction) if count > 0 && is_continuous => {
+            let place = fraction * (count - 1) as f64;
+            between(nth(place.floor() as usize), nth(place.ceil() as usize), place.fract())
+        }
+        Value::Float(fraction) if count > 0 => {
+            Ok(nth(((fraction * count as f64).ceil() as usize).saturating_sub(1)).to_value()?)
+        }
         _ => Ok(Value::Null),
     };
-    match &a.values[2] {
-        Value::Bytes(_) if !values.is_empty() => a.array(2)?.map(one),
+    match fractions {
+        Value::Bytes(_) if count > 0 => array::Array::decode(fractions)?.map(one),
         fraction => one(fraction.clone()),
     }
 }
 
+fn between(low: Field<'_>, high: Field<'_>, share: f64) -> SqlResult<Value> {
+    match (low, high, share) {
+        (only, _, 0.0) => Ok(only.to_value()?),
+        (Field::Float(low), Field::Float(high), share) => Ok(Value::Float(low + share * (high - low))),
+        (Field::Interval(low), Field::Interval(high), share) => {
+            let step = interval::multiply(interval::add(high, interval::negate(low)?)?, share)?;
+            interval::add(step, low).map(Value::Interval)
+        }
+        _ => Err(mistyped()),
+    }
+}
+
 fn discrete(a: Arguments<'_>) -> SqlResult<Value> {
-    percentiles(a, |values, fraction| {
-        Ok(values[((fraction * values.len() as f64).ceil() as usize).saturating_sub(1)].to_value()?)
-    })
+    sorted(a).and_then(|values| percentiles_among(&a.values[2], false, values.len(), |place| values[place]))
 }
 
 fn continuous(a: Arguments<'_>) -> SqlResult<Value> {
-    percentiles(a, |values, fraction| {
-        let place = fraction * (values.len() - 1) as f64;
-        match (values[place.floor() as usize], values[place.ceil() as usize], place.fract()) {
-            (only, _, 0.0) => Ok(only.to_value()?),
-            (Field::Float(low), Field::Float(high), share) => Ok(Value::Float(low + share * (high - low))),
-            (Field::Interval(low), Field::Interval(high), share) => {
-                let step = interval::multiply(interval::add(high, interval::negate(low)?)?, share)?;
-                interval::add(step, low).map(Value::Interval)
-            }
-            _ => Err(mistyped()),
-        }
-    })
+    sorted(a).and_then(|values| percentiles_among(&a.values[2], true, values.len(), |place| values[place]))
 }
 
 /// Of several that are as frequent, the first.

@@ -213,7 +213,10 @@ pub(super) fn matches_pattern(
             if rest.next().is_none() {
                 return Ok(false);
             }
-            interrupt.check()?;
+            // Under a timeout a check reads the clock, so there is one for each 64 bytes. A character has up to four.
+            if rest.as_str().len() % 64 >= 60 {
+                interrupt.check()?;
+            }
             (subject, pattern) = (rest.clone(), after_wildcard.clone());
         }
     }

@@ -1,6 +1,7 @@
 //! A replica orders text, changes its case and tells the time as its source does, or says why it cannot.
 
 mod collations;
+mod large_reports;
 mod overrides;
 mod prepared;
 mod settings;
