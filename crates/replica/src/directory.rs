@@ -49,7 +49,7 @@ pub(crate) struct DataDirectory {
 impl DataDirectory {
     pub fn new(env: &Env, options: &ReplicaOptions) -> DataDirectory {
         let segment_bytes = options.batch_bytes();
-        let overhead_bytes = OVERHEAD_BYTES + BATCHES_IN_MEMORY * segment_bytes;
+        let overhead_bytes = OVERHEAD_BYTES + (BATCHES_IN_MEMORY + 2 * options.copy_stagers()) * segment_bytes;
         let memory_bytes = options.memory_bytes.saturating_sub(overhead_bytes).max(STORE_BYTES_MIN);
         DataDirectory {
             env: env.clone(),

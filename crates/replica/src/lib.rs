@@ -107,6 +107,11 @@ impl ReplicaOptions {
     fn batch_bytes(&self) -> u64 {
         self.seal_bytes.unwrap_or((self.memory_bytes / 32).min(SEAL_BYTES_MAX))
     }
+
+    /// How many more stagers there are for tables' copies alone: one for each gibibyte of memory, up to six.
+    fn copy_stagers(&self) -> u64 {
+        (self.memory_bytes >> 30).min(6)
+    }
 }
 
 /// When a large transaction's rows are written to the store.

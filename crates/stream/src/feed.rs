@@ -3,6 +3,7 @@
 //!
 //! Committed transactions go first, in commit order, because the commit lane is waiting for them.
 //! Open ones then take turns, a chunk each, so that a modest one never queues behind a huge one.
+//! Tables' copies come last, since a replica commits those whenever it has them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -80,7 +81,9 @@ impl Feed {
         }
         let mut all_whole = true;
         for committed in table.committed_after(self.holdings.whole) {
-            if let Some(found) = self.find(&committed.spool, u64::MAX)? {
+            if !committed.spool.is_copy()
+                && let Some(found) = self.find(&committed.spool, u64::MAX)?
+            {
                 return Ok(Some(found));
             }
             all_whole &= self.held(&committed.spool).is_none_or(|held| held >= committed.last.through);
@@ -99,9 +102,16 @@ impl Feed {
             self.holdings.held.retain(|&xid, _| xid.0 >= table.received || table.open.contains_key(&xid));
         }
         if self.scope == FeedScope::All {
-            self.round.extend(table.open.values().cloned());
+            self.round.extend(table.open.values().filter(|spool| !spool.is_copy()).cloned());
         }
-        self.next_turn(&table)
+        self.next_turn(&table)?.map_or_else(|| self.next_of_copies(&table), |found| Ok(Some(found)))
+    }
+
+    fn next_of_copies(&self, table: &SpoolTable) -> Result<Option<Found>, Broken> {
+        let is_due =
+            |spool: &&Arc<Spool>| spool.is_copy() && (self.scope == FeedScope::All || spool.commit().is_some());
+        let mut copies = table.unfinished(self.holdings.whole).filter(is_due);
+        copies.find_map(|spool| self.find(spool, u64::MAX).transpose()).transpose()
     }
 
     /// A chunk that is more urgent than the last of those that the reader has begun, which are of these spools.
@@ -113,7 +123,7 @@ impl Feed {
     fn find_before(&self, begun: &[&Spool], bytes_max: u64) -> Result<Option<Found>, Broken> {
         let (stream, current) = (self.stream.clone(), begun.last().expect("a chunk has been begun"));
         let (table, is_begun) = (stream.spool_table(), |spool: &Spool| begun.iter().any(|it| it.xid() == spool.xid()));
-        for committed in table.committed_after(self.holdings.whole) {
+        for committed in table.committed_after(self.holdings.whole).filter(|it| !it.spool.is_copy()) {
             // A spool's chunks arrive in order, so the one that is under way must be finished first.
             if is_begun(&committed.spool) {
                 return Ok(None);
@@ -124,7 +134,8 @@ impl Feed {
         }
         for spool in table.open.values().rev().take(INTERRUPTERS_MAX) {
             if !is_begun(spool)
-                && spool.stored_bytes() < current.stored_bytes() / INTERRUPTED_SIZE_MIN
+                && !spool.is_copy()
+                && (current.is_copy() || spool.stored_bytes() < current.stored_bytes() / INTERRUPTED_SIZE_MIN)
                 && let Some(found) = self.find(spool, bytes_max)?
             {
                 return Ok(Some(found));

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque, vec_deque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_types::{Located, Lsn, Progress, Xid};
@@ -100,6 +101,11 @@ impl SpoolTable {
         spool.commit.get_or_init(|| (at, last));
         self.committed.push_back(Committed { at, last, spool, since: Instant::now() });
         true
+    }
+
+    /// Notes that an open transaction is part of a table's copy.
+    pub fn note_copy(&self, xid: Xid) {
+        self.open.get(&xid).inspect(|spool| spool.is_copy.store(true, Relaxed));
     }
 
     pub fn abort(&mut self, xid: Xid) {

@@ -14,7 +14,7 @@ use freshet_types::change::positioned;
 use freshet_types::mirror::Mirror;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{
-    DatabaseId, Fault, Frame, History, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid,
+    DatabaseId, Fault, Frame, History, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid, copy,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
@@ -153,7 +153,10 @@ impl Stream {
         let mut table = self.spool_table();
         for located in records {
             match located.record {
-                Record::Commit { ref changes, .. } => commits += u64::from(!is_bookkeeping(changes)),
+                Record::Commit { ref changes, .. } => match copy::range_begun_by(changes) {
+                    Some(xid) => table.note_copy(xid),
+                    None => commits += u64::from(!is_bookkeeping(changes)),
+                },
                 Record::Begin => drop(self.spool_in(&mut table, Xid(located.start))),
                 Record::StreamCommit { xid, last, .. } if table.commit(xid, located.end(), last) => large_commits += 1,
                 Record::StreamAbort { xid } => table.abort(xid),

@@ -12,6 +12,7 @@
 //! version, so the outcome does not depend on when a range commits, and a replica that has not staged it by then may go
 //! on, and commit it later. The row of a range that has aborted counts for nothing.
 
+use crate::wire::Cursor;
 use crate::{Change, KeyRange, Lsn, Malformed, Op, TableId, Xid};
 
 /// Begins the key of a range's row. No table's id begins with this byte, so no key is a prefix of another.
@@ -56,6 +57,13 @@ pub fn decode(key: &[u8], row: &[u8]) -> Result<Copying, Malformed> {
     Ok(Copying::Table { table: TableId(number(key)?), by: (!row.is_empty()).then(|| xid(row)).transpose()? })
 }
 
+/// The transaction of the range, if the first of a commit's changes is a [`begin_range`].
+pub fn range_begun_by(changes: &[u8]) -> Option<Xid> {
+    let first =
+        Change::decode(&mut Cursor(changes)).ok().filter(|it| it.table == TableId::COPIES && it.op == Op::Insert)?;
+    if let Ok(Copying::Range { by, .. }) = decode(first.key, first.row) { Some(by) } else { None }
+}
+
 /// The keys of the rows that [`begin`] writes. Each is its table's id.
 pub fn table_keys() -> KeyRange {
     KeyRange { start: Vec::new(), end: Some(vec![RANGE]) }
@@ -79,7 +87,6 @@ fn change(op: Op, key: &[u8]) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::Cursor;
 
     #[test]
     fn rows_of_both_kinds_and_of_format_7_decode() {

@@ -10,6 +10,8 @@
 //! | all transactions' together pass a cap | those of the one that has most |
 //! | the first has waited a second | all of them |
 //!
+//! Nothing waits for a table's copy, so its batches come after all those. With memory to spare it has stagers of its own.
+//!
 //! A waiting chunk is only an entry of its spool's index, but the indexes keep few of those in memory. So does this.
 
 use std::cmp::Reverse;
@@ -37,18 +39,22 @@ pub trait Spooled {
     fn progress(&self) -> Progress;
     /// Where its transaction has committed, and how far that goes.
     fn commit(&self) -> Option<(Lsn, Progress)>;
+    /// Whether its transaction is part of a table's copy.
+    fn is_copy(&self) -> bool;
 }
 
 /// One transaction's chunks, in order. There is at least one.
 pub struct Batch<C> {
     pub xid: Xid,
     pub chunks: Vec<C>,
-    bytes: u64,
+    /// What it adds to `staging_bytes`. `None` if a stager for copies has it.
+    bytes: Option<u64>,
 }
 
 pub struct Backlog<C> {
     batch_bytes: u64,
     free_stagers: u64,
+    free_copy_stagers: u64,
     /// Of the batches that are being staged. None counts for more than `batch_bytes`.
     staging_bytes: u64,
     waiting: BTreeMap<Xid, Waiting<C>>,
@@ -68,9 +74,17 @@ struct Waiting<C> {
 
 impl<C: Spooled> Backlog<C> {
     /// With batches of no bytes, each chunk is staged by itself, and at once.
-    pub fn new(batch_bytes: u64, stagers: u64) -> Backlog<C> {
+    pub fn new(batch_bytes: u64, stagers: u64, copy_stagers: u64) -> Backlog<C> {
         let (waiting, claimed) = Default::default();
-        Backlog { batch_bytes, free_stagers: stagers, staging_bytes: 0, waiting, waiting_chunks: 0, claimed }
+        Backlog {
+            batch_bytes,
+            free_stagers: stagers,
+            free_copy_stagers: copy_stagers,
+            staging_bytes: 0,
+            waiting,
+            waiting_chunks: 0,
+            claimed,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -87,22 +101,44 @@ impl<C: Spooled> Backlog<C> {
 
     /// When a batch will be ready, even if nothing arrives and no other batch is finished.
     pub fn due_at(&self) -> Option<Instant> {
-        self.waiting.values().map(|waiting| waiting.since + WAIT_MAX).min().filter(|_| self.has_room_for_open())
+        let has_room =
+            |waiting: &&Waiting<C>| self.has_room_for_open() || waiting.is_copy() && self.free_copy_stagers > 0;
+        self.waiting.values().filter(has_room).map(|waiting| waiting.since + WAIT_MAX).min()
     }
 
     fn has_room_for_open(&self) -> bool {
-        self.staging_bytes + self.batch_bytes <= STAGING_BATCHES_MAX * self.batch_bytes
+        self.free_stagers > 0 && self.staging_bytes + self.batch_bytes <= STAGING_BATCHES_MAX * self.batch_bytes
+    }
+
+    fn jobs(&self) -> impl Iterator<Item = (&Xid, &Waiting<C>)> {
+        self.waiting.iter().filter(|(_, waiting)| !waiting.is_copy())
     }
 
     pub fn claim(&mut self, now: Instant) -> Option<Batch<C>> {
+        if self.free_copy_stagers > 0
+            && let Some(xid) = self.choose_copy(now)
+        {
+            self.free_copy_stagers -= 1;
+            return Some(Batch { bytes: None, ..self.take(xid, self.batch_bytes, now) });
+        }
         let (xid, bytes) = match self.choose_committed() {
-            Some(share) => share,
-            None if self.has_room_for_open() => (self.choose_open(now)?, self.batch_bytes),
-            None => return None,
+            Some(share) if self.free_stagers > 0 => share,
+            None if self.has_room_for_open() => {
+                (self.choose_open(now).or_else(|| self.choose_copy(now))?, self.batch_bytes)
+            }
+            _ => return None,
         };
         if self.staging_bytes + bytes > (STAGING_BATCHES_MAX + STAGING_BATCHES_FOR_COMMITS) * self.batch_bytes {
             return None;
         }
+        let batch = self.take(xid, bytes, now);
+        (self.free_stagers, self.staging_bytes) =
+            (self.free_stagers - 1, self.staging_bytes + batch.bytes.unwrap_or(0));
+        Some(batch)
+    }
+
+    /// Takes about `bytes` of the transaction's first chunks.
+    fn take(&mut self, xid: Xid, bytes: u64, now: Instant) -> Batch<C> {
         let waiting = self.waiting.get_mut(&xid).expect("it was chosen from these");
         let (mut chunks, mut taken) = (Vec::new(), 0);
         while let Some((chunk, chunk_bytes)) = waiting.chunks.pop_front_if(|_| chunks.is_empty() || taken < bytes) {
@@ -115,40 +151,57 @@ impl<C: Spooled> Backlog<C> {
             self.waiting.remove(&xid);
         }
 
-        let batch = Batch { xid, chunks, bytes: taken.min(self.batch_bytes) };
+        let batch = Batch { xid, chunks, bytes: Some(taken.min(self.batch_bytes)) };
         let claimed = self.claimed.entry(xid).or_default();
         assert!(claimed.back().is_none_or(|(last, _)| last.through < batch.end().through), "batches are in order");
         claimed.push_back((batch.end(), false));
-        (self.free_stagers, self.staging_bytes) = (self.free_stagers - 1, self.staging_bytes + batch.bytes);
-        Some(batch)
+        batch
     }
 
     /// The first commit, and this stager's share of it. While much of a spool has yet to arrive, haste gains nothing.
     fn choose_committed(&self) -> Option<(Xid, u64)> {
-        let committed = self.waiting.iter().filter_map(|(&xid, waiting)| {
+        let committed = self.jobs().filter_map(|(&xid, waiting)| {
             let (newest, _) = waiting.chunks.back()?;
             let (at, last) = newest.commit()?;
             let is_nearly_whole = last.through <= newest.progress().through + self.batch_bytes;
             (is_nearly_whole || waiting.bytes >= self.batch_bytes).then_some(((at, xid), waiting.bytes))
         });
         let ((_, xid), bytes) = committed.reduce(|(first, sum), (other, bytes)| (first.min(other), sum + bytes))?;
-        Some((xid, bytes.div_ceil(self.free_stagers).clamp(self.batch_bytes / SHARES_IN_BATCH_MAX, self.batch_bytes)))
+        Some((
+            xid,
+            bytes.div_ceil(self.free_stagers.max(1)).clamp(self.batch_bytes / SHARES_IN_BATCH_MAX, self.batch_bytes),
+        ))
     }
 
     fn choose_open(&self, now: Instant) -> Option<Xid> {
         let rank = |waiting: &Waiting<C>| (waiting.bytes.min(self.batch_bytes), Reverse(waiting.since));
-        let (&fullest, most) = self.waiting.iter().max_by_key(|(_, waiting)| rank(waiting))?;
-        let all_bytes: u64 = self.waiting.values().map(|waiting| waiting.bytes).sum();
+        let (&fullest, most) = self.jobs().max_by_key(|(_, waiting)| rank(waiting))?;
+        let all_bytes: u64 = self.jobs().map(|(_, waiting)| waiting.bytes).sum();
         if most.bytes >= self.batch_bytes || all_bytes > WAITING_BATCHES_MAX * self.batch_bytes || self.is_full() {
             return Some(fullest);
         }
-        let (&oldest, waiting) = self.waiting.iter().min_by_key(|(_, waiting)| waiting.since)?;
+        let (&oldest, waiting) = self.jobs().min_by_key(|(_, waiting)| waiting.since)?;
         (waiting.since + WAIT_MAX <= now).then_some(oldest)
+    }
+
+    /// The first range of a copy that fills a batch, has all its chunks, or has waited.
+    fn choose_copy(&self, now: Instant) -> Option<Xid> {
+        let is_ready = |waiting: &Waiting<C>| {
+            let is_last = |chunk: &C| chunk.commit().is_some_and(|(_, last)| last.through <= chunk.progress().through);
+            let is_whole = waiting.chunks.back().is_some_and(|(newest, _)| is_last(newest));
+            is_whole || waiting.bytes >= self.batch_bytes || waiting.since + WAIT_MAX <= now || self.is_full()
+        };
+        self.waiting.iter().find(|(_, waiting)| waiting.is_copy() && is_ready(waiting)).map(|(&xid, _)| xid)
     }
 
     /// Returns the transaction's new mark, if it has moved.
     pub fn finish(&mut self, batch: &Batch<C>) -> Option<Progress> {
-        (self.free_stagers, self.staging_bytes) = (self.free_stagers + 1, self.staging_bytes - batch.bytes);
+        match batch.bytes {
+            Some(bytes) => {
+                (self.free_stagers, self.staging_bytes) = (self.free_stagers + 1, self.staging_bytes - bytes)
+            }
+            None => self.free_copy_stagers += 1,
+        }
         let claimed = self.claimed.get_mut(&batch.xid).expect("a batch is claimed before it is staged");
         claimed.iter_mut().filter(|(end, _)| *end == batch.end()).for_each(|(_, is_staged)| *is_staged = true);
         let mark = std::iter::from_fn(|| claimed.pop_front_if(|(_, is_staged)| *is_staged)).last();
@@ -156,6 +209,12 @@ impl<C: Spooled> Backlog<C> {
             self.claimed.remove(&batch.xid);
         }
         mark.map(|(end, _)| end)
+    }
+}
+
+impl<C: Spooled> Waiting<C> {
+    fn is_copy(&self) -> bool {
+        self.chunks.front().is_some_and(|(chunk, _)| chunk.is_copy())
     }
 }
 
@@ -174,6 +233,7 @@ mod tests {
 
     const BATCH_BYTES: u64 = 160;
     const CHUNK_BYTES: u64 = 10;
+    const COPY: u64 = 1 << 30;
 
     type Commit = Rc<Cell<Option<(Lsn, Progress)>>>;
 
@@ -185,6 +245,10 @@ mod tests {
         fn commit(&self) -> Option<(Lsn, Progress)> {
             self.1.get()
         }
+
+        fn is_copy(&self) -> bool {
+            self.0.through >= Lsn(COPY)
+        }
     }
 
     struct Night {
@@ -195,7 +259,7 @@ mod tests {
 
     impl Night {
         fn new() -> Night {
-            Night { backlog: Backlog::new(BATCH_BYTES, 4), jobs: BTreeMap::new(), now: Instant::now() }
+            Night { backlog: Backlog::new(BATCH_BYTES, 4, 0), jobs: BTreeMap::new(), now: Instant::now() }
         }
 
         fn write(&mut self, job: u64, chunks: u64) {
@@ -262,7 +326,7 @@ mod tests {
 
     #[test]
     fn a_backlog_that_is_full_of_tiny_chunks_does_not_wait() {
-        let mut night = Night { backlog: Backlog::new(1 << 20, 4), ..Night::new() };
+        let mut night = Night { backlog: Backlog::new(1 << 20, 4, 0), ..Night::new() };
         night.write(1, WAITING_CHUNKS_MAX as u64 - 1);
         assert_eq!(night.stage(), []);
         night.write(1, 1);
@@ -294,6 +358,17 @@ mod tests {
         assert_eq!(night.stage(), []);
         night.write(1, 1);
         assert_eq!(night.stage(), [(1, 2), (1, 2), (1, 1)]);
+    }
+
+    #[test]
+    fn a_copy_comes_after_jobs_though_it_committed_first_and_has_stagers_of_its_own() {
+        let mut night = Night { backlog: Backlog::new(BATCH_BYTES, 4, 1), ..Night::new() };
+        night.write(COPY, 66);
+        night.commit(COPY, 900, 0);
+        night.write(1, 32);
+        assert_eq!(night.stage(), [(COPY, 16), (1, 16), (1, 16)]);
+        assert_eq!(night.stage(), [(COPY, 16); 3]);
+        assert_eq!(night.stage(), [(COPY, 2)]);
     }
 
     #[test]

@@ -63,7 +63,7 @@ impl Staging {
             node: node.clone(),
             store: store.clone(),
             feed: Mutex::new(Feed::new(stream, holdings, scope)),
-            backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), STAGERS)),
+            backlog: Mutex::new(Backlog::new(node.options.batch_bytes(), STAGERS, node.options.copy_stagers())),
             weights: Mutex::default(),
             wide_turn: Semaphore::new(1),
             finished: Default::default(),
@@ -72,7 +72,7 @@ impl Staging {
             let work = staging.clone().stage_all(stream.watch_spools());
             node.env.spawn("stager", Priority::Staging, stream.clone().supervise(work))
         };
-        let tasks = (0..STAGERS).map(stager).collect();
+        let tasks = (0..STAGERS + node.options.copy_stagers()).map(stager).collect();
         (staging, tasks)
     }
 
@@ -195,6 +195,10 @@ impl Spooled for Due {
 
     fn commit(&self) -> Option<(Lsn, Progress)> {
         self.spool.commit()
+    }
+
+    fn is_copy(&self) -> bool {
+        self.spool.is_copy()
     }
 }
 

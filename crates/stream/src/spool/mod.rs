@@ -18,6 +18,7 @@ mod tests;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use files::Files;
@@ -50,6 +51,7 @@ pub struct Spool {
     state: Mutex<State>,
     /// Where the transaction committed, and how far the spool then goes.
     pub(crate) commit: OnceLock<(Lsn, Progress)>,
+    pub(crate) is_copy: AtomicBool,
     /// Held while appending. False once the spool is closed.
     appending: Mutex<bool>,
     /// Held while syncing. The size of the index file; `None` once closed, or once a sync has failed.
@@ -89,6 +91,7 @@ impl Spool {
             segment_bytes,
             state: Mutex::new(state),
             commit: OnceLock::new(),
+            is_copy: AtomicBool::new(false),
             appending: Mutex::new(true),
             syncing: Mutex::new(Some(0)),
         }
@@ -122,6 +125,12 @@ impl Spool {
 
     pub fn xid(&self) -> Xid {
         self.xid
+    }
+
+    /// Whether the transaction is known to be part of a table's [copy](freshet_types::copy), for which no other commit
+    /// waits. A restart may forget that.
+    pub fn is_copy(&self) -> bool {
+        self.is_copy.load(Relaxed)
     }
 
     /// Where the transaction committed, and how far its spool goes once it is whole.

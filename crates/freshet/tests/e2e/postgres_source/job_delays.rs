@@ -150,6 +150,5 @@ async fn a_job_does_not_wait_for_the_copy_of_another_table() {
     trio.assert_same_on(&far, "orders").await;
 
     trio.run(&many_orders(0)).await;
-    let arrives = within(30, "the job", trio.assert_same_on(&far, "orders"));
-    expect_failure("job-waits-behind-another-tables-copy", Shows::Sometimes, arrives).await;
+    within(30, "the job", trio.assert_same_on(&far, "orders")).await;
 }
