@@ -66,14 +66,14 @@ pub struct Place {
 }
 
 /// Bit-packed differences. There are no pages if `min == max`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Numbers {
     pub min: i64,
     pub max: i64,
     pub pages: Vec<Page>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Strings {
     /// Few distinct values: each version has the number of one.
     Coded { dictionary: Vec<Vec<u8>>, codes: Numbers },

@@ -86,7 +86,7 @@ fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError>
     let index = Index {
         versions: narrow(versions.len())?,
         first_keys: key_pages.pages().iter().map(|page| keys[page.first_row as usize].to_vec()).collect(),
-        keys: key_pages,
+        keys: key_pages.clone(),
         positions: of_heads("position", |version| version.head.position.0)?,
         commits: of_heads("commit", |version| match version.head.origin {
             Origin::Committed(commit) => commit.0.wrapping_sub(version.head.position.0),
@@ -97,7 +97,7 @@ fn encode(versions: &[Version], row_bytes: u64) -> Result<Vec<u8>, ParquetError>
             let mut places = Vec::with_capacity(count);
             while !values.is_empty() {
                 for values in values {
-                    places.push(values.encode(places.len(), versions.len(), &mut encoder)?);
+                    places.push(values.encode(places.len(), (&keys, &key_pages), &mut encoder)?);
                 }
                 values = split(versions, &mut rests, at_a_time.min(count - places.len()));
             }
@@ -162,7 +162,13 @@ impl<'a> PlaceValues<'a> {
         }
     }
 
-    fn encode(mut self, number: usize, rows: usize, encoder: &mut Encoder) -> Result<Place, ParquetError> {
+    fn encode(
+        mut self,
+        number: usize,
+        (keys, key_pages): (&[&[u8]], &Strings),
+        encoder: &mut Encoder,
+    ) -> Result<Place, ParquetError> {
+        let rows = keys.len();
         self.kinds.resize(rows, Kind::ABSENT);
         if let Some(&last) = self.numbers.last() {
             self.numbers.resize(rows, last);
@@ -176,7 +182,12 @@ impl<'a> PlaceValues<'a> {
         Ok(Place {
             kinds: encoder.numbers(&format!("kind_{number}"), &kinds)?,
             numbers: encoder.numbers(&format!("number_{number}"), &self.numbers)?,
-            strings: encoder.strings(&format!("string_{number}"), &self.strings)?,
+            // A key that is one UUID has the very bytes of its column, and those do not compress.
+            strings: if self.strings == keys {
+                key_pages.clone()
+            } else {
+                encoder.strings(&format!("string_{number}"), &self.strings)?
+            },
         })
     }
 }
