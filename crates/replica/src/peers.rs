@@ -47,7 +47,7 @@ impl Service for Node {
                 if let Some(timeline) = self.timeline() {
                     link.sender.send(&Message::Timeline(timeline)).await?;
                 }
-                base_backup::send(&self.env, &self.directory.base_backups(), link, move |into| store.checkpoint(into))
+                base_backup::send(&self.env, &self.directory.base_backups(), link, move |into| store.base_backup(into))
                     .await?;
                 // The receiver will refuse a damaged base backup and ask again, so we had better know too.
                 Ok(self.current_store().map(|store| store.snapshot()).map_or(Ok(()), |snapshot| snapshot.scrub())?)

@@ -44,6 +44,12 @@ impl ColumnCursor {
         Ok(Lsn(self.positions.get(&self.file, &self.file.index.positions, number)? as u64))
     }
 
+    /// The key of the version with this number.
+    #[inline(always)]
+    pub fn key(&mut self, number: u32) -> Result<&[u8], Fault> {
+        self.keys.get(&self.file, &self.file.index.keys, number)
+    }
+
     /// The stamp of the version with this number. Its key is then in the page of `keys` that is loaded.
     #[inline]
     pub fn stamp(&mut self, number: u32, staged_by: Option<Xid>) -> Result<Stamp, Fault> {

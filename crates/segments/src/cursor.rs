@@ -4,6 +4,7 @@
 //! thus needs one page for a row. Any other cursor moves by the [columns](crate::column_cursor), and
 //! reads a row page only if it is asked for a row.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_types::{Fault, Lsn};
@@ -104,6 +105,14 @@ impl Cursor {
     #[inline]
     pub fn position_of(&mut self, number: u32) -> Result<Lsn, Fault> {
         self.columns()?.position(number)
+    }
+
+    /// Shows `visit` the key of each version with these numbers, and reads nothing else. It leaves the cursor on none.
+    #[inline]
+    pub fn for_each_key(&mut self, numbers: Range<u32>, mut visit: impl FnMut(&[u8])) -> Result<(), Fault> {
+        self.current = None;
+        let columns = self.columns()?;
+        numbers.into_iter().try_for_each(|number| columns.key(number).map(&mut visit))
     }
 
     /// Of the version that the cursor stands on.

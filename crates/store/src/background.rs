@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::engine::Engine;
 use crate::shared::{Shared, TaskAccess};
-use crate::{indexer, vacuum};
+use crate::{indexer, snapshot, vacuum};
 
 /// How often the flusher looks at what the engine has flushed by itself.
 const FLUSH_POLL: Duration = Duration::from_millis(100);
@@ -49,9 +49,10 @@ async fn until_damage(work: impl Future<Output = Result<(), Fault>>) -> Result<(
     work.await.or_else(|fault| if matches!(fault, Fault::DamagedStore(_)) { Ok(()) } else { Err(fault) })
 }
 
-/// Also starts the indexer, once the store has an index or a source of them.
+/// Also starts the indexer, once the store has an index or a source of them, and the marker, once it has marks.
 async fn keep_flushing(env: Env, access: TaskAccess) -> Result<(), Fault> {
     let (first_use, mut indexer) = (access.with(|shared| Ok(shared.indexes.first_use.clone()))?, None);
+    let mut marker = None;
     let mut last = (access.with(|shared| Ok(shared.visibility.flushed()))?, Instant::now());
     loop {
         if indexer.is_some() {
@@ -62,6 +63,9 @@ async fn keep_flushing(env: Env, access: TaskAccess) -> Result<(), Fault> {
                 Priority::Staging,
                 indexer::keep_indexing(env.clone(), access.clone()),
             ));
+        }
+        if marker.is_none() && access.with(|shared| Ok(shared.visibility.marks.is_in_use()))? {
+            marker = Some(env.spawn("store-marks", Priority::Staging, snapshot::keep_marking(access.clone())));
         }
         access.with(|shared| {
             let (now, is_due) = (Instant::now(), last.1.elapsed() >= FLUSH_AGE_MAX);

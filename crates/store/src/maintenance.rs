@@ -27,6 +27,8 @@ pub struct StoreStatus {
     pub segment_disk_bytes: u64,
     /// Another part of `disk_bytes`.
     pub index_disk_bytes: u64,
+    /// What marks take, with the rows that they hold. Part of `memory_bytes`.
+    pub mark_bytes: u64,
     /// Since the store was opened.
     pub sealed_segments: u64,
     pub folds: u64,
@@ -58,11 +60,27 @@ impl Store {
 
     /// Replaces `into` with a flat directory of files, and returns the recovery point of a copy of it.
     pub fn checkpoint(&self, into: &Path) -> Result<RecoveryPoint, Fault> {
+        Ok(self.copy_files(into)?.recovery_point())
+    }
+
+    /// The same, for a node that will have a stream of its own. That could not finish an [overdue](Store::overdue_commits)
+    /// commit, so a checkpoint that has one is refused.
+    pub fn base_backup(&self, into: &Path) -> Result<RecoveryPoint, Fault> {
+        let copy = self.copy_files(into)?;
+        let (mut deferred, applied) = (copy.summaries.values().filter_map(|it| it.deferred), copy.mark.applied);
+        if deferred
+            .any(|commit| commit.at <= applied && !copy.transactions.entries[&commit.xid].status.has_ended_by(applied))
+        {
+            return Err(Fault::TooFarBehind("part of a table's copy is yet to be applied".into()));
+        }
+        Ok(copy.recovery_point())
+    }
+
+    fn copy_files(&self, into: &Path) -> Result<Recovered, Fault> {
         // Making the directory makes its parents, which the engine needs; the directory itself it does not.
         let disk = &self.0.env.disk;
         disk.create_dir(into).and_then(|()| disk.remove_dir(into)).map_err(Fault::disk(into))?;
-        let copy = Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)?;
-        Ok(system::recovery_point(copy.mark.applied, &copy.transactions, &copy.summaries, &copy.history))
+        Recovered::read(self.0.shared.engine.checkpoint(into, Access::Bulk(&system::span().end))?)
     }
 
     /// Waits until anyone finds a file damaged: a reader, a compaction or [`Snapshot::scrub`]. The
@@ -108,10 +126,11 @@ impl Store {
 
     pub fn status(&self) -> StoreStatus {
         let Shared { engine, visibility, indexes, .. } = &*self.0.shared;
-        let usage = engine.usage();
+        let (usage, mark_bytes) = (engine.usage(), engine.manifest.marks.bytes_taken() as u64);
         StoreStatus {
             disk_bytes: usage.disk_bytes + indexes.files.disk_bytes(),
-            memory_bytes: usage.memory_bytes + indexes.memory_bytes(),
+            memory_bytes: usage.memory_bytes + indexes.memory_bytes() + mark_bytes,
+            mark_bytes,
             memtable_bytes: usage.memtable_bytes,
             throttled: self.0.admission.available_permits() == 0,
             transactions: visibility.transactions.load().entries.len() as u64,

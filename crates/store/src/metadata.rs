@@ -156,9 +156,11 @@ impl<'a> MetadataWriter<'a> {
     }
 
     pub fn commit(&mut self, xid: Xid, at: Lsn) -> Result<(), Fault> {
-        let stamper = self.visibility.zones.stamper(at);
+        let (stamper, logger) = (self.visibility.zones.stamper(at), self.visibility.marks.logger(at));
         for (&table, estimate) in self.metadata.summaries.get(&xid).into_iter().flat_map(|summary| &summary.estimates) {
-            stamper.stamp_range(table, &estimate.range(), at);
+            let range = estimate.range();
+            stamper.stamp_range(table, &range, at);
+            logger.log_large(table, &range, at);
         }
         match self.transactions.get(xid).map(|transaction| (transaction.status, transaction.writes_catalog)) {
             Some((TransactionStatus::Open, writes_catalog)) => {

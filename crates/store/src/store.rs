@@ -112,9 +112,13 @@ impl Store {
         let names = system::segment_names(&mut *rows.cursor(Access::Bulk(&system::span().end)))?;
         let (sizes, damage) = ((options.memory_bytes, options.segment_bytes), Damage(visibility.damage.clone()));
         let engine = Layers::new(rows, Manifest::open(env, dir, sizes, names, damage)?);
-        for transaction in transactions.entries.values().filter(|transaction| transaction.writes_catalog) {
+        for transaction in transactions.entries.values() {
             if let TransactionStatus::Committed(at) = transaction.status {
-                visibility.note_catalog_commit(at);
+                // A replay does not make a deferred commit again, so no log of marks may claim to have it.
+                visibility.marks.logger(at);
+                if transaction.writes_catalog {
+                    visibility.note_catalog_commit(at);
+                }
             }
         }
         // The files may hold later small transactions too, but those are written again before they show.
@@ -155,7 +159,8 @@ impl Store {
         let mut writer = VersionWriter::new(shared, commits.iter().map(|(_, changes)| changes.len()).sum());
         let mut markers = BTreeMap::new();
         let end = |(start, changes): &(Lsn, Bytes)| *start + changes.len() as u64 + 1;
-        let stamper = shared.visibility.zones.stamper(commits.iter().map(end).max().unwrap_or_default());
+        let last = commits.iter().map(end).max().unwrap_or_default();
+        let (stamper, logger) = (shared.visibility.zones.stamper(last), shared.visibility.marks.logger(last));
         for commit @ (start, changes) in commits {
             let at = end(commit);
             if at <= pin.lsn {
@@ -170,6 +175,7 @@ impl Store {
                     add_to_estimate(&mut markers, &change, at);
                 }
                 stamper.stamp_key(change.table, change.key, at);
+                logger.log(position, at, &change);
                 writer.put(position, Origin::Committed(at), &change)?;
             }
         }

@@ -206,6 +206,11 @@ pub struct Recovered {
 }
 
 impl Recovered {
+    /// Where a store with these rows would go on.
+    pub fn recovery_point(&self) -> RecoveryPoint {
+        recovery_point(self.mark.applied, &self.transactions, &self.summaries, &self.history)
+    }
+
     /// The cursor must end with [`span`].
     pub fn read(mut cursor: Box<dyn Cursor>) -> Result<Recovered, Fault> {
         let mut all = Recovered::default();

@@ -14,6 +14,7 @@ use crate::flush_boundary::FlushBoundary;
 use crate::garbage::{Collector, VersionsSeen};
 use crate::latest::Latest;
 use crate::readers::{Bounds, Readers, SnapshotPin};
+use crate::snapshot::Marks;
 use crate::system::Flushed;
 use crate::transactions::{StatusLookup, TransactionTable};
 use crate::zones::Zones;
@@ -24,6 +25,7 @@ pub struct Visibility {
     pub readers: Readers,
     pub flush_boundary: Arc<FlushBoundary>,
     pub zones: Zones,
+    pub marks: Marks,
     pub troubles: Troubles,
     /// Knows of a wide row before it is written. Until there is one, readers share no lock here.
     wide_rows: OnceLock<Latest<WideRows>>,

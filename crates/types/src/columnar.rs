@@ -13,9 +13,11 @@ pub struct Wanted {
     pub missing_bytes: usize,
     /// A row may be left out if, at one of these places, it has NULL or an integer, date or time beyond the bounds.
     pub bounds: Vec<(usize, RangeInclusive<i64>)>,
+    /// If so, the rows need not come in key order, and only `places` may be read. It pays for a large range.
+    pub in_any_order: bool,
 }
 
-/// Rows in key order, a batch at a time. No column is read until it is asked for, and then only in the rows that are kept.
+/// Rows, a batch at a time. No column is read until it is asked for, and then only in the rows that are kept.
 pub trait ColumnScan: Send {
     /// Moves to the next batch, and says how many rows it has. That may be none, so that no step takes long.
     fn advance(&mut self, rows_max: usize) -> SqlResult<Option<usize>>;

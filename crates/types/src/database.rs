@@ -167,7 +167,8 @@ pub trait View: Send + Sync {
         Vec::new()
     }
 
-    /// The rows that [`View::scan`] gives, in the same order. Only for a table that has [`View::column_ranges`].
+    /// The rows that [`View::scan`] gives, in the same order if that is wanted. Only for a table that has
+    /// [`View::column_ranges`].
     fn scan_columns(&self, _table: TableId, _range: &KeyRange, _wanted: &Wanted) -> Box<dyn ColumnScan> {
         unreachable!("this view has no table by column")
     }

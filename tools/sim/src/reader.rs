@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::Event;
 use crate::checks::monotonic::Floors;
-use crate::checks::{Verdict, atomicity, durability, freshness, halts, indexes, prefix};
+use crate::checks::{Verdict, atomicity, durability, freshness, halts, indexes, marks, prefix};
 use crate::history::ForkAnswer;
 use crate::scene::Scene;
 use crate::state::State;
@@ -84,6 +84,7 @@ impl Reader {
                         Err(error) => halts::refused(scene, &self.host, &error)?,
                     }
                     indexes::check(scene, &self.host, &**view, first)?;
+                    marks::check(scene, &self.host, &**view, first)?;
                     scene.count(Event::OldSnapshotRead);
                 }
             }
@@ -135,6 +136,7 @@ impl Reader {
         };
         prefix::check_lookups(scene, host, &*view, &shown)?;
         indexes::check(scene, host, &*view, &shown)?;
+        marks::check(scene, host, &*view, &shown)?;
         self.own_floors.lock().check(host, own_floor, view.lsn())?;
         if self.may_be_of_a_lost_history(forks, view.lsn(), &shown) {
             let answer = ForkAnswer { host: host.clone(), lsn: view.lsn(), shown, first_fork: self.forks_before };

@@ -108,6 +108,7 @@ use crate::error::{Explained, blames_data, panicked};
 use crate::joins::Samples;
 use crate::patience::while_wanted;
 use crate::pool::{Pool, SPILLS_LATE};
+use crate::scan::any_order::free_scans_of_order;
 use crate::scan::join_keys::pass_keys_to_scans;
 use crate::scan::reader::{BATCH_ROWS_MAX, BatchSizing};
 use crate::scan::table::PARTITION_BYTES_MIN;
@@ -475,6 +476,7 @@ impl Query {
         // Operators that hold batches of their own, uncounted, are only for rows of an ordinary length.
         let is_roomy = tuning.batch_rows == BATCH_ROWS_MAX && !has_wide_rows;
         let physical = physical
+            .and_then(free_scans_of_order)
             .and_then(pass_keys_to_scans)
             .and_then(bound_top_rows)
             .and_then(|plan| if *has_wide_rows { Ok(plan) } else { let_joins_spill(plan) })

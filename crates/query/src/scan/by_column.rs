@@ -67,6 +67,11 @@ impl ByColumn {
         self.sieves.push(Sieve::of_value(&required.value, Test::Among(keys), required.is_grouped));
     }
 
+    /// A few keys are found soonest in key order.
+    pub fn expect_small_ranges(&mut self) {
+        self.wanted.in_any_order = false;
+    }
+
     pub fn begin(&mut self, range: &KeyRange) {
         let mut wanted = self.wanted.clone();
         wanted.bounds.extend(self.ranked.as_ref().and_then(|(place, leaders)| Some((*place, leaders.integers()?))));

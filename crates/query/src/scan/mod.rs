@@ -9,6 +9,7 @@
 //! by_index    the few rows that an index finds
 //! ```
 
+pub mod any_order;
 mod arrays;
 mod by_column;
 mod by_index;

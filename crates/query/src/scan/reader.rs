@@ -201,6 +201,7 @@ impl Reader {
                 let ranges = self.zones.by_ref().flat_map(|zone| ranges::beginning_with(&few, zone.range));
                 self.zones = Vec::from_iter(ranges.map(Zone::from)).into_iter().peekable();
                 (self.is_zoned, self.by_index) = (false, None);
+                self.by_column.iter_mut().for_each(ByColumn::expect_small_ranges);
             } else if let Some(by_column) = &mut self.by_column {
                 by_column.require(&required, keys);
             }

@@ -38,6 +38,11 @@ use crate::pool::Pool;
 /// Less than this is not worth another thread.
 pub const PARTITION_BYTES_MIN: u64 = 2 << 20;
 
+/// For less of a table than this, finding which rows are replaced would cost more than merging.
+const ANY_ORDER_BYTES_MIN: u64 = 16 << 20;
+
+const ALL_KEYS: &str = "all";
+
 /// The store estimates bytes, and the planner thinks in rows.
 const COLUMN_BYTES_GUESS: u64 = 12;
 
@@ -62,7 +67,8 @@ impl StoredTable {
         let bytes = self.estimate_bytes(&ranges);
         let parts_max = if limit.is_some() { 1 } else { session.config().target_partitions() };
         let parts = ((bytes / PARTITION_BYTES_MIN) as usize).clamp(1, parts_max);
-        let keys = if ranges == [KeyRange::default()] { "all".to_owned() } else { format!("{} ranges", ranges.len()) };
+        let keys =
+            if ranges == [KeyRange::default()] { ALL_KEYS.to_owned() } else { format!("{} ranges", ranges.len()) };
         let by_column = self.deal_column_ranges(&ranges, parts).filter(|_| limit.is_none());
         let is_by_column = by_column.is_some();
         let is_cached = !is_by_column && limit.is_none() && bytes >= PARTITION_BYTES_MIN;
@@ -156,6 +162,7 @@ impl StoredTable {
             places: projection.iter().copied().map(place).collect(),
             missing_bytes: projection.iter().map(|&index| self.table.columns[index].missing_bytes()).sum(),
             bounds: bounds.filter_map(|(name, bounds)| Some((place(self.table.column_index(name)?), bounds))).collect(),
+            in_any_order: false,
         }
     }
 
@@ -244,6 +251,14 @@ impl TableScan {
             partitions.iter_mut().for_each(|zones| zones.reverse());
         }
         scan
+    }
+
+    /// The same scan, with its rows in any order. `None` unless it reads much, or all of its table, by column.
+    pub fn in_any_order(&self) -> Option<TableScan> {
+        let bytes = self.rows as u64 * COLUMN_BYTES_GUESS * self.plan.source.table.columns.len() as u64;
+        let mut scan = (self.keys == ALL_KEYS || bytes >= ANY_ORDER_BYTES_MIN).then(|| self.clone())?;
+        scan.plan.by_column.as_mut()?.wanted.in_any_order = true;
+        Some(scan)
     }
 
     /// `None` if it could do nothing with the keys.

@@ -27,7 +27,7 @@ const COLUMNS: [(&str, Type); 13] = [
 ];
 
 /// `{0}` hides a join's key from the scans.
-const QUERIES: [&str; 20] = [
+const QUERIES: [&str; 25] = [
     "SELECT * FROM t ORDER BY id, tail",
     "SELECT count(*) FROM t",
     "SELECT * FROM t WHERE id BETWEEN 300 AND 1700 AND k < 5 ORDER BY 1, 2",
@@ -48,6 +48,12 @@ const QUERIES: [&str; 20] = [
     "SELECT a.id, n FROM t a JOIN (SELECT k, count(*) n FROM t GROUP BY k) g ON g.k{0} = a.k{0} WHERE a.id < 9 ORDER BY 1, 2",
     "SELECT count(*), count(c.id) FROM t a JOIN t b ON b.k{0} = a.k{0} LEFT JOIN t c ON c.id{0} = b.k{0} WHERE a.id < 3",
     "SELECT count(*) FROM t a JOIN (SELECT id, k FROM t ORDER BY id, tail LIMIT 90) b ON b.k{0} = a.k{0} WHERE a.id < 9",
+    "SELECT count(*), max(note), sum(late), count(token) FROM t WHERE day >= '2000-03-01' AND state = 'paid'",
+    // These rely on the order of a scan that is beneath an aggregate.
+    "SELECT count(*), max(n) FROM (SELECT id, count(*) n FROM t GROUP BY id) g",
+    "SELECT md5(string_agg(id::text, ',' ORDER BY id)) FROM t",
+    "SELECT md5(array_agg(id)::text) FROM (SELECT id FROM t ORDER BY id) s",
+    "SELECT sum(id * n) FROM (SELECT id, rank() OVER (ORDER BY id) n FROM t) s",
 ];
 
 struct History {

@@ -25,7 +25,7 @@ use crate::system::{self, Key, SegmentName};
 const FILE_PREFIX: &str = "segment-";
 /// Of the store's memory, this part keeps segments' indexes, and the pages and rows that reads by key share.
 const CACHE_SHARE: u64 = 8;
-/// And this part the pages that readers hold where many segments overlap.
+/// And this part the pages that readers hold where many segments overlap, and the marks that spare them that.
 const PAGES_SHARE: u64 = 8;
 
 pub struct Manifest {
@@ -34,6 +34,8 @@ pub struct Manifest {
     cache: Arc<Cache>,
     /// Shared by all readers.
     pub pages: Allowance,
+    /// The part of `pages` that marks may take.
+    pub marks: Allowance,
     pub folders: Folders,
     pub damage: Damage,
     /// See [`StoreOptions::segment_bytes`](crate::StoreOptions::segment_bytes).
@@ -100,6 +102,7 @@ impl Manifest {
                 wasted_steps: Arc::default(),
             }));
         }
+        let pages = Allowance::new(memory_bytes / PAGES_SHARE);
         let latest = Latest::default();
         let may_have_segments = segment_bytes > 0 || !set.is_empty();
         latest.store(Arc::new(set));
@@ -107,7 +110,8 @@ impl Manifest {
             env: env.clone(),
             dir: dir.to_owned(),
             cache,
-            pages: Allowance::new(memory_bytes / PAGES_SHARE),
+            marks: pages.part(pages.bytes_max / 4 * 3),
+            pages,
             folders: Folders::new(memory_bytes, segment_bytes),
             damage,
             segment_bytes,

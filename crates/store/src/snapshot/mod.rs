@@ -2,6 +2,7 @@
 
 mod columns;
 mod copies;
+mod marks;
 mod probe;
 mod scan;
 mod settled;
@@ -14,8 +15,9 @@ use freshet_types::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexSca
 use freshet_types::memo::Memo;
 use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRows, Xid};
 
-use self::columns::SnapshotColumns;
+use self::columns::{SnapshotColumns, UnorderedColumns};
 pub(crate) use self::copies::{Copies, tables_being_copied};
+pub(crate) use self::marks::{Marks, keep_marking};
 use self::probe::{Prober, Sources};
 use self::scan::RowScan;
 use self::settled::{Settled, SettledRows};
@@ -270,6 +272,9 @@ impl View for Snapshot {
 
     fn scan_columns(&self, table: TableId, range: &KeyRange, wanted: &Wanted) -> Box<dyn ColumnScan> {
         assert!(self.own.is_none(), "a transaction's own writes are read by row");
+        if wanted.in_any_order {
+            return Box::new(UnorderedColumns::new(self.clone(), table, range.clone(), wanted.clone()));
+        }
         Box::new(SnapshotColumns::new(self.clone(), table, range.clone(), wanted.clone()))
     }
 

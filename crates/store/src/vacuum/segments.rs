@@ -97,7 +97,10 @@ impl Tending<'_> {
         })
         .await?;
         // What was too little to be worth a fold must still not pile up, nor keep its transaction from being retired.
-        self.merge_to_depth(None, (self.depth_max / 4).max(2)).await?;
+        // A copy's ranges are spared that: they are folded as soon as the table is whole.
+        if !is_being_copied {
+            self.merge_to_depth(None, (self.depth_max / 4).max(2)).await?;
+        }
         let with_cuts = self.access.with(|shared| Ok(shared.metadata_writer().settled_with_cuts(self.bounds)))?;
         self.finalize(&with_cuts).await?;
         Ok(has_ranges)

@@ -57,11 +57,14 @@ fn a_table_is_whole_only_after_every_overdue_range_and_keeps_its_deletes_until_t
             history.collect().await;
             history = History::new(rig.crash(history.store));
             assert_eq!((history.store.overdue_commits().len(), is_being_copied(&history)), (earlier + 1, true));
+            assert!(history.store.base_backup(&rig.path("backup")).is_err());
             history.store.stage(xid, start, &rows).unwrap();
             history.commit(xid);
         }
         assert!(!is_being_copied(&history));
         assert_eq!(history.rows(), ["streamed", "copied", "copied"]);
+        history.store.base_backup(&rig.path("backup")).unwrap();
+        assert_eq!(History::new(rig.open("backup")).rows(), history.rows());
     });
 }
 

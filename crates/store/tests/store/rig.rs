@@ -154,3 +154,34 @@ fn check_columns(snapshot: &Snapshot, table: TableId, range: &KeyRange, rows: &[
     }
     assert!(ranges.is_empty() || rest.is_empty(), "too few rows");
 }
+
+/// The values that a row has at `places`. One that it lacks leaves nothing.
+pub fn values_at(row: &[u8], places: &[usize]) -> Vec<u8> {
+    let (cells, mut values) = (places.iter().map(|&place| Cell::at(row, place).unwrap()), Vec::new());
+    cells.filter(|cell| cell.kind != Kind::ABSENT).for_each(|cell| cell.put(&mut values));
+    values
+}
+
+/// Each row's [values](values_at), sorted. `None` if the table cannot be read by column.
+pub fn scan_in_any_order(
+    snapshot: &Snapshot,
+    table: TableId,
+    range: &KeyRange,
+    places: &[usize],
+) -> Option<Vec<Vec<u8>>> {
+    let (ranges, mut rows) = (snapshot.column_ranges(table, range, 1 + places.len()), Vec::new());
+    for range in &ranges {
+        let wanted = Wanted { places: places.to_vec(), in_any_order: true, ..Wanted::default() };
+        let mut scan = snapshot.scan_columns(table, range, &wanted);
+        while let Some(count) = scan.advance(1 + rows.len() % 200).unwrap() {
+            let columns = Vec::from_iter(places.iter().map(|&place| scan.read(place).unwrap()));
+            rows.extend((0..count).map(|row| {
+                let (cells, mut values) = (columns.iter().map(|column| column.cell(row)), Vec::new());
+                cells.filter(|cell| cell.kind != Kind::ABSENT).for_each(|cell| cell.put(&mut values));
+                values
+            }));
+        }
+    }
+    rows.sort();
+    (!ranges.is_empty()).then_some(rows)
+}

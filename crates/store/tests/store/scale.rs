@@ -159,3 +159,67 @@ fn folding_a_load_in_random_order() {
         });
     }
 }
+
+/// Rows with random keys of 16 bytes, three numbers and a note.
+fn scattered(op: Op, numbers: impl Iterator<Item = u64>) -> Vec<u8> {
+    let mut changes = Vec::new();
+    for number in numbers {
+        let (hash, mut row) = (xxhash_rust::xxh3::xxh3_128(&key(number)), Vec::new());
+        [number % 4, hash as u64 % 100_000, number].iter().for_each(|&it| Field::Int(it as i64).encode(&mut row));
+        Field::Text(format!("order note {hash:x}{:x}{hash}", !hash).as_bytes()).encode(&mut row);
+        Change { op, table: ORDERS, key: &hash.to_be_bytes(), row: &row }.encode(&mut changes);
+    }
+    changes
+}
+
+/// Reads three columns twice by marks, and then in key order.
+fn measure_scans(history: &History, state: &str, rows: u64) {
+    println!("{state}, for a thousand rows:");
+    for (name, in_any_order) in [("by marks, first", true), ("by marks, again", true), ("in key order", false)] {
+        let wanted = Wanted { places: vec![0, 1, 2], in_any_order, ..Wanted::default() };
+        let (snapshot, mut found) = (history.store.snapshot(), 0);
+        measure(name, rows / 1000, || {
+            for range in snapshot.column_ranges(ORDERS, &KeyRange::default(), 32) {
+                let mut scan = snapshot.scan_columns(ORDERS, &range, &wanted);
+                while let Some(count) = scan.advance(8192).unwrap() {
+                    wanted.places.iter().for_each(|&place| assert_eq!(scan.read(place).unwrap().rows, count));
+                    found += count as u64;
+                }
+            }
+        });
+        assert_eq!(found, rows);
+    }
+    let status = history.store.status();
+    println!("  {} segments, {} folds, {} kB of marks", status.segments, status.folds, status.mark_bytes >> 10);
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn scanning_a_table_with_random_keys() {
+    let rows = numbers_from("ROWS", "4000000")[0];
+    rig::on_rocks(async |rig| {
+        let mut history = History::new(rig.with_segments(16 << 20).with_memory(2 << 30).create());
+        let job = |history: &mut History, op, rows| {
+            let xid = history.begin();
+            (0..rows).step_by(100_000).for_each(|first| _ = history.seal(xid, scattered(op, first..first + 100_000)));
+            history.commit(xid);
+        };
+        job(&mut history, Op::Insert, rows);
+        measure_scans(&history, "just loaded", rows);
+        vacuum(&history).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        measure_scans(&history, "at rest", rows);
+        let mut random = StdRng::seed_from_u64(1);
+        for percent in [2, 4, 6, 8] {
+            let start = ProcessTime::now();
+            for _ in 0..rows / 50 / 1000 {
+                history.small(scattered(Op::Update, (0..1000).map(|_| random.random_range(0..rows))));
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            report("an update, in all threads", rows / 50, start.elapsed());
+            measure_scans(&history, &format!("{percent}% updated"), rows);
+        }
+        job(&mut history, Op::Update, rows / 2);
+        measure_scans(&history, "after a job on half of the rows", rows);
+    });
+}

@@ -10,6 +10,7 @@
 //! | [`monotonic`] | 6. no node goes back in time |
 //! | [`halts`] | no node halts, panics or fails a query, unless its disk has failed |
 //! | [`indexes`] | an index gives the rows that a scan does |
+//! | [`marks`] | a scan in any order gives the rows that one in key order does |
 //! | [`refetch`] | no node throws away what it could have gone on from |
 //! | [`elections`] | no term has two leaders, and a healthy group keeps its leader |
 //! | [`preference`] | once all is calm, each replica follows the upstream that it prefers |
@@ -23,6 +24,7 @@ pub mod elections;
 pub mod freshness;
 pub mod halts;
 pub mod indexes;
+pub mod marks;
 pub mod monotonic;
 pub mod preference;
 pub mod prefix;

@@ -13,6 +13,7 @@ use crate::engine::Access;
 use crate::layout::Target;
 use crate::shared::VersionCursor;
 use crate::snapshot::Snapshot;
+use crate::snapshot::marks::{ImageBuilder, Refused};
 
 /// In place of a source's index.
 const HELD: u32 = u32::MAX;
@@ -27,6 +28,7 @@ pub struct Batch {
     /// For each row, its number in its source, or its index in `held`.
     numbers: Vec<u32>,
     spans: Vec<Span>,
+    /// Where each held row is in `held_bytes`. Its key is between it and the row before.
     held: Vec<Range<usize>>,
     held_bytes: Vec<u8>,
     grouped: Option<Grouped>,
@@ -99,7 +101,7 @@ impl Batch {
     /// For a version of the delta that no other hides.
     pub fn add_from_delta(&mut self, delta: &Delta, version: &DeltaVersion) -> Result<(), Fault> {
         match version.op {
-            Op::Insert | Op::Update | Op::Copied => self.hold(delta.row(version)),
+            Op::Insert | Op::Update | Op::Copied => self.hold(delta.key(version), delta.row(version)),
             Op::Delete => {}
             _ => self.look_up(delta.key(version))?,
         }
@@ -110,15 +112,27 @@ impl Batch {
     pub fn look_up(&mut self, key: &[u8]) -> Result<(), Fault> {
         let versions = self.versions.get_or_insert_with(|| self.snapshot.read(Access::PassingRow));
         let row = self.snapshot.row_through(versions, &mut Target::new(self.table, key, Default::default()))?;
-        row.inspect(|row| self.hold(row));
+        row.inspect(|row| self.hold(key, row));
         Ok(())
     }
 
-    fn hold(&mut self, row: &[u8]) {
+    fn hold(&mut self, key: &[u8], row: &[u8]) {
+        self.held_bytes.extend_from_slice(key);
         let index = self.held.len() as u32;
         self.held.push(self.held_bytes.len()..self.held_bytes.len() + row.len());
         self.held_bytes.extend_from_slice(row);
         self.add(HELD, index..index + 1);
+    }
+
+    /// Tells `builder` where each of the batch's rows is.
+    pub fn show_to(&self, builder: &mut ImageBuilder, sources: &[Source]) -> Result<(), Refused> {
+        for (source, rows) in with_rows(&self.spans).filter(|&(source, _)| source != HELD) {
+            builder.show(&sources[source as usize].piece, &self.numbers[rows]);
+        }
+        let mut key_start = 0;
+        self.held.iter().try_for_each(|row| {
+            builder.hold(&self.held_bytes[replace(&mut key_start, row.end)..row.start], &self.held_bytes[row.clone()])
+        })
     }
 
     pub fn keep(&mut self, rows: &[u32]) {

@@ -48,39 +48,15 @@ impl Delta {
         &mut self,
         snapshot: &Snapshot,
         table: TableId,
-        (transactions, mut cursor): (Arc<TransactionTable>, Box<dyn Cursor>),
+        engine: (Arc<TransactionTable>, Box<dyn Cursor>),
         stretch: &mut KeyRange,
     ) -> Result<(), Fault> {
         self.bytes.clear();
         self.versions.clear();
-        let (span, mut statuses) = (layout::span(table, stretch), StatusLookup::new(transactions));
-        let (mut target, mut visited) = (Target::default(), 0);
-        // Versions of the row above the ceiling are passed over, and so are all once one has shown.
-        let (mut ceiling, mut passed) = (Lsn::ZERO, 0);
-        cursor.seek(&span.start);
-        while let Some(entry) = cursor.entry()?.filter(|(key, _)| *key < &span.end[..]) {
-            let version = Stored::decode(entry)?;
-            if version.prefix != target.prefix() {
-                if self.bytes.len() >= BYTES_MAX || visited == ROWS_MAX {
-                    stretch.end = Some(version.key().to_vec());
-                    break;
-                }
-                target.move_to_row(version.prefix);
-                (ceiling, passed, visited) = (snapshot.ceiling(), 0, visited + 1);
-            }
-            if version.position > ceiling {
-                passed += 1;
-                if passed % STEPS_BEFORE_SEEK == 0 {
-                    target.move_to_position(ceiling);
-                    cursor.seek(target.bytes());
-                    continue;
-                }
-            } else if snapshot.shows(&mut statuses, &version, &mut ceiling)? {
-                ceiling = Lsn::ZERO;
-                self.push(version.key(), version.row, version.position, version.op);
-            }
-            cursor.step();
-        }
+        walk_engine(snapshot, table, engine, stretch, ROWS_MAX, |version| {
+            self.push(version.key(), version.row, version.position, version.op);
+            self.bytes.len() < BYTES_MAX
+        })?;
         snapshot.note_rows_scanned(table, self.versions.len() as u64);
         Ok(())
     }
@@ -104,4 +80,46 @@ impl Delta {
         });
         self.versions.push(DeltaVersion { key, row, position, op });
     }
+}
+
+/// Shows `visit` the newest version of each row that the snapshot sees in the engine. Ends `stretch` early once `visit`
+/// wants no more, or after `rows_max` rows. `transactions` is no newer than `cursor`.
+#[inline]
+pub fn walk_engine(
+    snapshot: &Snapshot,
+    table: TableId,
+    (transactions, mut cursor): (Arc<TransactionTable>, Box<dyn Cursor>),
+    stretch: &mut KeyRange,
+    rows_max: u64,
+    mut visit: impl FnMut(&Stored) -> bool,
+) -> Result<(), Fault> {
+    let (span, mut statuses) = (layout::span(table, stretch), StatusLookup::new(transactions));
+    let (mut target, mut visited, mut wants_more) = (Target::default(), 0, true);
+    // Versions of the row above the ceiling are passed over, and so are all once one has shown.
+    let (mut ceiling, mut passed) = (Lsn::ZERO, 0);
+    cursor.seek(&span.start);
+    while let Some(entry) = cursor.entry()?.filter(|(key, _)| *key < &span.end[..]) {
+        let version = Stored::decode(entry)?;
+        if version.prefix != target.prefix() {
+            if !wants_more || visited == rows_max {
+                stretch.end = Some(version.key().to_vec());
+                break;
+            }
+            target.move_to_row(version.prefix);
+            (ceiling, passed, visited) = (snapshot.ceiling(), 0, visited + 1);
+        }
+        if version.position > ceiling {
+            passed += 1;
+            if passed % STEPS_BEFORE_SEEK == 0 {
+                target.move_to_position(ceiling);
+                cursor.seek(target.bytes());
+                continue;
+            }
+        } else if snapshot.shows(&mut statuses, &version, &mut ceiling)? {
+            ceiling = Lsn::ZERO;
+            wants_more = visit(&version);
+        }
+        cursor.step();
+    }
+    Ok(())
 }

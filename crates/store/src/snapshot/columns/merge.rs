@@ -156,7 +156,7 @@ impl KeyMerge {
         let (source, mut end) = (&inputs.sources[newest.input as usize], newest.end);
         for next in &self.heap[1..equal] {
             let older = &inputs.sources[next.input as usize];
-            let (theirs, ours) = (older.segment.summary(), source.segment.summary());
+            let (theirs, ours) = (older.piece.segment.summary(), source.piece.segment.summary());
             let is_hidden = theirs.is_plain && theirs.positions.end() < ours.positions.start();
             end = end.min(newest.number + if is_hidden { source.heads.keys_in_common(&older.heads) } else { 0 });
         }

@@ -22,6 +22,8 @@ mod delta;
 mod merge;
 mod patch;
 mod source;
+mod survey;
+mod unordered;
 
 use std::mem::take;
 use std::ops::{Range, RangeInclusive};
@@ -36,6 +38,7 @@ use self::delta::Delta;
 use self::merge::KeyMerge;
 use self::patch::Patch;
 use self::source::Source;
+pub use self::unordered::UnorderedColumns;
 use super::Snapshot;
 use crate::engine::Access;
 use crate::segments::{Grant, UNCHARGED_SEGMENTS};
@@ -86,8 +89,7 @@ impl SnapshotColumns {
             None => self.begin_stretch()?,
         };
         let row_bytes = self.sources.iter().map(|source| source.row_bytes).max().unwrap_or(0);
-        let rows_max = rows_max.min(BATCH_BYTES_MAX / (row_bytes + self.wanted.missing_bytes).max(1));
-        self.batch.begin(rows_max.min(BATCH_VALUES_MAX / self.wanted.places.len().max(1)).max(1), BATCH_BYTES_MAX);
+        self.batch.begin(batch_rows_max(&self.wanted, row_bytes, rows_max), BATCH_BYTES_MAX);
         let is_merged = matches!(picker, Picker::Merge(_)) && self.sources.len() > 1;
         let has_more = match &mut picker {
             Picker::Patch(patch) => patch.pick(&self.sources, &self.delta, &mut self.batch)?,
@@ -135,13 +137,15 @@ impl SnapshotColumns {
         // A segment that goes on from the last stretch keeps the pages that it has decoded.
         let mut earlier = take(&mut self.sources);
         for piece in &pieces {
-            self.sources.push(match earlier.iter().position(|source| source.segment.id() == piece.segment.id()) {
-                Some(index) => earlier.swap_remove(index),
-                None => {
-                    let ahead_bytes_max = AHEAD_BYTES_MAX / pieces.len();
-                    Source::open(piece, &transactions, snapshot.pin.lsn, &self.wanted, ahead_bytes_max)?
-                }
-            });
+            self.sources.push(
+                match earlier.iter().position(|source| source.piece.segment.id() == piece.segment.id()) {
+                    Some(index) => earlier.swap_remove(index),
+                    None => {
+                        let ahead_bytes_max = AHEAD_BYTES_MAX / pieces.len();
+                        Source::open(piece, &transactions, snapshot.pin.lsn, &self.wanted, ahead_bytes_max)?
+                    }
+                },
+            );
         }
         let numbers: Vec<_> = self.sources.iter_mut().map(|it| it.numbers_in(&stretch)).collect::<Result<_, _>>()?;
         Ok(match self.picks(&numbers)? {
@@ -167,7 +171,7 @@ impl SnapshotColumns {
                 let all = Pick { source: 0, numbers: numbers[0].clone() };
                 return Ok(Some([all].into_iter().filter(|_| versions > 0).collect()));
             }
-            [.., last] => last.segment.clone(),
+            [.., last] => last.piece.segment.clone(),
             [] => return Ok(None),
         };
         let is_worth_it = sources.len() <= REMEMBERED_SOURCES_MAX
@@ -176,7 +180,7 @@ impl SnapshotColumns {
         if !is_worth_it || !sources.iter().all(Source::has_all_committed) {
             return Ok(None);
         }
-        let inputs = sources.iter().map(|source| source.segment.id()).zip(numbers.iter().cloned()).collect();
+        let inputs = sources.iter().map(|source| source.piece.segment.id()).zip(numbers.iter().cloned()).collect();
         if let Some(picks) = keeper.recall_merge(&inputs)? {
             return Ok(Some(picks));
         }
@@ -187,6 +191,12 @@ impl SnapshotColumns {
         }
         Ok(picks)
     }
+}
+
+/// How many rows a batch may have, if the wanted strings of one weigh `row_bytes`.
+fn batch_rows_max(wanted: &Wanted, row_bytes: usize, rows_max: usize) -> usize {
+    let rows_max = rows_max.min(BATCH_BYTES_MAX / (row_bytes + wanted.missing_bytes).max(1));
+    rows_max.min(BATCH_VALUES_MAX / wanted.places.len().max(1)).max(1)
 }
 
 /// Takes the stretch off the start of `rest`.

@@ -23,7 +23,8 @@ pub struct Patch {
 impl Patch {
     /// All of each source has committed, as far as the snapshot goes.
     pub fn new(sources: &[Source], picks: Arc<[Pick]>, delta: &Delta) -> Result<Patch, Fault> {
-        let locate = |source: &Source| source.segment.locate(delta.versions.iter().map(|version| delta.key(version)));
+        let locate =
+            |source: &Source| source.piece.segment.locate(delta.versions.iter().map(|version| delta.key(version)));
         let locations = sources.iter().map(locate).collect::<Result<_, _>>()?;
         Ok(Patch { picks, picked: 0, taken: 0, locations, patched: 0 })
     }

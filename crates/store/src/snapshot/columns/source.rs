@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_segments::{Columns, Cursor, Head, Origin, Segment, is_whole_row};
+use freshet_segments::{Columns, Cursor, Head, Origin, is_whole_row};
 use freshet_types::columnar::Wanted;
 use freshet_types::{Fault, KeyRange, Lsn, Op};
 
@@ -12,7 +12,7 @@ use crate::segments::Piece;
 use crate::transactions::TransactionTable;
 
 pub struct Source {
-    pub segment: Arc<Segment>,
+    pub piece: Arc<Piece>,
     pub heads: Cursor,
     pub columns: Columns,
     /// The scan wants none of its rows. Its versions still hide older ones.
@@ -24,10 +24,20 @@ pub struct Source {
     cuts: Vec<Range<Lsn>>,
 }
 
+/// Whether a segment's bounds show that the scan wants none of its rows.
+pub fn is_unwanted(columns: &Columns, wanted: &Wanted) -> bool {
+    columns.has_whole_rows() && wanted.bounds.iter().any(|(place, bounds)| !columns.may_hold(*place, bounds))
+}
+
+/// About what the wanted strings of one of a segment's rows weigh.
+pub fn string_bytes(columns: &Columns, wanted: &Wanted) -> usize {
+    wanted.places.iter().map(|&place| columns.string_bytes(place)).sum()
+}
+
 impl Source {
     /// If the piece is staged, its transaction has committed by `lsn`, so no more of it will be cut.
     pub fn open(
-        piece: &Piece,
+        piece: &Arc<Piece>,
         transactions: &TransactionTable,
         lsn: Lsn,
         wanted: &Wanted,
@@ -36,11 +46,10 @@ impl Source {
         let columns = piece.segment.columns(ahead_bytes_max)?;
         let transaction = piece.summary().staged_by.and_then(|xid| transactions.get(xid));
         Ok(Source {
-            segment: piece.segment.clone(),
+            piece: piece.clone(),
             heads: piece.segment.cursor(),
-            is_unwanted: columns.has_whole_rows()
-                && wanted.bounds.iter().any(|(place, bounds)| !columns.may_hold(*place, bounds)),
-            row_bytes: wanted.places.iter().map(|&place| columns.string_bytes(place)).sum(),
+            is_unwanted: is_unwanted(&columns, wanted),
+            row_bytes: string_bytes(&columns, wanted),
             columns,
             lsn,
             cuts: transaction.map_or_else(Vec::new, |it| it.cuts.among(&piece.summary().positions)),
@@ -49,12 +58,12 @@ impl Source {
 
     /// Then every later snapshot sees just what this one does of it.
     pub fn has_all_committed(&self) -> bool {
-        self.segment.summary().committed_by <= self.lsn
+        self.piece.summary().committed_by <= self.lsn
     }
 
     /// Each of its versions is the whole of a different row, and the snapshot sees it unless it is cut.
     pub fn is_plain(&self) -> bool {
-        self.segment.summary().is_plain && self.columns.has_whole_rows() && self.has_all_committed()
+        self.piece.summary().is_plain && self.columns.has_whole_rows() && self.has_all_committed()
     }
 
     pub fn shows_all(&self) -> bool {
@@ -92,7 +101,7 @@ impl Source {
 
     /// The numbers of its versions in `stretch`.
     pub fn numbers_in(&mut self, stretch: &KeyRange) -> Result<Range<u32>, Fault> {
-        let versions = self.segment.summary().versions as u32;
+        let versions = self.piece.summary().versions as u32;
         let end = stretch.end.as_ref().map_or(Ok(versions), |end| self.heads.count_below(end))?;
         Ok(self.heads.count_below(&stretch.start)?..end)
     }

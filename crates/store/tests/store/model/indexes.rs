@@ -13,7 +13,7 @@ use freshet_types::{KeyRange, TableId, crc32c};
 use rand::prelude::*;
 
 use super::strikes::Tally;
-use super::{Follower, Rows, Scanned, Source, chosen, follow_and_probe};
+use super::{Follower, Reading, Rows, Scanned, Source, chosen, follow_and_read};
 use crate::probes::{computed, field, is_built, on_places, put};
 use crate::rig::{self, Rig};
 
@@ -254,7 +254,7 @@ fn simulate(seeds: std::ops::Range<u64>, source: Source) {
         rig::simulated(seed, async |rig| {
             let rig = rig.with_segments([0, 1, 64, 256, 256, 1024, 4096][seed as usize % 7]);
             let rig = if seed % 2 == 0 { rig.cramped([0, 64 << 10][seed as usize / 2 % 2]) } else { rig };
-            tally.merge(follow_and_probe(&rig, seed, source, Some(&checks)).await);
+            tally.merge(follow_and_read(&rig, seed, source, Reading::ByIndexes(&checks)).await);
         });
         (built, unbuilt) = (built + checks.built.get(), unbuilt + checks.unbuilt.get());
         restored += checks.restored.get();
@@ -280,7 +280,7 @@ fn random_histories_on_rocksdb_are_read_through_indexes() {
     for (seed, source) in (11_000..11_010).zip([Source::Primary, Source::Postgres].into_iter().cycle()) {
         let (checks, segment_bytes) = (IndexChecks::new(false), [1, 64, 256, 1024, 4096][seed as usize % 5]);
         rig::on_rocks(async |rig| {
-            _ = follow_and_probe(&rig.with_segments(segment_bytes), seed, source, Some(&checks)).await
+            _ = follow_and_read(&rig.with_segments(segment_bytes), seed, source, Reading::ByIndexes(&checks)).await
         });
     }
 }

@@ -5,9 +5,10 @@
 //! and crashing. Meanwhile readers come and go, and garbage is collected in every way there is.
 //!
 //! A store that makes segments is also [struck](strikes) in the middle of sealing and folding.
-//! Some histories are read through [indexes] too.
+//! Some histories are read through [indexes] too, and some by [marks].
 
 mod indexes;
+mod marks;
 mod postgres;
 mod strikes;
 
@@ -429,10 +430,19 @@ enum Source {
 }
 
 async fn follow(rig: &Rig, seed: u64, source: Source) -> Tally {
-    follow_and_probe(rig, seed, source, None).await
+    follow_and_read(rig, seed, source, Reading::Plainly).await
 }
 
-async fn follow_and_probe(rig: &Rig, seed: u64, source: Source, indexes: Option<&IndexChecks>) -> Tally {
+/// How a history is read, beside scans in key order.
+#[derive(Clone, Copy)]
+enum Reading<'a> {
+    Plainly,
+    ByIndexes(&'a IndexChecks),
+    ByMarks,
+}
+
+async fn follow_and_read(rig: &Rig, seed: u64, source: Source, reading: Reading<'_>) -> Tally {
+    let indexes = if let Reading::ByIndexes(checks) = reading { Some(checks) } else { None };
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
     let seals = rig.makes_segments();
@@ -464,6 +474,9 @@ async fn follow_and_probe(rig: &Rig, seed: u64, source: Source, indexes: Option<
     while follower.written < log.len() {
         follower.act(rig).await.unwrap();
         follower.stir_indexes(rig).await;
+        if let Reading::ByMarks = reading {
+            follower.stir_marks(rig).await;
+        }
         if follower.random.random_ratio(1, 100) {
             follower = follower.restart(|store| rig.crash(store));
         } else if seals && rig.machine.is_some() && follower.random.random_ratio(1, 40) {

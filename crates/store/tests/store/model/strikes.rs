@@ -27,6 +27,7 @@ enum Happening {
     Kill(Work),
     FullDisk(Work),
     FlippedBit,
+    ScanByMarks,
 }
 
 /// How often each thing has happened. A fault counts only if the work ran into it, as far as one can tell.
@@ -42,6 +43,15 @@ impl Tally {
     pub fn add_work(&mut self, store: &Store) {
         self.add(Happening::Seal, store.status().sealed_segments);
         self.add(Happening::Fold, store.status().folds);
+    }
+
+    /// Counts a scan in any order, if it has left the store with marks or held rows.
+    pub fn add_scan(&mut self, store: &Store) {
+        self.add(Happening::ScanByMarks, (store.status().mark_bytes > 0).into());
+    }
+
+    pub fn check_marks_were_made(&self) {
+        assert!(self.0[&Happening::ScanByMarks] > 0);
     }
 
     pub fn merge(&mut self, other: Tally) {
