@@ -305,6 +305,7 @@ The protocol that Raft replaced, whose code is gone:
 - [323](323-ranges-in-the-store.md) A copy's ranges in the store
 - [324](324-marking-replaced-rows.md) Marking replaced rows by position
 - [325](325-disk-beside-a-standby.md) A replica's disk beside a standby's
+- [339](339-materialized-views-and-sequences.md) Materialized views and sequences
 - [278](278-what-an-index-means.md) What an index means on a replica
 - [279](279-choosing-an-index.md) Choosing an index at each execution
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests

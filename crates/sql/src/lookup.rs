@@ -10,7 +10,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 use crate::access::{Permit, Readable, Request};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::statement::Context;
-use crate::system::names::kind_of_relation;
+use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
 
 pub enum Found {
@@ -82,6 +82,17 @@ impl Reference<'_> {
         Ok(None)
     }
 
+    /// If the name means one of the source's sequences, a view that reads it. Its functions check the reader's rights.
+    pub fn find_sequence(&self, context: &Context) -> Option<Allowed> {
+        kind_of_relation(self, context).ok().flatten().filter(|kind| kind == "S")?;
+        let (schema, oid) = RELATIONS.find(self, context).ok()??;
+        let name = TableName::new(schema, self.table.to_string());
+        let sql = format!(
+            r#"SELECT "sequence value"({oid}) AS last_value, 0::int8 AS log_cnt, "sequence is called"({oid}) AS is_called"#
+        );
+        Some(Allowed { found: Found::View(name, ViewQuery { sql, ..ViewQuery::default() }), readable: Readable::All })
+    }
+
     /// [`Reference::undefined`], unless the source has a relation of this name that replicas lack.
     pub fn missing(&self, context: &Context) -> SqlError {
         let error = self.undefined();
@@ -90,10 +101,6 @@ impl Reference<'_> {
             _ if error.state != SqlState::UNDEFINED_TABLE => error,
             Some(_) if self.table.starts_with("pg_") => SqlError::unsupported(format_args!("the system table {self}")),
             _ if context.locale.overrides.may_lack_tables() => tables_are_changing(self),
-            Some("S") => error
-                .with_detail("It is a sequence on the source, and those are not replicated.")
-                .with_hint("For pg_dump, name each sequence in an --exclude-table-data, as docs/tools.md shows."),
-            Some("m") => error.with_detail("It is a materialized view on the source, and those are not replicated."),
             Some(_) => error.with_detail("The source has it, but it is not replicated."),
             None => error,
         }

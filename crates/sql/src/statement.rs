@@ -25,7 +25,7 @@ use crate::rights::{AssumedRole, BoundRole, rights_are_changing};
 use crate::routines::Frame;
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
-use crate::system::{AwaitedMark, Catalog, Relations};
+use crate::system::{AwaitedMark, AwaitedPosition, Catalog, Relations};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OutputColumn {
@@ -150,6 +150,7 @@ pub struct Context {
     /// `None` unless the database follows PostgreSQL.
     pub source: Option<Arc<SourceIdentity>>,
     pub awaited_mark: Arc<AwaitedMark>,
+    pub awaited_position: Arc<AwaitedPosition>,
     /// The session's own.
     pub activity: Arc<Activity>,
     pub activities: Activities,
@@ -200,6 +201,7 @@ impl Context {
             frame: Frame::default(),
             source: None,
             awaited_mark: Arc::default(),
+            awaited_position: Arc::default(),
             activity: Arc::default(),
             activities: Arc::new(Vec::new),
         }

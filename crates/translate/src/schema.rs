@@ -60,6 +60,9 @@ pub struct TableSchema {
     pub obstacle: Option<Obstacle>,
     /// Only if its rows are read from the physical WAL.
     pub storage: Option<Storage>,
+    /// No publication can have it, and `LOCK` does not take it.
+    #[serde(default)]
+    pub is_materialized_view: bool,
 }
 
 /// A file's tablespace and number.

@@ -35,6 +35,7 @@ pub mod routine;
 pub mod row;
 pub mod run;
 pub mod schema;
+pub mod sequences;
 pub mod settings;
 pub mod showing;
 mod sorted_bounds;

@@ -138,7 +138,7 @@ fn table_oid_key(table: TableId) -> Vec<u8> {
     [TABLE_OID_PREFIX, &table.0.to_be_bytes()].concat()
 }
 
-fn change(op: Op, key: &[u8], row: &[u8]) -> Vec<u8> {
+pub(crate) fn change(op: Op, key: &[u8], row: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
     Change { op, table: Mirror::TABLE, key, row }.encode(&mut bytes);
     bytes

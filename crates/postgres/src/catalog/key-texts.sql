@@ -13,7 +13,11 @@ WITH keyed (relation, kind, oid, expressions, predicate) AS (
                   '|(ARRAY|CASE|COALESCE|MINMAX|COLLATE)(EXPR)?|(CASE)?WHEN|RELABELTYPE|COERCEVIAIO|SUBSCRIPTINGREF) )')
         AND trees !~ ':varattno [-0]'
         -- Those fields are not printed as names.
-        AND regexp_replace(trees, ':(vartype|\w*collid|\w*typmod|location|list_start|list_end|constvalue) \d+', '', 'g') !~ '\d{5}'
+        AND regexp_replace(
+            -- A replica computes an index's entries itself, so a function's name need not be the snapshot's.
+            CASE kind WHEN 'Index' THEN regexp_replace(trees, ':funcid \d+', '', 'g') ELSE trees END,
+            ':(vartype|\w*collid|\w*typmod|location|list_start|list_end|constvalue) \d+', '', 'g'
+        ) !~ '\d{5}'
         AND ARRAY(SELECT (regexp_matches(trees, ':consttype (\d+)', 'g'))[1]::oid) <@ $BUILT_IN::oid[]
     ) AS is_certain
     FROM keyed, concat(expressions, predicate) AS trees

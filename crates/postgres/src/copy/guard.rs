@@ -39,6 +39,17 @@ pub(super) fn usual_printing(table: &TableSchema, is_unconverted: bool) -> Strin
     format!("(SELECT num_nulls({resets}{}) >= 0)", table.money_locale().map(hold).unwrap_or_default())
 }
 
+/// Statements that lock a table as a reader does, and run nothing.
+pub(super) fn lock(table: &TableSchema) -> String {
+    let name = sql_name(table);
+    // LOCK does not take a materialized view. Preparing a query locks it, and plans nothing.
+    if table.is_materialized_view {
+        format!("PREPARE locking AS SELECT FROM {name}; DEALLOCATE locking")
+    } else {
+        format!("LOCK TABLE ONLY {name} IN ACCESS SHARE MODE")
+    }
+}
+
 /// To be run with the table locked. It returns no row. Its functions see the latest catalog, and not the snapshot's.
 pub(super) fn statement(table: &TableSchema) -> String {
     let (oid, file) = (table.oid, table.file.unwrap_or(0));

@@ -321,9 +321,9 @@ impl<'a> Reader<'a> {
         let query = owner.map_or_else(|| select.to_owned(), |owner| owner.run(select));
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
         let statements = format!(
-            "{patience}; LOCK TABLE ONLY {} IN ACCESS SHARE MODE; {LOCK_TIMEOUT}; {guard}; \
+            "{patience}; {}; {LOCK_TIMEOUT}; {guard}; \
              SELECT pg_relation_size({}); {}; {timeout}; {query}; {UNLOCK}",
-            sql_name(table),
+            guard::lock(table),
             table.oid,
             currency::hold_for(table)
         );

@@ -18,5 +18,5 @@ SELECT json_build_array(
     'restart the decoder with a user that is no superuser, for which freshet source check says what to grant'
 )
 FROM pg_class
-WHERE quote_ident(session_user)::regrole IN (TABLE almighty) AND relkind = 'r' AND relowner NOT IN (TABLE almighty)
+WHERE quote_ident(session_user)::regrole IN (TABLE almighty) AND relkind IN ('r', 'm') AND relowner NOT IN (TABLE almighty)
     AND $MAY_BRING_CODE

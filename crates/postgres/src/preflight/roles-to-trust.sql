@@ -1,7 +1,7 @@
 -- The roles that lack this user's rights, and may decide what the planner runs with those for a query of one of the chosen tables: its
 -- owner, and that of a function which one of its indexes or statistics names. Tables that will be read as their owners do not count.
 WITH exposed AS (
-    SELECT oid, relowner FROM pg_class WHERE oid = ANY ($TABLES) AND relkind = 'r' AND NOT (
+    SELECT oid, relowner FROM pg_class WHERE oid = ANY ($TABLES) AND relkind IN ('r', 'm') AND NOT (
         $IS_READ_AS_OWNER AND (current_setting('is_superuser')::bool OR has_database_privilege(relowner, current_database(), 'TEMP'))
         AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname !~ '^freshet_withdraw_')
     )

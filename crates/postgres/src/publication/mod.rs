@@ -446,7 +446,9 @@ fn alterations(
 
 fn is_wanted(table: &TableSchema, tables: &BTreeMap<Oid, TableSchema>) -> bool {
     let is_wanted = |(child, _): &(Oid, _)| tables.get(child).is_some_and(|child| is_wanted(child, tables));
-    table.obstacle.is_none() && (table.file.is_some() || !table.key.is_empty() && table.children.iter().all(is_wanted))
+    table.obstacle.is_none()
+        && !table.is_materialized_view
+        && (table.file.is_some() || !table.key.is_empty() && table.children.iter().all(is_wanted))
 }
 
 async fn alter(sql: &mut Connection, alteration: &Alteration) -> Result<Option<Refusal>> {

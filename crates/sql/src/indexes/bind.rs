@@ -23,6 +23,7 @@ use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part};
 use super::restore::Origin;
 use crate::plan::walk::{conjuncts, each_part};
+use crate::routines::{Caller, may_vary};
 use crate::scalar::{Binder, Expr, Purpose, Relation, SetSource, Typed, Volatility, comparison_type, elements_of};
 use crate::statement::Context;
 use crate::syntax::parse_query;
@@ -37,14 +38,21 @@ struct Expressions {
     parts: Vec<Part>,
     predicate: Vec<Expr>,
     sets: Vec<SetSource>,
+    /// Whether they use one of the source's functions.
+    calls_source: bool,
 }
 
-/// Binds `definition`. The error says why this node cannot keep the index.
-pub fn bind(definition: &SourceIndex, table: &Table, context: &Arc<Context>) -> SqlResult<KeptIndex> {
+/// Binds `definition`, whose functions `caller` finds. The error says why this node cannot keep the index.
+pub fn bind(
+    definition: &SourceIndex,
+    table: &Table,
+    context: &Arc<Context>,
+    caller: Caller<'_>,
+) -> SqlResult<KeptIndex> {
     let kind = kind_of(definition)?;
     // The first binding finds the inputs, and the second numbers the columns among those.
     let mut columns = Vec::new();
-    Expressions::bind(definition, table, &table.columns, &context.locale)?.each_node(|node| {
+    Expressions::bind(definition, table, &table.columns, caller)?.each_node(|node| {
         if let Expr::Column(column) = node {
             columns.push(*column);
         }
@@ -55,9 +63,9 @@ pub fn bind(definition: &SourceIndex, table: &Table, context: &Arc<Context>) -> 
     if inputs.iter().any(|column| column.computed.is_some()) {
         return Err(SqlError::unsupported("an index on a generated column that the source does not send"));
     }
-    let expressions = Expressions::bind(definition, table, &inputs, &context.locale)?;
+    let expressions = Expressions::bind(definition, table, &inputs, caller)?;
     let mut is_immutable = true;
-    expressions.each_node(|node| is_immutable &= is_same_everywhere(node));
+    expressions.each_node(|node| is_immutable &= is_same_everywhere(node, &caller.context.locale));
     if !is_immutable {
         return Err(SqlError::unsupported("an index that depends on the time, a time zone or a setting"));
     }
@@ -68,7 +76,8 @@ pub fn bind(definition: &SourceIndex, table: &Table, context: &Arc<Context>) -> 
         id: expressions.id(kind, &places, &inputs, &context.locale),
         name: definition.name.clone(),
         kind,
-        is_unique: definition.is_unique,
+        // The source does not check its index again when a function is replaced.
+        is_unique: definition.is_unique && !expressions.calls_source,
         parts: expressions.parts,
         predicate: expressions.predicate,
         columns,
@@ -109,8 +118,9 @@ fn kind_of(definition: &SourceIndex) -> SqlResult<Kind> {
 }
 
 impl Expressions {
-    fn bind(definition: &SourceIndex, table: &Table, columns: &[Column], locale: &Locale) -> SqlResult<Expressions> {
-        let mut binder = Binder::new(&[], &[], locale);
+    fn bind(definition: &SourceIndex, table: &Table, columns: &[Column], caller: Caller<'_>) -> SqlResult<Expressions> {
+        let mut binder = Binder::new(&[], &[], &caller.context.locale);
+        binder.caller = Some(caller);
         binder.relations.push(Relation { schema: None, name: table.names().table, columns: Cow::Borrowed(columns) });
         let parts = definition.keys.iter().map(|key| bind_part(key, &definition.method, table, &mut binder));
         let parts = parts.collect::<SqlResult<_>>()?;
@@ -118,7 +128,7 @@ impl Expressions {
         if let Some(sql) = &definition.predicate {
             predicate.extend(conjuncts(&binder.argument(&parse(sql)?, Type::Bool, "WHERE")?).into_iter().cloned());
         }
-        Ok(Expressions { parts, predicate, sets: binder.sets })
+        Ok(Expressions { parts, predicate, calls_source: !binder.routine_uses.is_empty(), sets: binder.sets })
     }
 
     fn each_node(&self, mut visit: impl FnMut(&Expr)) {
@@ -152,7 +162,10 @@ impl Expressions {
         }
         let mut computes = false;
         self.each_node(|node| {
-            computes |= matches!(node, Expr::Call(..) | Expr::Generic(..) | Expr::Polymorphic(..) | Expr::Cast { .. });
+            computes |= matches!(
+                node,
+                Expr::Call(..) | Expr::Routine(..) | Expr::Generic(..) | Expr::Polymorphic(..) | Expr::Cast { .. }
+            );
             collations.extend(collation_of(node));
         });
         if computes {
@@ -236,7 +249,7 @@ fn collation_of(node: &Expr) -> Option<usize> {
 
 /// Whether a node gives every session the same result, for good. PostgreSQL calls a conversion to a
 /// named zone immutable, but the zone's rules change. And nobody has checked an operator's own index.
-fn is_same_everywhere(node: &Expr) -> bool {
+fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
     let varies = |ty: &Type| matches!(element_type(*ty).unwrap_or(*ty), Type::TimestampTz | Type::Enum(_));
     let prints_alike = |ty: &Type| !varies(ty) && element_type(*ty).unwrap_or(*ty) != Type::Bytea;
     match node {
@@ -247,6 +260,12 @@ fn is_same_everywhere(node: &Expr) -> bool {
         Expr::Call(function, _) => {
             let mut types = function.arguments.iter().chain([&function.returns]);
             function.volatility == Volatility::Immutable && !function.reads_catalog() && !types.any(varies)
+        }
+        // Entries are made with no snapshot, in which another function could be found.
+        Expr::Routine(call, _) => {
+            let is_self_contained =
+                call.routine.volatility == 'i' && !may_vary(&call.routine, locale, Volatility::Stable);
+            is_self_contained && call.types.iter().all(prints_alike) && !varies(&call.returns())
         }
         Expr::Cast { from, to, .. } => prints_alike(from) && !varies(to),
         Expr::Output(_, ty) => prints_alike(ty),

@@ -1,15 +1,16 @@
 //! All the indexes of one node. Each table's are bound when they are first asked for, and again
 //! whenever its definition has changed.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_env::Env;
-use freshet_types::access_paths::SourceIndex;
+use freshet_types::access_paths::{KeyValue, SourceIndex};
 use freshet_types::database::View;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlResult, Table, TableId};
-use freshet_value::locale::{Collations, Conventions, Encoding, Locale};
+use freshet_value::locale::{Collations, Conventions, Encoding, Locale, SourceOverrides};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
@@ -17,8 +18,10 @@ use super::choices::IndexChoices;
 use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part};
 use super::{bind, detached};
+use crate::routines::Caller;
 use crate::scalar::Expr;
 use crate::statement::Context;
+use crate::table_wait::TableWait;
 
 /// How many tables' bound indexes are kept at hand.
 const TABLES_CACHED: usize = 1024;
@@ -41,6 +44,8 @@ pub struct TableIndexes {
     table: Arc<Table>,
     /// Held so that no other collations get their address.
     _collations: Arc<Collations>,
+    /// Those that the source's functions were found in, if an index may call one.
+    overrides: Option<Arc<SourceOverrides>>,
     pub(super) all: Vec<(SourceIndex, Fate)>,
 }
 
@@ -68,28 +73,45 @@ impl Indexes {
     }
 
     /// The table's indexes, with expressions that compare with those bound in `locale`.
-    pub(crate) fn of(&self, table: &Arc<Table>, locale: &Locale) -> Arc<TableIndexes> {
+    pub(crate) fn of(&self, table: &Arc<Table>, locale: &Locale, view: &dyn View) -> Arc<TableIndexes> {
         let key = (table.id, Arc::as_ptr(&locale.collations).addr());
-        if let Some(known) = self.bound.get(&key).filter(|it| Arc::ptr_eq(&it.table, table) || it.table == *table) {
+        if let Some(known) = self.bound.get(&key).filter(|it| Arc::ptr_eq(&it.table, table) || it.table == *table)
+            && known.overrides.as_ref().is_none_or(|it| it.are_those_of(view) == Ok(true))
+        {
             return known;
         }
         let context = self.context_for(locale);
+        let overrides = table
+            .indexes
+            .iter()
+            .any(may_call_source)
+            .then(|| Arc::new(SourceOverrides::read(view).unwrap_or_default()));
+        let mut calling = Context::clone(&context);
+        calling.locale.overrides = overrides.clone().unwrap_or_default();
+        let (caller, is_settled) = (Caller { context: &calling, view, is_printed: true }, Cell::new(true));
         // A key is not searched by the start of a pattern.
         let is_for_patterns =
             |index: &SourceIndex| index.keys.iter().any(|key| key.operator_class.ends_with("_pattern_ops"));
-        let fate = |definition: &SourceIndex| match bind::bind(definition, table, &context) {
+        let fate = |definition: &SourceIndex| match bind::bind(definition, table, &context, caller) {
             Ok(index) if is_served_by_key(&index, table) && !is_for_patterns(definition) => Fate::ServedByKey,
             _ if self.choices.skips(table, definition) => Fate::Skipped,
             Ok(_) if !table.children.is_empty() && !table.indexes.contains(definition) => {
                 Fate::Unsupported("its table has partitions; name those, as in \"orders_*\"".to_owned())
             }
             Ok(index) => Fate::Kept(Arc::new(index)),
-            Err(error) => Fate::Unsupported(error.message.clone()),
+            Err(error) => {
+                // A function's definition may be on its way.
+                is_settled.set(is_settled.get() && !TableWait::may_help(&error));
+                Fate::Unsupported(error.message)
+            }
         };
         let definitions = table.indexes.iter().chain(self.choices.added_to(table));
         let all = definitions.map(|definition| (definition.clone(), fate(definition))).collect();
-        let indexes = Arc::new(TableIndexes { table: table.clone(), _collations: locale.collations.clone(), all });
-        self.bound.insert(key, indexes.clone());
+        let indexes =
+            Arc::new(TableIndexes { table: table.clone(), _collations: locale.collations.clone(), overrides, all });
+        if is_settled.get() {
+            self.bound.insert(key, indexes.clone());
+        }
         indexes
     }
 
@@ -130,6 +152,13 @@ impl TableIndexes {
     pub(crate) fn kept(&self) -> impl Iterator<Item = &Arc<KeptIndex>> {
         self.all.iter().filter_map(|(_, fate)| if let Fate::Kept(index) = fate { Some(index) } else { None })
     }
+}
+
+/// The source prints each function of its own behind its schema and a dot.
+fn may_call_source(index: &SourceIndex) -> bool {
+    let keys =
+        index.keys.iter().filter_map(|key| if let KeyValue::Expression(sql) = &key.value { Some(sql) } else { None });
+    keys.chain(&index.predicate).any(|sql| sql.contains('.'))
 }
 
 /// Whether the index has only the primary key's first columns, in the order in which they are stored.

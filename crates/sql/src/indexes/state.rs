@@ -62,7 +62,7 @@ impl Indexes {
             Fate::Skipped => IndexState::Skipped,
             Fate::Unsupported(reason) => IndexState::Unsupported(reason.clone()),
         };
-        self.of(table, locale).all.iter().map(|(definition, fate)| (definition.clone(), state(fate))).collect()
+        self.of(table, locale, view).all.iter().map(|(definition, fate)| (definition.clone(), state(fate))).collect()
     }
 }
 
@@ -70,7 +70,7 @@ impl IndexSource for Indexes {
     fn indexes(&self, view: &dyn View, table: &Arc<Table>) -> Vec<Arc<dyn Index>> {
         // With no locale nothing is built ahead, and the first query that wants an index asks for it.
         let Ok(locale) = self.locale_of(view) else { return Vec::new() };
-        let indexes = self.of(table, &locale);
+        let indexes = self.of(table, &locale, view);
         if unsupported(&indexes).next().is_some() {
             self.troubled_tables.lock().insert(table.name.clone());
         }
@@ -90,7 +90,7 @@ impl IndexSource for Indexes {
             && let Ok(locale) = self.locale_of(view)
         {
             let tables = names.iter().filter_map(|name| view.table(name).ok()?);
-            let all = tables.flat_map(|table| Vec::from_iter(unsupported(&self.of(&table, &locale))));
+            let all = tables.flat_map(|table| Vec::from_iter(unsupported(&self.of(&table, &locale, view))));
             problems.extend(all.take(PROBLEMS_SHOWN + 1));
         }
         if problems.len() > PROBLEMS_SHOWN {

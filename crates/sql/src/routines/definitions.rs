@@ -7,10 +7,13 @@ use freshet_types::mirror::{Mirror, ROUTINES};
 use freshet_types::name::PUBLIC;
 use freshet_types::routine::{Routine, RoutineEntry};
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState};
+use freshet_value::locale::Locale;
 
 use crate::access::check_execute;
 use crate::namespace::{PG_CATALOG, Reference};
+use crate::scalar::{Function, Volatility};
 use crate::statement::Context;
+use crate::syntax::lexemes;
 
 /// Where a call stands.
 #[derive(Clone, Copy)]
@@ -99,4 +102,14 @@ impl RoutineUse {
     pub(crate) fn check_rights(&self, context: &Context, view: &dyn View) -> SqlResult<()> {
         check_execute(&self.chosen, !self.is_printed, context, view)
     }
+}
+
+/// Whether the text of `routine` names another function or a view of the source's, or a built-in function
+/// that has at least this volatility.
+pub fn may_vary(routine: &Routine, locale: &Locale, volatility: Volatility) -> bool {
+    lexemes(&routine.body).filter(|word| word.contains(char::is_alphabetic)).any(|word| {
+        let name = if word.starts_with('"') { word.trim_matches('"').to_owned() } else { word.to_ascii_lowercase() };
+        let is_own = locale.overrides.routines_named(&name).next().is_some() || locale.overrides.have_view_named(&name);
+        is_own || name == "execute" || Function::volatility_of(&name) >= Some(volatility)
+    })
 }

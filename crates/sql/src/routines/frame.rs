@@ -95,6 +95,12 @@ impl Frame {
         }
     }
 
+    /// Fails unless this is a report whose rows are still wanted. Only those may block their thread.
+    pub(crate) fn check_may_wait(&self) -> SqlResult<()> {
+        self.calls.as_ref().ok_or_else(|| SqlError::unsupported("waiting here"))?.interrupt.check()?;
+        self.check_may_be_long()
+    }
+
     /// Fails if the calls must be brief.
     pub(crate) fn check_may_be_long(&self) -> SqlResult<()> {
         self.spend(BRIEF_STEPS_MAX + 1)

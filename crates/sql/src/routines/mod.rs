@@ -26,8 +26,8 @@ mod types;
 mod variables;
 
 pub use self::call::RoutineCall;
-pub(crate) use self::definitions::candidates;
 pub use self::definitions::{Caller, RoutineUse};
+pub(crate) use self::definitions::{candidates, may_vary};
 pub use self::frame::{Calls, CallsGuard, Frame};
 pub(crate) use self::output::{Returned, Shape};
 pub(crate) use self::resolve::{Argument, Choice, choose};

@@ -289,6 +289,7 @@ impl Expr {
         match self {
             Expr::Call(function, _) => function.volatility == Volatility::Volatile,
             Expr::Routine(call, _) => call.is_volatile,
+            Expr::Polymorphic(call, _) => call.function.is_volatile,
             _ => false,
         }
     }

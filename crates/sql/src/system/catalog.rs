@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_types::database::View;
 use freshet_types::mirror::{ANSWERS, Mirror};
+use freshet_types::sequences::Sequences;
 use freshet_types::{Lsn, SqlResult, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,6 +20,7 @@ pub struct Catalog {
     pub(super) mirror: OnceLock<SqlResult<Mirror>>,
     pub(super) indexes: Mutex<FxHashMap<Index, Arc<Entries>>>,
     pub(super) age: OnceLock<Age>,
+    pub(crate) sequences: OnceLock<SqlResult<Sequences>>,
     pub(super) grants: OnceLock<SqlResult<Arc<Grants>>>,
 }
 
@@ -58,6 +60,19 @@ impl Index {
 #[derive(Default)]
 pub struct AwaitedMark(pub(super) Mutex<Option<(Timestamp, Lsn)>>);
 
+/// The last snapshot in which a session has read a sequence, and the source's position by then.
+#[derive(Default)]
+pub struct AwaitedPosition(Mutex<Option<(Lsn, Lsn)>>);
+
+impl AwaitedPosition {
+    /// A position of the source's that is no earlier than `snapshot`. The first will do again, so a dump waits only once.
+    pub(crate) fn after(&self, snapshot: Lsn, present: Lsn) -> Lsn {
+        let mut known = self.0.lock();
+        known.take_if(|(of, _)| *of != snapshot);
+        known.get_or_insert((snapshot, present)).1
+    }
+}
+
 impl Catalog {
     pub fn new(view: Arc<dyn View>) -> Catalog {
         Catalog {
@@ -66,6 +81,7 @@ impl Catalog {
             mirror: OnceLock::new(),
             indexes: Mutex::default(),
             age: OnceLock::new(),
+            sequences: OnceLock::new(),
             grants: OnceLock::new(),
         }
     }

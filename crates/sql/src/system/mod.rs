@@ -42,7 +42,7 @@ mod view_queries;
 pub(crate) mod views;
 
 pub(crate) use catalog::Age;
-pub use catalog::{AwaitedMark, Catalog, Index};
+pub use catalog::{AwaitedMark, AwaitedPosition, Catalog, Index};
 pub use drivers::TypeLookup;
 use freshet_types::{SqlResult, TableName, Value};
 pub use reading::SystemRelation;

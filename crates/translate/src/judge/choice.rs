@@ -52,7 +52,12 @@ pub(super) struct ColumnNames {
 }
 
 pub(super) fn is_table(class: &PgClass) -> bool {
-    b"rpf".contains(&class.relkind)
+    b"rpfm".contains(&class.relkind)
+}
+
+/// Whether a relation is an ordinary table or a materialized view.
+pub(super) fn has_rows(class: &PgClass) -> bool {
+    b"rm".contains(&class.relkind)
 }
 
 /// The schema of a relation, if that is a [`Candidate`].

@@ -14,6 +14,7 @@ mod bounds;
 mod choice;
 mod grants;
 mod kept_off;
+mod materialized;
 pub mod namesakes;
 mod obstacle;
 mod paths;
@@ -113,6 +114,7 @@ impl Judge {
             let schema = view.schema_named(choice::REPACK_SCHEMA);
             affected.extend(schema.iter().flat_map(|schema| view.types_in(schema.oid)).map(|it| it.typrelid));
         }
+        self.add_materialized_views_over(&mut affected);
         self.forget_outdated_texts(view, touched, &mut affected);
         affected
     }

@@ -61,7 +61,7 @@ fn find(
         if namesakes.len() < 2 {
             continue;
         }
-        if namesakes.iter().any(|class| b"rpv".contains(&class.relkind)) {
+        if namesakes.iter().any(|class| b"rpvm".contains(&class.relkind)) {
             let unpublished = namesakes.iter().filter(|class| ours.is_none() || !is_published(class.oid));
             overrides.relations.extend(unpublished.map(|class| (schema(class.relnamespace), name.clone())));
         }

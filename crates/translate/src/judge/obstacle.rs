@@ -4,7 +4,7 @@
 //! other subscribers get says so.
 
 use super::Judging;
-use super::choice::Candidate;
+use super::choice::{Candidate, has_rows};
 use super::kept_off::Withheld;
 use super::rights::leads_to_superuser;
 use super::table::{Column, Table};
@@ -41,7 +41,8 @@ impl Judging<'_> {
 
 impl Checks<'_> {
     fn all(&self) -> Check {
-        let has_rows = self.class.relkind == b'r';
+        let has_rows = has_rows(self.class);
+        let is_publishable = self.class.relkind == b'r';
         self.hierarchy()?;
         if self.class.relkind == b'f' {
             return fail("it is a foreign table", "move its rows to an ordinary table");
@@ -49,12 +50,17 @@ impl Checks<'_> {
         if has_rows && self.class.relpersistence != b'p' {
             return fail("it is unlogged", format!("run ALTER TABLE {} SET LOGGED", self.name));
         }
-        if has_rows && !self.reads_wal() {
+        if self.class.relkind == b'm' {
+            self.materialized_view()?;
+        }
+        if is_publishable && !self.reads_wal() {
             self.identity()?;
             self.generated_columns()?;
         }
         if has_rows {
             self.rights()?;
+        }
+        if is_publishable {
             self.publication()?;
         }
         self.excluded_columns()?;
@@ -110,6 +116,20 @@ impl Checks<'_> {
         fail(
             format!("{subject} has row security, and this stream has kept such rows off its nodes since release 0.1.0"),
             "start the decoder once with --lift row-security, and replicas will store them and apply the policies",
+        )
+    }
+
+    fn materialized_view(&self) -> Check {
+        let name = &self.name;
+        if !self.class.relispopulated {
+            return fail("it has not been populated", format!("run REFRESH MATERIALIZED VIEW {name}"));
+        }
+        let Some(reason) = &self.table.private_source else { return Ok(()) };
+        fail(
+            format!("it may hold what is kept off the replicas: {reason}"),
+            format!(
+                "exclude it, or, if replicas may show its rows, always give the decoder --lift 'exclude-columns={name}.*'"
+            ),
         )
     }
 

@@ -10,7 +10,7 @@ use freshet_pgwal::value::Elements;
 use tracing::warn;
 
 use super::Judging;
-use super::choice::Candidate;
+use super::choice::{Candidate, has_rows};
 use super::kept_off::Withheld;
 use super::texts::{TextKey, TextKind};
 use super::typing::Typing;
@@ -32,6 +32,8 @@ pub(super) struct Table<'a> {
     pub key: Option<PgIndex>,
     /// The name of a child that `--exclude` leaves out.
     pub excluded_child: Option<String>,
+    /// Why a materialized view may hold what is kept off the replicas.
+    pub private_source: Option<String>,
 }
 
 pub(super) struct Column<'a> {
@@ -68,6 +70,7 @@ impl Table<'_> {
     fn find_key(&self) -> Option<PgIndex> {
         let class = &self.candidate.class;
         let is_identity = |index: &&PgIndex| match (class.relkind, class.relreplident) {
+            (b'm', _) => false,
             (b'p', _) | (_, b'd') => index.indisprimary,
             (_, b'i') => index.indisreplident,
             (_, identity) => identity == b'f',
@@ -99,7 +102,8 @@ impl Judging<'_> {
             excluded_children.extend(child.is_excluded.then(|| self.name_of(&child.class)));
         }
         let excluded_child = excluded_children.into_iter().min();
-        let mut table = Table { candidate, columns, indexes: view.of(oid), key: None, excluded_child };
+        let private_source = self.private_source_of(&candidate);
+        let mut table = Table { private_source, candidate, columns, indexes: view.of(oid), key: None, excluded_child };
         table.key = table.find_key();
 
         let key_oid = table.key.as_ref().map_or(0, |key| {
@@ -145,6 +149,7 @@ impl Judging<'_> {
                 computed.push((self.attribute(column, default), sql));
             }
         }
+        let is_materialized_view = class.relkind == b'm';
         let storage = || Storage {
             tablespace: match class.reltablespace {
                 0 => self.view.get::<PgDatabase>(self.judge.facts.database).unwrap_or_default().dattablespace,
@@ -165,16 +170,19 @@ impl Judging<'_> {
             columns_numbered: class.relnatts as ColumnNumber,
             key: table.key.iter().flat_map(PgIndex::key_columns).map(|&number| number as ColumnNumber).collect(),
             key_oid: 0,
-            logs_whole_rows: class.relreplident == b'f',
+            logs_whole_rows: if is_materialized_view { !reads_wal } else { class.relreplident == b'f' },
             children: Vec::new(),
             memberships: match reads_wal {
-                true => Vec::from_iter((class.relkind == b'r').then(|| "wal".into())),
+                true => Vec::from_iter(has_rows(class).then(|| "wal".into())),
+                // Its rows change only with a refresh, and each of those writes its row of `pg_class`.
+                false if is_materialized_view => vec![format!("as refreshed by {}", class.xmin)],
                 false => membership.ways.clone(),
             },
             is_listed: membership.is_listed,
             is_owned: self.rights.has_those_of(class.relowner),
             obstacle: self.obstacle(table),
-            storage: (reads_wal && class.relkind == b'r').then(storage),
+            storage: (reads_wal && has_rows(class)).then(storage),
+            is_materialized_view,
         }
     }
 

@@ -13,7 +13,9 @@ use crate::types::enum_of;
 /// Why rows that were right for the table `before` may be wrong `after`, if they may.
 pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
     let is_rewritten = before.file != after.file;
-    let doubt = if !after.can_stream() || !before.stays_published_until(after) {
+    let doubt = if after.is_materialized_view && before.memberships != after.memberships {
+        "it has been refreshed"
+    } else if !after.can_stream() || !before.stays_published_until(after) {
         "some of its changes may not have been published"
     } else if before.place() != after.place() {
         // The WAL names files, and there may have been others between these two.

@@ -173,6 +173,23 @@ fn split_while(text: &str, belongs: impl Fn(char) -> bool) -> (&str, &str) {
     (head, rest.trim_ascii_start())
 }
 
+/// Writes as `IntervalStyle = iso_8601` has it.
+pub fn write_iso(Interval { months, days, micros }: Interval, out: &mut Vec<u8>) {
+    let put_parts = |out: &mut Vec<u8>, parts: &[(i64, char)]| {
+        parts.iter().filter(|part| part.0 != 0).for_each(|(count, unit)| put(out, format_args!("{count}{unit}")));
+    };
+    out.push(b'P');
+    put_parts(out, &[((months / 12).into(), 'Y'), ((months % 12).into(), 'M'), (days.into(), 'D')]);
+    let (is_zero, seconds) = ((months, days, micros) == (0, 0, 0), micros % MICROS_PER_MINUTE);
+    out.extend((is_zero || micros != 0).then_some(b'T'));
+    put_parts(out, &[(micros / MICROS_PER_HOUR, 'H'), (micros % MICROS_PER_HOUR / MICROS_PER_MINUTE, 'M')]);
+    if is_zero || seconds != 0 {
+        let digits = format!("{}.{:06}", seconds.abs() / MICROS_PER_SECOND, seconds.abs() % MICROS_PER_SECOND);
+        let sign = if seconds < 0 { "-" } else { "" };
+        put(out, format_args!("{sign}{}S", digits.trim_end_matches('0').trim_end_matches('.')));
+    }
+}
+
 /// A positive part that follows a negative one shows its sign.
 pub fn write(interval: Interval, may_be_infinite: bool, out: &mut Vec<u8>) {
     let Interval { months, days, micros } = interval;

@@ -11,6 +11,10 @@ use crate::locale::{Locale, TimeZone};
 /// No opaque type of PostgreSQL's own holds a bytea.
 const FIRST_USER_OID: u32 = 16_384;
 
+/// The types of common extensions.
+const HOLD_NO_INTERVAL: [&str; 10] =
+    ["hstore", "ltree", "lquery", "ltxtquery", "cube", "vector", "halfvec", "sparsevec", "geometry", "geography"];
+
 static TIME: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\d{4,}-\d\d-\d\d \d\d:\d\d:[\d.]+\+00( BC)?").expect("a valid pattern"));
 
@@ -28,6 +32,14 @@ pub fn check_writable(ty: Interned<OpaqueType>, format: Format, locale: &Locale)
     if ty.times == Times::Mixed && !zone.is_utc() {
         return Err(SqlError::unsupported(format_args!("showing type {name} in the time zone {}", zone.name()))
             .with_hint("A replica has only the text of its values, in UTC. Run SET TIME ZONE 'UTC' first."));
+    }
+    if locale.conventions.has_iso_intervals
+        && ty.name.oid >= FIRST_USER_OID
+        && ty.fields.is_empty()
+        && !HOLD_NO_INTERVAL.contains(&ty.name.name.trim_start_matches('_'))
+    {
+        return Err(SqlError::unsupported(format_args!("showing type {name} while IntervalStyle is iso_8601"))
+.with_hint("It may hold an interval, which a replica has in another style. Run SET IntervalStyle = postgres first."));
     }
     if locale.escapes_bytea && ty.name.oid >= FIRST_USER_OID {
         return Err(SqlError::unsupported(format_args!("showing type {name} while bytea_output is escape"))

@@ -87,6 +87,11 @@ pub fn write_text(value: &Value, ty: Type, out: &mut Vec<u8>, locale: &Locale) {
         Value::Bytes(_) if let Type::Array(element) = ty => {
             array::write(value, &|value, out| write_text(value, *element, out, locale), out);
         }
+        Value::Interval(value)
+            if locale.conventions.has_iso_intervals && (value.is_finite() || !locale.has_infinite_intervals()) =>
+        {
+            interval::write_iso(*value, out);
+        }
         Value::Interval(value) => interval::write(*value, locale.has_infinite_intervals(), out),
         Value::Bool(value) => out.push(if *value { b't' } else { b'f' }),
         Value::Int(value) => out.extend_from_slice(itoa::Buffer::new().format(*value).as_bytes()),

@@ -54,6 +54,8 @@ pub struct Conventions {
     pub encoding: Encoding,
     /// `quote_all_identifiers`.
     pub quotes_all_names: bool,
+    /// Whether `IntervalStyle` is `iso_8601`.
+    pub has_iso_intervals: bool,
 }
 
 impl Locale {

@@ -23,31 +23,30 @@ fn documented_dump(trio: &Trio) -> Command {
 }
 
 #[tokio::test]
-async fn the_documented_dump_leaves_out_sequences_whatever_they_and_the_tables_are_called() {
+async fn the_documented_dump_has_sequences_whatever_they_and_the_tables_are_called() {
     let trio = Trio::start(
         r#"CREATE TABLE protein_seq (id serial PRIMARY KEY, residues text); INSERT INTO protein_seq VALUES (1, 'MKTAYIAKQR');
            CREATE SEQUENCE tickets; CREATE SEQUENCE "protein*"; CREATE SCHEMA "Far away"; CREATE SEQUENCE "Far away"."a.""b""#,
     )
     .await;
     trio.catch_up(&trio.replica).await;
-    assert_mentions(&output_of(&mut documented_dump(&trio)), &["MKTAYIAKQR", "CREATE SEQUENCE public.tickets"]);
+    assert_mentions(
+        &output_of(&mut documented_dump(&trio)),
+        &["MKTAYIAKQR", "CREATE SEQUENCE public.tickets", "setval('public.tickets', 1, false)"],
+    );
 }
 
 #[tokio::test]
 async fn the_documented_dump_works_with_the_pg_dump_of_postgresql_18() {
     let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
     let schema = "CREATE TABLE proteins (id serial PRIMARY KEY, residues text NOT NULL);
-        INSERT INTO proteins VALUES (1, 'MKTAYIAKQR'); CREATE VIEW lengths AS SELECT length(residues) FROM proteins";
+        INSERT INTO proteins VALUES (DEFAULT, 'MKTAYIAKQR'); CREATE VIEW lengths AS SELECT length(residues) FROM proteins";
     sql(&postgres.connect().await, schema).await;
     let trio = follow(postgres, &[]).await;
     let path = format!("{RECENT_CLIENTS}:/usr/lib/postgresql/18/bin:{}", std::env::var("PATH").unwrap());
     let dump = output_of(documented_dump(&trio).env("PATH", &path));
     assert_mentions(&dump, &["MKTAYIAKQR", "CREATE SEQUENCE public.proteins_id_seq", "CREATE VIEW public.lengths"]);
-
-    // A dump that wants a sequence's value must not make one up.
-    let mut whole = Command::new("pg_dump");
-    whole.env("PATH", &path).args([&trio.replica.url(), "--no-subscriptions", "--no-publications"]);
-    assert_mentions(&error_of(&mut whole), &["proteins_id_seq"]);
+    assert_mentions(&dump, &["setval('public.proteins_id_seq', 1, true)"]);
 }
 
 /// With no other sequence, a pattern would not fail the dump, and would only lose the rows.

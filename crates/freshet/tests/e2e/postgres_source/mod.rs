@@ -31,6 +31,7 @@ mod locked_tables;
 mod lookalikes;
 mod lost_in_failovers;
 mod lost_in_restores;
+mod materialized;
 mod meaning;
 mod migrations;
 mod mirror_trouble;

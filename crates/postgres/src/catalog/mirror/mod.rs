@@ -10,6 +10,7 @@
 mod catalogs;
 mod pages;
 mod reading;
+mod sequences;
 mod shards;
 mod trouble;
 
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{debug, info};
 
 use self::pages::Pages;
+use self::sequences::SequenceWatch;
 use self::shards::Shards;
 pub(crate) use self::trouble::MirrorTrouble;
 use super::poller::Mailbox;
@@ -72,6 +74,8 @@ pub(crate) struct MirrorReader<'a> {
     mailbox: &'a Mailbox,
     shards: Shards,
     pages: Pages,
+    /// `None` while the source has no sequence.
+    sequences: Option<SequenceWatch>,
     parts: mpsc::Sender<Mirrored>,
     /// The last reading.
     began: Instant,
@@ -81,7 +85,18 @@ impl<'a> MirrorReader<'a> {
     pub fn new(source: &'a Source, mailbox: &'a Mailbox, known: &Catalog) -> (Self, mpsc::Receiver<Mirrored>) {
         let (parts, receiver) = mpsc::channel(BATCHES_QUEUED_MAX);
         let pages = Pages::beside(known.mirror_pages.clone());
-        (MirrorReader { source, mailbox, shards: Shards::default(), pages, parts, began: Instant::now() }, receiver)
+        (
+            MirrorReader {
+                source,
+                mailbox,
+                shards: Shards::default(),
+                pages,
+                sequences: None,
+                parts,
+                began: Instant::now(),
+            },
+            receiver,
+        )
     }
 
     /// It comes back by itself from whatever ends its connection. If the source has gone, the others notice.
@@ -99,6 +114,15 @@ impl<'a> MirrorReader<'a> {
         while let Some(change) = self.pages.take_batch() {
             let _ = self.parts.send(Mirrored::Page(change)).await;
         }
+    }
+
+    async fn send_sequences(&mut self, sql: &mut Connection) -> Result<()> {
+        if let Some(watch) = &mut self.sequences
+            && let Some(changes) = watch.read_if_due(sql).await?
+        {
+            let _ = self.parts.send(Mirrored::Page(changes)).await;
+        }
+        Ok(())
     }
 
     async fn keep_up(&mut self, trouble: &MirrorTrouble) -> Result<Infallible> {
@@ -119,9 +143,12 @@ impl<'a> MirrorReader<'a> {
             debug!(?took, pages = mirror.pages().len(), mirror.has_gaps, "the catalog has been mirrored");
 
             let (has_gaps, (committed, is_committed)) = (mirror.has_gaps, oneshot::channel());
+            let has_sequences = mirror.relations.get("pg_catalog.pg_sequence").is_some_and(|it| !it.pages.is_empty());
+            self.sequences = has_sequences.then(|| self.sequences.take().unwrap_or_default());
             let stored = replace(&mut self.pages.held, mirror.pages());
             let _ = self.parts.send(Mirrored::Index(MirrorIndex { mirror, stored, after, until, committed })).await;
             let _ = is_committed.await;
+            self.send_sequences(sql).await?;
             let rested_at = ended + (took * REST_FACTOR).min(REST_MAX);
             self.await_change(sql, took * IDLE_REST_FACTOR, has_gaps).await?;
             sleep_until(rested_at).await;
@@ -134,6 +161,7 @@ impl<'a> MirrorReader<'a> {
             if has_gaps || self.shards.contents().any(|content| content.read_at.elapsed() > reading::AGE_MAX) {
                 break;
             }
+            self.send_sequences(sql).await?;
             // The source refuses if it has closed one of the relations to us.
             let asked = Instant::now();
             let digest = in_time(sql.try_execute(&self.shards.catalogs.digest_of_all())).await?.unwrap_or_default();

@@ -292,7 +292,7 @@ impl ShardReading<'_> {
 }
 
 /// Returns why, if the source refuses or a row cannot be read, and then leaves the transaction fit for more.
-async fn attempt(
+pub(super) async fn attempt(
     sql: &mut Connection,
     statements: &str,
     mut take: impl FnMut(&[Option<&str>]),

@@ -62,7 +62,7 @@ const TYPES: [&str; 4] = [
      ))",
 ];
 const RELATIONS: [&str; 4] =
-    ["pg_class", "relname", "relnamespace", "relkind IN ('r', 'p', 'v') AND relpersistence <> 't'"];
+    ["pg_class", "relname", "relnamespace", "relkind IN ('r', 'p', 'v', 'm') AND relpersistence <> 't'"];
 
 /// Whether there was one for the relation, and one for the function or the operator.
 pub(crate) type Searches = (bool, bool);

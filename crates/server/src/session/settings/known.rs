@@ -6,7 +6,8 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::TimeZone;
 
 use super::values::{
-    bytea_output, date_style, encoding, float_digits, isolation_level, message_level, on_or_off, search_path,
+    bytea_output, date_style, encoding, float_digits, interval_style, isolation_level, message_level, on_or_off,
+    search_path,
 };
 
 enum Accepts {
@@ -84,7 +85,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("idle_session_timeout", "0", ANY_DURATION),
     reported("in_hot_standby", "off", Nothing),
     reported("integer_datetimes", "on", Nothing),
-    reported("IntervalStyle", "postgres", Only(&["postgres"])),
+    reported("IntervalStyle", "postgres", Checked(interval_style)),
     reported("is_superuser", "on", Nothing),
     setting("jit", "on", ANY_SWITCH),
     setting("join_collapse_limit", "8", TUNING),

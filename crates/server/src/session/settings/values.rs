@@ -75,6 +75,14 @@ pub fn date_style(value: &str, present: &str) -> SqlResult<String> {
     }
 }
 
+pub fn interval_style(value: &str) -> SqlResult<String> {
+    let known = ["postgres", "iso_8601"].into_iter().find(|known| known.eq_ignore_ascii_case(value));
+    known.map(str::to_owned).ok_or_else(|| {
+        SqlError::unsupported(format_args!("setting IntervalStyle to \"{value}\""))
+            .with_hint("It can be postgres or iso_8601.")
+    })
+}
+
 pub fn bytea_output(value: &str) -> SqlResult<String> {
     let known = ["hex", "escape"].into_iter().find(|known| known.eq_ignore_ascii_case(value));
     known.map(str::to_owned).ok_or_else(|| invalid(value, "parameter \"bytea_output\""))
@@ -102,6 +110,7 @@ pub fn conventions<'a>(setting: impl Fn(&str) -> &'a str, encoding: Encoding) ->
     Conventions {
         encoding,
         quotes_all_names: setting("quote_all_identifiers") == "on",
+        has_iso_intervals: setting("IntervalStyle").eq_ignore_ascii_case("iso_8601"),
         major_version: setting("server_version_num").parse().map_or(0, |number: u32| number / 10_000),
         is_day_first: [("MDY", false), ("DMY", true)]
             .into_iter()

@@ -50,7 +50,7 @@ impl Way {
     pub fn choose(target: &Target<'_>) -> Way {
         let Target { table, first, conditions, planning: Planning { context, .. }, .. } = *target;
         let indexes = context.plans.indexes.as_ref().filter(|_| conditions.len() <= CONDITIONS_MAX);
-        let indexes = indexes.map(|indexes| indexes.of(table, &context.locale));
+        let indexes = indexes.map(|indexes| indexes.of(table, &context.locale, target.planning.view));
         let mut paths = Path::each_simple(target, indexes.as_deref());
         if indexes.is_some() && paths[0].rows > 1.0 {
             for position in 0..conditions.len() {

@@ -16,11 +16,12 @@ use super::{Binder, Typed};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
-    Argument, Caller, Choice, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose, parse_expression,
+    Argument, Caller, Choice, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose, may_vary,
+    parse_expression,
 };
-use crate::scalar::{Expr, Function, identifier};
+use crate::scalar::{Expr, Volatility, identifier};
 use crate::statement::OutputColumn;
-use crate::syntax::{SPREAD_ARGUMENT, lexemes};
+use crate::syntax::SPREAD_ARGUMENT;
 
 /// Takes a call of a function that returns a set, and gives its rows as an array.
 const ROWS_OF: &str = "rows of";
@@ -267,7 +268,8 @@ impl<'a> Binder<'a> {
         let (input_types, returned) =
             (inputs.iter().filter_map(|it| it.ty).collect(), self.returned(&types, definitions)?);
         let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named);
-        call.is_volatile &= self.may_vary(routine);
+        // Most functions are `VOLATILE` only because nobody has said otherwise, and here each sees one snapshot.
+        call.is_volatile = call.is_volatile && may_vary(routine, self.locale, Volatility::Volatile);
         self.draws += usize::from(call.is_volatile);
         Ok((call, inputs))
     }
@@ -313,18 +315,6 @@ impl<'a> Binder<'a> {
         let columns =
             fields_of(ty).map_or_else(only, <[_]>::to_vec).into_iter().map(|(name, ty)| OutputColumn { name, ty });
         Ok(Returned { ty, columns: columns.collect(), is_row: fields_of(ty).is_some() })
-    }
-
-    /// Most functions are `VOLATILE` only because nobody has said otherwise. One that names nothing
-    /// volatile gives the same result all through a statement, since it sees only that snapshot.
-    fn may_vary(&self, routine: &Routine) -> bool {
-        let overrides = &self.locale.overrides;
-        lexemes(&routine.body).filter(|word| word.contains(char::is_alphabetic)).any(|word| {
-            let name =
-                if word.starts_with('"') { word.trim_matches('"').to_owned() } else { word.to_ascii_lowercase() };
-            let is_own = overrides.routines_named(&name).next().is_some() || overrides.have_view_named(&name);
-            is_own || name == "execute" || Function::is_volatile(&name)
-        })
     }
 
     /// A function that returns a set is bound as `unnest` of its rows, wherever that may stand.

@@ -16,6 +16,7 @@ mod patterns;
 mod polymorphic;
 mod regex;
 mod rows;
+mod sequences;
 mod sets;
 mod settings;
 mod strings;
@@ -71,7 +72,7 @@ const OF_CITEXT: [&str; 19] = [
     "regexp_split_to_table",
 ];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Volatility {
     /// Depends on its arguments alone.
     Immutable,
@@ -118,6 +119,7 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         system::FUNCTIONS,
         strings::FIXED,
         settings::FUNCTIONS,
+        sequences::FUNCTIONS,
         calendar::FIXED,
         formatting::FUNCTIONS,
         collated::FUNCTIONS,
@@ -137,6 +139,7 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         patterns::FUNCTIONS,
         regex::FUNCTIONS,
         rows::FUNCTIONS,
+        sequences::COLUMNS,
         sets::FUNCTIONS,
         strings::FUNCTIONS,
     ];
@@ -166,9 +169,9 @@ impl Function {
         named(name).next().is_some()
     }
 
-    /// Whether a function of this name may give another value each time that it is called.
-    pub fn is_volatile(name: &str) -> bool {
-        named(name).any(|function| function.volatility == Volatility::Volatile)
+    /// That of the most volatile function of this name.
+    pub fn volatility_of(name: &str) -> Option<Volatility> {
+        named(name).map(|function| function.volatility).max()
     }
 
     pub fn reads_catalog(&self) -> bool {

@@ -43,6 +43,8 @@ pub enum CollationUse {
 pub struct Polymorphic {
     pub name: &'static str,
     pub collation_use: CollationUse,
+    /// Whether it must not be computed while its statement is planned.
+    pub is_volatile: bool,
     slots: &'static [Slot],
     /// The arguments after this many may be left out.
     required: usize,
@@ -55,12 +57,26 @@ pub struct Polymorphic {
 
 pub(super) const fn function(name: &'static str, slots: &'static [Slot], returns: Slot, body: Body) -> Polymorphic {
     let (collation_use, required) = (CollationUse::Nothing, slots.len());
-    Polymorphic { name, collation_use, slots, required, is_variadic: false, takes_nulls: false, returns, body }
+    Polymorphic {
+        name,
+        collation_use,
+        slots,
+        required,
+        is_volatile: false,
+        is_variadic: false,
+        takes_nulls: false,
+        returns,
+        body,
+    }
 }
 
 impl Polymorphic {
     pub(super) const fn optional(self, count: usize) -> Polymorphic {
         Polymorphic { required: self.slots.len() - count, ..self }
+    }
+
+    pub(super) const fn volatile(self) -> Polymorphic {
+        Polymorphic { is_volatile: true, ..self }
     }
 
     pub(super) const fn variadic(self) -> Polymorphic {

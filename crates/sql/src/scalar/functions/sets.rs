@@ -4,7 +4,7 @@
 use std::cmp::Ordering;
 
 use freshet_types::Type::{self, Int4, Int8, Interval, Timestamp, TimestampTz};
-use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::compare::compare;
 use freshet_value::format::is_infinite_timestamp;
@@ -15,8 +15,6 @@ use freshet_value::numeric;
 use super::polymorphic::Slot::{Array, ArrayOf, Is};
 use super::polymorphic::{BOOL, INT, Polymorphic, function};
 use super::{Arguments, NUMERIC, list};
-
-const CLASS: Type = Type::Oid(OidKind::Class);
 
 pub struct SetColumn {
     /// `None` if it is named after the function or its alias.
@@ -43,7 +41,7 @@ pub fn set_columns(name: &str) -> Option<Vec<SetColumn>> {
         "json_each" | "jsonb_each" => vec![column(Some("key"), "keys of"), value("members of")],
         "json_each_text" | "jsonb_each_text" => vec![column(Some("key"), "keys of"), value("member texts of")],
         "pg_get_sequence_data" => {
-            vec![column(Some("last_value"), "no value of sequence"), column(Some("is_called"), "no state of sequence")]
+            vec![column(Some("last_value"), "value of sequence"), column(Some("is_called"), "state of sequence")]
         }
         _ => return None,
     })
@@ -51,10 +49,6 @@ pub fn set_columns(name: &str) -> Option<Vec<SetColumn>> {
 
 pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("elements of", &[Array], Array, |a| Ok(a.values[0].clone())),
-    // NULL is what PostgreSQL gives for a sequence that it cannot read, as a standby cannot an unlogged one. From 18, pg_dump
-    // asks about sequences that it does not dump, and fails on a NULL for one that it does.
-    function("no value of sequence", &[Is(CLASS)], ArrayOf(Int8), |_| list([Ok(Value::Null)])),
-    function("no state of sequence", &[Is(CLASS)], ArrayOf(Type::Bool), |_| list([Ok(Value::Null)])),
     function("subscripts of", &[Array, INT, BOOL], ArrayOf(Int4), subscripts).optional(1),
     function("series of", &[INT, INT, INT], ArrayOf(Int4), integers).optional(1),
     function("series of", &[Is(Int8); 3], ArrayOf(Int8), integers).optional(1),

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use super::{Pair, SETTINGS};
-use crate::harness::{Postgres, connect, sql};
+use crate::harness::{Postgres, connect, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::right_or_refused::try_sql;
 
@@ -18,6 +18,11 @@ async fn outcome(client: &Client, query: &str) -> Result<Vec<String>, String> {
 async fn functions_give_the_sources_answers_and_its_errors() {
     let pair = Pair::having(Postgres::start_with(&SETTINGS).await, "UTF8", [SCHEMA.to_owned()]).await;
     pair.compare(include_str!("routines.sql")).await;
+    for (index, condition) in [("by_twice", "twice(id) = 84"), ("by_mirrored", "mirrored(id) = '24'")] {
+        let query = format!("SELECT * FROM visits WHERE {condition}");
+        wait_for(index, async || pair.plan(&query).await.contains(index).then_some(())).await;
+        pair.compare(&query).await;
+    }
 
     let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.catch_up(&pair.trio.replica).await);
     let calls =

@@ -22,3 +22,4 @@ SELECT interval '1.5 years', interval '1.25 days', interval '0.5 seconds'
 SELECT to_char(timestamptz '2024-01-05 12:00Z', 'OF TZH')
 ?SELECT to_char(timestamptz '2024-01-05 12:00Z', 'DD of MM')
 ?SELECT to_char(timestamptz '2024-01-05 12:00Z', 'tzh')
+SET IntervalStyle = iso_8601; SELECT it, ARRAY[it], to_json(it), it::text::interval FROM unnest('{0 s, 14 mons, -1 day +02:00:00.5, -0.000001 s, 1 year -3 days 00:04}'::interval[]) AS it

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use super::Trio;
 use crate::clients::python;
-use crate::harness::{Postgres, assert_mentions, connect, error_of, output_of, sql};
+use crate::harness::{Postgres, assert_mentions, connect, output_of, sql};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/postgres_source/tools");
 const SHOP: &str = include_str!("shop.sql");
@@ -89,11 +89,16 @@ async fn a_dump_of_a_replica_restores_and_postgres_fdw_reads_it() {
             .join("\n")
     };
     assert_eq!(definitions(&urls[1]), definitions(&urls[0]));
-    assert_mentions(&error_of(&mut pg_dump(&urls[1], &[])), &["sequence", "--exclude-table-data"]);
+    let values = |url| {
+        Vec::from_iter(
+            output_of(&mut pg_dump(url, &[])).lines().filter(|line| line.contains("setval(")).map(str::to_owned),
+        )
+    };
+    assert_eq!(values(&urls[1]), values(&urls[0]));
 
     let file = tempfile::NamedTempFile::new().unwrap();
     let path = file.path().to_str().unwrap();
-    output_of(&mut pg_dump(&urls[1], &["--exclude-table-data=*.*_seq", "--file", path]));
+    output_of(&mut pg_dump(&urls[1], &["--file", path]));
     let restored = connect(&other.url()).await.unwrap();
     sql(&restored, "CREATE ROLE analysts").await;
     output_of(Command::new("psql").args([&other.url(), "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file", path]));

@@ -38,8 +38,6 @@ static READERS: &[Function] = &[
         let number = look_up(Index::of("pg_database", &["datname"], "encoding"), a.context.database_name(), a.context)?;
         Ok(look_up(Index::of_answers("pg_encoding_to_char"), &number.unwrap_or_default(), a.context)?.value())
     }),
-    // It is listed so that the other columns of `pg_sequences` can be read.
-    reader("pg_sequence_last_value", &[CLASS], Int8, |_| Err(SqlError::unsupported("reading a sequence on a replica"))),
     reader("pg_char_to_encoding", &[Text], Int4, |a| {
         let (name, all) =
             (a.text(0)?, a.context.catalog()?.entries(Index::of_answers("pg_encoding_to_char"), a.context)?);

@@ -1,0 +1,94 @@
+//! Functions that read the source's [sequences](freshet_types::sequences).
+//!
+//! As in PostgreSQL, a sequence is not read in the statement's snapshot. A call waits for a reading
+//! from after that snapshot, so no row that the statement can see has used a later value.
+
+use std::pin::pin;
+use std::task::{self, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use freshet_types::sequences::{SequenceState, Sequences};
+use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Type, Value};
+
+use super::polymorphic::Slot::{ArrayOf, Is};
+use super::polymorphic::{Polymorphic, function};
+use super::{Arguments, Function, list, volatile};
+use crate::statement::Context;
+
+const CLASS: Type = Type::Oid(OidKind::Class);
+/// The decoder may rest for half of this, beside a very large catalog.
+const WAIT_MAX: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(20);
+
+pub(super) static FUNCTIONS: &[Function] = &[
+    Function { arguments: &[CLASS], ..volatile("pg_sequence_last_value", Type::Int8, last_value_if_called) },
+    Function {
+        arguments: &[CLASS],
+        ..volatile("sequence value", Type::Int8, |a| Ok(Value::Int(state(a, "SELECT")?.last_value)))
+    },
+    Function {
+        arguments: &[CLASS],
+        ..volatile("sequence is called", Type::Bool, |a| Ok(Value::Bool(state(a, "SELECT")?.is_called)))
+    },
+];
+
+/// The columns of `pg_get_sequence_data`, which are NULL for a sequence that cannot be read.
+pub(super) static COLUMNS: &[Polymorphic] = &[
+    function("value of sequence", &[Is(CLASS)], ArrayOf(Type::Int8), |a| column(a, |it| Value::Int(it.last_value)))
+        .volatile(),
+    function("state of sequence", &[Is(CLASS)], ArrayOf(Type::Bool), |a| column(a, |it| Value::Bool(it.is_called)))
+        .volatile(),
+];
+
+fn column(a: Arguments<'_>, part: fn(SequenceState) -> Value) -> SqlResult<Value> {
+    let state = if may_read(a, "SELECT")? { known_state(a)? } else { None };
+    list([Ok(state.map_or(Value::Null, part))])
+}
+
+fn last_value_if_called(a: Arguments<'_>) -> SqlResult<Value> {
+    state(a, "SELECT, USAGE").map(|it| if it.is_called { Value::Int(it.last_value) } else { Value::Null })
+}
+
+fn may_read(a: Arguments<'_>, privileges: &str) -> SqlResult<bool> {
+    let has_privilege = Function::resolve("has_sequence_privilege", &[Some(CLASS), Some(Type::Text)])?;
+    Ok(has_privilege.call(&[a.values[0].clone(), Value::Text(privileges.into())], a.context)? == Value::Bool(true))
+}
+
+fn state(a: Arguments<'_>, privileges: &str) -> SqlResult<SequenceState> {
+    if !may_read(a, privileges)? {
+        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied for this sequence"));
+    }
+    let message = format!("the decoder could not read the sequence with oid {}", a.integer(0)?);
+    known_state(a)?.ok_or_else(|| {
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(
+            "Grant its user SELECT on the sequence. A superuser cannot safely read an unused one in another's schema.",
+        )
+    })
+}
+
+fn known_state(a: Arguments<'_>) -> SqlResult<Option<SequenceState>> {
+    let (catalog, oid) = (a.context.catalog()?, a.integer(0)? as u32);
+    let sequences = catalog.sequences.get_or_init(|| await_reading(a.context));
+    Ok(sequences.as_ref().map_err(Clone::clone)?.by_oid.get(&oid).copied())
+}
+
+fn await_reading(context: &Context) -> SqlResult<Sequences> {
+    let (awaited, began) =
+        (context.awaited_position.after(context.catalog()?.view().lsn(), context.database.position()?), Instant::now());
+    while began.elapsed() < WAIT_MAX {
+        let mut transaction = context.database.begin(Default::default())?;
+        if let Poll::Ready(newest) =
+            pin!(transaction.view(context.after)).poll(&mut task::Context::from_waker(Waker::noop()))
+            && let Some(sequences) = Sequences::read_after(awaited, &*newest?)?
+        {
+            return Ok(sequences);
+        }
+        context.frame.check_may_wait()?;
+        std::thread::sleep(PAUSE);
+    }
+    Err(SqlError::new(
+        SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the source's sequences have not been read since this snapshot",
+    )
+    .with_hint("`freshet status` says whether the decoder is running."))
+}
