@@ -56,8 +56,10 @@ pub async fn run(options: &Options) -> Result<Tally> {
     let (writer, tally) = (Pair::open(&options.source, &options.replica).await?, RefCell::new(Tally::default()));
     let version =
         writer.source.query_one("SELECT current_setting('server_version_num')::int / 10000", &[]).await?.get(0);
-    let (began, is_short) =
-        (Instant::now(), matches!(options.schedule, Schedule::Keyed | Schedule::Nested | Schedule::Indexed));
+    let (began, is_short) = (
+        Instant::now(),
+        matches!(options.schedule, Schedule::Keyed | Schedule::Nested | Schedule::Indexed | Schedule::Functions),
+    );
     for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
@@ -89,6 +91,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
             writer.write(&values.changes(dice)).await?;
             let draw = |_| match options.schedule {
                 Schedule::Indexed => generate::indexed_query(&values, version, &indexes, dice),
+                Schedule::Functions => generate::query_with_calls(&values, version, dice),
                 Schedule::Keyed => generate::keyed_query(&values, version, dice),
                 Schedule::Nested => generate::nested_query(&values, version, dice),
                 _ => generate::query(&values, version, long_table, dice),
@@ -100,6 +103,9 @@ pub async fn run(options: &Options) -> Result<Tally> {
                     let tables: Vec<_> = migrated.choose_multiple(dice, MIGRATED_TABLES / 2).collect();
                     let statements: String = tables.iter().map(|table| migration(table, &values, dice)).collect();
                     writer.write(&(statements + &values.change(long, dice))).await?;
+                }
+                if options.schedule == Schedule::Functions {
+                    writer.write(&generate::routines(&values, version, dice)).await?;
                 }
                 if !indexes.is_empty() {
                     let change =

@@ -29,6 +29,8 @@ pub enum Schedule {
     Nested,
     /// The same by random indexes, which come and go, and each query also without them
     Indexed,
+    /// Queries that call the source's own functions, which are replaced between them
+    Functions,
 }
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {

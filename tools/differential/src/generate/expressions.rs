@@ -34,6 +34,9 @@ impl Generator<'_> {
     }
 
     pub(super) fn value(&mut self, family: &'static Family, scope: &Scope, depth: u32) -> Expr {
+        if self.calls_routines && depth > 0 && !family.columns.is_empty() && self.chance(30) {
+            return self.call(family, scope, depth - 1);
+        }
         let columns: Vec<_> = scope.columns.iter().filter(|column| column.family == family).collect();
         match self.dice.random_range(0..100) {
             _ if depth == 0 => {}

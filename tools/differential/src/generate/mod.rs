@@ -9,12 +9,14 @@ mod groups;
 mod indexed;
 mod keyed;
 mod nested;
+mod routines;
 mod selects;
 mod traps;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 
+pub use self::routines::{query_with_calls, routines};
 use crate::answers::{Expectation, Leeway};
 use crate::families::Family;
 use crate::indexes::Index;
@@ -75,6 +77,8 @@ struct Generator<'a> {
     is_keyed: bool,
     /// A keyed query may then have more than tables in FROM, and be a union.
     is_nested: bool,
+    /// Expressions may then call the source's [drawn functions](routines).
+    calls_routines: bool,
 }
 
 /// `source_version` is the major version of PostgreSQL, some of whose own faults are stepped around.
@@ -123,6 +127,7 @@ impl<'a> Generator<'a> {
         let (aliases, common_tables, is_rough, long_table, is_long, is_keyed) = Default::default();
         Generator {
             dice,
+            calls_routines: false,
             values,
             source_version,
             aliases,

@@ -80,6 +80,15 @@ async fn random_queries_of_forms_that_were_wrong_between_migrations_and_over_lon
     ask_random_queries(&followed.options).await;
 }
 
+/// It takes one seed, unless `QUERY_SEEDS` asks for more.
+#[tokio::test]
+async fn random_queries_that_call_functions_which_are_replaced_between_them() {
+    let mut followed = follow("en_US.UTF-8", "Europe/Berlin", &schema(Schedule::Functions)).await;
+    followed.options.schedule = Schedule::Functions;
+    followed.options.seeds = if std::env::var("QUERY_SEEDS").is_ok() { seeds() } else { 0..1 };
+    ask_random_queries(&followed.options).await;
+}
+
 #[tokio::test]
 async fn random_queries_by_key_on_both_executors_and_from_plans_kept_across_migrations() {
     for (locale, zone) in [("C", "UTC"), ("en_US.UTF-8", "Europe/Berlin")] {
