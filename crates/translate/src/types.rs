@@ -163,12 +163,12 @@ fn opaque(it: &SourceType, within: &[SourceType]) -> OpaqueType {
         true => Times::Only,
     };
     OpaqueType {
-        fields: Vec::new(),
         name: it.name.clone(),
         is_composite: it.kind == Kind::Composite,
         has_own_cast: it.has_own_cast,
         names_objects: within.iter().any(|it| NAMING_OBJECTS.contains(&it.name.oid)),
         times,
+        ..OpaqueType::default()
     }
 }
 

@@ -53,13 +53,14 @@ impl DatabaseSettings {
     /// Of what the stream keeps off the replicas. They only hold it, for a decoder that has lost its own.
     pub const PROTECTIONS_KEY: &[u8] = &[3];
     /// The settings that change what a query means, or how its answer is written.
-    pub const FOLLOWED: [&str; 13] = [
+    pub const FOLLOWED: [&str; 14] = [
         "DateStyle",
         "IntervalStyle",
         "TimeZone",
         "array_nulls",
         "bytea_output",
         "default_table_access_method",
+        "default_text_search_config",
         "extra_float_digits",
         "lc_monetary",
         "lc_numeric",
@@ -88,7 +89,8 @@ impl DatabaseSettings {
     pub fn problem(name: &str, value: Option<&str>) -> Option<String> {
         let Some(value) = value else {
             // Only `to_char` asks about the locales, and it refuses what it does not know. The others change no answer.
-            let others = ["client_min_messages", "default_transaction_read_only", "row_security"];
+            let others =
+                ["client_min_messages", "default_text_search_config", "default_transaction_read_only", "row_security"];
             if name.starts_with("lc_") || name.ends_with("_timeout") || others.contains(&name) {
                 return None;
             }

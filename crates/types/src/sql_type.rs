@@ -125,6 +125,9 @@ pub struct OpaqueType {
     /// The name and type of each field, if it is composite and a statement has learned them.
     #[serde(skip)]
     pub fields: Vec<(String, Type)>,
+    /// Values are held as a statement wrote them, and so cannot be shown.
+    #[serde(skip)]
+    pub is_as_written: bool,
 }
 
 /// Whether an opaque value holds a `timestamptz`. It is stored as it prints in UTC.

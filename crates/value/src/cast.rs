@@ -34,7 +34,7 @@ pub fn can_cast(from: Type, to: Type, coercion: Coercion) -> bool {
         (Type::Oid(_), Type::Int4 | Type::Int8, ..) => Coercion::Assignment,
         (Type::Json, Type::Jsonb, ..) | (Type::Jsonb, Type::Json, ..) => Coercion::Assignment,
         (Type::Opaque(it), ..) if it.has_own_cast => return false,
-        (_, Type::Opaque(_), ..) => return false,
+        (_, Type::Opaque(_), ..) if !crate::known::can_parse(to) => return false,
         (Type::Citext(_), Type::Text | Type::Varchar(_), ..) => Coercion::Implicit,
         (Type::Array(from), Type::Array(to), ..) => return can_cast(*from, *to, coercion),
         (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time, ..) => Coercion::Assignment,

@@ -20,6 +20,7 @@ use crate::{format, numeric};
 const DEPTH_MAX: usize = 200;
 
 /// The kinds are in the order in which they sort.
+#[derive(Clone)]
 pub enum Jsonb {
     Null,
     String(String),

@@ -21,6 +21,7 @@ pub mod format;
 pub mod generic;
 pub mod interval;
 pub mod jsonb;
+pub mod known;
 pub mod locale;
 pub mod network;
 pub mod numeric;

@@ -10,13 +10,14 @@ use crate::array::Array;
 use crate::error::mistyped;
 use crate::format::type_name;
 use crate::jsonb::Jsonb;
+use crate::known::{self, Comparable};
 use crate::locale::{Collation, Derivation, Encoding, Locale};
 use crate::numeric::NUMERIC;
 use crate::typing::{check_known, is_string};
 
 /// Whether values of the type are compared by their keys, and not as they are stored.
 pub fn needs_key(ty: Type) -> bool {
-    matches!(ty, Type::Enum(_) | Type::Citext(_) | Type::Jsonb | Type::Array(_))
+    matches!(ty, Type::Enum(_) | Type::Citext(_) | Type::Jsonb | Type::Array(_) | Type::Opaque(_))
 }
 
 /// Fails for a type whose values cannot be compared at all.
@@ -27,6 +28,7 @@ pub fn check_comparable(ty: Type) -> SqlResult<()> {
             Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message))
         }
         Type::Array(element) => check_comparable(*element),
+        Type::Opaque(_) if known::comparable(ty) != Comparable::No => Ok(()),
         _ => check_known([ty]),
     }
 }
@@ -64,6 +66,7 @@ impl SortKeys<'_> {
                 let known = Some(self.locale.conventions.encoding).filter(|&it| it == Encoding::Latin1);
                 self.document(&Jsonb::parse(utf8(text)?)?.in_order_of(known.unwrap_or_default())?, out)?
             }
+            (Field::Text(text), Type::Opaque(_)) => known::append_key(utf8(text)?, ty, out)?,
             (Field::Text(text), Type::Char(_)) => self.text(utf8(text)?.trim_end_matches(' '), out)?,
             (Field::Text(text), _) if is_string(ty) => self.text(utf8(text)?, out)?,
             (_, Type::Array(element)) => self.array(&Array::decode(value)?, *element, out)?,

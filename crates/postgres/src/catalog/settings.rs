@@ -46,7 +46,7 @@ const IDENTITY: &str =
 /// only a superuser sees them there.
 const HARMLESS: &str = "\
     backslash_quote check_function_bodies client_encoding createrole_self_grant default_tablespace \
-    default_text_search_config default_toast_compression default_transaction_deferrable dynamic_library_path \
+    default_toast_compression default_transaction_deferrable dynamic_library_path \
     escape_string_warning event_triggers extension_control_path extension_destdir gin_pending_list_limit \
     icu_validation_level lc_messages lc_time lo_compat_privileges local_preload_libraries output_plugin_libraries \
     session_preload_libraries session_replication_role synchronize_seqscans temp_tablespaces transaction_deferrable \

@@ -6,6 +6,7 @@ use freshet_types::{EnumType, Interned, OpaqueType, SqlError, SqlResult, SqlStat
 use freshet_value::composite::{built_in_name, composite_type};
 use freshet_value::format::oid::system_type;
 use freshet_value::format::{type_oid, with_modifier};
+use freshet_value::known::{Known, find_built_in};
 use freshet_value::typing::{array_type, common, element_type, unbounded};
 
 /// The oid of `void`.
@@ -89,14 +90,17 @@ impl Types<'_> {
         if is_polymorphic(oid) {
             return self.polymorphism.resolve(oid);
         }
-        if let Some(ty) = system_type(oid).or((oid == VOID).then(void)) {
+        if let Some(ty) =
+            system_type(oid).or_else(|| find_built_in(|known, _| known == oid)).or((oid == VOID).then(void))
+        {
             return Ok(ty);
         }
         let it = self.routine.types.get(&oid).ok_or_else(|| self.refusal("a row within another type"))?;
         let given = self.given.iter().copied().find(|&ty| type_oid(ty) == oid);
-        let opaque = || {
-            Type::Opaque(Interned::new(OpaqueType { name: it.name.clone(), has_own_cast: true, ..Default::default() }))
+        let with_cast = |has_own_cast| {
+            Type::Opaque(Interned::new(OpaqueType { name: it.name.clone(), has_own_cast, ..Default::default() }))
         };
+        let opaque = || with_cast(Known::of(with_cast(false)).is_none());
         Ok(match it.kind {
             'c' | 't' => composite_type(Some(it.name.clone()), self.fields(it)?),
             _ if let Some(ty) = given => ty,

@@ -55,6 +55,8 @@ pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
 pub(super) fn system_type_name(data_type: &ast::DataType) -> Option<Cow<'_, str>> {
     match data_type {
         ast::DataType::Regclass => Some("regclass".into()),
+        ast::DataType::TsVector => Some("tsvector".into()),
+        ast::DataType::TsQuery => Some("tsquery".into()),
         ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => name_in_schema(name, PG_CATALOG),
         _ => None,
     }

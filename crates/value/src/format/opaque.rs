@@ -24,6 +24,9 @@ pub fn check_writable(ty: Interned<OpaqueType>, format: Format, locale: &Locale)
         return Err(SqlError::unsupported(format_args!("the binary format of type {name}"))
             .with_hint("A replica has only the text of its values. Ask for the text format, or cast them to text."));
     }
+    if ty.is_as_written {
+        return Err(SqlError::unsupported(format_args!("showing a literal of type {name}")));
+    }
     if ty.names_objects {
         return Err(SqlError::unsupported(format_args!("showing type {name}"))
             .with_detail("Its values are printed as the names of objects, and a replica does not follow those.")

@@ -7,8 +7,8 @@ use serde::de::IgnoredAny;
 
 use super::{array, float, interval, invalid_text, network, numeric, opaque, time, time_of_day, type_name};
 use crate::jsonb::{self, Jsonb};
+use crate::known;
 use crate::locale::Locale;
-use crate::typing;
 
 /// Bytes from a client as text, which holds no zero byte.
 pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
@@ -60,7 +60,7 @@ pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
             oid.ok_or_else(|| SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message()))?
         }
         Type::Array(element) => array::parse(text, &|text| parse_text(text, *element, locale))?,
-        Type::Opaque(_) => return Err(typing::opaque(ty)),
+        Type::Opaque(_) => known::parse(text, ty, locale)?,
     })
 }
 

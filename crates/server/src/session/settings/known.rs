@@ -59,6 +59,7 @@ pub static SETTINGS: &[Setting] = &[
     setting("cursor_tuple_fraction", "0.1", TUNING),
     reported("DateStyle", "ISO, MDY", Amended(date_style)),
     setting("default_table_access_method", "lsm", Nothing),
+    setting("default_text_search_config", "", Checked(|value| Ok(value.chars().take(127).collect()))),
     setting(
         "default_transaction_isolation",
         "read committed",

@@ -1,6 +1,6 @@
 //! Function calls, and the conditional forms that look like them.
 
-use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, OidKind, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
 use freshet_value::format::{catalog_name, type_name};
@@ -45,6 +45,11 @@ impl Binder<'_> {
             && call.null_treatment.is_none();
         let mut arguments = match &call.args {
             FunctionArguments::List(list) if plain && name == "make_interval" => self.parts_of_interval(&list.args)?,
+            FunctionArguments::List(list)
+                if plain && let Some(arguments) = with_configuration_by_name(&name, &list.args) =>
+            {
+                self.arguments(&arguments)?
+            }
             FunctionArguments::None if plain => Vec::new(),
             FunctionArguments::List(list) if plain && list.duplicate_treatment.is_none() && list.clauses.is_empty() => {
                 self.arguments(&list.args)?
@@ -288,4 +293,14 @@ fn label_type(subject: &Typed, labels: &[Typed]) -> SqlResult<Type> {
         }
     }
     Ok(ty)
+}
+
+/// The arguments of a function of text search, if the first is `'english'::regconfig`, without that cast.
+/// Those functions know a configuration by its name, and so need no catalog.
+fn with_configuration_by_name(function: &str, arguments: &[FunctionArg]) -> Option<Vec<FunctionArg>> {
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Cast { expr, data_type, .. })), text] = arguments else {
+        return None;
+    };
+    let is_meant = function.contains("to_ts") && super::system_type(data_type) == Some(Type::Oid(OidKind::Config));
+    is_meant.then(|| vec![FunctionArg::Unnamed((**expr).clone().into()), text.clone()])
 }

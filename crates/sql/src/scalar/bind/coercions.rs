@@ -60,6 +60,7 @@ impl Binder<'_> {
             (Err(error), ast::DataType::Custom(name, _)) if error.state == SqlState::UNDEFINED_OBJECT => {
                 match (&self.source_types, self.locale.collations.is_from_source()) {
                     (_, true) if let Some(ty) = self.column_type(&Reference::of(name)?) => Ok(ty),
+                    (_, true) if let Some(ty) = self.extension_type(&Reference::of(name)?)? => Ok(ty),
                     (Some(find), true) if let Some(ty) = find(&Reference::of(name)?)? => Ok(ty),
                     (_, true) => Err(SqlError::unsupported(format_args!("a cast to {name}"))
                         .with_hint("A replica knows the types of its columns, and of a domain only the base type.")),

@@ -7,8 +7,9 @@
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
+use freshet_value::known::{Comparable, comparable};
 use freshet_value::locale::{Collation, Derivation};
-use freshet_value::typing::{element_type, is_collatable};
+use freshet_value::typing::{element_type, is_collatable, opaque};
 use sqlparser::ast;
 
 use super::{Binder, Typed};
@@ -70,6 +71,7 @@ impl<'a> Binder<'a> {
         operands.iter().skip(1).try_for_each(|other| self.check_comparison(purpose, operands[0].ty, other.ty))?;
         let collation = match (element_type(ty).unwrap_or(ty), purpose) {
             (Type::Jsonb | Type::Citext(_), Purpose::Equality) => return Ok(None),
+            (Type::Opaque(_), Purpose::Order) if comparable(ty) != Comparable::Order => return Err(opaque(ty)),
             (Type::Jsonb, Purpose::Order) => self.collation_of([])?,
             _ if is_collatable(ty) => self.collation_of(operands)?,
             _ => return Ok(None),

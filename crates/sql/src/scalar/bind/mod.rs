@@ -10,6 +10,7 @@ mod collations;
 mod composites;
 mod domains;
 mod errors;
+mod extensions;
 mod generic;
 mod inlining;
 mod intervals;

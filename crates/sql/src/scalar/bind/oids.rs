@@ -5,6 +5,7 @@
 use freshet_types::{OidKind, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::oid::{OID, kind_name, kind_named, named_kind, needs_names, vector_element};
+use freshet_value::known::find_built_in;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_collatable, is_string};
 use sqlparser::ast::{self, DataType};
@@ -31,7 +32,7 @@ const GIVE_NAMES: [&str; 10] = [
 /// One that no table of ours can have.
 pub fn system_type(data_type: &DataType) -> Option<Type> {
     if let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) = data_type {
-        return system_type(element).filter(|ty| element_type(*ty).is_none()).map(Type::array_of);
+        return system_type(element).filter(|ty| !matches!(ty, Type::Array(_) | Type::Opaque(_))).map(Type::array_of);
     }
     Some(match &*type_name(data_type)? {
         "name" | "char" | "aclitem" | "pg_node_tree" | "sql_identifier" => Type::Text,
@@ -39,6 +40,7 @@ pub fn system_type(data_type: &DataType) -> Option<Type> {
         "cardinal_number" => Type::Int4,
         "time_stamp" => Type::TimestampTz,
         "xid" => OID,
+        name if let Some(ty) = find_built_in(|_, known| known == name) => ty,
         name => Type::Oid(kind_named(name)?),
     })
 }

@@ -94,6 +94,9 @@ impl Binder<'_> {
         }
         let (left, right) = (self.bind(left)?, self.bind(right)?);
         if comparison(operator).is_none() {
+            if let Some(value) = self.extension_operator(None, &operator.to_string(), [&left, &right])? {
+                return Ok(value);
+            }
             self.check_operator(operator, &left, &right)?;
         }
         match operator {
@@ -115,7 +118,15 @@ impl Binder<'_> {
             {
                 self.array_operator(&operator.to_string(), left, right)
             }
-            Custom(symbol) if ["<<=", ">>="].contains(&&**symbol) => self.operator_call(symbol, left, right),
+            Custom(symbol) if ["<<=", ">>=", "-|-"].contains(&&**symbol) => self.operator_call(symbol, left, right),
+            AtAt | AtQuestion | AndLt | AndGt => {
+                self.operator_call(&operator.to_string(), left, right).map_err(|error| match error.state {
+                    SqlState::UNDEFINED_FUNCTION => {
+                        SqlError::unsupported(format_args!("this use of operator {operator}"))
+                    }
+                    _ => error,
+                })
+            }
             PGStartsWith => self.call("starts_with", vec![left, right]),
             AtArrow | ArrowAt | PGOverlap | Arrow | LongArrow | HashArrow | HashLongArrow | HashMinus | Question
             | QuestionPipe | QuestionAnd
@@ -139,10 +150,15 @@ impl Binder<'_> {
         let known =
             [Eq, NotEq, Lt, LtEq, Gt, GtEq, PGRegexMatch, PGRegexNotMatch, PGLikeMatch, PGNotLikeMatch, PGILikeMatch];
         let before = self.nodes;
-        let types = [self.bind(left)?.ty, self.bind(right)?.ty];
+        let operands = [self.bind(left)?, self.bind(right)?];
+        if let Some(value) = self.extension_operator(Some(schema), symbol, operands.each_ref())? {
+            return Ok(value);
+        }
+        let types = operands.map(|operand| operand.ty);
         self.allow_copies(self.nodes - before, 1)?;
         let home = match types {
             [Some(Type::Citext(citext)), Some(Type::Citext(_)) | None] => citext.get().schema.as_str(),
+            [Some(Type::Opaque(it)), _] => it.get().name.schema.as_str(),
             [Some(Type::Citext(_)), _] | [_, Some(Type::Citext(_))] => "",
             _ => crate::system::PG_CATALOG,
         };
@@ -204,18 +220,20 @@ impl Binder<'_> {
         let mut joined = self.bind(parts[0])?;
         for part in &parts[1..] {
             let next = self.bind(part)?;
-            check_known([joined.ty, next.ty].into_iter().flatten())?;
             self.check_operator("||", &joined, &next)?;
             joined = match (joined.ty, next.ty) {
-                (Some(Type::Array(_)), _)
-                | (_, Some(Type::Array(_)))
+                (Some(Type::Array(_) | Type::Opaque(_)), _)
+                | (_, Some(Type::Array(_) | Type::Opaque(_)))
                 | (Some(Type::Jsonb), Some(Type::Jsonb) | None)
                 | (Some(Type::Bytea), Some(Type::Bytea) | None)
                 | (None, Some(Type::Bytea | Type::Jsonb)) => {
                     if parts.len() > super::DEPTH_MAX {
                         return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "too many values in one ||"));
                     }
-                    self.operator_call("||", joined, next)?
+                    match self.extension_operator(None, "||", [&joined, &next])? {
+                        Some(value) => value,
+                        None => self.operator_call("||", joined, next)?,
+                    }
                 }
                 (Some(a), Some(b)) if ![a, b].into_iter().any(|ty| is_string(ty) || matches!(ty, Type::Citext(_))) => {
                     return Err(no_such_operator(&describe(&joined, "||", &next)));

@@ -134,6 +134,9 @@ impl Binder<'_> {
     /// `symbol` is `~` or `~*`, with or without a `!` before it.
     pub(super) fn matches(&mut self, symbol: &str, value: &ast::Expr, pattern: &ast::Expr) -> SqlResult<Typed> {
         let (value, pattern) = (self.bind(value)?, self.bind(pattern)?);
+        if let Some(value) = self.extension_operator(None, symbol, [&value, &pattern])? {
+            return Ok(value);
+        }
         self.check_operator(symbol, &value, &pattern)?;
         Ok(condition(self.operator_call(symbol.trim_start_matches('!'), value, pattern)?.expr, symbol.starts_with('!')))
     }
@@ -237,7 +240,9 @@ pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlRe
     let mut known = values.into_iter().filter_map(|value| Some((value, value.ty?)));
     let Some((first, mut common)) = known.next() else { return Ok(Type::Text) };
     for (value, ty) in known {
-        check_known([common, ty])?;
+        if common != ty {
+            check_known([common, ty])?;
+        }
         common = operand(common, ty).ok_or_else(|| no_such_operator(&describe(first, "=", value)))?;
     }
     match common {

@@ -12,6 +12,7 @@ use freshet_value::locale::Derivation;
 use freshet_value::typing::{array_type, is_collatable, unbounded};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
+use super::extensions::stand_in;
 use super::{Binder, Typed};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
@@ -112,6 +113,9 @@ impl<'a> Binder<'a> {
         if !is_plain || call.over.is_some() || call.filter.is_some() || !call.within_group.is_empty() {
             return Err(SqlError::unsupported(format_args!("this call of {}", call.name)));
         }
+        if routine.language == "c" {
+            return self.stand_in_call(chosen.choice, chosen.arguments);
+        }
         let (bound, arguments) = self.routine_call(chosen, Shape::Value, &[])?;
         let declared = declared_result(&routine, &arguments);
         self.operand_collations = bound.collation.clone();
@@ -125,6 +129,14 @@ impl<'a> Binder<'a> {
         Ok(Typed { declared, ..value })
     }
 
+    /// Calls our own function in the place of one of an extension's.
+    pub(super) fn stand_in_call(&mut self, choice: Choice, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let name = stand_in(&choice.routine)
+            .ok_or_else(|| SqlError::unsupported(format_args!("function {}", choice.routine.name)))?;
+        let (bound, arguments) = self.routine_call(Chosen { choice, arguments }, Shape::Value, &[])?;
+        self.call_as(&name, arguments, bound.returned.ty)
+    }
+
     /// Binds a function in FROM, whose alias may have `definitions` of its columns.
     pub fn table_function(
         &mut self,
@@ -133,6 +145,9 @@ impl<'a> Binder<'a> {
         definitions: &[ast::TableAliasColumnDef],
     ) -> SqlResult<TableFunction> {
         let chosen = self.choose_routine(name, arguments)?;
+        if chosen.choice.routine.language == "c" {
+            return Err(SqlError::unsupported(format_args!("{name} in FROM")));
+        }
         if chosen.choice.routine.aggregate.is_some() {
             return Err(SqlError::new(
                 SqlState::GROUPING_ERROR,
@@ -172,7 +187,8 @@ impl<'a> Binder<'a> {
         Ok(Chosen { choice, arguments })
     }
 
-    fn note_use(
+    /// Checks that the chosen function can be run, by this session too, and notes it for a plan that is kept.
+    pub(super) fn note_use(
         &mut self,
         name: Reference<'_>,
         all: &[Arc<Routine>],
@@ -183,7 +199,7 @@ impl<'a> Binder<'a> {
         let used = RoutineUse { name: name.into_owned(), is_printed: caller.is_printed, candidates, chosen };
         used.check_rights(caller.context, caller.view)?;
         let Routine { name, language, aggregate, .. } = &*used.chosen;
-        if !matches!(language.as_str(), "sql" | "plpgsql") && aggregate.is_none() {
+        if !matches!(language.as_str(), "sql" | "plpgsql") && aggregate.is_none() && stand_in(&used.chosen).is_none() {
             return Err(SqlError::unsupported(format_args!("function {name}, whose language is {language},"))
                 .with_hint("A replica runs the source's functions in SQL and in PL/pgSQL."));
         }

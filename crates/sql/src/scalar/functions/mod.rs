@@ -6,6 +6,7 @@ mod calendar;
 mod catalog;
 mod collated;
 mod encoded;
+mod extensions;
 mod formatting;
 mod interval;
 mod json;
@@ -14,6 +15,7 @@ mod network;
 mod ordered;
 mod patterns;
 mod polymorphic;
+mod ranges;
 mod regex;
 mod rows;
 mod sequences;
@@ -22,6 +24,7 @@ mod settings;
 mod strings;
 mod system;
 mod text;
+mod text_search;
 mod time;
 
 use std::cmp::Reverse;
@@ -142,6 +145,11 @@ fn polymorphic(name: &str) -> impl Iterator<Item = &'static Polymorphic> {
         sequences::COLUMNS,
         sets::FUNCTIONS,
         strings::FUNCTIONS,
+        extensions::FUNCTIONS,
+        json::paths::FUNCTIONS,
+        ranges::FUNCTIONS,
+        text_search::OF_TEXT,
+        text_search::FUNCTIONS,
     ];
     tables.into_iter().flatten().filter(move |function| function.name == name)
 }
@@ -158,6 +166,11 @@ fn refuse_citext(name: &str, given: &[Option<Type>]) -> SqlResult<()> {
 }
 
 impl PolymorphicCall {
+    /// Whether any polymorphic function has this name.
+    pub fn exists(name: &str) -> bool {
+        polymorphic(name).next().is_some()
+    }
+
     /// `None` if it is for [`Function::resolve`] to find the function, or to say that there is none.
     pub fn resolve(name: &str, given: &[Option<Type>]) -> SqlResult<Option<PolymorphicCall>> {
         refuse_citext(name, given).map(|()| PolymorphicCall::choose(polymorphic(name), given))

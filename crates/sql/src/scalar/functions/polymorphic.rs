@@ -9,6 +9,7 @@ use std::fmt;
 use freshet_types::{SqlResult, Type, Value};
 use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::error::mistyped;
+use freshet_value::known::built_in;
 use freshet_value::typing::{array_type, common, element_type, unbounded};
 
 use super::{Arguments, Body, encoded};
@@ -19,6 +20,8 @@ use crate::statement::Context;
 pub(super) enum Slot {
     Is(Type),
     ArrayOf(Type),
+    /// A [built-in opaque type](freshet_value::known), by its oid.
+    Opaque(u32),
     /// In one call, these two have the same type of element.
     Array,
     Element,
@@ -111,10 +114,17 @@ impl Polymorphic {
         if self.name == "||" && element.is_some() && !given.iter().any(|ty| matches!(ty, Some(Type::Array(_)))) {
             return None;
         }
+        // Where a name has other meanings too, literals alone are not taken for ranges or the like.
+        let is_shared = !self.name.contains(char::is_alphabetic) || ["lower", "upper", "length"].contains(&self.name);
+        let is_known = |ty: &Option<Type>| matches!(ty, Some(Type::Opaque(_) | Type::Jsonb));
+        if is_shared && self.slots.iter().any(|slot| matches!(slot, Slot::Opaque(_))) && !given.iter().any(is_known) {
+            return None;
+        }
         let element = element.unwrap_or(Type::Text);
         let type_of = |slot, given: Option<Type>| match slot {
             Slot::Is(ty) => Some(ty),
             Slot::ArrayOf(ty) => Some(Type::array_of(ty)),
+            Slot::Opaque(oid) => Some(built_in(oid)),
             Slot::Array => array_type(element).ok(),
             Slot::Element => array_type(element).ok().map(|_| element),
             Slot::Any => Some(given.unwrap_or(Type::Text)),

@@ -37,6 +37,7 @@ pub fn set_columns(name: &str) -> Option<Vec<SetColumn>> {
         "regexp_matches" => vec![SetColumn { has_arrays: true, ..column(None, "matches of") }],
         "json_array_elements" | "jsonb_array_elements" => vec![value("items of")],
         "json_array_elements_text" | "jsonb_array_elements_text" => vec![value("item texts of")],
+        "jsonb_path_query" => vec![column(None, "items at path")],
         "json_object_keys" | "jsonb_object_keys" => vec![column(None, "keys of")],
         "json_each" | "jsonb_each" => vec![column(Some("key"), "keys of"), value("members of")],
         "json_each_text" | "jsonb_each_text" => vec![column(Some("key"), "keys of"), value("member texts of")],

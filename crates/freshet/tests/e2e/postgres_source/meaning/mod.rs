@@ -5,6 +5,7 @@
 //! the older of the two sources, so any version can be tried.
 
 mod indexes;
+mod known_types;
 mod partitions;
 mod routines;
 mod short_plans;

@@ -4,11 +4,15 @@ use freshet_types::Type::{self, Json, Jsonb as JSONB};
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 use freshet_value::array::{Array, Dimension};
-use freshet_value::cast::output;
+use freshet_value::cast::{Coercion, output};
+use freshet_value::composite::{field_texts, field_value, fields_of};
 use freshet_value::error::check_length;
+use freshet_value::format::catalog_name;
 use freshet_value::jsonb::{Jsonb, quoted};
+use freshet_value::known::Known;
+use freshet_value::known::hstore::Hstore;
 use freshet_value::locale::Locale;
-use freshet_value::typing::{Category, category, check_known};
+use freshet_value::typing::{Category, category, opaque};
 
 use crate::scalar::functions::polymorphic::Slot::{self, Any, ArrayOf, Is};
 use crate::scalar::functions::polymorphic::{BOOL, Polymorphic, TEXT, TEXTS, function};
@@ -47,7 +51,6 @@ fn argument(a: Arguments<'_>, index: usize) -> SqlResult<String> {
 }
 
 fn json_of(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
-    check_known([ty])?;
     let printed = match (value, ty) {
         (Value::Null, _) => return Ok("null".to_owned()),
         (Value::Bool(truth), _) => return Ok(truth.to_string()),
@@ -55,6 +58,7 @@ fn json_of(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
             let array = Array::decode(value)?;
             return nested(&array.dimensions, &array.elements, *element, locale);
         }
+        (Value::Text(text), Type::Opaque(_)) => return opaque_as_json(text, ty, locale),
         _ => output(value, ty, locale)?,
     };
     Ok(match ty {
@@ -67,6 +71,24 @@ fn json_of(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
         }
         _ => quoted(&printed),
     })
+}
+
+fn opaque_as_json(text: &str, ty: Type, locale: &Locale) -> SqlResult<String> {
+    if let Some(fields) = fields_of(ty) {
+        let member = |(text, (name, ty)): (Option<String>, &(String, Type))| {
+            Ok(format!("{}:{}", quoted(name), json_of(&field_value(text.as_deref(), *ty)?, *ty, locale)?))
+        };
+        let members = field_texts(text)?.into_iter().zip(fields).map(member).collect::<SqlResult<Vec<_>>>()?;
+        return Ok(format!("{{{}}}", members.join(",")));
+    }
+    match Known::of(ty).filter(|_| !catalog_name(ty).starts_with('_')).ok_or_else(|| opaque(ty))? {
+        Known::Hstore => Ok(Hstore::parse(text)?.to_json().to_text()),
+        _ => locale
+            .overrides
+            .check_cast(ty, Json, Coercion::Explicit)
+            .and_then(|()| output(&Value::Text(text.into()), ty, locale))
+            .map(|it| quoted(&it)),
+    }
 }
 
 fn nested(dimensions: &[Dimension], elements: &[Field<'_>], ty: Type, locale: &Locale) -> SqlResult<String> {

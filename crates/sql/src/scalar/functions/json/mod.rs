@@ -3,4 +3,5 @@
 
 pub(super) mod build;
 pub(super) mod change;
+pub(super) mod paths;
 pub(super) mod read;

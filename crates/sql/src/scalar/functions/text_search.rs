@@ -1,0 +1,87 @@
+//! The functions and operators of [full-text search](freshet_value::known::text_search).
+
+use freshet_types::row::Field;
+use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_value::known::text_search::{Configuration, DEFAULT_WEIGHTS, Query, Vector, rank};
+use freshet_value::known::{TSQUERY, TSVECTOR, in_known_order};
+
+use super::Arguments;
+use super::polymorphic::Slot::{self, ArrayOf, Is, Opaque};
+use super::polymorphic::{BOOL, INT, Polymorphic, TEXT, function};
+
+const VECTOR: Slot = Opaque(TSVECTOR);
+const QUERY: Slot = Opaque(TSQUERY);
+
+pub(super) static FUNCTIONS: &[Polymorphic] = &[
+    function(
+        "to_tsvector",
+        &[TEXT, TEXT],
+        VECTOR,
+        |a| Ok(Vector::of(configuration(a)?.lexemes(words(a)?)?).to_value()),
+    )
+    .optional(1),
+    function("to_tsquery", &[TEXT, TEXT], QUERY, |a| Ok(Query::read(words(a)?, Some(configuration(a)?))?.to_value()))
+        .optional(1),
+    function("plainto_tsquery", &[TEXT, TEXT], QUERY, |a| plain_query(a, false)).optional(1),
+    function("phraseto_tsquery", &[TEXT, TEXT], QUERY, |a| plain_query(a, true)).optional(1),
+    function("websearch_to_tsquery", &[TEXT, TEXT], QUERY, |a| {
+        Ok(Query::of_web_search(words(a)?, configuration(a)?)?.to_value())
+    })
+    .optional(1),
+    function("@@", &[VECTOR, QUERY], BOOL, |a| query(a, 1)?.matches(&vector(a, 0)?).map(Value::Bool)),
+    function("@@", &[QUERY, VECTOR], BOOL, |a| query(a, 0)?.matches(&vector(a, 1)?).map(Value::Bool)),
+    function("&&", &[QUERY, QUERY], QUERY, |a| Ok(query(a, 0)?.joined(true, query(a, 1)?).to_value())),
+    function("||", &[QUERY, QUERY], QUERY, |a| Ok(query(a, 0)?.joined(false, query(a, 1)?).to_value())),
+    function("||", &[VECTOR, VECTOR], VECTOR, |a| Ok(vector(a, 0)?.followed_by(vector(a, 1)?).to_value())),
+    function("setweight", &[VECTOR, TEXT], VECTOR, |a| Ok(vector(a, 0)?.weighted(a.text(1)?)?.to_value())),
+    function("strip", &[VECTOR], VECTOR, |a| Ok(vector(a, 0)?.stripped().to_value())),
+    function("length", &[VECTOR], INT, |a| Ok(Value::Int(vector(a, 0)?.lexemes() as i64))),
+    function("ts_rank", &[VECTOR, QUERY, INT], Is(Type::Float4), |a| ranked(a, DEFAULT_WEIGHTS, 0)).optional(1),
+    function("ts_rank", &[ArrayOf(Type::Float4), VECTOR, QUERY, INT], Is(Type::Float4), |a| ranked(a, weights(a)?, 1))
+        .optional(1),
+];
+
+/// PostgreSQL takes a literal before `@@ query` for a text, and not for a vector. So this must come first.
+pub(super) static OF_TEXT: &[Polymorphic] = &[function("@@", &[TEXT, QUERY], BOOL, |a| {
+    query(a, 1)?.matches(&Vector::of(default_configuration(a)?.lexemes(a.text(0)?)?)).map(Value::Bool)
+})];
+
+/// The first of two arguments, or else the session's default.
+fn configuration(a: Arguments<'_>) -> SqlResult<Configuration<'_>> {
+    if a.values.len() == 2 { Configuration::named(a.text(0)?, &a.context.locale) } else { default_configuration(a) }
+}
+
+fn default_configuration(a: Arguments<'_>) -> SqlResult<Configuration<'_>> {
+    Configuration::named(&a.context.setting("default_text_search_config")?.unwrap_or_default(), &a.context.locale)
+}
+
+fn words(a: Arguments<'_>) -> SqlResult<&str> {
+    a.text(a.values.len() - 1)
+}
+
+fn vector(a: Arguments<'_>, index: usize) -> SqlResult<Vector> {
+    Vector::parse(in_known_order(a.text(index)?, &a.context.locale)?)
+}
+
+fn query(a: Arguments<'_>, index: usize) -> SqlResult<Query> {
+    Query::parse(a.text(index)?)
+}
+
+fn plain_query(a: Arguments<'_>, is_phrase: bool) -> SqlResult<Value> {
+    Ok(Query::of_plain(words(a)?, is_phrase, configuration(a)?)?.to_value())
+}
+
+fn weights(a: Arguments<'_>) -> SqlResult<[f32; 4]> {
+    let weight =
+        |element: Field<'_>| if let Field::Float(weight @ 0.0..=1.0) = element { Some(weight as f32) } else { None };
+    let weights: Option<Vec<_>> = a.array(0)?.elements.into_iter().map(weight).collect();
+    weights
+        .and_then(|it| it.try_into().ok())
+        .ok_or_else(|| SqlError::unsupported("ranking by other than four weights from 0 to 1"))
+}
+
+/// The vector is the argument at `first`.
+fn ranked(a: Arguments<'_>, weights: [f32; 4], first: usize) -> SqlResult<Value> {
+    let normalization = if a.values.len() > first + 2 { a.integer(first + 2)? } else { 0 };
+    Ok(Value::Float(rank(weights, &vector(a, first)?, &query(a, first + 1)?, normalization)?.into()))
+}
