@@ -41,3 +41,10 @@ steps, and starts again as a report when that is spent. That is sound only becau
   a statement remembers its results.
 - **Variables** are marked in the spans of the body's own tree. A list of names in the context would also have been seen by the views and
   policies beneath the statement.
+
+## What an outside check found
+
+Of 191 forms beside PostgreSQL 18, 11 differed. Three were silent. A handler caught an error from a row of a `FOR` that the source
+never came to, and one from a form of date that only the source reads. And domains' constraints were not checked, which the first version
+had merely documented. A definition now carries them. Its digest does not, since nothing tells the poller of `ALTER DOMAIN`, so a new
+constraint counts a moment late, and in a kept plan only once that is made again.

@@ -16,10 +16,10 @@ judged as a table with no key.
   A `GRANT` costs a copy too.
 - `LOCK TABLE` refuses a materialized view, so a copy prepares a query to get its lock.
 
-A view can hold an excluded column under any name. Setting every view aside once anything is excluded would be safe, but one excluded
-password would then cost them all. So the server is asked once what each view reads. `pg_depend` alone is not enough: it drops a
-whole row's dependency when a column of the same table is used too, and knows nothing of functions' bodies or of `query_to_xml`. Those
-are looked for in the stored tree. A view beneath that was replaced after the refresh began may have read anything.
+A view can hold an excluded column under any name. The first design asked the server what each view reads, by `pg_depend` and the stored
+tree. It leaked: the rows are those of the last refresh, and since then a view beneath may have been replaced or a partition detached, which
+today's catalog does not show. So once anything is excluded, every one is set aside until the operator names it. For the same reason, where
+any table has row security, a login that is none of the source's roles reads none of them.
 
 ## Sequences
 

@@ -306,6 +306,7 @@ The protocol that Raft replaced, whose code is gone:
 - [324](324-marking-replaced-rows.md) Marking replaced rows by position
 - [325](325-disk-beside-a-standby.md) A replica's disk beside a standby's
 - [339](339-materialized-views-and-sequences.md) Materialized views and sequences
+- [340](340-types-that-were-only-shown.md) Types that could only be shown
 - [278](278-what-an-index-means.md) What an index means on a replica
 - [279](279-choosing-an-index.md) Choosing an index at each execution
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests

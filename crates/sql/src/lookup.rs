@@ -83,14 +83,21 @@ impl Reference<'_> {
     }
 
     /// If the name means one of the source's sequences, a view that reads it. Its functions check the reader's rights.
-    pub fn find_sequence(&self, context: &Context) -> Option<Allowed> {
-        kind_of_relation(self, context).ok().flatten().filter(|kind| kind == "S")?;
-        let (schema, oid) = RELATIONS.find(self, context).ok()??;
+    pub fn find_sequence(&self, context: &Context) -> SqlResult<Option<Allowed>> {
+        // Only the mirror knows sequences. A mistyped table must not wait for that, so few names do.
+        let kind = kind_of_relation(self, context)
+            .or_else(|error| if self.table.contains("seq") { Err(error) } else { Ok(None) })?;
+        let found = kind.filter(|kind| kind == "S").map(|_| RELATIONS.find(self, context)).transpose()?;
+        let Some((schema, oid)) = found.flatten() else { return Ok(None) };
         let name = TableName::new(schema, self.table.to_string());
         let sql = format!(
             r#"SELECT "sequence value"({oid}) AS last_value, 0::int8 AS log_cnt, "sequence is called"({oid}) AS is_called"#
         );
-        Some(Allowed { found: Found::View(name, ViewQuery { sql, ..ViewQuery::default() }), readable: Readable::All })
+        Ok(Some(Allowed {
+            found: Found::View(name, ViewQuery { sql, ..ViewQuery::default() }),
+            readable: Readable::All,
+            policy: None,
+        }))
     }
 
     /// [`Reference::undefined`], unless the source has a relation of this name that replicas lack.

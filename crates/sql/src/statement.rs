@@ -231,11 +231,6 @@ impl Context {
         settings.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| value)
     }
 
-    /// The value of one setting, if the session has it.
-    pub fn setting(&self, name: &str) -> SqlResult<Option<String>> {
-        Ok(self.all_settings()?.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| value))
-    }
-
     pub fn with_labels(&self, labels: &Arc<LiteralLabels>) -> Box<Context> {
         Box::new(Context { labels: Some(labels.clone()), ..self.clone() })
     }

@@ -26,7 +26,7 @@ impl RoutineEntry {
 }
 
 /// A function's definition: its row of `pg_proc`, and the types that it names.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
 pub struct Routine {
     pub oid: u32,
     pub digest: i64,
@@ -50,9 +50,11 @@ pub struct Routine {
     /// The oid of the result's type.
     pub returns: u32,
     pub returns_set: bool,
-    /// The types that each built-in function of the same name takes.
+    /// The types that each built-in function of the same name takes. `"any"` stands for all if their number varies.
     pub built_in_namesakes: Vec<Vec<u32>>,
     pub aggregate: Option<AggregateSteps>,
+    /// By the oid of each domain among its types: its constraints, as conditions on `VALUE`.
+    pub domain_checks: BTreeMap<u32, Vec<String>>,
     /// By oid: the types of its parameters and result, and those within them.
     pub types: BTreeMap<u32, RoutineType>,
 }

@@ -26,11 +26,7 @@ pub(crate) async fn read(sql: &mut Connection, wanted: &[TextKey]) -> Result<Vec
             .replace("$BUILT_IN", &array(built_in_types()))
             .replace("$INDEXES", &oids(TextKind::Index))
             .replace("$TABLES", &oids(TextKind::PartitionKey));
-        let mut queries = format!("{HANG_UP_IF_UNREAD}; {of_columns}; {of_keys}");
-        if part.iter().any(|key| key.kind == TextKind::MaterializedView) {
-            let of_views = without_comments(include_str!("materialized-reads.sql"));
-            queries += &format!("; {}", of_views.replace("$MATERIALIZED_VIEWS", &oids(TextKind::MaterializedView)));
-        }
+        let queries = format!("{HANG_UP_IF_UNREAD}; {of_columns}; {of_keys}");
         sql.ask_rows_of_names(&queries, |text| texts.push(text)).await?;
     }
     Ok(texts)

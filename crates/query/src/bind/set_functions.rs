@@ -127,7 +127,11 @@ impl Binder<'_> {
                     declared: value.declared,
                     ..self.attribute(&table, value.ty)
                 };
-                let stored = if element_type(value.ty).is_some() { Typed::new(value.expr, Type::Bytea) } else { value };
+                let stored = match value.ty {
+                    Type::Array(_) => Typed::new(value.expr, Type::Bytea),
+                    Type::Opaque(_) => Typed::new(value.expr, Type::Text),
+                    _ => value,
+                };
                 Ok(vec![(column, self.apply("array of one", vec![stored])?)])
             }
         }

@@ -20,7 +20,8 @@ const DEPTH_MAX: usize = 32;
 impl Binder<'_> {
     pub fn find(&self, table: &Reference<'_>) -> SqlResult<Allowed> {
         let found = table.find_within(self.views.last().map(|within| &**within), self.context, &*self.view)?;
-        found.or_else(|| table.find_sequence(self.context)).ok_or_else(|| table.missing(self.context))
+        let found = if found.is_some() { found } else { table.find_sequence(self.context)? };
+        found.ok_or_else(|| table.missing(self.context))
     }
 
     /// Fails unless one more view or policy may be bound within those that are.

@@ -23,7 +23,7 @@ use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part};
 use super::restore::Origin;
 use crate::plan::walk::{conjuncts, each_part};
-use crate::routines::{Caller, may_vary};
+use crate::routines::{Caller, may_reach_further, names_built_in};
 use crate::scalar::{Binder, Expr, Purpose, Relation, SetSource, Typed, Volatility, comparison_type, elements_of};
 use crate::statement::Context;
 use crate::syntax::parse_query;
@@ -263,8 +263,9 @@ fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
         }
         // Entries are made with no snapshot, in which another function could be found.
         Expr::Routine(call, _) => {
-            let is_self_contained =
-                call.routine.volatility == 'i' && !may_vary(&call.routine, locale, Volatility::Stable);
+            let is_self_contained = call.routine.volatility == 'i'
+                && !may_reach_further(&call.routine, locale)
+                && !names_built_in(&call.routine, Volatility::Stable);
             is_self_contained && call.types.iter().all(prints_alike) && !varies(&call.returns())
         }
         Expr::Cast { from, to, .. } => prints_alike(from) && !varies(to),

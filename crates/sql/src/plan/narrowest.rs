@@ -39,7 +39,11 @@ pub fn narrowest_probe(
         let probe = search.probe(&scope, &contents).ok()??;
         Some(Narrowest { rows: contents.entries_within(&search, &probe.ranges), index: search.index, probe })
     };
-    indexes.of(table, &context.locale).kept().filter_map(through).min_by(|left, right| left.rows.total_cmp(&right.rows))
+    indexes
+        .of(table, &context.locale, view)
+        .kept()
+        .filter_map(through)
+        .min_by(|left, right| left.rows.total_cmp(&right.rows))
 }
 
 struct Estimates<'a> {

@@ -9,17 +9,22 @@ use freshet_types::{SqlResult, Type, Value};
 use freshet_value::locale::Derivation;
 use sha2::{Digest, Sha256};
 
+use super::domains::{check_of, declared_outputs};
 use super::entering::enter;
 use super::fragment::too_deep;
 use super::frame::Frame;
-use super::output::{Output, Returned, Shape};
+use super::output::{Check, Output, Returned, Shape, charge};
 use super::program::Programs;
+use crate::memory::{Tally, footprint};
 use crate::statement::Context;
 
 /// PostgreSQL's default stack takes about as many calls.
 const DEPTH_MAX: u32 = 1000;
 /// A call is begun only with this much of the stack left, which binding any one statement fits in.
 const STACK_BYTES_MIN: usize = 6 << 20;
+
+/// While a call runs, its caller holds its arguments, and so do the parameters of its present statement.
+const ARGUMENT_COPIES: usize = 2;
 
 /// A function, with the types that one call gives it.
 pub struct RoutineCall {
@@ -37,6 +42,8 @@ pub struct RoutineCall {
     /// A digest of all that the result depends on, beside the arguments and the session.
     identity: [u8; 16],
     programs: Arc<Programs>,
+    /// Of the arguments, and of each row of the result.
+    checks: [Box<Check>; 2],
 }
 
 impl RoutineCall {
@@ -47,11 +54,27 @@ impl RoutineCall {
         shape: Shape,
         collation: Derivation,
         named_types: Arc<[Type]>,
-    ) -> RoutineCall {
+    ) -> SqlResult<RoutineCall> {
+        let inputs = routine.inputs().map(|parameter| parameter.type_oid).zip(types.iter().copied());
+        let outputs = declared_outputs(&routine).into_iter().zip(returned.columns.iter().map(|column| column.ty));
+        // An aggregate is given an array, whose elements its own functions check.
+        let checks =
+            [check_of(&routine, inputs.filter(|_| routine.aggregate.is_none()))?, check_of(&routine, outputs)?];
         let facts = format!("{:?}", (routine.oid, routine.digest, &types, &returned, shape, &collation));
         let identity = *Sha256::digest(facts).first_chunk().expect("a digest has 32 bytes");
         let (is_volatile, programs) = (routine.volatility == 'v', Arc::default());
-        RoutineCall { routine, types, returned, shape, collation, is_volatile, named_types, identity, programs }
+        Ok(RoutineCall {
+            routine,
+            types,
+            returned,
+            shape,
+            collation,
+            is_volatile,
+            named_types,
+            identity,
+            programs,
+            checks,
+        })
     }
 
     /// The type of the node's value.
@@ -81,9 +104,6 @@ impl RoutineCall {
 
     fn run(&self, values: &[Value], outer: &Context) -> SqlResult<Value> {
         let routine = &*self.routine;
-        if routine.is_strict && values.iter().any(Value::is_null) {
-            return Output::new(&self.returned, self.shape, outer).finish(routine.returns_set);
-        }
         let is_cramped = outer.frame.depth > 0 && stacker::remaining_stack().is_some_and(|left| left < STACK_BYTES_MIN);
         if outer.frame.depth == DEPTH_MAX || is_cramped {
             return Err(too_deep());
@@ -91,10 +111,16 @@ impl RoutineCall {
         outer.frame.spend(4)?;
         let mut context = self.context_within(outer);
         context.interrupt.check()?;
+        let ([check_arguments, check_row], mut tally) = (&self.checks, Tally::default());
+        charge(&mut tally, ARGUMENT_COPIES * values.iter().map(footprint).sum::<usize>(), &context)?;
+        check_arguments(values, &context)?;
+        if routine.is_strict && values.iter().any(Value::is_null) {
+            return Output::new(&self.returned, self.shape, &|_, _| Ok(()), outer).finish(routine.returns_set);
+        }
         enter(routine, &mut context)?;
         let program =
             context.frame.programs.get_or_insert_with(|| self.programs.clone()).clone().of(routine, &context)?;
-        let mut output = Output::new(&self.returned, self.shape, &context);
+        let mut output = Output::new(&self.returned, self.shape, check_row, &context);
         program(routine, &self.types, values, &mut output, &context)?;
         output.finish(routine.returns_set)
     }

@@ -104,12 +104,19 @@ impl RoutineUse {
     }
 }
 
-/// Whether the text of `routine` names another function or a view of the source's, or a built-in function
-/// that has at least this volatility.
-pub fn may_vary(routine: &Routine, locale: &Locale, volatility: Volatility) -> bool {
-    lexemes(&routine.body).filter(|word| word.contains(char::is_alphabetic)).any(|word| {
-        let name = if word.starts_with('"') { word.trim_matches('"').to_owned() } else { word.to_ascii_lowercase() };
-        let is_own = locale.overrides.routines_named(&name).next().is_some() || locale.overrides.have_view_named(&name);
-        is_own || name == "execute" || Function::volatility_of(&name) >= Some(volatility)
+/// Whether the text of `routine` names a built-in function that has at least this volatility.
+pub fn names_built_in(routine: &Routine, volatility: Volatility) -> bool {
+    names_in(routine).any(|name| Function::volatility_of(&name) >= Some(volatility))
+}
+
+/// Whether the text of `routine` names a function or a view of the source's, or builds a statement.
+pub fn may_reach_further(routine: &Routine, Locale { overrides, .. }: &Locale) -> bool {
+    names_in(routine).any(|name| {
+        name == "execute" || overrides.routines_named(&name).next().is_some() || overrides.have_view_named(&name)
     })
+}
+
+fn names_in(routine: &Routine) -> impl Iterator<Item = String> {
+    let words = lexemes(&routine.body).filter(|word| word.contains(char::is_alphabetic));
+    words.map(|word| if word.starts_with('"') { word.trim_matches('"').to_owned() } else { word.to_ascii_lowercase() })
 }

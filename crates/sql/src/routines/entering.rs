@@ -12,8 +12,7 @@ use crate::setting::SettingValues;
 use crate::statement::Context;
 
 /// Beside the followed ones, the settings that can change an answer.
-const BEARING_ON_ANSWERS: [&str; 5] =
-    ["role", "session_authorization", "quote_all_identifiers", "lc_time", "default_text_search_config"];
+const BEARING_ON_ANSWERS: [&str; 4] = ["role", "session_authorization", "quote_all_identifiers", "lc_time"];
 
 /// A session's settings, with one that a function has set.
 struct Overlaid {

@@ -14,6 +14,7 @@
 
 mod call;
 mod definitions;
+mod domains;
 mod entering;
 mod fragment;
 mod frame;
@@ -27,10 +28,10 @@ mod variables;
 
 pub use self::call::RoutineCall;
 pub use self::definitions::{Caller, RoutineUse};
-pub(crate) use self::definitions::{candidates, may_vary};
+pub(crate) use self::definitions::{candidates, may_reach_further, names_built_in};
 pub use self::frame::{Calls, CallsGuard, Frame};
 pub(crate) use self::output::{Returned, Shape};
-pub(crate) use self::resolve::{Argument, Choice, choose};
+pub(crate) use self::resolve::{Argument, Choice, choose, choose_beside_built_in};
 pub(crate) use self::sql_body::{only_expression, parse_expression};
 pub(crate) use self::types::Types;
 pub use self::variables::is_variable;

@@ -31,10 +31,14 @@ pub enum Shape {
     Rows,
 }
 
+/// Fails unless some values meet the constraints of their domains.
+pub type Check = dyn Fn(&[Value], &Context) -> SqlResult<()> + Send + Sync;
+
 /// Gathers the result of one call.
 pub struct Output<'a> {
     pub returned: &'a Returned,
     shape: Shape,
+    check: &'a Check,
     context: &'a Context,
     value: Value,
     rows: Vec<u8>,
@@ -44,8 +48,17 @@ pub struct Output<'a> {
 
 impl<'a> Output<'a> {
     /// With no row yet.
-    pub fn new(returned: &'a Returned, shape: Shape, context: &'a Context) -> Output<'a> {
-        Output { returned, shape, context, value: Value::Null, rows: Vec::new(), count: 0, tally: Tally::default() }
+    pub fn new(returned: &'a Returned, shape: Shape, check: &'a Check, context: &'a Context) -> Output<'a> {
+        Output {
+            returned,
+            shape,
+            check,
+            context,
+            value: Value::Null,
+            rows: Vec::new(),
+            count: 0,
+            tally: Tally::default(),
+        }
     }
 
     /// Adds a row, whose values have these `types`.
@@ -60,6 +73,7 @@ impl<'a> Output<'a> {
         let converted =
             values.into_iter().zip(types).zip(columns).map(|((it, from), to)| convert(it, from, to.ty, locale));
         let mut values = converted.collect::<SqlResult<Vec<_>>>()?;
+        (self.check)(&values, self.context)?;
         self.count += 1;
         match self.shape {
             Shape::Value if self.returned.is_row => {

@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
-use freshet_types::routine::Routine;
+use freshet_types::routine::{Parameter, Routine};
 use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::cast::{Coercion, can_cast};
+use freshet_value::format::oid::system_type;
 use freshet_value::format::{type_name, type_oid};
 use freshet_value::typing::{self, Category, unbounded};
 
@@ -16,6 +17,11 @@ use super::types::{Polymorphism, Types, base_oid, is_polymorphic};
 
 /// `"char"` and `name`, which replicas hold as text, and so cannot tell from it.
 const HELD_AS_TEXT: [u32; 2] = [18, 19];
+
+/// `record` and `"any"`, which take what we cannot tell.
+const TAKE_ANYTHING: [u32; 2] = [2249, 2276];
+/// `bool`, `text`, `oid`, `float8`, `inet`, `timestamptz` and `interval`.
+const PREFERRED: [u32; 7] = [16, 25, 26, 701, 869, 1184, 1186];
 
 /// What is known of one argument of a call.
 pub struct Argument {
@@ -63,6 +69,28 @@ pub fn choose(name: &str, candidates: &[Arc<Routine>], arguments: &[Argument]) -
         _ => Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, format!("function {} is not unique", signature()))
             .with_hint("Cast the arguments to the types that you mean.")),
     }
+}
+
+/// Chooses among the source's `own` functions and the built-in ones of their name. The inner `None` is
+/// one of the latter, and the outer means that we cannot tell.
+pub fn choose_beside_built_in(
+    own: &[Arc<Routine>],
+    arguments: &[Argument],
+    knows_all_casts: bool,
+) -> Option<Option<Choice>> {
+    let built_in = &own.first()?.built_in_namesakes;
+    let parameter = |&type_oid| Parameter { name: String::new(), mode: 'i', type_oid, default: None };
+    let signatures = built_in
+        .iter()
+        .map(|types| Routine { parameters: types.iter().map(parameter).collect(), ..Routine::default() });
+    let choice = choose("", &Vec::from_iter(signatures.map(Arc::new).chain(own.iter().cloned())), arguments).ok()?;
+    let is_own = own.iter().any(|routine| Arc::ptr_eq(routine, &choice.routine));
+    // Between twins the place of `pg_catalog` in the search path decides, which plans do not keep.
+    let has_twin =
+        !is_own && own.iter().any(|it| Choice::of(it, arguments).is_some_and(|it| it.wanted == choice.wanted));
+    let has_opaque = arguments.iter().any(|it| matches!(it.ty, Some(Type::Opaque(_))));
+    let knows_all = knows_all_casts && !has_opaque && !built_in.iter().flatten().any(|oid| TAKE_ANYTHING.contains(oid));
+    (!has_twin && (knows_all || choice.is_exact(arguments))).then(|| is_own.then_some(choice))
 }
 
 /// Of those that take the same types, keeps the first in the search path. Within one schema, a
@@ -119,13 +147,16 @@ fn leaning(choices: &[Choice], at: usize) -> Option<(char, bool)> {
     Some((category, offered.contains(&(category, true))))
 }
 
-/// As in `typcategory`, for the categories that have a preferred type.
+/// As in `typcategory`.
 fn category(ty: Type) -> char {
     match (typing::category(ty), ty) {
         (Some(Category::Number), _) | (_, Type::Oid(_)) => 'N',
         (Some(Category::String), _) | (_, Type::Citext(_)) => 'S',
         (Some(Category::Time), _) | (_, Type::Time) => 'D',
         (Some(Category::Network), _) => 'I',
+        (_, Type::Bool) => 'B',
+        (_, Type::Interval) => 'T',
+        (_, Type::Array(_)) => 'A',
         _ => 'U',
     }
 }
@@ -188,7 +219,9 @@ impl Choice {
 
     /// The category of one argument's parameter, and whether its type is the preferred one there.
     fn category(&self, at: usize) -> (char, bool) {
-        self.routine.types.get(&self.wanted[at]).map_or(('P', false), |it| (it.category, it.is_preferred))
+        let oid = self.wanted[at];
+        let built_in = (system_type(oid).map_or('U', category), PREFERRED.contains(&oid));
+        self.routine.types.get(&oid).map_or(built_in, |it| (it.category, it.is_preferred))
     }
 }
 

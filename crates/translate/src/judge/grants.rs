@@ -125,7 +125,8 @@ fn relation(class: PgClass, view: View, heeds_policies: bool) -> RelationRights 
             (true, false) => RowSecurity::On,
             (true, true) => RowSecurity::Forced,
         },
-        is_guarded: heeds_policies && is_guarded(class.oid, view),
+        // A materialized view may hold rows of any table.
+        is_guarded: heeds_policies && (class.relkind == b'm' || is_guarded(class.oid, view)),
         readers: class.relacl.map_or(vec![class.relowner], |readers| readers.0),
     }
 }

@@ -111,16 +111,12 @@ impl<'a> Judging<'a> {
     }
 
     fn why_private(&self, class: &PgClass, table: Option<&Candidate>) -> Option<&'static str> {
+        let rules = &self.judge.rules;
         let is_withheld = |column: &PgAttribute| !column.attisdropped && self.withheld(class, table, column).is_some();
         if self.view.of(class.oid).iter().any(is_withheld) {
             return Some("has an excluded column");
         }
-        self.why_rows_are_private(table?)
-    }
-
-    /// Why none of a table's rows may reach the replicas, if none may.
-    pub(super) fn why_rows_are_private(&self, table: &Candidate) -> Option<&'static str> {
-        let (rules, class) = (&self.judge.rules, &table.class);
+        let table = table?;
         if rules.choices.heeds_row_security && (class.relrowsecurity || table.guard.is_some()) {
             Some("has row security")
         } else if table.is_excluded {

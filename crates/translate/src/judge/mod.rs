@@ -14,7 +14,6 @@ mod bounds;
 mod choice;
 mod grants;
 mod kept_off;
-mod materialized;
 pub mod namesakes;
 mod obstacle;
 mod paths;
@@ -50,6 +49,8 @@ pub struct Judge {
     texts: BTreeMap<TextKey, Expressions>,
     /// As of the last change. `None` before the first.
     rights: Option<Rights>,
+    /// Whether any table had it at the last commit.
+    has_row_security: bool,
     /// The tables that have an obstacle. Their remedies may name any role.
     set_aside: BTreeSet<Oid>,
 }
@@ -70,7 +71,15 @@ pub struct Judging<'a> {
 impl Judge {
     /// A judge that knows no text yet.
     pub fn new(rules: Rules, facts: ServerFacts, precedent: Precedent) -> Judge {
-        Judge { rules, facts, precedent, texts: BTreeMap::new(), rights: None, set_aside: BTreeSet::new() }
+        Judge {
+            rules,
+            facts,
+            precedent,
+            texts: BTreeMap::new(),
+            rights: None,
+            has_row_security: false,
+            set_aside: BTreeSet::new(),
+        }
     }
 
     /// Prepares to judge tables as this view shows them.
@@ -89,6 +98,7 @@ impl Judge {
     /// Every table that may be chosen. This takes the place of [`Judge::affected`] at the start.
     pub fn all(&mut self, view: View) -> BTreeSet<Oid> {
         self.rights = Some(Rights::of(view, &self.facts));
+        self.has_row_security = view.has_row_security();
         let mut tables = BTreeSet::new();
         view.for_each(|class: PgClass| tables.extend(choice::is_table(&class).then_some(class.oid)));
         tables
@@ -105,6 +115,10 @@ impl Judge {
                 affected.extend(self.all(view));
             }
         }
+        // This bears on every materialized view.
+        if self.has_row_security != view.has_row_security() {
+            affected.extend(self.all(view));
+        }
         let is_renamed = |name: &String| touched.has_renamed_schema || touched.relation_names.contains(name);
         if self.rules.excluded_columns.iter().any(|column| is_renamed(&column.table)) {
             // Every chosen table with a column of a name that is excluded anywhere is in the precedent.
@@ -114,7 +128,6 @@ impl Judge {
             let schema = view.schema_named(choice::REPACK_SCHEMA);
             affected.extend(schema.iter().flat_map(|schema| view.types_in(schema.oid)).map(|it| it.typrelid));
         }
-        self.add_materialized_views_over(&mut affected);
         self.forget_outdated_texts(view, touched, &mut affected);
         affected
     }
@@ -135,11 +148,15 @@ impl Judge {
 impl Judging<'_> {
     /// Whether any row type of the source may hold what is kept off the replicas.
     pub fn may_have_private_rows(&self) -> bool {
+        self.keeps_anything_off() || self.judge.rules.choices.heeds_row_security && self.view.has_row_security()
+    }
+
+    fn keeps_anything_off(&self) -> bool {
         let Rules { choices, excluded, excluded_columns, .. } = &self.judge.rules;
         choices.publication.is_some()
             || !excluded.is_empty()
             || !excluded_columns.is_empty()
-            || choices.heeds_row_security && self.view.has_row_security()
+            || choices.keeps_guarded_tables_off() && self.view.has_row_security()
     }
 
     /// An object's name after its schema's, unless that is `pg_catalog`. Neither is quoted.

@@ -124,9 +124,12 @@ impl Checks<'_> {
         if !self.class.relispopulated {
             return fail("it has not been populated", format!("run REFRESH MATERIALIZED VIEW {name}"));
         }
-        let Some(reason) = &self.table.private_source else { return Ok(()) };
+        // Today's catalog cannot tell what it read when it was last refreshed.
+        if !self.judging.keeps_anything_off() || self.table.candidate.columns.lifted.contains("*") {
+            return Ok(());
+        }
         fail(
-            format!("it may hold what is kept off the replicas: {reason}"),
+            "it is a materialized view, which may hold anything that is kept off the replicas",
             format!(
                 "exclude it, or, if replicas may show its rows, always give the decoder --lift 'exclude-columns={name}.*'"
             ),

@@ -32,8 +32,6 @@ pub(super) struct Table<'a> {
     pub key: Option<PgIndex>,
     /// The name of a child that `--exclude` leaves out.
     pub excluded_child: Option<String>,
-    /// Why a materialized view may hold what is kept off the replicas.
-    pub private_source: Option<String>,
 }
 
 pub(super) struct Column<'a> {
@@ -102,8 +100,7 @@ impl Judging<'_> {
             excluded_children.extend(child.is_excluded.then(|| self.name_of(&child.class)));
         }
         let excluded_child = excluded_children.into_iter().min();
-        let private_source = self.private_source_of(&candidate);
-        let mut table = Table { private_source, candidate, columns, indexes: view.of(oid), key: None, excluded_child };
+        let mut table = Table { candidate, columns, indexes: view.of(oid), key: None, excluded_child };
         table.key = table.find_key();
 
         let key_oid = table.key.as_ref().map_or(0, |key| {

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use super::{Judge, Judging};
 use crate::pgoutput::Oid;
 use crate::schema::ColumnNumber;
-use crate::system_catalog::rows::{PgAttrdef, PgAttribute, PgClass, PgIndex, PgPartitionedTable};
+use crate::system_catalog::rows::{PgAttrdef, PgAttribute, PgIndex, PgPartitionedTable};
 use crate::system_catalog::{Touched, View};
 
 /// Names the expressions of one object.
@@ -30,8 +30,6 @@ pub enum TextKind {
     GeneratedColumn,
     Index,
     PartitionKey,
-    /// Of its query, only what it reads is asked for.
-    MaterializedView,
 }
 
 /// What the server has printed of one object. A text is `None` if it is absent or cannot be had.
@@ -43,9 +41,6 @@ pub struct Expressions {
     pub(super) predicate: Option<Vec<Token>>,
     /// Every column that a key's expressions or its predicate mention.
     pub(super) columns: Vec<ColumnNumber>,
-    /// Each relation and column that a materialized view reads, through other views too. Zero is no
-    /// column, and `None` is all. There is no list if it calls a function that might read anything.
-    pub(super) reads: Option<Vec<(Oid, Option<i16>)>>,
     /// It may name one of the database's own types or functions, which can be renamed.
     names_objects: bool,
 }
@@ -80,7 +75,6 @@ impl Judge {
             TextKind::GeneratedColumn => view.of::<PgAttrdef>(key.table).iter().any(|it| it.oid == key.oid),
             TextKind::Index => view.of::<PgIndex>(key.table).iter().any(|it| it.indexrelid == key.oid),
             TextKind::PartitionKey => view.get::<PgPartitionedTable>(key.table).is_some(),
-            TextKind::MaterializedView => view.get::<PgClass>(key.table).is_some(),
         };
         for &table in affected.iter() {
             self.texts.extract_if(keys_of(table), |key, text| text.names_objects || !exists(key)).for_each(drop);
@@ -90,7 +84,7 @@ impl Judge {
 
 fn keys_of(table: Oid) -> RangeInclusive<TextKey> {
     let key = |kind, oid| TextKey { table, kind, oid };
-    key(TextKind::GeneratedColumn, 0)..=key(TextKind::MaterializedView, Oid::MAX)
+    key(TextKind::GeneratedColumn, 0)..=key(TextKind::PartitionKey, Oid::MAX)
 }
 
 impl Judging<'_> {
@@ -109,9 +103,6 @@ impl Judging<'_> {
         }
         if view.get::<PgPartitionedTable>(table).is_some_and(|key| key.partattrs.contains(&0)) {
             wanted.push((TextKind::PartitionKey, table));
-        }
-        if view.get::<PgClass>(table).is_some_and(|class| class.relkind == b'm') {
-            wanted.push((TextKind::MaterializedView, table));
         }
         let keys = wanted.into_iter().map(|(kind, oid)| TextKey { table, kind, oid });
         keys.filter(|key| !self.judge.texts.contains_key(key) && self.is_chosen(table)).collect()

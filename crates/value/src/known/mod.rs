@@ -72,8 +72,8 @@ impl Known {
         Some(match (it.name.oid, it.name.name.as_str()) {
             (774 | 829 | 1560 | 1562, _) => Known::SortedAsText,
             (26 | 5069, _) => Known::Unsigned,
-            // "char", tid, xid, money, timetz, pg_lsn, the multiranges but that of numerics, and some arrays.
-            (18 | 27 | 28 | 790 | 1266 | 3220 | 4451 | 4533..=4536, _) => Known::PrintedOneWay,
+            // "char", tid, money, timetz, pg_lsn, the multiranges but that of numerics, and some arrays.
+            (18 | 27 | 790 | 1266 | 3220 | 4451 | 4533..=4536, _) => Known::PrintedOneWay,
             (775 | 791 | 1028 | 1040 | 1270 | 1561 | 1563 | 3643 | 3905 | 3909 | 3911 | 3913 | 3927, _) => {
                 Known::PrintedOneWay
             }

@@ -186,7 +186,10 @@ async fn what_is_uncertain_or_tells_of_an_excluded_column_is_left_out() {
         CREATE TABLE safes (id int, pin text) PARTITION BY LIST (pin);
         CREATE TABLE safe PARTITION OF safes FOR VALUES IN ('swordfish')";
     let trio = Trio::start_with(schema, &["--exclude-columns", "people.secret,vaults.code,safe.pin"]).await;
-    assert_eq!(trio.read("SELECT index_name FROM freshet_indexes ORDER BY 1").await, ["people_pkey", "plain"]);
+    assert_eq!(
+        trio.read("SELECT index_name FROM freshet_indexes ORDER BY 1").await,
+        ["people_pkey", "people_twice_idx", "plain"]
+    );
     assert_eq!(
         trio.read("SELECT partition_name, bound FROM freshet_partitions ORDER BY 1").await,
         ["calm|FOR VALUES IN ('calm')", "no_number|", "tenth|FOR VALUES IN ('0.1')"]

@@ -51,30 +51,18 @@ async fn a_materialized_view_shows_its_last_refresh_with_the_wal() {
 
 #[tokio::test]
 async fn a_materialized_view_carries_nothing_that_is_excluded() {
-    let leaks = [
-        "SELECT upper(card) FROM sales",
-        "SELECT id, to_jsonb(sales) FROM sales",
-        "SELECT word FROM renamed",
-        "SELECT count(*) FROM secrets",
-        "SELECT peek()",
-        "SELECT * FROM leak_0",
-        "SELECT query_to_xml('TABLE secrets', true, true, '')::text",
-    ];
-    let create = |(number, query)| format!("CREATE MATERIALIZED VIEW leak_{number} AS {query};");
     let schema = format!(
-        "{SALES} CREATE TABLE secrets (id int PRIMARY KEY); CREATE VIEW renamed AS SELECT card AS word FROM sales;
-         CREATE FUNCTION peek() RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT max(card) FROM public.sales';
-         CREATE MATERIALIZED VIEW harmless AS SELECT max(shop) FROM sales;
-         CREATE MATERIALIZED VIEW allowed AS SELECT max(length(card)) FROM sales; {}",
-        String::from_iter(leaks.iter().enumerate().take(3).map(create))
+        "{SALES} CREATE VIEW words AS SELECT card AS word FROM sales; CREATE MATERIALIZED VIEW old AS TABLE words;
+         CREATE OR REPLACE VIEW words AS SELECT ''::text AS word;
+         CREATE MATERIALIZED VIEW allowed AS SELECT max(length(card)) FROM sales"
     );
-    let flags = ["--exclude", "secrets", "--exclude-columns", "sales.card", "--lift", "exclude-columns=allowed.*"];
+    let flags = ["--exclude-columns", "sales.card", "--lift", "exclude-columns=allowed.*"];
     let trio = Trio::start_with(&schema, &flags).await;
-    trio.run(&String::from_iter(leaks.iter().enumerate().skip(3).map(create))).await;
+    trio.run("CREATE MATERIALIZED VIEW new AS SELECT upper(card) FROM sales").await;
     let replica = trio.catch_up(&trio.replica).await;
-    assert_eq!(sql(&replica, "SELECT * FROM harmless, allowed").await, ["6|10"]);
-    for (number, query) in leaks.iter().enumerate() {
-        let error = try_sql(&replica, &format!("TABLE leak_{number}")).await.expect_err(query);
+    assert_eq!(sql(&replica, "TABLE allowed").await, ["10"]);
+    for query in ["TABLE public.old", "TABLE public.new"] {
+        let error = try_sql(&replica, query).await.expect_err(query);
         assert_mentions(&format!("{error:?}"), &["kept off the replicas"]);
     }
 }

@@ -122,7 +122,7 @@ async fn an_enum_keeps_its_order_and_its_rows_as_labels_are_added_and_renamed() 
 }
 
 #[tokio::test]
-async fn an_opaque_column_can_be_shown_and_tested_for_null_and_nothing_else() {
+async fn an_opaque_column_can_be_shown_and_what_we_do_not_know_of_it_is_refused() {
     let trio = Trio::start(
         "CREATE TYPE pair AS (a int, b text);
          CREATE TYPE event AS (at timestamptz, note text);
@@ -137,6 +137,7 @@ async fn an_opaque_column_can_be_shown_and_tested_for_null_and_nothing_else() {
         "SELECT cash, pair, stay, event, pay, page FROM odd ORDER BY cash::text;
          SELECT pair IS NULL, pair IS NOT NULL, source IS NULL, concat(page) FROM odd ORDER BY cash::text;
          SELECT count(pair) FROM odd WHERE cash::text LIKE '%00.00';
+         SELECT count(*), max(upper(odd.stay)) FROM odd JOIN odd AS other USING (cash);
          SET TIME ZONE 'America/New_York';
          SELECT stay, stay::text FROM odd WHERE pay IS NOT NULL",
     )
@@ -144,8 +145,8 @@ async fn an_opaque_column_can_be_shown_and_tested_for_null_and_nothing_else() {
     trio.assert_refuses(
         "SELECT max(cash) FROM odd; SELECT sum(cash) FROM odd; SELECT cash FROM odd ORDER BY cash;
          SELECT DISTINCT pair FROM odd; SELECT 1 FROM odd WHERE cash = '$9.00'; SELECT 1 FROM odd WHERE cash > cash;
-         SELECT cash + cash FROM odd; SELECT -cash FROM odd; SELECT cash::numeric FROM odd; SELECT upper(stay) FROM odd;
-         SELECT pay || 'x' FROM odd; SELECT 1 FROM odd JOIN odd AS other USING (cash); SELECT coalesce(cash, '0') FROM odd;
+         SELECT cash + cash FROM odd; SELECT -cash FROM odd; SELECT cash::numeric FROM odd;
+         SELECT pay || 'x' FROM odd; SELECT coalesce(cash, '0') FROM odd;
          SELECT page::text FROM odd; SELECT source FROM odd",
     )
     .await;

@@ -64,7 +64,7 @@ async fn a_view_that_cannot_be_run_is_listed_and_refused_with_the_reason() {
     );
     assert_mentions(&refusal(&replica, "TABLE doubled").await, &["0A000", "view doubled", "twice"]);
     assert_mentions(&refusal(&replica, "TABLE leak").await, &["0A000", "view leak", "secrets", "not replicated"]);
-    assert_eq!(sql(&replica, "SELECT count(*) FROM kept").await, ["0"]);
+    assert_mentions(&refusal(&replica, "TABLE kept").await, &["materialized view", "kept off the replicas"]);
     assert_mentions(&refusal(&replica, "SELECT ev_action FROM pg_rewrite").await, &["0A000"]);
     assert_mentions(&refusal(&replica, "SELECT rolpassword FROM pg_authid").await, &["0A000"]);
     assert_eq!(sql(&replica, "SELECT has_table_privilege('secrets', 'SELECT')").await, ["f"]);

@@ -20,7 +20,8 @@ SELECT routine.oid, nspname, proname, jsonb_build_object(
     ),
     'returns', prorettype::int8, 'returns_set', proretset,
     'built_in_namesakes', ARRAY(
-        SELECT to_jsonb(proargtypes::oid[]::int8[]) FROM pg_proc WHERE proname = routine.proname AND oid < 16384 ORDER BY 1
+        SELECT CASE WHEN provariadic = 0 AND pronargdefaults = 0 THEN to_jsonb(proargtypes::oid[]::int8[]) ELSE '[2276]' END
+        FROM pg_proc WHERE proname = routine.proname AND oid < 16384 ORDER BY 1
     ),
     'aggregate', (
         SELECT jsonb_build_object(
@@ -28,6 +29,15 @@ SELECT routine.oid, nspname, proname, jsonb_build_object(
             'finish', nullif(aggfinalfn::text, '-'), 'state_type', aggtranstype::int8, 'initial_state', agginitval
         )
         FROM pg_aggregate WHERE aggfnoid = routine.oid AND aggkind = 'n' AND NOT aggfinalextra
+    ),
+    'domain_checks', (
+        SELECT coalesce(jsonb_object_agg(oid, conditions), '{}') FROM (
+            SELECT oid, array_agg(condition ORDER BY condition) AS conditions FROM (
+                SELECT contypid, pg_get_expr(conbin, 0) FROM pg_constraint
+                WHERE contypid = ANY (array_remove(types.oids, 0)) AND contype = 'c'
+                UNION ALL SELECT oid, 'VALUE IS NOT NULL' FROM pg_type WHERE oid = ANY (types.oids) AND typnotnull
+            ) AS checks (oid, condition) GROUP BY oid
+        ) AS domains
     ),
     'types', types.described
 )

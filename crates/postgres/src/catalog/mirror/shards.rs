@@ -113,8 +113,12 @@ impl Shards {
         if catalogs != self.catalogs {
             *self = Shards { catalogs, ..Shards::default() };
         }
+        // A function's definition has the constraints of its domains, which its digest lacks.
         let printed = format!(
-            "SELECT oid, digest FROM ({VIEWS}) AS views UNION ALL SELECT oid, digest FROM ({}) AS routines",
+            "SELECT oid, digest FROM ({VIEWS}) AS views
+             UNION ALL SELECT oid, digest # (
+                 SELECT coalesce(sum(oid::int8), 0)::int8 FROM pg_constraint WHERE contypid = ANY (uses::oid[])
+             ) FROM ({}) AS routines",
             routines::digests()
         );
         let outline: Outline = ask(sql, &include_str!("survey.sql").replace("$VIEWS", &printed)).await?;

@@ -25,6 +25,9 @@ const NAMES: &str = "02000 no_data 0A000 feature_not_supported 20000 case_not_fo
 /// The classes of errors that a replica may give where the source would give none.
 const OUR_OWN: [&str; 10] = ["0A", "25", "40", "42", "53", "54", "55", "57", "58", "XX"];
 
+/// The hint of an error in the query of a loop. The source might have left the loop before that row.
+pub const READ_AHEAD: &str = "A replica reads all the rows of a FOR before it begins the loop.";
+
 /// The code of a condition that is given by its name or its code.
 pub fn named(name: &str) -> SqlResult<SqlState> {
     let words = Vec::from_iter(NAMES.split_whitespace());
@@ -36,6 +39,12 @@ pub fn named(name: &str) -> SqlResult<SqlState> {
 /// Whether the source would have had this error too. To catch any other would give another answer than the source's.
 pub fn may_be_caught(error: &SqlError, context: &Context) -> bool {
     match error.state {
+        _ if error.hint.as_deref() == Some(READ_AHEAD) => false,
+        // The source reads more forms of dates and of templates than we do, but no date without a digit.
+        SqlState::INVALID_DATETIME_FORMAT => {
+            error.message.starts_with("invalid input") && !error.message.contains(|it: char| it.is_ascii_digit())
+        }
+        SqlState::INVALID_TEXT_REPRESENTATION => !error.message.contains("does not fit the template"),
         SqlState::INSUFFICIENT_PRIVILEGE => context.user.tables.is_none() && context.user.role.is_some(),
         // A setting of the application's own that has not been given a value.
         SqlState::UNDEFINED_OBJECT => {

@@ -204,7 +204,8 @@ impl Parser<'_> {
                 Statement::Assert { condition: self.expression(&[","]), message: self.expression_after(",", &[]) }
             }
             "perform" => {
-                let query = self.scopes.query(&format!("SELECT {}", self.tokens.until(&[])));
+                let item = if self.tokens.is_at(&["where"]) { "1" } else { "" };
+                let query = self.scopes.query(&format!("SELECT {item} {}", self.tokens.until(&[])));
                 Statement::Run { source: Source::Static(query), into: None }
             }
             "execute" => self.execute()?,

@@ -18,6 +18,7 @@ use crate::routines::fragment::{Fragment, Rows};
 use crate::routines::output::Output;
 use crate::routines::sql_body::parse_read;
 use crate::routines::types::{VOID, void};
+use crate::setting::switch;
 use crate::statement::Context;
 use crate::syntax::{self, as_source_reads};
 
@@ -170,12 +171,17 @@ impl Call<'_, '_> {
                 self.variables.assign(target, self.evaluate(value)?)?
             }
             Statement::Assign { target, subscript: Some(subscript), value } => {
+                if element_type(self.variables.read(target)?.0).is_none() {
+                    return Err(SqlError::unsupported("assigning to a part of anything but an array"));
+                }
                 let subscript = self.integer(subscript, "array subscript in assignment must not be null")?;
                 self.variables.assign_element(target, subscript as i32, self.evaluate(value)?)?;
             }
             Statement::Run { source, into } => self.run_into(source, into.as_ref())?,
             Statement::Raise(raise) => self.raise(raise)?,
             Statement::RaiseAgain => return Err(self.handled_error()?.clone()),
+            Statement::Assert { .. }
+                if self.context.setting("plpgsql.check_asserts").is_some_and(|it| switch(it) == Ok(false)) => {}
             Statement::Assert { condition, .. } if self.holds(condition)? => {}
             Statement::Assert { message, .. } => {
                 let message = message.as_ref().map(|message| self.text(message)).transpose()?.flatten();
@@ -218,7 +224,12 @@ impl Call<'_, '_> {
                 })?
             }
             Iteration::Rows { targets, source } => {
-                let mut answer = self.rows_of(source, usize::MAX)?;
+                let mut answer = self.rows_of(source, usize::MAX).map_err(|error| {
+                    match conditions::may_be_caught(&error, self.context) {
+                        true => error.with_hint(conditions::READ_AHEAD),
+                        false => error,
+                    }
+                })?;
                 if answer.rows.is_empty() {
                     self.variables.assign_row(targets, &answer.columns, None)?;
                 }
@@ -445,10 +456,13 @@ fn then_more(readied: Option<SqlResult<()>>) -> SqlResult<bool> {
     readied.transpose().map(|it| it.is_some())
 }
 
-/// Refuses a declared type such as `timestamp(0)`, whose precision our type does not hold.
+/// Refuses a declared type such as `timestamp(0)` or `name`, whose limit our type does not hold.
 fn check_is_whole(written: &str, ty: Type) -> SqlResult<()> {
     let is_rounded = match element_type(ty).unwrap_or(ty) {
         Type::Timestamp | Type::TimestampTz | Type::Time => written.contains('('),
+        Type::Text => {
+            ["name", "\"char\""].iter().any(|cut| written.trim_start_matches("pg_catalog.").eq_ignore_ascii_case(cut))
+        }
         _ => element_type(ty).is_some() && written.contains('('),
     };
     if is_rounded { Err(SqlError::unsupported(format_args!("a variable of type {written}"))) } else { Ok(()) }

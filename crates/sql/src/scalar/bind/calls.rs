@@ -57,7 +57,7 @@ impl Binder<'_> {
             _ => return Err(refuse()),
         };
         if let Err(refusal) = check_overloads(&call.name, arguments.iter().map(|argument| argument.ty), self.locale)
-            && let Some(value) = self.exact_overload(call, &arguments, refusal)?
+            && let Some(value) = self.overloaded_call(call, &arguments, refusal)?
         {
             return Ok(value);
         }

@@ -58,6 +58,7 @@ impl Binder<'_> {
     pub(super) fn whole_row(&mut self, alias: &Ident, ty: Type, view: &dyn View) -> Option<Typed> {
         let name = source_name(ty).filter(|_| fields_of(ty).is_some())?;
         let table = view.table(&TableName::new(&*name.schema, &*name.name).spelled()).ok()??;
+
         let mut fields = Vec::new();
         for column in &table.columns {
             let path = [
@@ -65,7 +66,7 @@ impl Binder<'_> {
                 Ident::with_quote('"', &column.name),
             ];
             fields.push(
-                self.resolved(&ast::Expr::CompoundIdentifier(path.into()))
+                self.resolver.as_mut()?(&ast::Expr::CompoundIdentifier(path.into()), self.depth, &mut self.parameters)
                     .ok()?
                     .filter(|it| it.ty == Some(column.ty))?,
             );

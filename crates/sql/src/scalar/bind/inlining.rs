@@ -15,7 +15,7 @@ use sqlparser::ast;
 use super::{Binder, Typed};
 use crate::error::ambiguous_column;
 use crate::plan::walk::{each_part, size};
-use crate::routines::{Caller, Precedence, RoutineCall, Variable, absent_field, only_expression};
+use crate::routines::{Caller, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression};
 use crate::scalar::{Expr, identifier};
 
 /// Nothing is inlined so deep, or into an expression that has grown so large.
@@ -39,7 +39,11 @@ impl Binder<'_> {
         let routine = &*call.routine;
         let is_plain = routine.language == "sql" && !routine.is_security_definer && routine.settings.is_empty();
         let has_room = self.inlined.len() < DEPTH_MAX && self.nodes < NODES_MAX;
-        if !is_plain || !has_room || self.inlined.iter().any(|outer| outer.oid == routine.oid) {
+        if !is_plain
+            || !routine.domain_checks.is_empty()
+            || !has_room
+            || self.inlined.iter().any(|outer| outer.oid == routine.oid)
+        {
             return None;
         }
         let body = only_expression(routine, self.locale.conventions)?;
@@ -101,10 +105,26 @@ impl Binder<'_> {
             return Ok(None);
         }
         let Some(resolve) = &mut self.resolver else { return Ok(None) };
-        match resolve(expr, self.depth, &mut self.parameters)? {
+        match resolve(expr, self.depth, &mut self.parameters)
+            .or_else(|error| self.computed_field(expr, error).map(Some))?
+        {
             Some(_) if variable == Some(Precedence::Error) => Err(ambiguous_column(&expr.to_string())
                 .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
             resolved => Ok(resolved),
+        }
+    }
+
+    /// `t.f` means `f(t)`, if `t` has no such column.
+    fn computed_field(&mut self, expr: &ast::Expr, error: SqlError) -> SqlResult<Typed> {
+        match expr {
+            ast::Expr::CompoundIdentifier(path)
+                if let [table, function] = &path[..]
+                    && error.state == SqlState::UNDEFINED_COLUMN
+                    && self.calls_source(&function.clone().into()) =>
+            {
+                self.bind(&parse_expression(&format!("{function}({table}.*)"))?)
+            }
+            _ => Err(error),
         }
     }
 

@@ -17,8 +17,8 @@ use super::{Binder, Typed};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
-    Argument, Caller, Choice, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose, may_vary,
-    parse_expression,
+    Argument, Caller, Choice, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose,
+    choose_beside_built_in, may_reach_further, names_built_in, parse_expression,
 };
 use crate::scalar::{Expr, Volatility, identifier};
 use crate::statement::OutputColumn;
@@ -26,6 +26,9 @@ use crate::syntax::SPREAD_ARGUMENT;
 
 /// Takes a call of a function that returns a set, and gives its rows as an array.
 const ROWS_OF: &str = "rows of";
+
+/// The oid of `name`.
+const NAME: u32 = 19;
 
 /// One of the source's functions in FROM.
 pub struct TableFunction {
@@ -76,8 +79,8 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds a call by the name of a built-in function that the source overloads. `None` if it means the
-    /// built-in one. Unless one of them has exactly the arguments' types, the call gets `refusal`.
-    pub(super) fn exact_overload(
+    /// built-in one. If we cannot tell which it means, the call gets `refusal`.
+    pub(super) fn overloaded_call(
         &mut self,
         call: &ast::Function,
         arguments: &[Typed],
@@ -89,19 +92,12 @@ impl<'a> Binder<'a> {
         let name = reference(&call.name, caller)?;
         let (all, described) =
             (candidates(&name, caller)?, Vec::from_iter(arguments.iter().map(|it| described(None, false, it))));
-        let is_sure =
-            |it: &Choice| it.is_exact(&described) && !it.gathers && it.routine.inputs().count() == described.len();
-        let given = arguments.iter().map(|it| it.ty.map(type_oid).filter(|_| it.declared == Declared::Base));
-        let mut built_in = all.iter().flat_map(|routine| &routine.built_in_namesakes);
-        let is_built_in = built_in.any(|types| types.iter().copied().map(Some).eq(given.clone()));
-        match (choose(&name.table, &all, &described).ok().filter(is_sure), is_built_in) {
-            (Some(choice), false) => {
-                self.note_use(name, &all, &choice, caller)?;
-                self.chosen_call(call, Chosen { choice, arguments: arguments.to_vec() }).map(Some)
-            }
-            (None, true) => Ok(None),
-            _ => Err(refusal),
-        }
+        let knows_all_casts = !self.locale.overrides.have_implicit_casts();
+        let Some(choice) = choose_beside_built_in(&all, &described, knows_all_casts).ok_or(refusal)? else {
+            return Ok(None);
+        };
+        self.note_use(name, &all, &choice, caller)?;
+        self.chosen_call(call, Chosen { choice, arguments: arguments.to_vec() }).map(Some)
     }
 
     fn chosen_call(&mut self, call: &ast::Function, chosen: Chosen) -> SqlResult<Typed> {
@@ -283,9 +279,10 @@ impl<'a> Binder<'a> {
         }
         let (input_types, returned) =
             (inputs.iter().filter_map(|it| it.ty).collect(), self.returned(&types, definitions)?);
-        let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named);
+        let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named)?;
         // Most functions are `VOLATILE` only because nobody has said otherwise, and here each sees one snapshot.
-        call.is_volatile = call.is_volatile && may_vary(routine, self.locale, Volatility::Volatile);
+        call.is_volatile = call.is_volatile && may_reach_further(routine, self.locale)
+            || names_built_in(routine, Volatility::Volatile);
         self.draws += usize::from(call.is_volatile);
         Ok((call, inputs))
     }
@@ -298,6 +295,7 @@ impl<'a> Binder<'a> {
             Some(own @ Type::Opaque(_)) if own != ty && type_oid(own) == type_oid(ty) => {
                 Expr::Output(value.expr.into(), own)
             }
+            _ if oid == NAME => self.call("name", vec![value])?.expr,
             _ => self.coerce(value, ty, Coercion::Implicit)?,
         };
         Ok(Typed { declared, ..Typed::new(expr, ty) })
@@ -367,7 +365,7 @@ impl<'a> Binder<'a> {
             Shape::Value,
             collation.clone(),
             named,
-        );
+        )?;
         Ok(node(bound, inputs))
     }
 }

@@ -130,8 +130,8 @@ fn similarity(a: Arguments<'_>) -> SqlResult<f32> {
 }
 
 fn is_similar(a: Arguments<'_>) -> SqlResult<Value> {
-    let threshold = a.context.setting(THRESHOLD_SETTING)?.unwrap_or_else(|| "0.3".into());
-    let Value::Float(threshold) = parse_text(&threshold, Type::Float8, &a.context.locale)? else {
+    let threshold = a.context.setting(THRESHOLD_SETTING).unwrap_or("0.3");
+    let Value::Float(threshold) = parse_text(threshold, Type::Float8, &a.context.locale)? else {
         return Err(mistyped());
     };
     truth(f64::from(similarity(a)?) >= threshold)

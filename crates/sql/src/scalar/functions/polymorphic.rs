@@ -9,6 +9,7 @@ use std::fmt;
 use freshet_types::{SqlResult, Type, Value};
 use freshet_value::cast::{Coercion, can_cast};
 use freshet_value::error::mistyped;
+use freshet_value::format::type_oid;
 use freshet_value::known::built_in;
 use freshet_value::typing::{array_type, common, element_type, unbounded};
 
@@ -124,7 +125,7 @@ impl Polymorphic {
         let type_of = |slot, given: Option<Type>| match slot {
             Slot::Is(ty) => Some(ty),
             Slot::ArrayOf(ty) => Some(Type::array_of(ty)),
-            Slot::Opaque(oid) => Some(built_in(oid)),
+            Slot::Opaque(oid) => given.filter(|&ty| type_oid(ty) == oid).or_else(|| Some(built_in(oid))),
             Slot::Array => array_type(element).ok(),
             Slot::Element => array_type(element).ok().map(|_| element),
             Slot::Any => Some(given.unwrap_or(Type::Text)),

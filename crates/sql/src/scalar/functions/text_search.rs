@@ -52,7 +52,7 @@ fn configuration(a: Arguments<'_>) -> SqlResult<Configuration<'_>> {
 }
 
 fn default_configuration(a: Arguments<'_>) -> SqlResult<Configuration<'_>> {
-    Configuration::named(&a.context.setting("default_text_search_config")?.unwrap_or_default(), &a.context.locale)
+    Configuration::named(a.context.setting("default_text_search_config").unwrap_or_default(), &a.context.locale)
 }
 
 fn words(a: Arguments<'_>) -> SqlResult<&str> {

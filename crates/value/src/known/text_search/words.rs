@@ -62,20 +62,24 @@ impl<'a> Configuration<'a> {
             return Ok(None);
         }
         let stem = Stemmer::create(Algorithm::English).stem(token);
-        if self.locale.conventions.major_version >= 18 && has_newer_stem(token, &stem) {
-            return Err(SqlError::unsupported(format_args!("the stem of \"{token}\" in PostgreSQL 18 and later")));
+        let version = self.locale.conventions.major_version;
+        // From 18, `added` keeps both its d's.
+        if version >= 18
+            && stem.len() == 2
+            && matches!(token.as_bytes(), [b'a' | b'e' | b'o', first, second, b'e' | b'i', ..] if first == second && b"bdfgmnprt".contains(first))
+        {
+            return Ok(Some(token[..3].to_owned()));
+        }
+        if version >= 19 && may_have_newer_stem(token) {
+            return Err(SqlError::unsupported(format_args!("the stem of \"{token}\" in PostgreSQL 19 and later")));
         }
         Ok(Some(stem.into_owned()))
     }
 }
 
-/// Whether Snowball 3, which PostgreSQL 18 took in, may stem a word otherwise than the library that we have.
-fn has_newer_stem(word: &str, stem: &str) -> bool {
-    let has_lost_double = stem.len() == 2 && word.as_bytes().get(2) == stem.as_bytes().last();
-    has_lost_double
-        || ["past", "univers", "later", "emerg", "organ", "inter", "evening"]
-            .iter()
-            .any(|start| word.starts_with(start))
+/// Whether Snowball 3 may stem a word otherwise than the library that we have.
+fn may_have_newer_stem(word: &str) -> bool {
+    ["past", "univers", "later", "emerg", "organ", "inter", "evening"].iter().any(|start| word.starts_with(start))
         || word.contains("ogist")
         || word.get(1..).is_some_and(|rest| rest.starts_with("ying"))
 }

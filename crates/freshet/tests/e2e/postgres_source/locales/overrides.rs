@@ -19,10 +19,10 @@ const SCHEMA: &str = "
     CREATE AGGREGATE max(varchar) (SFUNC = first, STYPE = varchar);";
 
 #[tokio::test]
-async fn a_call_that_the_source_overloads_is_refused() {
+async fn a_call_that_the_source_overloads_is_never_taken_for_the_built_in_one() {
     let shop = Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "", SCHEMA, &[]).await;
     let sessions = shop.sessions().await;
-    for output in ["md5(code)", "id < price", "id < ANY (ARRAY[price])", "name || name", "max(name)"] {
+    for output in ["id < price", "id < ANY (ARRAY[price])", "name || name", "max(name)"] {
         let refusal = sessions.assert_refused(&format!("SELECT {output} FROM items WHERE id = 1")).await;
         assert!(refusal.contains("overloads"), "{refusal}");
     }
@@ -35,13 +35,13 @@ async fn a_call_that_the_source_overloads_is_refused() {
 
     let by_key = "SELECT lower(name) FROM items WHERE id = 1";
     let prepared = sessions.replica.prepare(by_key).await.unwrap();
+    let shows = async |text: &str| answer(&sessions.replica, by_key).await.ok().filter(|rows| *rows == [text]);
     sessions.assert_same(by_key).await;
     sql(&sessions.source, "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS $$SELECT 'own'$$").await;
-    wait_for("the overload to arrive", async || answer(&sessions.replica, by_key).await.err()).await;
-    sessions.assert_refused(by_key).await;
-    sessions.replica.query(&prepared, &[]).await.unwrap_err();
+    wait_for("the overload to arrive", async || shows("own").await).await;
+    assert_eq!(sessions.replica.query_one(&prepared, &[]).await.unwrap().get::<_, &str>(0), "own");
     sql(&sessions.source, "DROP FUNCTION lower(varchar)").await;
-    wait_for("the overload to go", async || answer(&sessions.replica, by_key).await.ok()).await;
+    wait_for("the overload to go", async || shows("ab").await).await;
 }
 
 const CASTS: &str = "
@@ -88,10 +88,10 @@ async fn no_commit_shows_before_a_definition_that_it_follows() {
     let shop = Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "", schema, &[]).await;
     let (Sessions { source, replica }, in_transaction) = (shop.sessions().await, shop.replica.connect().await);
     let steps = [
-        ("CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS $$SELECT 'own'$$", "lower(name)", "overloads"),
+        ("CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE internal STRICT AS 'upper'", "lower(name)", "0A000"),
         ("CREATE CAST (mood AS text) WITH FUNCTION face", "mood::text", "own cast"),
         ("CREATE DOMAIN tenant.mood AS char(1)", "'sad'::mood", "a cast to mood"),
-        ("CREATE MATERIALIZED VIEW tenant.items AS SELECT * FROM public.items WHERE false", "id", "tenant.items"),
+        ("CREATE UNLOGGED TABLE tenant.items AS SELECT * FROM public.items WHERE false", "id", "tenant.items"),
     ];
     for (step, (definition, output, reason)) in (1..).zip(steps) {
         let query = format!("SELECT {output} FROM items WHERE id = 1");

@@ -66,10 +66,10 @@ async fn a_name_never_passes_over_a_relation_that_only_the_source_has() {
 
     let by_key = "SELECT * FROM orders WHERE id = 1";
     sessions.assert_same(by_key).await;
-    sql(&sessions.source, "CREATE MATERIALIZED VIEW tenant.orders AS SELECT * FROM public.orders WHERE id = 2").await;
+    sql(&sessions.source, "CREATE UNLOGGED TABLE tenant.orders AS SELECT * FROM public.orders WHERE id = 2").await;
     assert_mentions(&wait_for("a refusal", async || refusal(by_key).await).await, &["tenant.orders"]);
     sessions.assert_same("SELECT count(*) FROM public.orders").await;
-    sql(&sessions.source, "DROP MATERIALIZED VIEW tenant.orders").await;
+    sql(&sessions.source, "DROP TABLE tenant.orders").await;
     wait_for("an answer", async || answer(&sessions.replica, by_key).await.ok()).await;
 }
 

@@ -164,3 +164,15 @@ CREATE FUNCTION hoards() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN LOOP RE
 CREATE FUNCTION mirrored(n int) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN reverse(n::text); END';
 CREATE INDEX by_twice ON visits (twice(id));
 CREATE INDEX by_mirrored ON visits (mirrored(id));
+
+CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0);
+CREATE FUNCTION less_one(n positive) RETURNS positive LANGUAGE sql AS 'SELECT n - 1';
+CREATE FUNCTION lower(int) RETURNS text LANGUAGE sql RETURN 'own';
+CREATE FUNCTION drawn() RETURNS float8 LANGUAGE plpgsql STABLE AS 'BEGIN RETURN random(); END';
+CREATE FUNCTION try_date(text) RETURNS date LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; EXCEPTION WHEN OTHERS THEN RETURN NULL; END';
+CREATE FUNCTION leaves_early() RETURNS int LANGUAGE plpgsql AS $$
+DECLARE n int;
+BEGIN
+    FOR n IN SELECT 1 / (10000 - id) FROM visits ORDER BY id LOOP RETURN n; END LOOP;
+EXCEPTION WHEN OTHERS THEN RETURN -1;
+END $$;

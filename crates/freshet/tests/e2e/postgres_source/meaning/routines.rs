@@ -25,8 +25,17 @@ async fn functions_give_the_sources_answers_and_its_errors() {
     }
 
     let (source, replica) = (connect(&pair.source_url).await.unwrap(), pair.trio.catch_up(&pair.trio.replica).await);
-    let calls =
-        ["twice('a'::text)", "twice()", "torn(1, 1)", "greet(how => 'a')", "first_of('{1}')", "twice(2147483647)"];
+    let calls = [
+        "twice('a'::text)",
+        "twice()",
+        "less_one(0)",
+        "less_one(1)",
+        "less_one(NULL)",
+        "torn(1, 1)",
+        "greet(how => 'a')",
+        "first_of('{1}')",
+        "twice(2147483647)",
+    ];
     for call in calls.map(str::to_owned).into_iter().chain((1..=7).map(|how| format!("fails({how})"))) {
         let query = format!("SELECT {call}");
         assert_eq!(outcome(&replica, &query).await, Err(outcome(&source, &query).await.unwrap_err()), "{query}");
