@@ -22,4 +22,5 @@ A voter's WAL keeps 1 GB, since its cap also decides when the store is flushed.
 A replica that needs a base backup answers from its old store meanwhile. Behind PostgreSQL that ended at any later session of the decoder, since the source might have lost commits in between, and after 3 s with no answer.
 Both rules are older than the vouch, which says exactly whether the source still has a replica's commits. So the old store now answers while it is vouched for, under the same `--max-source-silence` as any other.
 
-**Not done.** If no other replica has a store, the new one begins empty and is filled by a fresh copy. The old one is closed then, because two open stores would each have a whole cache, and break the budget of memory.
+If no other replica has a store, the new one begins empty and is filled by a fresh copy. The old one used to be closed then, so the only replica refused for the whole copy. It now answers until the new one has caught up.
+Two open stores would each have a whole cache, so meanwhile the old one gives up its block cache, and the new one gets half of the budget. A full disk ends this, since the old files hold their room while they are open.

@@ -18,6 +18,7 @@ use freshet_stream::{Stream, StreamOptions};
 use freshet_types::database::IndexSource;
 use freshet_types::{DatabaseId, Fault, RecoveryPoint};
 use serde::{Deserialize, Serialize};
+use tracing::debug;
 
 use crate::ReplicaOptions;
 
@@ -91,6 +92,17 @@ impl DataDirectory {
         store.flush().map(|()| self.configured(store))
     }
 
+    /// Has an outdated store give up what memory it can. That leaves it under half of its budget.
+    pub fn shrink_outdated(&self, store: &Store) {
+        resize(store, STORE_BYTES_MIN);
+    }
+
+    /// Holds the store to half of its budget, until what is returned is dropped.
+    pub fn halve_memory<'a>(&self, store: &'a Store) -> Halved<'a> {
+        resize(store, self.store.memory_bytes / 2);
+        Halved { store, whole_bytes: self.store.memory_bytes }
+    }
+
     fn configured(&self, store: Store) -> Store {
         store.limit_waiting_transactions(self.store.memory_bytes / WAITING_TRANSACTIONS_SHARE);
         if let Some(indexes) = &self.indexes {
@@ -148,5 +160,24 @@ impl DataDirectory {
 
     fn remove(&self, dir: &Path) -> Result<(), Fault> {
         self.env.disk.remove_dir(dir).map_err(Fault::disk(dir))
+    }
+}
+
+/// See [`DataDirectory::halve_memory`].
+pub(crate) struct Halved<'a> {
+    store: &'a Store,
+    whole_bytes: u64,
+}
+
+impl Drop for Halved<'_> {
+    fn drop(&mut self) {
+        resize(self.store, self.whole_bytes);
+    }
+}
+
+/// The cache is resized even if the disk is full, or the store's directory has gone.
+fn resize(store: &Store, bytes: u64) {
+    if let Err(fault) = store.resize(bytes) {
+        debug!("a store has not noted its new budget: {fault}");
     }
 }

@@ -77,6 +77,8 @@ pub(crate) struct Parts {
     pub is_ready: bool,
     /// What [answers](crate::stopgap) until then, if anything does.
     pub stopgap: Option<Store>,
+    /// What the stopgap shows, while that is an outdated store and the new one began empty.
+    pub outdated_view: Option<Snapshot>,
     /// Of the store, or of the stopgap while there is no store.
     pub passing: Option<Passing>,
 }
@@ -89,7 +91,7 @@ impl Parts {
 
     /// Its snapshots would keep its room.
     pub fn end_stopgap(&mut self) {
-        self.stopgap = None;
+        (self.stopgap, self.outdated_view) = (None, None);
         self.passing.take_if(|_| self.store.is_none());
     }
 
@@ -105,6 +107,17 @@ impl Parts {
 
     /// What a reader sees, if the replica is answering.
     pub fn shown(&self) -> Option<Snapshot> {
+        self.outdated_view.clone().or_else(|| self.newest_shown())
+    }
+
+    /// From now on the store answers, and an outdated one goes.
+    pub fn note_ready(&mut self) {
+        self.is_ready = true;
+        self.end_stopgap();
+    }
+
+    /// What a reader would see of the newest store.
+    pub fn newest_shown(&self) -> Option<Snapshot> {
         let store = self.store.as_ref().or(self.stopgap.as_ref())?;
         self.passing.as_ref().map_or_else(|| Some(store.snapshot()), |it| it.shown.clone())
     }

@@ -1,6 +1,8 @@
 //! A store that is only behind is still right. So while it is replaced, a replica that was answering goes on: from the
-//! old store until the new one is whole, and from the new one until that has caught up. Only one is ever written, and the
-//! old one is let go before the new one is.
+//! old store until the new one is whole, and from the new one until that has caught up. Only one is ever written.
+//!
+//! Behind PostgreSQL the new one may begin empty, and be filled by a fresh copy. The old one then answers until the new one
+//! has caught up, and they share the memory of one.
 //!
 //! This ends if the store is found damaged or of a lost history, or if its room is needed. PostgreSQL can lose commits
 //! between two sessions of a decoder, so a later session must [vouch](crate::silence) for the old store.
@@ -28,10 +30,34 @@ pub(crate) async fn watch(node: &Node) -> Infallible {
     unreachable!("there is an upstream, and it is asked for ever")
 }
 
-/// Whether the new store may take over from the old before it has caught up. Behind PostgreSQL it may
-/// be further in the stream and yet empty, with a fresh copy to come.
-pub(crate) fn goes_on(old: &Store, new: &Store) -> bool {
-    new.has_applied(old.tip()) && (!is_behind_postgres(old) || has_source_rows(new))
+/// Opens the store that a base backup has brought, and decides what answers until that has caught up.
+pub(crate) fn hand_over(node: &Node, new: &Store) {
+    let mut parts = node.parts.write();
+    let shown = parts.shown();
+    let old = parts.stopgap.take().filter(|old| new.has_applied(old.tip()));
+    (parts.stopgap, parts.outdated_view) = match old {
+        Some(old) if !is_behind_postgres(&old) || has_source_rows(new) => (Some(new.clone()), None),
+        Some(old) if shown.is_some() => {
+            node.directory.shrink_outdated(&old);
+            (Some(old), shown)
+        }
+        _ => (None, None),
+    };
+    parts.passing = None;
+    parts.open(new);
+}
+
+/// For as long as an outdated store answers beside the `new` one. The new stream's upstreams say nothing of the old.
+pub(crate) async fn watch_beside(node: &Node, new: &Store) -> Infallible {
+    if node.parts.read().outdated_view.is_some() {
+        let _halved = node.directory.halve_memory(new);
+        tokio::select! {
+            biased;
+            () = keep_looking(node) => {}
+            never = heed_doubts(node) => match never {},
+        }
+    }
+    std::future::pending().await
 }
 
 async fn keep_asking(node: &Node, address: &str) -> Infallible {

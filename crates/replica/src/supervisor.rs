@@ -56,6 +56,9 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
         let reason = match ended {
             Broken::Local(fault) if fault.is_full_disk() => {
                 node.trouble.report_full_disk(&fault);
+                if node.parts.read().outdated_view.is_some() {
+                    node.parts.write().end_stopgap();
+                }
                 let Err(_) = tokio::time::timeout(FULL_DISK_PAUSE, upstreams::heed_doubts(&node)).await;
                 continue;
             }
@@ -114,8 +117,9 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
 
 fn close_outdated_store(node: &Node) -> Option<Store> {
     let mut parts = node.parts.write();
-    let Parts { store, is_ready, stopgap, passing, .. } = std::mem::take(&mut *parts);
+    let Parts { store, is_ready, stopgap, outdated_view, passing, .. } = std::mem::take(&mut *parts);
     parts.stopgap = store.clone().filter(|_| is_ready).or(stopgap);
+    parts.outdated_view = outdated_view;
     parts.passing = passing.filter(|_| parts.stopgap.is_some());
     store
 }
@@ -144,6 +148,7 @@ impl Attempt {
             biased;
             damage = store.damaged() => damage.into(),
             () = stream.failed() => Fault::Stopping.into(),
+            never = stopgap::watch_beside(&self.node, &store) => match never {},
         }
     }
 
@@ -215,11 +220,7 @@ impl Attempt {
         stream.note_store(store.history(), store.tip().lsn);
         node.directory.adopt(&current)?;
         *node.outdated.lock() = None;
-        let mut parts = node.parts.write();
-        let goes_on = parts.stopgap.take().is_some_and(|old| stopgap::goes_on(&old, &store));
-        (parts.passing, parts.stopgap) = (None, goes_on.then(|| store.clone()));
-        parts.open(&store);
-        drop(parts);
+        stopgap::hand_over(&node, &store);
         node.directory.remove_other_stores()?;
         let mut activity = node.activity.lock();
         (activity.base_backup, activity.base_backups) = (None, activity.base_backups + 1);
@@ -309,7 +310,7 @@ async fn resume_once_disowned(node: &Node, store: &Store) -> Infallible {
     let mut applied = store.watch_applied();
     while !node.parts.read().is_ready {
         if node.source_history.has_disowned(store) {
-            node.parts.write().is_ready = true;
+            node.parts.write().note_ready();
         } else if applied.changed().await.is_err() {
             break;
         }
@@ -331,9 +332,9 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible
     // A base backup alone may reach the target, and would then be all that the replica ever showed.
     let _ = node.has_upstream.subscribe().wait_for(|&has_one| has_one).await;
     let mut applied = store.watch_applied();
-    while node.parts.read().shown().is_none() && applied.changed().await.is_ok() {}
+    while node.parts.read().newest_shown().is_none() && applied.changed().await.is_ok() {}
     node.vouch_by_position(target, asked);
-    node.parts.write().is_ready = true;
+    node.parts.write().note_ready();
     info!(at = %target.lsn, "caught up with the primary; answering queries");
     std::future::pending().await
 }

@@ -39,6 +39,24 @@ async fn a_replica_that_has_missed_too_much_and_a_reconnect_answers_until_it_has
 }
 
 #[tokio::test]
+async fn so_does_the_only_replica_while_a_fresh_copy_fills_its_next_store() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {}", many_orders(0)), &FORGETFUL).await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.restart().await;
+    let story = async {
+        link.set(State::Reset);
+        trio.run("DELETE FROM orders WHERE id % 2 = 0").await;
+        wait_until_it_forgets(&trio).await;
+        link.set(State::Open);
+        trio.replica.wait_until("has another store", |status| status.totals.base_backups == 1 && status.ready).await;
+    };
+    answering_throughout(trio.catch_up(&trio.replica).await, story).await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.copies().await, 2);
+}
+
+#[tokio::test]
 async fn a_lone_decoder_that_loses_its_disk_under_load_goes_on_from_a_replicas_stream() {
     for read in ["pgoutput", "wal"] {
         let mut trio = Trio::start_with(&format!("{ORDERS} {ACCOUNTS} {}", many_orders(0)), &["--read", read]).await;
