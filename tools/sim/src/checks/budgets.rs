@@ -28,7 +28,7 @@ pub fn has_tidied_up(scene: &Scene, node: &Node) -> Verdict {
     ensure!(status.open_transactions.is_empty(), "{host} still has {:?} open", status.open_transactions);
     // The segment that is being written cannot be trimmed.
     let kept = status.disk.log_bytes + status.disk.spool_bytes;
-    let cap = scene.plan.retain_bytes(&node.plan).unwrap_or(status.disk.retain_bytes);
+    let cap = scene.plan.retain_bytes(&node.plan).unwrap_or(freshet_stream::RETAIN_BYTES_MIN);
     ensure!(kept <= cap + node.plan.segment_bytes, "{host} still keeps {kept} bytes, and may retain {cap}");
     let backups = files(&node.machine, &Path::new(DATA).join("seeds"));
     ensure!(backups.is_empty(), "{host} still keeps {backups:?}");

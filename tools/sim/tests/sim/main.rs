@@ -15,6 +15,7 @@ mod regions;
 mod regressions;
 mod restarts;
 mod restore;
+mod resuming;
 mod seeds;
 
 use std::num::NonZero;

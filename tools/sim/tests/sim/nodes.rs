@@ -25,7 +25,7 @@ pub fn addresses(hosts: &[&str]) -> Vec<String> {
 }
 
 /// Ends whatever ran on the host.
-fn boot(world: &World, host: &str) -> (Env, Box<dyn Listener>) {
+pub fn boot(world: &World, host: &str) -> (Env, Box<dyn Listener>) {
     world.machine(host).restart();
     let env = world.machine(host).env();
     let peers = env.network.listen(&format!("{host}:1")).unwrap();
