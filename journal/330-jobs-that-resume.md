@@ -30,3 +30,14 @@ A job is read from its start if the server has restarted (only a prepared one, o
 or if its state is over 2 MB, which is about 80,000 savepoints. An old small transaction that is still open has the WAL read from its own start too, though the job's rows are then skipped.
 
 An idle job's bookmark is repeated for every 32 MB of WAL, and takes up to 270 kB before compression.
+
+## Measured
+
+A job of a million rows of 200 bytes beside 1,000 small transactions a second, behind PostgreSQL 18. Each figure is one run on a crowded machine, and the new build was only partly optimised. All answers were right.
+Seconds until the replica was fresh after the fault's end, and after the job's commit:
+
+| Fault | 0.1.0 | Now | Now, midway through the job |
+|---|--:|--:|--:|
+| A takeover | 0.3; 2.0 | 0.2; 0.1 | 0.4; 0.1 |
+| The decoder is away for 5 s | 0.6; 2.0 | 1.0; 0.2 | 2.8; 0.2 |
+| Its disk is lost | over 60, with refusals and a copy | 2.3; 0.1 | 4.0; 0.1 |
