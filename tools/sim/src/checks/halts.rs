@@ -23,6 +23,11 @@ pub fn check(scene: &Scene, machine: &Machine) -> Verdict {
 }
 
 pub fn refused(scene: &Scene, host: &str, error: &SqlError) -> Verdict {
+    // A reader that lets go of an old segment deletes it, and the machine may be doomed to crash at
+    // that very write. Its task then runs on to its next await, where no real one would.
+    if !scene.world.machine(host).is_up() {
+        return Ok(());
+    }
     if error.state == SqlState::DATA_CORRUPTED && scene.names_damaged_segment(host, &error.message) {
         scene.count(Event::ReadOfDamagedSegment);
         return Ok(());
