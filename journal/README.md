@@ -314,3 +314,4 @@ The protocol that Raft replaced, whose code is gone:
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
 - [329](329-an-emptied-decoder-goes-on.md) An emptied decoder goes on from a replica
 - [330](330-jobs-that-resume.md) Open jobs resume from bookmarks
+- [331](331-the-proof-as-a-state-machine.md) The proof of history as a state machine

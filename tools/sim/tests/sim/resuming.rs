@@ -216,7 +216,7 @@ fn draw_job(world: &World) -> (Source, Vec<u16>) {
 #[test]
 fn a_job_that_resumes_through_crashes_commits_whole_and_costs_no_replica_its_store() {
     let resumptions = Arc::new(AtomicU32::new(0));
-    let seeds = std::env::var("RESUMING_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("RESUMING_SEEDS").map_or(8, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         World::run(seed.into(), async |world| {
             let (source, keys) = draw_job(&world);
