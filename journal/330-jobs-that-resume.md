@@ -21,7 +21,8 @@ The slot still holds each job's WAL from its start. Letting go of that would spa
   For the same reason only a bookmark of the last term counts, and each resumed job gets a new one at once.
 - **A delete can overtake a `COPY`,** and the cure was a new session. So a bookmark has the keys that are watched, and that reconnect aborts the jobs.
 - **A shutdown checkpoint before the bookmark,** read again for another transaction's sake, would have ended the job.
-- **The first plan put resumed jobs in the live cursor.** After a long outage, small commits would then wait for all that the job had written meanwhile. They stay in the backlog, which merely begins later.
+- **A wrong guess.** Resumed jobs stay in the backlog's cursor, so that small commits would not wait for what a job wrote during the outage. But that cursor now catches up in 40 ms, and the two become one.
+  So small commits do wait for those rows, where before they passed them by. Holding the backlog until the live cursor is current would move that wait to the job's commit. That was not tried.
 - **A new session polls the catalog,** and would not check rows that were sent under an uncommitted `ALTER TABLE`. Such a job gets no bookmark. `TRUNCATE` and load does.
 
 ## Limits
@@ -41,3 +42,7 @@ Seconds until the replica was fresh after the fault's end, and after the job's c
 | A takeover | 0.3; 2.0 | 0.2; 0.1 | 0.4; 0.1 |
 | The decoder is away for 5 s | 0.6; 2.0 | 1.0; 0.2 | 2.8; 0.2 |
 | Its disk is lost | over 60, with refusals and a copy | 2.3; 0.1 | 4.0; 0.1 |
+
+With two million rows and twice the rate, at a load of 130 on 32 cores, a takeover took 0.3 and 0.3 s. A disk that was lost midway took **8.6** and 0.1 s, and in another run 6.0 and 0.3, against a target of 5.
+In the second, 1.5 s went to waiting for every replica to call, 0.7 to fetching the stream, and the rest to catching up with the job. Ten million rows were not run.
+With `pgoutput` and half a million rows, a takeover took 2.4 and 2.1 s, and a lost disk 4.4 and 2.1 s. None of these refused a query or copied anything.
