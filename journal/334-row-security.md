@@ -25,3 +25,7 @@ only where all conditions merely compare columns.
 keeps the old one until `--lift row-security`. Refusing to start was the other choice, but every old stream has that protection, whether or not it ever had such a table.
 
 **A login that is no role** is denied any table that shares rows with a guarded one: its partitions, and also a parent that has no policy itself.
+
+**`current_setting(name, true)`** was an error for any setting that the session lacked, since `postgresql.conf` may set a name that no catalog lists. Policies need
+the NULL. The decoder now tries the names that policies, functions and views ask for, and those in the server's files if it may read them. Replicas refuse the ones that
+have a value there. What is left: a name that only a client's query uses, set in files that the decoder may not read, gives NULL.

@@ -232,6 +232,7 @@ The protocol that Raft replaced, whose code is gone:
 - [229](229-a-login-is-a-role.md) A login is the source's role of its name
 - [333](333-rights-in-commit-order.md) Rights travel in the stream
 - [334](334-row-security.md) Row security
+- [335](335-the-sources-passwords.md) The source's passwords
 - [231](231-remembering-dropped-roles.md) Remembering a dropped role wherever anything survives
 
 ## Operation

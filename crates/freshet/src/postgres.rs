@@ -30,6 +30,10 @@ pub struct PostgresArgs {
     #[arg(long)]
     ignore_row_security: bool,
 
+    /// Let the source's roles log in to replicas with their own passwords. Needs --credentials
+    #[arg(long)]
+    source_passwords: bool,
+
     /// With pgoutput, run the ALTER TABLE that `source check` prints on each table that has no replica identity
     #[arg(long)]
     set_replica_identity: bool,
@@ -114,6 +118,8 @@ impl PostgresArgs {
             excluded,
             excluded_columns,
             ignores_row_security,
+            follows_passwords: self.source_passwords,
+            verifier_key: None,
             sets_replica_identity: self.set_replica_identity,
             lifted: self.lift.iter().map(|text| protection(text)).collect::<Result<_, _>>()?,
             lifted_columns: lifted_columns.map(column_name).collect::<Result<_, _>>()?,
@@ -173,6 +179,7 @@ impl PostgresArgs {
         let columns = &self.exclude_columns;
         settings.extend((!columns.is_empty()).then(|| ("exclude-columns".into(), columns.clone().into())));
         settings.extend(self.ignore_row_security.then(|| ("ignore-row-security".into(), true.into())));
+        settings.extend(self.source_passwords.then(|| ("source-passwords".into(), true.into())));
         settings.extend(self.set_replica_identity.then(|| ("set-replica-identity".into(), true.into())));
         settings.extend((!self.lift.is_empty()).then(|| ("lift".into(), self.lift.clone().into())));
         let stand_ins: Vec<_> = self.collation_stand_in.iter().map(|(name, other)| format!("{name}={other}")).collect();

@@ -74,6 +74,9 @@ pub struct Source {
     pub excluded_columns: Vec<ColumnName>,
     /// Whether tables with row security show every row to every user of a replica.
     pub ignores_row_security: bool,
+    /// Whether the roles' passwords are to log in to replicas. A decoder then needs `verifier_key`.
+    pub follows_passwords: bool,
+    pub verifier_key: Option<Arc<freshet_net::credentials::VerifierKey>>,
     /// Whether the decoder may give a replica identity to a table that `pgoutput` could not follow without.
     pub sets_replica_identity: bool,
     /// What earlier settings kept off the replicas, and these need not.

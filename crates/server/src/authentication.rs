@@ -3,9 +3,12 @@
 use std::io;
 
 use freshet_env::Connection;
-use freshet_net::credentials::{Access, Logins};
+use freshet_net::credentials::{Access, Logins, Users, parse_verifier};
+use freshet_sql::statement::User;
 use freshet_sql::system::read_users;
+use freshet_types::roles::SourceRole;
 use freshet_types::{SqlError, SqlResult, SqlState};
+use pgwire::api::auth::sasl::scram::ScramSecret;
 use pgwire::error::PgWireError;
 use pgwire::messages::startup::{Authentication, PasswordMessageFamily};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, join, split};
@@ -36,14 +39,20 @@ pub async fn encrypt(mut socket: Connection, logins: &Logins) -> io::Result<(Con
     Ok((Box::new(join(io::Cursor::new(opening.to_be_bytes()).chain(reader), writer)), false))
 }
 
-/// Returns what the user may do, and the only tables that they may read, if there is such a list.
+/// Has the client prove its password: that in `users.toml` if the user is there, and else that of its `role` on the source.
 pub async fn authenticate(
     client: &mut Client,
     logins: &Logins,
     user: &str,
-) -> SqlResult<(Access, Option<Vec<String>>)> {
+    role: Option<&SourceRole>,
+) -> SqlResult<User> {
     let users = read_users(logins)?;
-    let ((secret, access), tables) = (users.challenge(user), users.tables_of(user).map(<[_]>::to_vec));
+    let (mut secret, mut access) = users.challenge(user);
+    let has_sources_password = access.is_none();
+    if let Some(of_role) = role.filter(|_| has_sources_password).and_then(|role| secret_of(role, user, &users)) {
+        // The role's own rights are the only limit.
+        (secret, access) = (of_role, Some(Access::ReadWrite));
+    }
     let refusal = |cause| match cause {
         PgWireError::InvalidPassword(_) => wrong_password(user),
         other => protocol_violation(format!("malformed SCRAM message: {other}")),
@@ -62,7 +71,24 @@ pub async fn authenticate(
     let signature = scram.on_client_final_message(&proof.data).map_err(refusal)?;
     let access = access.ok_or_else(|| wrong_password(user))?;
     client.replies.send(Authentication::SASLFinal(signature.into()));
-    Ok((access, tables))
+    let (may_write, tables) = (access == Access::ReadWrite, users.tables_of(user).map(Into::into));
+    Ok(User { name: user.into(), may_write, tables, has_sources_password, ..User::default() })
+}
+
+/// The client is not told why a role's password cannot be used, since that would show which roles there are.
+fn secret_of(role: &SourceRole, user: &str, users: &Users) -> Option<ScramSecret> {
+    let Some(verifier) = users.verifier_key().open(role.oid, &role.password.as_ref()?.sealed_verifier) else {
+        tracing::warn!(
+            user,
+            "the source's passwords cannot be read: give this node and its decoder the same users.toml"
+        );
+        return None;
+    };
+    let secret = parse_verifier(&verifier);
+    if secret.is_none() {
+        tracing::warn!(user, "the role's password is in MD5: set it again, with password_encryption = 'scram-sha-256'");
+    }
+    secret
 }
 
 async fn answer(client: &mut Client) -> SqlResult<PasswordMessageFamily> {

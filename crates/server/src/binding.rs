@@ -7,7 +7,7 @@ use freshet_sql::namespace::DATABASE;
 use freshet_sql::rights::BoundRole;
 use freshet_sql::scalar::truncated;
 use freshet_types::database::Database;
-use freshet_types::roles::SourceRole;
+use freshet_types::roles::{Password, SourceRole};
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 use crate::Server;
@@ -34,6 +34,17 @@ pub async fn await_source(
         Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this replica does not know the source's roles yet")
             .with_hint("Try again shortly. `freshet status` shows whether its decoder has reached the source."))
     })
+}
+
+/// The source's role of this name, if its password is known and has not expired. Fails while the node cannot tell.
+pub async fn role_with_password(name: &str, server: &Server) -> SqlResult<Option<SourceRole>> {
+    let (database, now) = (server.sessions.open()?, server.env.clock.now());
+    if !database.is_replica() || !server.source_defaults.follows_source() {
+        return Ok(None);
+    }
+    let Some(source) = server.source_defaults.get(&*database, Duration::ZERO).await? else { return Ok(None) };
+    let is_valid = |password: &Password| password.valid_until.is_none_or(|end| now <= end);
+    Ok(source.role(name).filter(|role| role.password.as_ref().is_some_and(is_valid)).cloned())
 }
 
 /// Fails unless `asked` names the followed database. Another may have the same tables, with other rows.

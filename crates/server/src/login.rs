@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use freshet_net::credentials::Access;
 use freshet_sql::activity::Activity;
 use freshet_sql::error::syntax_error;
 use freshet_sql::statement::User;
@@ -119,20 +118,21 @@ fn negotiate_version(client: &Client, startup: &Startup) -> SqlResult<()> {
 async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, is_encrypted: bool) -> SqlResult<User> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
     let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
-    let (access, tables) = match &server.logins {
-        None => (Access::ReadWrite, None),
-        Some(logins) if is_encrypted => authentication::authenticate(client, logins, name).await?,
-        Some(_) => {
-            return Err(refused("this node takes only encrypted connections")
-                .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
-        }
+    let Some(logins) = &server.logins else {
+        return Ok(User { name: name.as_str().into(), may_write: true, ..User::default() });
     };
-    Ok(User {
-        name: name.as_str().into(),
-        may_write: access == Access::ReadWrite,
-        tables: tables.map(Into::into),
-        ..User::default()
-    })
+    if !is_encrypted {
+        return Err(refused("this node takes only encrypted connections")
+            .with_hint("Connect with sslmode=verify-full, and sslrootcert set to the cluster's ca.crt."));
+    }
+    let role = binding::role_with_password(name, server).await;
+    match authentication::authenticate(client, logins, name, role.as_ref().ok().and_then(Option::as_ref)).await {
+        // The password may be right, and a client that is told otherwise does not try its next host.
+        Err(error) if role.is_err() && error.state == SqlState::INVALID_PASSWORD => {
+            Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the database system is not yet accepting connections"))
+        }
+        outcome => outcome,
+    }
 }
 
 fn requested_settings(startup: &Startup) -> SqlResult<Vec<(String, String)>> {

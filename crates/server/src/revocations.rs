@@ -79,7 +79,9 @@ impl Revocations {
 
 /// Why the user's session must end, if `users.toml` now gives them less than it did at the login.
 fn change_of_user(user: &User, users: &Users) -> Option<&'static str> {
-    let Some(access) = users.access_of(&user.name) else { return Some("its user has been removed") };
+    let Some(access) = users.access_of(&user.name) else {
+        return (!user.has_sources_password).then_some("its user has been removed");
+    };
     let has_lost_tables = users
         .tables_of(&user.name)
         .is_some_and(|now| user.tables.as_ref().is_none_or(|before| before.iter().any(|table| !now.contains(table))));
@@ -89,6 +91,9 @@ fn change_of_user(user: &User, users: &Users) -> Option<&'static str> {
 /// Notes whether the user's role is a superuser now. Returns why the session must end, if it must.
 fn follow_role(user: &User, source: &SourceDefaults, cache: &SourceDefaultsCache) -> Option<&'static str> {
     match (&user.role, source.role(&user.name)) {
+        _ if user.has_sources_password && !source.roles.as_ref()?.has_passwords => {
+            Some("the source's passwords no longer count")
+        }
         // Another node may have told us of the name only now.
         (None, None) => cache.has_been_a_role(&user.name).then_some("a role of the source has had its user's name"),
         (None, Some(_)) => Some("the source now has a role of its user's name"),

@@ -60,6 +60,11 @@ impl SourceDefaultsCache {
         SourceDefaultsCache { latest: Mutex::default(), role_names, binding }
     }
 
+    /// Whether the roles are the source's present ones, and not a kept copy's.
+    pub fn follows_source(&self) -> bool {
+        self.binding == Binding::ToSource
+    }
+
     /// Whether binding is [off](Binding::Off).
     pub fn binds_nobody(&self) -> bool {
         self.binding == Binding::Off

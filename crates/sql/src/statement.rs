@@ -61,6 +61,8 @@ pub struct User {
     pub role: Option<Arc<BoundRole>>,
     /// The role that counts in its place, after `SET ROLE` or within a `SECURITY DEFINER` function.
     pub assumed_role: Option<Arc<AssumedRole>>,
+    /// Whether they have logged in with their role's password, and are not in `users.toml`.
+    pub has_sources_password: bool,
     /// Whether they see every row although they are no role, as the operator of a kept copy does.
     pub bypasses_row_security: bool,
 }

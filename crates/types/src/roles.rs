@@ -7,12 +7,12 @@
 //! refused. Without that, `DROP ROLE` would give it every table. Decoders and replicas each keep the names in a
 //! file too, and exchange them, since a new copy of all tables starts from an empty store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
-use crate::{Format, KeyRange, Malformed, SqlResult, TableId};
+use crate::{Format, KeyRange, Malformed, SqlResult, TableId, Timestamp};
 
 /// The reserved table of the settings, which holds the roles too.
 pub(crate) const SETTINGS_TABLE: TableId = TableId::SETTINGS;
@@ -25,6 +25,12 @@ pub struct SourceRoles {
     pub by_name: BTreeMap<String, SourceRole>,
     /// PostgreSQL's built-in value of each setting that the database or a role sets and replicas do not know.
     pub built_in_values: BTreeMap<String, String>,
+    /// The names with a dot to which the server's own configuration gives a value, as far as they can be found.
+    #[serde(default)]
+    pub server_settings: BTreeSet<String>,
+    /// Whether the roles' passwords have been read.
+    #[serde(default)]
+    pub has_passwords: bool,
 }
 
 /// One row of `pg_roles`.
@@ -37,6 +43,16 @@ pub struct SourceRole {
     pub may_connect: bool,
     /// What `ALTER ROLE … SET` gives it in the followed database, as that was written.
     pub settings: BTreeMap<String, String>,
+    #[serde(default)]
+    pub password: Option<Password>,
+}
+
+/// A role's password.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password {
+    /// Its `rolpassword`, encrypted under a key from the nodes' credentials.
+    pub sealed_verifier: String,
+    pub valid_until: Option<Timestamp>,
 }
 
 impl SourceRoles {

@@ -1,6 +1,6 @@
 //! `freshet decoder`
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use freshet_decoder::{Decoder, DecoderOptions};
 use freshet_net::status::Role;
@@ -66,7 +66,7 @@ fn source_address(text: &str) -> Result<String, &'static str> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     process::free_huge_blocks_at_once();
-    let source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
+    let mut source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
     ensure!(source.is_some() || args.decoders.is_empty(), "--decoders is for a PostgreSQL source; leave it out");
     ensure!(args.decoders.len() <= 2, "a slot has at most two decoders; name two in --decoders");
     let others = args.decoders.into_iter().filter(|address| *address != args.node.peer_listen).collect();
@@ -85,6 +85,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
 
     let node = Node::open(Role::Decoder, &args.node, args.memory, Decoder::status)?;
+    if let Some(source) = source.as_mut().filter(|source| source.follows_passwords) {
+        let credentials = node.credentials.as_ref();
+        let credentials =
+            credentials.context("--source-passwords needs --credentials, or replicas would ask for no password")?;
+        source.verifier_key = Some(credentials.verifier_key()?.into());
+    }
     let peers = node.listen_for_peers(&args.node.peer_listen)?;
     let options = DecoderOptions { gossip: Some(node.monitor.clone()), ..options };
     let decoder = match source {

@@ -13,6 +13,7 @@ mod bound_users;
 mod certificates;
 mod files;
 mod network;
+mod sealing;
 mod stream;
 mod users;
 
@@ -24,13 +25,14 @@ pub use bound_users::BoundUsers;
 pub use certificates::certify;
 use freshet_env::Env;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
+pub use sealing::VerifierKey;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::NoServerSessionStorage;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
-pub use users::{Access, Users};
+pub use users::{Access, Users, parse_verifier};
 
 pub const AUTHORITY_CERTIFICATE: &str = "ca.crt";
 const AUTHORITY_KEY: &str = "ca.key";
@@ -76,6 +78,11 @@ impl Credentials {
     pub fn secure(&self, env: Env) -> Result<Env> {
         let network = network::MutualTls::new(env.network.clone(), self).with_context(|| self.mismatch())?;
         Ok(Env { network: Arc::new(network), ..env })
+    }
+
+    /// The key under which a source's passwords travel.
+    pub fn verifier_key(&self) -> Result<VerifierKey> {
+        Ok(Users::read(&self.dir)?.verifier_key())
     }
 
     pub fn logins(&self) -> Result<Logins> {

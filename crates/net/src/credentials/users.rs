@@ -12,6 +12,7 @@ use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret};
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::files;
+use crate::credentials::sealing::VerifierKey;
 
 const FILE: &str = "users.toml";
 const SALT_BYTES: usize = 16;
@@ -61,7 +62,7 @@ impl Users {
                 is_consistent,
                 "{name} has a list of tables, and so must be read-only; mend it with `freshet user set`"
             );
-            parse(&user.verifier)
+            parse_verifier(&user.verifier)
                 .with_context(|| format!("{name}'s verifier is damaged; renew it with `freshet user set`"))?;
         }
         Ok(users)
@@ -109,6 +110,11 @@ impl Users {
         self.users.iter().map(|(name, user)| (name.as_str(), user.access))
     }
 
+    /// The key under which a source's passwords travel.
+    pub fn verifier_key(&self) -> VerifierKey {
+        VerifierKey::from_secret(self.decoy.as_bytes())
+    }
+
     /// What to check a login against, and what it earns. Any name has a secret, so that one who is
     /// guessing cannot tell an unknown user from a wrong password.
     pub fn challenge(&self, name: &str) -> (ScramSecret, Option<Access>) {
@@ -116,12 +122,15 @@ impl Users {
         let (salt, key) = (digest.as_ref()[..SALT_BYTES].to_vec(), vec![0; KEY_BYTES]);
         let decoy =
             ScramSecret::Verifier { salt, iterations: SCRAM_ITERATIONS, stored_key: key.clone(), server_key: key };
-        self.users.get(name).and_then(|user| Some((parse(&user.verifier)?, Some(user.access)))).unwrap_or((decoy, None))
+        self.users
+            .get(name)
+            .and_then(|user| Some((parse_verifier(&user.verifier)?, Some(user.access))))
+            .unwrap_or((decoy, None))
     }
 }
 
-/// `SCRAM-SHA-256$iterations:salt$stored key:server key`
-fn parse(verifier: &str) -> Option<ScramSecret> {
+/// Reads `SCRAM-SHA-256$iterations:salt$stored key:server key`.
+pub fn parse_verifier(verifier: &str) -> Option<ScramSecret> {
     let parts: Vec<&str> = verifier.split(['$', ':']).collect();
     let ["SCRAM-SHA-256", iterations, salt, stored_key, server_key] = parts[..] else { return None };
     let bytes = |text| BASE64_STANDARD.decode(text).ok();

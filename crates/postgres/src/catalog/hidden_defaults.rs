@@ -9,7 +9,7 @@
 //!
 //! A default that neither shows stays hidden, and replicas refuse what depends on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_net::sql_client::Server;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
@@ -62,5 +62,16 @@ async fn read_files(names: &[&str], sql: &mut Connection) -> Result<Values> {
     let names: Vec<_> = names.iter().map(|name| escape_literal(name)).collect();
     let query = include_str!("file-settings.sql").replace("$NAMES", &names.join(", "));
     let (_, read): ([u8; 1], Result<Values, _>) = sql.ask_each_and_try("SELECT 1", &query).await?;
+    Ok(read.unwrap_or_default())
+}
+
+/// The names with a dot that the server's configuration sets. Replicas lack their values, and must not take them for unset.
+pub(super) async fn custom_names(sql: &mut Connection) -> Result<BTreeSet<String>> {
+    const FILED: &str = r"UNION SELECT name FROM pg_file_settings
+        UNION SELECT (regexp_matches(pg_read_file('postmaster.opts'), '(\w+[.][\w.]+)=', 'g'))[1]";
+    let filed = if sql.ask(MAY_READ_FILES).await? { FILED } else { "" };
+    let query = super::without_comments(include_str!("server-settings.sql")).replace("$FILED", filed);
+    // It fails if a function asks for an extension's setting that only a superuser may see.
+    let (_, read): ([u8; 1], Result<_, _>) = sql.ask_each_and_try("SELECT 1", &query).await?;
     Ok(read.unwrap_or_default())
 }

@@ -7,6 +7,7 @@ mod hidden_defaults;
 pub(crate) mod large_objects;
 pub(crate) mod mirror;
 pub(crate) mod overrides;
+pub(crate) mod passwords;
 pub(crate) mod poller;
 mod routines;
 pub(crate) mod rows;

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::{collations, currency, hidden_defaults, zones};
+use super::{collations, currency, hidden_defaults, passwords, zones};
 use crate::connection::Connection;
 use crate::connection::reopening::Reopener;
 use crate::{Interruption, Result, Source, catalog};
@@ -25,13 +25,15 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// A login that the source refuses is a line in its log, so it is not repeated at every look.
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 
-/// Of the defaults and the roles, the collations with their schemas, and the zones. The source's machine may get new libraries
+/// Of the defaults with the roles and all that may ask for a setting, the collations with their schemas, and the zones. The source's machine may get new libraries
 /// and rules at any time, so those are read every day.
 const FINGERPRINTS: &str = "
     SELECT json_build_array(
         (SELECT concat_ws(' ', pg_conf_load_time(), count(*), sum(hashint8(version))) FROM (
             SELECT xmin::text::int8 FROM pg_db_role_setting
             UNION ALL SELECT xmin::text::int8 FROM pg_auth_members
+            UNION ALL SELECT xmin::text::int8 FROM pg_policy
+            UNION ALL SELECT xmin::text::int8 FROM pg_proc WHERE oid >= 16384
             UNION ALL SELECT xmin::text::int8 FROM pg_database WHERE datname = current_database()
             UNION ALL SELECT hashtextextended(concat(rolname, rolsuper, rolinherit, rolcanlogin), oid::int8) FROM pg_roles
          ) AS versions (version)),
@@ -97,12 +99,19 @@ impl SettingsWatch {
 
     /// Reads what may have changed, and returns whether it has.
     async fn read_again(&mut self, sql: &mut Connection, source: &Source) -> Result<bool> {
-        let fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
+        let mut fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
+        if source.verifier_key.is_some() {
+            fingerprints[0] += &passwords::fingerprint(sql, source).await?;
+        }
         if fingerprints == self.fingerprints && self.retry_at.is_none_or(|at| Instant::now() < at) {
             return Ok(false);
         }
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
-        let Defaults { defaults, roles, is_worth_retrying } = read_defaults(&mut own, source).await?;
+        let Defaults { defaults, mut roles, is_worth_retrying } = read_defaults(&mut own, source).await?;
+        roles.server_settings = hidden_defaults::custom_names(sql).await?;
+        if let Some(key) = &source.verifier_key {
+            passwords::add(&mut roles, key, sql, source).await?;
+        }
         let collations = async {
             match fingerprints[1] == self.fingerprints[1] {
                 true => Ok(known.collations.clone()),

@@ -60,6 +60,9 @@ async fn find_problems(
 ) -> Result<Vec<(String, Option<Obstacle>)>> {
     problems.extend(server_problems(sql, source).await?);
     problems.extend(connection_problems(sql, source).await?);
+    if source.follows_passwords {
+        problems.extend(catalog::passwords::obstacle(sql, source).await?);
+    }
     let tables = catalog::schemas_over_any_link(sql, source).await?;
     problems.extend(publication_problems(sql, source).await?);
     problems.extend(misspellings(source, &tables));

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use freshet_types::database::View;
+use freshet_types::rights::RoleId;
 use freshet_types::{SqlError, SqlResult, Table, TableId};
 
 use super::execution::Execution;
@@ -16,6 +17,7 @@ use crate::statement::Context;
 pub struct Outset {
     pub view: Arc<dyn View>,
     search_path: Arc<SearchPath>,
+    role: Option<RoleId>,
     /// The table whose rows it will lock.
     locks: Option<TableId>,
     pub(super) stepping: Option<Stepping>,
@@ -30,6 +32,7 @@ impl Outset {
         Ok(Outset {
             view: execution.view().await?,
             search_path: execution.context.search_path.clone(),
+            role: execution.context.user.current_role(),
             locks,
             stepping: None,
         })
@@ -48,6 +51,14 @@ impl Outset {
     pub(super) fn context(&self, now: &Context) -> Option<Box<Context>> {
         let is_other = !Arc::ptr_eq(&self.search_path, &now.search_path);
         is_other.then(|| Box::new(Context { search_path: self.search_path.clone(), ..now.clone() }))
+    }
+
+    /// PostgreSQL would apply the first role's policies, and compute them as the second.
+    pub(super) fn check_role(&self, now: &Context) -> SqlResult<()> {
+        if self.role == now.user.current_role() {
+            return Ok(());
+        }
+        Err(SqlError::unsupported("beginning to read a cursor as another role than the one that opened it"))
     }
 
     /// The view has no rows of a table that has been emptied or copied since.

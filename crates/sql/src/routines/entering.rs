@@ -32,6 +32,10 @@ impl SettingValues for Overlaid {
         if name.eq_ignore_ascii_case(&self.name) { Some(&self.value) } else { self.outer.as_ref()?.get(name) }
     }
 
+    fn is_withheld(&self, name: &str) -> bool {
+        self.outer.as_ref().is_some_and(|outer| outer.is_withheld(name))
+    }
+
     fn checked(&self, _: &str, _: Option<&str>) -> SqlResult<String> {
         Err(SqlError::unsupported("changing a setting in a function"))
     }

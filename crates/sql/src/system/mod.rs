@@ -38,6 +38,7 @@ mod relations;
 mod roles;
 mod sessions;
 mod vacant;
+mod verifiers;
 mod view_queries;
 pub(crate) mod views;
 

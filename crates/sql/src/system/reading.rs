@@ -13,6 +13,7 @@ use freshet_value::locale::Locale;
 
 use super::SystemTable;
 use super::catalog::{Age, Catalog, Entries, Index};
+use super::verifiers::Verifiers;
 use crate::rights::Grants;
 use crate::statement::Context;
 
@@ -164,7 +165,10 @@ impl SystemRelation {
                 take(&wanted.iter().map(value).collect::<SqlResult<Vec<_>>>()?)
             }),
             Rows::Mirrored(relation) => {
-                let is_withheld = |at: &usize| relation.columns[*at].is_withheld;
+                let verifiers = Verifiers::among(&self.name, relation, wanted, view, context)?;
+                let is_withheld = |at: &usize| {
+                    relation.columns[*at].is_withheld && verifiers.as_ref().is_none_or(|it| it.column != *at)
+                };
                 let all_withheld = (0..self.columns.len()).all(|at| is_withheld(&at)).then_some(0);
                 let withheld = wanted.iter().copied().find(is_withheld).or(all_withheld);
                 let (schema, list) = LARGE_OBJECTS;
@@ -176,7 +180,10 @@ impl SystemRelation {
                         .with_hint("It is not replicated. Ask the source."));
                 }
                 relation.scan(view, |row| {
-                    let value = |&at: &usize| row[at].map_or(Ok(Value::Null), |text| parse(text, at));
+                    let value = |&at: &usize| match &verifiers {
+                        Some(verifiers) if verifiers.column == at => verifiers.of(row),
+                        _ => row[at].map_or(Ok(Value::Null), |text| parse(text, at)),
+                    };
                     take(&wanted.iter().map(value).collect::<SqlResult<Vec<_>>>()?)
                 })
             }

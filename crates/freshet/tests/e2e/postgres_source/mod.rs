@@ -43,6 +43,7 @@ mod owners_work;
 mod ownership;
 mod partitions;
 mod passing_states;
+mod passwords;
 mod positions;
 mod promises;
 mod protections;

@@ -8,8 +8,8 @@ use tokio_postgres::Client;
 use super::locales::answer;
 use super::promises::{PGOUTPUT, WAL, follow, wait_for_log};
 use super::roles::log_in;
-use super::{Trio, source_with};
-use crate::harness::{Postgres, assert_mentions, sql, wait_for};
+use super::{Trio, decoder_as, source_with};
+use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
 
 const READS: &str = r#"
     SELECT * FROM notes WHERE id < 9 ORDER BY id
@@ -25,6 +25,7 @@ const READS: &str = r#"
     SELECT (SELECT body FROM notes WHERE id = 2), 3 IN (SELECT id FROM notes)
     WITH members (team) AS (VALUES (3)) SELECT * FROM teams WHERE id IN (1, 2, 3) ORDER BY id
     SELECT motto FROM teams AS members, (VALUES (1)) AS teams (id) ORDER BY 1
+    SELECT row_security_active('notes'), row_security_active('bills'), row_security_active('folders')
     TABLE closed
     TABLE circular
     SELECT * FROM events ORDER BY id
@@ -69,9 +70,9 @@ const PRYING: &str = "
 async fn guarded_company() -> Trio {
     let postgres = Postgres::start_at_least(15, &["wal_level=logical"]).await;
     sql(&postgres.connect().await, include_str!("row_security.sql")).await;
-    let mut decoder = super::decoder_as("reader", &postgres.address, &[]);
+    let mut decoder = decoder_as("reader", &postgres.address, &[]);
     decoder.restart().await;
-    Trio { replica: crate::harness::Node::replica(&[&decoder], &[]).await, decoder, postgres }
+    Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
 }
 
 #[tokio::test]
@@ -159,6 +160,9 @@ async fn set_role_lasts_and_is_allowed_as_on_the_source() {
         }
     }
     assert_mentions(&answer(&trio.replica_as("stranger").await, "SET ROLE staff").await.unwrap_err(), &["42501"]);
+
+    let cursor = "BEGIN; SET ROLE staff; DECLARE c CURSOR FOR TABLE notes; RESET ROLE; FETCH ALL c";
+    assert_mentions(&answer(&trio.replica.connect().await, cursor).await.unwrap_err(), &["0A000"]);
 
     trio.run("ALTER ROLE gateway SET role = staff").await;
     let gateway = wait_for("the role's setting", async || {
@@ -265,5 +269,51 @@ async fn a_policy_follows_renames_and_an_open_snapshot_does_not_outlast_it() {
         }
         trio.catch_up(&trio.replica).await;
         ann.assert_same("SELECT * FROM notes ORDER BY id\nTABLE teams\nSELECT id FROM cards").await;
+    }
+}
+
+/// The functions and policies are in the manner of Supabase's, and the requests in that of PostgREST's.
+#[tokio::test]
+async fn policies_call_the_sources_functions() {
+    let trio = Trio::start(include_str!("row_security_functions.sql")).await;
+    let gateway = trio.sessions_of("authenticator").await;
+    for (role, user) in [("authenticated", 1), ("anon", 1), ("authenticated", 2), ("service_role", 3)] {
+        for by_row in ["on", "off"] {
+            let claims = format!(r#"{{"sub": "00000000-0000-0000-0000-{user:012}", "role": "{role}"}}"#);
+            let request = format!(
+                "BEGIN READ ONLY; SET LOCAL enable_nestloop = {by_row}
+                 SELECT set_config('search_path', 'public', true), set_config('role', '{role}', true), set_config('request.jwt.claims', '{claims}', true)
+                 WITH source AS (SELECT id FROM todos ORDER BY id LIMIT 3) SELECT count(t), coalesce(json_agg(t.id), '[]') FROM (SELECT * FROM source) t
+                 SELECT count(*) FROM accounts
+                 SELECT name FROM accounts WHERE id IN (1, 2) ORDER BY id
+                 SELECT todo_count(), all_todo_count(), who()
+                 SELECT id FROM my_todos() ORDER BY 1 LIMIT 3
+                 SELECT count(*) FROM todos WHERE current_user = 'service_role' OR pry(user_id)
+                 SELECT count(*) FROM vault
+                 ROLLBACK"
+            );
+            gateway.assert_same(&request).await;
+        }
+    }
+    let plan = async || sql(&gateway.replica, "SET ROLE authenticated; EXPLAIN SELECT * FROM todos").await.join("\n");
+    wait_for("a plan by the index", async || plan().await.contains("todos_by_user").then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_setting_of_the_servers_own_is_not_taken_for_unset() {
+    let postgres = Postgres::start_with(&["wal_level=logical", "app.lockdown=on", "app.region=north"]).await;
+    let schema =
+        "CREATE ROLE ann LOGIN IN ROLE pg_read_all_data; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+                  CREATE ROLE reader LOGIN REPLICATION; ALTER TABLE t OWNER TO reader, ENABLE ROW LEVEL SECURITY;
+                  GRANT CREATE ON DATABASE postgres TO reader;
+                  CREATE POLICY p ON t USING (current_setting('app.lockdown', true) IS NULL)";
+    sql(&postgres.connect().await, schema).await;
+    for (user, query) in [("reader", "TABLE t"), ("freshet", "SELECT current_setting('app.region', true)")] {
+        let mut decoder = decoder_as(user, &postgres.address, &["--slot", user]);
+        decoder.restart().await;
+        let replica = Node::replica(&[&decoder], &[]).await;
+        let ann = log_in(&replica.sql_address, "ann", "postgres").await.unwrap();
+        assert_mentions(&answer(&ann, query).await.unwrap_err(), &["0A000", "the source's configuration"]);
+        assert_eq!(answer(&ann, "SELECT current_setting('app.other', true)").await.unwrap(), ["NULL"]);
     }
 }

@@ -432,10 +432,20 @@ impl SettingValues for Values {
 
     fn get(&self, name: &str) -> Option<&str> {
         if name.contains('.') {
-            return self.others.custom_value(&name.to_ascii_lowercase());
+            // What has been undone is the server's value again, if that has one.
+            let name = name.to_ascii_lowercase();
+            return self
+                .others
+                .custom_value(&name)
+                .filter(|_| self.others.custom.contains_key(&name) || !self.is_withheld(&name));
         }
         let setting = find(name).ok()?;
         Some(self.changed.get(setting.name).map_or(setting.default, |value| value))
+    }
+
+    fn is_withheld(&self, name: &str) -> bool {
+        let roles = self.source.as_ref().and_then(|source| source.roles.as_ref());
+        roles.is_some_and(|roles| roles.server_settings.contains(&name.to_ascii_lowercase()))
     }
 
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {

@@ -30,6 +30,10 @@ fn current(a: Arguments<'_>) -> SqlResult<Value> {
     }
     match a.context.setting(name) {
         Some(value) => text(value),
+        None if a.context.settings.as_ref().is_some_and(|settings| settings.is_withheld(name)) => {
+            Err(SqlError::unsupported(format_args!("reading {name} from the source's configuration"))
+                .with_hint("Give it a value with SET, or with ALTER DATABASE on the source."))
+        }
         // The source has many settings that we lack. A name with a dot is none of those.
         None if a.values.get(1) == Some(&Value::Bool(true)) && (name.contains('.') || !a.context.has_source()) => {
             Ok(Value::Null)

@@ -5,6 +5,7 @@
 //! here, so tools leave that out of their lists.
 
 use freshet_types::Type::{Bool, Int2, Text};
+use freshet_types::rights::{RelationRights, SourceRights};
 use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::oid::OID;
 
@@ -22,7 +23,7 @@ macro_rules! readers {
             reader($name, &[$($ty,)* Text], Bool, |a| $body(Question::new(a, 0)?).map(Cell::value)),
             reader($name, &[Text, $($ty,)* Text], Bool, |a| $body(Question::new(a, 1)?).map(Cell::value)),
             reader($name, &[OID, $($ty,)* Text], Bool, |a| $body(Question::new(a, 1)?).map(Cell::value)),
-        )*]
+        )* reader("row_security_active", &[CLASS], Bool, |a| is_under_policies(a).map(Value::Bool))]
     };
 }
 
@@ -197,6 +198,16 @@ fn on_relation(q: &Question<'_>, wanted: Privileges, counts: impl Fn(i16) -> boo
     let Some((role, grants)) = &q.role else { return Ok(Some(q.by_access(wanted))) };
     let on_a_column = || grants.columns_with(*role, oid, wanted).into_iter().any(&counts);
     Ok(grants.on_relation(*role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
+}
+
+/// `row_security_active`. A login that is no role passes no policy.
+fn is_under_policies(a: Arguments<'_>) -> SqlResult<bool> {
+    let view = a.context.catalog()?.view();
+    let Some((rights, relation)) = SourceRights::read(view)?.zip(RelationRights::read(a.integer(0)? as u32, view)?)
+    else {
+        return Ok(false);
+    };
+    Ok(relation.binds(a.context.user.current_role().unwrap_or(PUBLIC), &rights.roles))
 }
 
 fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
