@@ -19,7 +19,7 @@ The price is that a join's keys do not narrow the scan of a guarded table.
 query starts again as a report, so merging always looked safe. It is not: the time that this takes would answer any question about a hidden row. So the barrier is lifted
 only where all conditions merely compare columns.
 
-**`EXPLAIN ANALYZE` is refused** under a policy. A scan's count of rows says whether a hidden key exists. PostgreSQL shows that count.
+**`EXPLAIN ANALYZE` is refused** under a policy. A scan's count of rows says whether a hidden key exists. PostgreSQL shows that count. A report's plain plan is withheld too, since the order of its joins follows from samples of all rows.
 
 **Upgrades.** 0.1.0 promised that such rows reach no node's disk, and operators may have placed replicas by that. A stream remembers which rule it was begun under, and
 keeps the old one until `--lift row-security`. Refusing to start was the other choice, but every old stream has that protection, whether or not it ever had such a table.

@@ -39,7 +39,8 @@ pub async fn await_source(
 /// The source's role of this name, if its password is known and has not expired. Fails while the node cannot tell.
 pub async fn role_with_password(name: &str, server: &Server) -> SqlResult<Option<SourceRole>> {
     let (database, now) = (server.sessions.open()?, server.env.clock.now());
-    if !database.is_replica() || !server.source_defaults.follows_source() {
+    // A longer name than the role's must not get around the entry that `users.toml` has for that.
+    if !database.is_replica() || !server.source_defaults.follows_source() || truncated(name) != name {
         return Ok(None);
     }
     let Some(source) = server.source_defaults.get(&*database, Duration::ZERO).await? else { return Ok(None) };

@@ -77,8 +77,10 @@ impl Pair {
             anyhow::Ok(plan.map(|rows| Vec::from_iter(rows.into_iter().flatten().flatten()).join("\n")))
         };
         Ok(match explain("ANALYZE").await? {
-            // A policy forbids that, so the plan must do. The nodes of a report's all end in "Exec".
-            Err(failure) if failure.sqlstate == DENIED => explain("").await?.ok().filter(|plan| !plan.contains("Exec")),
+            // A policy forbids that, so the plan must do.
+            Err(failure) if failure.sqlstate == DENIED => {
+                explain("").await?.ok().filter(|plan| !plan.starts_with("Report"))
+            }
             plan => plan.ok().filter(|plan| plan.lines().any(|line| line.starts_with("Rows: "))),
         })
     }

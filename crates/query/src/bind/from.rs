@@ -10,7 +10,7 @@ use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeries
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::lookup::{Allowed, Found};
 use freshet_sql::namespace::{Reference, is_only};
-use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value, ViewQuery};
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{element_type, is_integer};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
@@ -83,10 +83,9 @@ impl Binder<'_> {
                     _ => {
                         let Allowed { found, readable, policy } = self.find(&table)?;
                         match found {
-                            Found::Stored(table) => {
-                                let rows = self.stored(table.clone(), is_only(name))?;
-                                self.guarded(rows, &table, policy)?.held_to(&readable, table.column_numbers())
-                            }
+                            Found::Stored(table) => self
+                                .stored(table.clone(), is_only(name), policy)?
+                                .held_to(&readable, table.column_numbers()),
                             Found::System(table) => self.system_table(table)?.held_to(&readable, 1..),
                             Found::View(name, query) => self.expand_view(&name, query)?.held_to(&readable, 1..),
                         }
@@ -107,7 +106,7 @@ impl Binder<'_> {
         }
     }
 
-    fn stored(&mut self, table: Arc<Table>, is_only: bool) -> SqlResult<Relation> {
+    fn stored(&mut self, table: Arc<Table>, is_only: bool, policy: Option<Arc<ViewQuery>>) -> SqlResult<Relation> {
         let stored = StoredTable { view: self.view.clone(), table: table.clone() };
         let provider: Arc<dyn TableProvider> = if is_only || table.children.is_empty() {
             Arc::new(stored)
@@ -122,6 +121,11 @@ impl Binder<'_> {
             self.scan(&table.name, provider, columns)?.collated(table.columns.iter().map(Derivation::of_column));
         let scanned = scanned.declared(table.columns.iter().map(|column| column.declared));
         let mut relation = self.with_computed_columns(scanned, &table)?.named(Some(&name.schema), &name.table);
+        if let Some(policy) = policy {
+            let visible = self.guarded(relation, &table, policy)?;
+            // They are computed again, since one may fail for a hidden row. Only the policy uses those beneath.
+            relation = self.with_computed_columns(visible, &table)?.named(Some(&name.schema), &name.table);
+        }
         self.hide_later_columns(&table.name, &mut relation.attributes);
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
         for attribute in &mut relation.attributes {

@@ -207,10 +207,10 @@ impl<'a> Binder<'a> {
         let (query, explain) = Explain::of(statement)?;
         let relation = self.query(query)?;
         if let Some(options) = explain {
-            if options.analyzes {
-                self.check_may_analyze()?;
-            }
-            let plan = build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?;
+            let plan = match self.has_policy {
+                true => self.withheld_plan(options)?,
+                false => build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?,
+            };
             return Ok(Report { plan, columns: options.columns(), explain });
         }
         let relation = self.with_oids_as_names(relation)?;

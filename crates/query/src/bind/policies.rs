@@ -3,7 +3,9 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, lit};
 use freshet_sql::generated::expression;
+use freshet_sql::plan::Explain;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, ViewQuery};
 
 use super::Binder;
@@ -11,11 +13,11 @@ use super::relation::{Relation, build};
 use super::scope::Clause;
 use super::views::refusal;
 use crate::barrier::behind_barrier;
+use crate::error::Explained;
 
 impl Binder<'_> {
     /// The `rows` of `table` for which `policy` holds. The policy sees none of the names around it.
-    pub fn guarded(&mut self, rows: Relation, table: &Table, policy: Option<Arc<ViewQuery>>) -> SqlResult<Relation> {
-        let Some(policy) = policy else { return Ok(rows) };
+    pub fn guarded(&mut self, rows: Relation, table: &Table, policy: Arc<ViewQuery>) -> SqlResult<Relation> {
         if self.views.contains(&policy) {
             let message = format!("infinite recursion detected in policy for relation \"{}\"", table.names().table);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
@@ -34,12 +36,17 @@ impl Binder<'_> {
         Ok(Relation { plan: build(rows.plan, |plan| behind_barrier(plan.filter(condition)?))?, ..rows })
     }
 
-    /// Fails if the plan's counts of rows would tell of those that a policy hides.
-    pub fn check_may_analyze(&self) -> SqlResult<()> {
-        if !self.has_policy {
-            return Ok(());
+    /// What EXPLAIN answers for a report that reads under a policy. Its real plan follows from samples of all rows, and
+    /// its counts would say whether a hidden key exists.
+    pub fn withheld_plan(&self, options: Explain) -> SqlResult<LogicalPlan> {
+        if options.analyzes {
+            return Err(SqlError::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                "EXPLAIN ANALYZE would count rows that a policy hides",
+            )
+            .with_hint("Leave out ANALYZE, or use a role that bypasses row security."));
         }
-        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "EXPLAIN ANALYZE would count rows that a policy hides")
-            .with_hint("Leave out ANALYZE, or use a role that bypasses row security."))
+        let row = LogicalPlanBuilder::empty(true).project([lit("plan"), lit("Report under row security")]);
+        row.and_then(LogicalPlanBuilder::build).explained()
     }
 }

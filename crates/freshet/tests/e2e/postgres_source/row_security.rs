@@ -119,8 +119,8 @@ async fn indexes_serve_a_guarded_table_and_no_error_or_plan_tells_of_a_hidden_ro
         assert!(!plan.contains("Sort"), "{plan}");
     }
     sql(&ann.replica, "SET enable_nestloop = off").await;
-    let (hidden, absent) = ("SELECT body FROM notes WHERE id = 2999", "SELECT body FROM notes WHERE id = 3999");
-    assert_eq!(plan(hidden).await.replace("2999", "3999"), plan(absent).await);
+    let hidden = "SELECT body FROM notes WHERE id = 2999";
+    assert_eq!(plan(hidden).await, "Report under row security");
     for by_row in ["off", "on"] {
         let analysis = format!("SET enable_nestloop = {by_row}; EXPLAIN ANALYZE {hidden}");
         assert_mentions(&answer(&ann.replica, &analysis).await.unwrap_err(), &["42501"]);
@@ -161,7 +161,7 @@ async fn set_role_lasts_and_is_allowed_as_on_the_source() {
     }
     assert_mentions(&answer(&trio.replica_as("stranger").await, "SET ROLE staff").await.unwrap_err(), &["42501"]);
 
-    let cursor = "BEGIN; SET ROLE staff; DECLARE c CURSOR FOR TABLE notes; RESET ROLE; FETCH ALL c";
+    let cursor = "BEGIN; SET ROLE staff; DECLARE c CURSOR FOR SELECT * FROM notes; RESET ROLE; FETCH ALL c";
     assert_mentions(&answer(&trio.replica.connect().await, cursor).await.unwrap_err(), &["0A000"]);
 
     trio.run("ALTER ROLE gateway SET role = staff").await;
@@ -316,4 +316,17 @@ async fn a_setting_of_the_servers_own_is_not_taken_for_unset() {
         assert_mentions(&answer(&ann, query).await.unwrap_err(), &["0A000", "the source's configuration"]);
         assert_eq!(answer(&ann, "SELECT current_setting('app.other', true)").await.unwrap(), ["NULL"]);
     }
+}
+
+#[tokio::test]
+async fn a_virtual_column_is_computed_for_no_hidden_row() {
+    let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
+    let schema = "CREATE ROLE ann LOGIN IN ROLE pg_read_all_data; CREATE TABLE shown (id int PRIMARY KEY); INSERT INTO shown VALUES (1);
+                  CREATE TABLE t (id int PRIMARY KEY, body text, number int GENERATED ALWAYS AS (body::int) VIRTUAL);
+                  INSERT INTO t VALUES (1, '1'), (2, 'hunter'); ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+                  CREATE POLICY p ON t USING (id + 0 IN (SELECT id FROM shown))";
+    sql(&postgres.connect().await, schema).await;
+    let trio = follow(postgres, &[]).await;
+    let reads = "TABLE t\nSELECT id FROM t WHERE number > 0\nSELECT id FROM t WHERE id = 2 AND number > 0";
+    trio.sessions_of("ann").await.assert_same(&format!("{reads}\nSET enable_nestloop = off\n{reads}")).await;
 }
