@@ -4,7 +4,7 @@
 //! is safe without knowing of barriers. Only [plain comparisons](is_leakproof) are moved beneath one, to narrow the scan.
 
 use datafusion::common::Result;
-use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType};
 
 /// Tells a barrier from other limits. A query's own limit of so many rows is never reached either.
 const BARRIER_ROWS: usize = (1 << 56) - 1;
@@ -17,8 +17,8 @@ pub fn behind_barrier(rows: LogicalPlanBuilder) -> Result<LogicalPlanBuilder> {
 /// The plan beneath the barrier, if `plan` is one.
 pub fn beneath_barrier(plan: &LogicalPlan) -> Option<&LogicalPlan> {
     let LogicalPlan::Limit(limit) = plan else { return None };
-    let is_barrier =
-        limit.skip.is_none() && matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(BARRIER_ROWS))));
+    let is_barrier = matches!(limit.get_skip_type(), Ok(SkipType::Literal(0)))
+        && matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(BARRIER_ROWS))));
     is_barrier.then_some(&limit.input)
 }
 

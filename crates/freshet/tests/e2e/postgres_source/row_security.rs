@@ -125,6 +125,12 @@ async fn indexes_serve_a_guarded_table_and_no_error_or_plan_tells_of_a_hidden_ro
         let analysis = format!("SET enable_nestloop = {by_row}; EXPLAIN ANALYZE {hidden}");
         assert_mentions(&answer(&ann.replica, &analysis).await.unwrap_err(), &["42501"]);
     }
+
+    // This policy fails for one row, which a report meets unless the condition on the key narrows its scan.
+    trio.run("ALTER POLICY of_tenant ON bills USING (1 / (id - 2000) < 9)").await;
+    trio.catch_up(&trio.replica).await;
+    assert_mentions(&answer(&ann.replica, "SELECT count(*) FROM bills").await.unwrap_err(), &["22012"]);
+    assert_eq!(sql(&ann.replica, "SET enable_nestloop = off; SELECT count(*) FROM bills WHERE id < 9").await, ["8"]);
 }
 
 #[tokio::test]
