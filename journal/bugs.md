@@ -196,6 +196,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A revoked certificate passed, and a service's `sslmode` was ignored](bug-libpqs-safeguards-are-ignored.md)
 - Fixed: [A source that was given as keywords lost its `sslmode`](bug-keyword-string-loses-its-sslmode.md)
 - Fixed: [An ordinary user of the source had code run with the decoder's rights](bug-source-user-runs-code-as-decoder.md)
+- Fixed: [A policy on a whole row ignored an excluded column](bug-policy-on-a-partial-row.md)
 - Fixed: [Row security was bypassed through partitions and children](bug-row-security-partitions-readable.md)
 - Fixed: [An excluded column's values reached the disks if a job added it](bug-excluded-new-column-reaches-disks.md)
 - Fixed: [`cluster up` forgot exclusions and credentials](bug-cluster-up-forgets-excluded-columns.md)

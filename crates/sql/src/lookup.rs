@@ -9,6 +9,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 
 use crate::access::{Permit, Readable, Request};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
+use crate::policies;
 use crate::statement::Context;
 use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
@@ -143,6 +144,7 @@ fn find_exactly(
     let Permit { readable, policy } = match &found {
         Found::Stored(table) => {
             let permit = request.check(|| Mirror::table_oid(table.id, view), context, view)?;
+            policies::check_rows_are_whole(table, permit.policy.as_deref().into_iter().chain(within))?;
             view.check_available(table).map(|()| permit)?
         }
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,

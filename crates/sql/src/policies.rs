@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::rights::{POLICIES_SCHEMA, Policy, RoleId, Roles};
-use freshet_types::{Malformed, SqlError, SqlResult, SqlState, TableName, ViewQuery};
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 use freshet_value::locale::SourceOverrides;
 
 use crate::setting::switch;
@@ -82,4 +82,13 @@ impl Guarded<'_> {
         )
         .with_hint("Try again shortly. They cannot be read while the source has the table locked.")
     }
+}
+
+/// Fails if `table` lacks an excluded column, and a policy among the `texts` that read it may use its whole row. That
+/// could let through a row which the source hides. The source prints any whole row as `name.*`.
+pub(crate) fn check_rows_are_whole<'a>(table: &Table, mut texts: impl Iterator<Item = &'a ViewQuery>) -> SqlResult<()> {
+    if table.excluded_columns.is_empty() || !texts.any(|text| text.reader.is_some() && text.sql.contains(".*")) {
+        return Ok(());
+    }
+    Err(SqlError::unsupported(format_args!("a whole row in a policy, beside the excluded columns of {},", table.name)))
 }

@@ -8,13 +8,19 @@
 
 use freshet_types::{SqlError, SqlResult, SqlState};
 
-use super::Binder;
 use super::relation::Attribute;
+use super::{Binder, refuse};
 
 impl Binder<'_> {
     /// Whether a name with no table before it may, on the source, mean an excluded column.
     pub fn may_mean_excluded(&self, name: &str) -> bool {
         self.excluded_columns.iter().any(|excluded| excluded == name)
+    }
+
+    /// Fails if a whole row may lack an excluded column where a policy could rest on it: beneath one, or in a function.
+    pub fn check_row_may_be_partial(&self) -> SqlResult<()> {
+        let may_guard = self.context.frame.depth > 0 || self.views.iter().any(|text| text.reader.is_some());
+        refuse(may_guard && !self.excluded_columns.is_empty(), "a whole row here, beside an excluded column,")
     }
 
     /// Fails if, on the source, a NATURAL JOIN whose sides have these columns may compare an excluded one too.

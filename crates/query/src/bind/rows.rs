@@ -101,6 +101,7 @@ impl Binder<'_> {
         // That of a function would be its value, and not an object.
         refuse(matches!(columns[..], [only] if only.is_function_value), "the whole row of a function")?;
         refuse(columns.iter().any(|column| column.is_renamed), "the whole row of a table whose columns have aliases")?;
+        self.check_row_may_be_partial()?;
         let (has_key, mut members) = (columns[0].key.is_some(), Vec::new());
         for column in columns.into_iter().filter(|column| !column.is_system) {
             members.extend([name(column.name.clone()), seen_from(depth, column.if_granted()?)]);

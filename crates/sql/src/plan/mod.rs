@@ -224,7 +224,6 @@ impl Plan {
         let context = as_bound.as_deref().unwrap_or(context);
         let mut execution = Execution::new(txn, context).with_parameters(&self.signature.parameters, parameters);
         if let Some(outset) = outset {
-            outset.check_role(context)?;
             execution.go_back_to(outset.view.clone());
             execution.stepping = outset.stepping.as_ref();
         }

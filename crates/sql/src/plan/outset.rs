@@ -5,19 +5,19 @@
 use std::sync::Arc;
 
 use freshet_types::database::View;
-use freshet_types::rights::RoleId;
 use freshet_types::{SqlError, SqlResult, Table, TableId};
 
 use super::execution::Execution;
 use super::stepping::Stepping;
 use super::target::Subject;
 use crate::namespace::SearchPath;
-use crate::statement::Context;
+use crate::rights::AssumedRole;
+use crate::statement::{Context, User};
 
 pub struct Outset {
     pub view: Arc<dyn View>,
     search_path: Arc<SearchPath>,
-    role: Option<RoleId>,
+    role: Option<Arc<AssumedRole>>,
     /// The table whose rows it will lock.
     locks: Option<TableId>,
     pub(super) stepping: Option<Stepping>,
@@ -32,7 +32,7 @@ impl Outset {
         Ok(Outset {
             view: execution.view().await?,
             search_path: execution.context.search_path.clone(),
-            role: execution.context.user.current_role(),
+            role: execution.context.user.assumed_role.clone(),
             locks,
             stepping: None,
         })
@@ -47,18 +47,12 @@ impl Outset {
         self.stepping.get_or_insert_default().rows_max = usize::try_from(rows_max).unwrap_or(usize::MAX);
     }
 
-    /// The context to go on with, if the session's has another search path by now.
+    /// The context to go on with, if the session's has another search path or role by now.
     pub(super) fn context(&self, now: &Context) -> Option<Box<Context>> {
-        let is_other = !Arc::ptr_eq(&self.search_path, &now.search_path);
-        is_other.then(|| Box::new(Context { search_path: self.search_path.clone(), ..now.clone() }))
-    }
-
-    /// PostgreSQL would apply the first role's policies, and compute them as the second.
-    pub(super) fn check_role(&self, now: &Context) -> SqlResult<()> {
-        if self.role == now.user.current_role() {
-            return Ok(());
-        }
-        Err(SqlError::unsupported("beginning to read a cursor as another role than the one that opened it"))
+        let is_other = !Arc::ptr_eq(&self.search_path, &now.search_path)
+            || self.role.as_ref().map(Arc::as_ptr) != now.user.assumed_role.as_ref().map(Arc::as_ptr);
+        let user = || User { assumed_role: self.role.clone(), ..now.user.clone() };
+        is_other.then(|| Box::new(Context { search_path: self.search_path.clone(), user: user(), ..now.clone() }))
     }
 
     /// The view has no rows of a table that has been emptied or copied since.

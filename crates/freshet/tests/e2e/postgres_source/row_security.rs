@@ -168,7 +168,7 @@ async fn set_role_lasts_and_is_allowed_as_on_the_source() {
     assert_mentions(&answer(&trio.replica_as("stranger").await, "SET ROLE staff").await.unwrap_err(), &["42501"]);
 
     let cursor = "BEGIN; SET ROLE staff; DECLARE c CURSOR FOR SELECT * FROM notes; RESET ROLE; FETCH ALL c";
-    assert_mentions(&answer(&trio.replica.connect().await, cursor).await.unwrap_err(), &["0A000"]);
+    trio.sessions_of("freshet").await.assert_same(cursor).await;
 
     trio.run("ALTER ROLE gateway SET role = staff").await;
     let gateway = wait_for("the role's setting", async || {
@@ -335,4 +335,30 @@ async fn a_virtual_column_is_computed_for_no_hidden_row() {
     let trio = follow(postgres, &[]).await;
     let reads = "TABLE t\nSELECT id FROM t WHERE number > 0\nSELECT id FROM t WHERE id = 2 AND number > 0";
     trio.sessions_of("ann").await.assert_same(&format!("{reads}\nSET enable_nestloop = off\n{reads}")).await;
+}
+
+#[tokio::test]
+async fn a_policy_is_refused_that_could_rest_on_an_excluded_column() {
+    let schema = "
+        CREATE ROLE ann IN ROLE pg_read_all_data; CREATE TABLE users (id int PRIMARY KEY, password text);
+        INSERT INTO users VALUES (1, 'hunter'); ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON users USING (true);
+        CREATE VIEW open AS SELECT id FROM users u WHERE to_jsonb(u) ->> 'password' IS NULL;
+        CREATE FUNCTION is_open(u users) RETURNS bool LANGUAGE sql AS $$SELECT to_jsonb(u) ->> 'password' IS NULL$$;
+        CREATE FUNCTION has_none(int) RETURNS bool LANGUAGE sql SECURITY DEFINER
+            AS $$SELECT to_jsonb(u) ->> 'password' IS NULL FROM users u WHERE id = $1$$";
+    let (trio, query) = (
+        Trio::start_with(schema, &["--exclude-columns", "password"]).await,
+        "SET ROLE ann; SELECT id FROM users WHERE id = 1",
+    );
+    assert_eq!(trio.read(query).await, ["1"]);
+    for condition in [
+        "password IS NULL",
+        "to_jsonb(users) ->> 'password' IS NULL",
+        "id IN (SELECT id FROM open)",
+        "is_open(users)",
+        "has_none(id)",
+    ] {
+        trio.run(&format!("ALTER POLICY p ON users USING ({condition})")).await;
+        assert_mentions(&answer(&trio.catch_up(&trio.replica).await, query).await.expect_err(condition), &["0A000"]);
+    }
 }

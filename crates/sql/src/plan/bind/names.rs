@@ -139,7 +139,10 @@ impl QueryBinder<'_> {
     pub(super) fn whole_row(&mut self, table: &Reference<'_>) -> SqlResult<Vec<Item>> {
         let found = self.levels.iter().rev().find_map(|level| Some((&level.names, level.names.relation(table)?)));
         let (names, relation) = found.ok_or_else(|| table.not_in_from())?;
-        refuse(&[(!names.relations[relation].has_plain_row, "this whole row here")])?;
+        // The query engine decides whether a policy could rest on a row that lacks an excluded column.
+        let may_be_partial = (self.within.is_some() || self.context.frame.depth > 0)
+            && self.reads.iter().filter_map(|(read, _)| read.table()).any(|table| !table.excluded_columns.is_empty());
+        refuse(&[(may_be_partial || !names.relations[relation].has_plain_row, "this whole row here")])?;
         names.columns_of(Some(relation)).map(|column| column.used(&mut self.slots)).collect()
     }
 }
