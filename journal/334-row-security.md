@@ -29,3 +29,13 @@ keeps the old one until `--lift row-security`. Refusing to start was the other c
 **`current_setting(name, true)`** was an error for any setting that the session lacked, since `postgresql.conf` may set a name that no catalog lists. Policies need
 the NULL. The decoder now tries the names that policies, functions and views ask for, and those in the server's files if it may read them. Replicas refuse the ones that
 have a value there. What is left: a name that only a client's query uses, set in files that the decoder may not read, gives NULL.
+
+**Random queries.** `freshet-differential run --rights` changes roles, grants and policies after every 125 queries. Behind PostgreSQL 15, seeds 1 to 3 with `pgoutput` and 4 to 6
+with the WAL, in the plain and the nested schedule:
+
+| The source | The replica |
+|---|---|
+| answered 32,723 | answered 31,236 alike, refused 1,487, and got none wrong |
+| denied 3,715 | answered none of those |
+
+The first policies were so strict that most answers were empty, which tried little. In the nested schedule half still are, so its test asks for rows in only a third.
