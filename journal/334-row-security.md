@@ -39,3 +39,4 @@ with the WAL, in the plain and the nested schedule:
 | denied 3,715 | answered none of those |
 
 The first policies were so strict that most answers were empty, which tried little. In the nested schedule half still are, so its test asks for rows in only a third.
+Some of the refusals are `42501`. PostgreSQL 15 checks no grant in a subquery that its plan drops, as when the other side of a join is provably empty. A replica does.
