@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use freshet_monitor::overview::Observation;
+use freshet_net::status::Role;
 pub use last::{last_started, remember};
 pub use layout::Layout;
 pub use manifest::{LocalNode, Manifest};
@@ -42,8 +43,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the nodes that are not running already.
-    pub fn start(dir: &Path, layout: &Layout) -> anyhow::Result<Cluster> {
+    /// Starts the nodes that are not running already. `source` has the decoders' settings for PostgreSQL.
+    pub fn start(dir: &Path, layout: &Layout, source: Option<&str>) -> anyhow::Result<Cluster> {
         let dir = fs::create_dir_all(dir).and_then(|()| dir.canonicalize()).with_context(|| {
             format!("cannot make {}; give --dir a directory that this user may write", dir.display())
         })?;
@@ -64,6 +65,9 @@ impl Cluster {
                 let (name, dir) = (old.name, dir.display());
                 bail!("{name} is running with other settings; run `freshet cluster down --dir {dir}` first");
             }
+        }
+        if let Some(settings) = source.filter(|&settings| kept_source(&dir).as_deref() != Some(settings)) {
+            keep_source(&dir, settings, &cluster.manifest)?;
         }
         for (index, node) in cluster.manifest.nodes.iter_mut().enumerate() {
             if let Some(pid) = directory::holder(&node.data) {
@@ -180,17 +184,20 @@ pub fn kept_source(dir: &Path) -> Option<String> {
 }
 
 /// Writes the decoder's settings for a PostgreSQL source, where only this user can read them.
-pub fn keep_source(dir: &Path, settings: &str) -> anyhow::Result<()> {
+/// Decoders that have other settings are stopped, and replicas answer from what they have meanwhile.
+fn keep_source(dir: &Path, settings: &str, manifest: &Manifest) -> anyhow::Result<()> {
     const OWNER_ONLY: u32 = 0o600;
     let path = dir.join(layout::SOURCE_FILE);
-    if fs::read_to_string(&path).is_ok_and(|kept| kept == settings) {
-        return Ok(());
-    }
-    if Manifest::read(dir).is_ok_and(|old| old.nodes.iter().any(|node| directory::holder(&node.data).is_some())) {
+    let stream =
+        |settings: &str| settings.parse().ok().map(|mut all: toml::Table| ["source", "slot"].map(|it| all.remove(it)));
+    let is_running = manifest.nodes.iter().any(|node| directory::holder(&node.data).is_some());
+    if is_running && kept_source(dir).and_then(|kept| stream(&kept)) != stream(settings) {
         bail!("the cluster is running with another source; run `freshet cluster down --dir {}` first", dir.display());
     }
-    fs::create_dir_all(dir)
-        .and_then(|()| File::options().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&path))
+    if stop(manifest.nodes.iter().filter(|node| node.role == Role::Decoder)) > 0 {
+        eprintln!("Restarting the decoders with the new settings. Replicas go on answering.");
+    }
+    (File::options().write(true).create(true).truncate(true).mode(OWNER_ONLY).open(&path))
         .and_then(|mut file| file.write_all(settings.as_bytes()))
         .with_context(|| format!("cannot write {}; give --dir a directory that this user may write", path.display()))
 }

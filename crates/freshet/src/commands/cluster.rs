@@ -17,6 +17,7 @@ const UP_EXAMPLES: &str = "\
 Each node keeps its data in DIR/NAME and its log in DIR/NAME.log. DIR/cluster.json lists the nodes, with the
 command that starts each. On a directory that has been used, `up` keeps the data and starts what is not running.
 Give it the same flags each time: it refuses to drop an exclusion without --lift, or --credentials without --insecure.
+With other --tables or --exclude it restarts only the decoders, and replicas go on answering.
 
 Examples:
   freshet cluster up --dir /tmp/freshet
@@ -79,11 +80,11 @@ async fn up(args: UpArgs) -> anyhow::Result<()> {
         if let Some(kept) = cluster::kept_source(&args.dir) {
             args.postgres.check_keep(url, &kept, args.layout.decoders() == 1)?;
         }
-        cluster::keep_source(&args.dir, &args.postgres.config(url))?;
     }
 
     let mut signals = StopSignals::catch()?.and_hangup()?;
-    let mut cluster = Cluster::start(&args.dir, &args.layout)?;
+    let source = args.layout.source.as_ref().map(|url| args.postgres.config(url));
+    let mut cluster = Cluster::start(&args.dir, &args.layout, source.as_deref())?;
     cluster::remember(&args.dir);
     tokio::select! {
         ready = cluster.ready() => ready?,

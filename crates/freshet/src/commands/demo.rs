@@ -100,7 +100,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     );
     let passed_on = PassedOn { apply: args.apply, retain: Some(RETAIN), ..PassedOn::default() };
     let layout = Layout { voters: 1, replicas, regions: 1, decoders: Some(decoders), source: None, port: 0, passed_on };
-    let mut cluster = Cluster::start(directory.path(), &layout)?;
+    let mut cluster = Cluster::start(directory.path(), &layout, None)?;
 
     let report = tokio::select! {
         report = run_night(&mut cluster, &night) => report?,

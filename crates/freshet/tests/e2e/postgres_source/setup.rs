@@ -152,3 +152,18 @@ async fn tables_are_chosen_by_name_in_any_schema() {
     trio.assert_same("billing.orders").await;
     assert!(trio.replica.connect().await.simple_query("SELECT * FROM orders").await.is_err());
 }
+
+#[tokio::test]
+async fn tables_are_added_and_taken_away_while_the_replica_keeps_its_sessions() {
+    let others = "CREATE TABLE lines (id int PRIMARY KEY); CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO lines VALUES (1)";
+    let (postgres, site) = (source_with(&format!("{ORDERS} {others}")).await, Site::new());
+    let up = |flags: &str| site.up(&format!("--replicas 1 --detach --source {} {flags}", postgres.url()));
+    output_of(&mut up("--tables orders,notes"));
+    let reader = connect(&site.url(1)).await.unwrap();
+
+    output_of(&mut up("--tables orders,lines"));
+    wait_for("the new table", async || reader.simple_query("TABLE lines").await.ok()).await;
+    assert_eq!(sql(&reader, "TABLE lines").await, ["1"]);
+    assert!(reader.simple_query("TABLE notes").await.is_err());
+    assert_mentions(&error_of(&mut up("--tables orders,lines --slot other")), &["another source"]);
+}
