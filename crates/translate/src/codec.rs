@@ -21,7 +21,7 @@ use freshet_types::change::{KEY_BYTES_MAX, OLD_ROW_BYTES_MAX, ROW_BYTES_MAX};
 use freshet_types::partial::PartialRow;
 use freshet_types::row::Field;
 use freshet_types::{Change, Op, TableId, Type, Value, key};
-use freshet_value::format::parse_printed;
+use freshet_value::format::{parse_binary, parse_printed};
 
 use super::layout::{Layout, SentColumn};
 use super::pgoutput::{Datum, Oid, Row};
@@ -234,7 +234,7 @@ impl Codec {
                     Field::Text(utf8(column, text)?.as_bytes()).encode(row);
                     uses.extend(type_use(column, None));
                 }
-                Datum::Text(_) | Datum::Stored(_) => {
+                Datum::Text(_) | Datum::Stored(_) | Datum::Binary(_) => {
                     let value = self.parse(index, datum)?;
                     Field::from(&value).encode(row);
                     uses.extend(type_use(column, Some(&value)));
@@ -263,6 +263,7 @@ impl Codec {
         let column = &self.columns[index];
         let value = match datum {
             Datum::Text(text) => parse_printed(utf8(column, text)?, column.ty).ok(),
+            Datum::Binary(bytes) => parse_binary(bytes, column.ty).ok(),
             Datum::Stored(bytes) => match self.printers.get(index) {
                 Some(Some(printer)) => printer.print(bytes).map(Value::Text).ok(),
                 _ => freshet_pgwal::value::read(bytes, column.ty).ok(),

@@ -71,6 +71,8 @@ pub enum Datum<'a> {
     Text(&'a [u8]),
     /// As the source stores it. Only the physical WAL has these.
     Stored(&'a [u8]),
+    /// In the protocol's binary format. Only copies have these.
+    Binary(&'a [u8]),
 }
 
 pub type Row<'a> = SmallVec<[Datum<'a>; 16]>;

@@ -5,6 +5,7 @@ pub(crate) mod hosts;
 mod keepalive;
 pub(crate) mod login;
 pub(crate) mod names;
+pub(crate) mod pipeline;
 pub(crate) mod reopening;
 pub(crate) mod wal;
 
@@ -200,19 +201,18 @@ impl Connection {
         statements: &str,
         mut take: impl FnMut(u8, &[u8]) -> Result<()>,
     ) -> Result<Option<Refusal>> {
-        self.attempt_choosing(statements, &mut take, |_, _| true, |take, tag, body| take(tag, body)).await
+        self.send_query(statements).await?;
+        self.read_answer(&mut take, |_, _| true, |take, tag, body| take(tag, body)).await
     }
 
-    /// The same, but `wants` is first told the size of each row. One that it declines is dropped as it arrives.
-    pub async fn attempt_choosing<T>(
+    /// Reads until the server is ready. A row whose size `wants` declines is dropped as it arrives.
+    async fn read_answer<T>(
         &mut self,
-        statements: &str,
         answer: &mut T,
         wants: impl Fn(&mut T, usize) -> bool,
         mut take: impl FnMut(&mut T, u8, &[u8]) -> Result<()>,
     ) -> Result<Option<Refusal>> {
         let mut refusal = None;
-        self.send_query(statements).await?;
         loop {
             if let (b'D', bytes @ ..=MESSAGE_BYTES_MAX) = self.await_header().await?
                 && !wants(answer, bytes)

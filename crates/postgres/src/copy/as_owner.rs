@@ -18,6 +18,7 @@ use crate::connection::{Connection, array};
 use crate::publication::event_triggers;
 
 pub(super) const NOT_ALLOWED: &str = "42501";
+pub(super) const FETCH: &str = "FETCH ALL FROM copied";
 
 /// An owner who may use every schema can alter the procedure, though not its body. So that relies on no search path, and goes on
 /// only if it runs as a definer, which is the one way to be neither the session's user nor its role.
@@ -85,14 +86,14 @@ impl Owner {
         }
     }
 
-    /// Statements that answer as `select` does. `DECLARE` makes the cursor only after the plan. With `OPEN`, a function could close
+    /// A statement after which [`FETCH`] answers as `select` does. `DECLARE` makes the cursor only after the plan. With `OPEN`, a function could close
     /// it meanwhile, and give its name to one that we would then run.
     pub fn run(&self, select: &str) -> String {
         let store = format!(
             "DECLARE copied SCROLL CURSOR FOR WITH stored AS MATERIALIZED ({select}) TABLE stored;
              MOVE FORWARD ALL IN copied; MOVE ABSOLUTE 0 IN copied"
         );
-        format!("CALL {}({}); FETCH ALL FROM copied", self.procedure(), escape_literal(&store))
+        format!("CALL {}({})", self.procedure(), escape_literal(&store))
     }
 
     pub fn obstacle(&self, table: &TableSchema, message: &str) -> Obstacle {

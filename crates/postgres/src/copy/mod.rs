@@ -5,6 +5,7 @@
 //! A table that cannot be read fails by itself, and the others go on.
 
 pub(crate) mod as_owner;
+mod columns;
 mod generated;
 mod guard;
 mod lookout;

@@ -2,7 +2,7 @@
 //!
 //! Whoever waits for a table's lock makes all the application's statements queue behind it. So the reader takes
 //! a table in short queries, and ends each with `ROLLBACK TO SAVEPOINT`, which frees the lock and keeps the
-//! snapshot. The server runs the query and the rollback as one message, and the answer is small enough for the
+//! snapshot. The server gets the query and the rollback in one write, and the answer is small enough for the
 //! socket's buffers, so the lock is freed even if we are slow to read it. If it does not fit, and we are paused or
 //! cut off, the server hangs up after a second, and we connect again.
 //!
@@ -20,11 +20,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use freshet_pgwal::event::Tid;
 use freshet_translate::copies::Extent;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
-use freshet_translate::schema::{Obstacle, TableSchema};
+use freshet_translate::schema::Obstacle;
 use freshet_translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
-use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Run};
-use postgres_protocol::escape::{escape_identifier, escape_literal};
+use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
 use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
@@ -32,8 +31,9 @@ use tokio::time::Instant;
 use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
 use super::planned_code::PlannedCode;
-use super::{Copied, Failure, Mark, RUNS_QUEUED_MAX, Stretch, Target, WIDE_TURN, Work, generated, guard};
+use super::{Copied, Failure, Mark, RUNS_QUEUED_MAX, Stretch, Target, WIDE_TURN, Work, columns, generated, guard};
 use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
+use crate::connection::pipeline::Pipeline;
 use crate::connection::{Connection, Refusal, wal};
 use crate::history::landmark;
 use crate::publication::event_triggers;
@@ -51,6 +51,8 @@ const STATEMENT_TIMEOUT: &str = "SET LOCAL statement_timeout = '100ms'";
 /// With the table locked, we must not wait for one of its indexes. Nor for the table, without a lookout.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '20ms'";
 pub(super) const LOCK_NOT_AVAILABLE: &str = "55P03";
+/// In case we are cut off between two packets of one write.
+const HANG_UP_MIDWAY: &str = "SET LOCAL idle_in_transaction_session_timeout = '1s'";
 const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
 pub(super) const QUERY_CANCELED: &str = "57014";
 /// The server drops a connection's procedures all at once, with a lock on each. It has room for 64 locks a connection.
@@ -97,9 +99,12 @@ struct Answer {
     rows: usize,
     bytes: usize,
     /// The `ctid` of the last row that was kept.
-    last: Vec<u8>,
-    /// Each is enough for one run.
-    changes: Vec<Vec<u8>>,
+    last: Tid,
+    /// For each item of a row. Empty if all are text.
+    are_binary: Vec<bool>,
+    /// These were packed while the server was still at work on the rest.
+    runs: Vec<Run>,
+    changes: Vec<u8>,
     is_cut_short: bool,
     has_met_lock: bool,
     has_wide_row: bool,
@@ -173,13 +178,7 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn read(&mut self, Stretch { target, pages }: &Stretch) -> Result<Result<(), Failure>> {
-        // A value that replicas will not hold is not asked for, since it may be too long for a row.
-        let columns = target.schema.columns.iter().map(|column| match column.unreadable_type {
-            None => format!(", {}", escape_identifier(&column.name)),
-            Some(_) => ", NULL".into(),
-        });
-        let columns: String = columns.chain(generated::comparisons(&target.schema)).collect();
-        let select = format!("SELECT ctid{columns} FROM ONLY {}", sql_name(&target.schema));
+        let select = format!("SELECT {} FROM ONLY {}", columns::list(&target.schema), sql_name(&target.schema));
         let printing = guard::usual_printing(&target.schema, self.transcoder.is_some());
         let rest = format!("ctid < '({},0)' {} AND {printing}", pages.end, self.recency(&target.extent));
         let mut last = format!("({},0)", pages.start);
@@ -200,9 +199,8 @@ impl<'a> Reader<'a> {
                 Err(failure) => return Ok(Err(failure)),
             };
             let wide_turn = wide_turn.or(answer.wide_turn.take());
-            for changes in answer.changes.drain(..).filter(|changes| !changes.is_empty()) {
-                let run = Run::pack(&changes)?;
-                drop(changes);
+            answer.pack()?;
+            for run in answer.runs.drain(..) {
                 self.work.send(Copied::Rows(run)).await;
             }
             if wide_turn.is_some() {
@@ -222,7 +220,7 @@ impl<'a> Reader<'a> {
                 if answer.rows == 0 && !answer.has_met_wide_row { most } else { fitting.min(most) }.max(1),
             );
             if answer.rows > 0 {
-                last = String::from_utf8_lossy(&answer.last).into();
+                last = format!("({},{})", answer.last.page, answer.last.offset);
             }
         }
     }
@@ -318,16 +316,20 @@ impl<'a> Reader<'a> {
         {
             return Ok(Err(Failure::Unfit(obstacle)));
         }
-        let query = owner.map_or_else(|| select.to_owned(), |owner| owner.run(select));
+        let (call, query) = owner.map_or((String::new(), select), |owner| (owner.run(select), as_owner::FETCH));
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
-        let statements = format!(
+        let before = format!(
             "{patience}; {}; {LOCK_TIMEOUT}; {guard}; \
-             SELECT pg_relation_size({}); {}; {timeout}; {query}; {UNLOCK}",
+             SELECT pg_relation_size({}); {}; {HANG_UP_MIDWAY}; {timeout}; {call}",
             guard::lock(table),
             table.oid,
             currency::hold_for(table)
         );
-        let mut answer = Answer::default();
+        // A transcoder takes every value for text.
+        let is_all_text = select.is_empty() || self.transcoder.is_some();
+        let are_binary = if is_all_text { Vec::new() } else { columns::are_binary(table) };
+        let pipeline = Pipeline { before: &before, query, are_binary: &are_binary, after: UNLOCK };
+        let mut answer = Answer { are_binary: are_binary.clone(), ..Answer::default() };
         let (share_bytes, has_turn) = (self.work.site.share_bytes, self.wide_turn.is_some());
         let wants = |answer: &mut Answer, bytes| answer.wants(bytes, share_bytes, has_turn);
         let take = |answer: &mut Answer, tag, body: &[u8]| match &self.transcoder {
@@ -336,7 +338,7 @@ impl<'a> Reader<'a> {
             }
             _ => answer.take(target, tag, body, &mut self.scratch),
         };
-        let refusal = self.sql.attempt_choosing(&statements, &mut answer, wants, take).await;
+        let refusal = self.sql.attempt_pipeline(pipeline, &mut answer, wants, take).await;
         let refusal = match refusal {
             // The row is too large to be read at all, and so the connection is of no more use.
             Err(Interruption::Recopy(reason)) => {
@@ -409,7 +411,7 @@ impl Answer {
                 let bytes = json.and_then(|json| serde_json::from_slice(json).ok());
                 self.file_bytes = Some(bytes.ok_or(Malformed("a table has no size"))?);
             }
-            (b'T', Some(_)) if !has_columns(body, &target.schema)? => {
+            (b'T', Some(_)) if !columns::are_described(body, &target.schema)? => {
                 self.fail(Failure::Altered("its columns were changed".into()));
             }
             (b'D', Some(_)) => self.keep(target, body, scratch)?,
@@ -420,29 +422,41 @@ impl Answer {
 
     fn keep(&mut self, target: &Target, body: &[u8], scratch: &mut Scratch) -> Result<()> {
         let mut row = data_row(body)?;
-        let Some(Datum::Text(place)) = row.drain(..row.len().min(1)).next() else {
-            return Err(Malformed("a row has no ctid").into());
+        let place = match row.drain(..row.len().min(1)).next() {
+            Some(Datum::Text(bytes)) => columns::place(bytes, !self.are_binary.is_empty()),
+            _ => None,
         };
-        place.clone_into(&mut self.last);
+        self.last = place.ok_or(Malformed("a row has no ctid"))?;
+        for (datum, &is_binary) in row.iter_mut().zip(self.are_binary.iter().skip(1)) {
+            if let (Datum::Text(bytes), true) = (*datum, is_binary) {
+                *datum = Datum::Binary(bytes);
+            }
+        }
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + body.len());
         let width = target.schema.columns.len().min(row.len());
         if let Some(obstacle) = generated::obstacle(&target.schema, &row[width..]) {
             self.fail(Failure::Unfit(obstacle));
         }
         row.truncate(width);
-        if self.changes.last().is_none_or(|changes| changes.len() >= RUN_BYTES) {
-            self.changes.push(Vec::new());
+        if self.changes.len() >= RUN_BYTES {
+            self.pack()?;
         }
-        let changes = self.changes.last_mut().expect("there is one now");
+        let changes = &mut self.changes;
         let codec = self.codec.get_or_insert_with(|| Codec::new(&Layout::of(&target.schema)));
         let copied = if target.schema.is_keyed_by_place() {
-            let place = Tid::parse(place).ok_or(Malformed("a row has no ctid"))?;
-            codec.copied_at(target.id, place, &row, scratch, changes)
+            codec.copied_at(target.id, self.last, &row, scratch, changes)
         } else {
             codec.copied(target.id, &row, scratch, changes)
         };
         if let Err(why) = copied {
             self.fail(unfit(why.to_string()));
+        }
+        Ok(())
+    }
+
+    fn pack(&mut self) -> Result<()> {
+        if !self.changes.is_empty() {
+            self.runs.push(Run::pack(&std::mem::take(&mut self.changes))?);
         }
         Ok(())
     }
@@ -474,20 +488,4 @@ fn lacks_a_path(message: &str) -> Failure {
 
 fn unfit(reason: String) -> Failure {
     Failure::Unfit(Obstacle { reason, remedy: "change or delete that row".into() })
-}
-
-/// Whether a RowDescription has the table's columns, after the `ctid`.
-fn has_columns(description: &[u8], schema: &TableSchema) -> Result<bool, Malformed> {
-    let (mut fields, mut numbers) = (Cursor(description), Vec::new());
-    for _ in 0..u16::from_be_bytes(fields.array()?) {
-        while fields.byte()? != 0 {}
-        let (table, number, _type) = (fields.array()?, fields.array()?, fields.array::<12>()?);
-        if ![0, schema.oid].contains(&u32::from_be_bytes(table)) {
-            return Ok(false);
-        }
-        numbers.push(u16::from_be_bytes(number));
-    }
-    let sent = schema.columns.iter().map(|column| if column.unreadable_type.is_none() { column.number } else { 0 });
-    let wanted = sent.chain(generated::numbers(schema));
-    Ok(numbers.into_iter().skip(1).eq(wanted))
 }
