@@ -1,8 +1,7 @@
 # A model of copying in ranges
 
-**Freshet does not copy this way yet.** Every copy still has one snapshot, and starts from nothing after any fault. This entry
-gives a model of the next design, the rules that it showed to be needed, and a plan. No product code has changed, and nothing
-here has been tried on a real server.
+This entry gives a model of the design, the rules that it showed to be needed, and a plan. It was written while every copy
+still had one snapshot, which is its "today". [Entry 318](318-one-way-to-copy.md) says what was built.
 
 ## The problem
 

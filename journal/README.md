@@ -183,7 +183,8 @@ The protocol that Raft replaced, whose code is gone:
 - [125](125-a-state-for-each-table.md) A state for each table, and where DDL lies in the stream
 - [126](126-columns-by-number.md) Columns by number: a guess, and its proof
 - [127](127-copying-one-table.md) Copying one table, and never holding its lock
-- [315](315-a-model-of-copying-in-ranges.md) A model of copying in ranges, which is not built yet
+- [315](315-a-model-of-copying-in-ranges.md) A model of copying in ranges
+- [318](318-one-way-to-copy.md) One way to copy
 - [128](128-partitions.md) Publishing partitions, and tomorrow's from its first row
 - [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
 - [133](133-random-migrations.md) Random migrations, checked from recorded reads

@@ -62,6 +62,12 @@ impl Node {
         let troubled = store.as_ref().and_then(|store| store.troubled_tables().ok()).unwrap_or_default();
         let not_streaming = troubled.iter().filter(|table| table.state != TableState::Streaming);
         status.tables = not_streaming.map(|table| (table.name.clone(), table.state.clone())).collect();
+        // It answers for the tables that are whole, but a load balancer should not count on it yet.
+        let uncopied = status.tables.not_streaming.iter().filter(|it| it.reason.starts_with(TableState::AMONG_ALL));
+        if let (true, count @ 1..) = (status.ready, uncopied.count()) {
+            (status.ready, status.cause) =
+                (false, Some(format!("the first copy has yet to bring {count} of its tables")));
+        }
         status.tables.refused_columns = troubled.into_iter().flat_map(|table| table.refused_columns).collect();
         let indexes = self.options.indexes.iter().zip(&snapshot);
         status.index_problems = indexes.flat_map(|(indexes, snapshot)| indexes.problems(snapshot)).collect();

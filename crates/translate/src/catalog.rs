@@ -221,6 +221,9 @@ impl Replicated {
             (Some(Obstacle { reason, remedy }), _) | (None, Rows::Unfit(Obstacle { reason, remedy })) => {
                 TableState::SetAside { reason: reason.clone(), remedy: remedy.clone() }
             }
+            (None, Rows::Stale(reason)) if self.tries_among_all > 0 => {
+                TableState::Copying { reason: format!("{}, and {reason}", TableState::AMONG_ALL) }
+            }
             (None, Rows::Stale(reason)) => TableState::Copying { reason: reason.clone() },
             (None, Rows::Current) => TableState::Streaming,
         }

@@ -53,6 +53,9 @@ impl From<RefusedColumn> for SqlError {
 }
 
 impl TableState {
+    /// How the reason begins of a table for which a copy of all tables is waiting.
+    pub const AMONG_ALL: &str = "all tables are being copied";
+
     pub fn name(&self) -> &'static str {
         match self {
             TableState::Streaming => "streaming",

@@ -12,8 +12,8 @@ use crate::connection::{Connection, array, from_json, in_time};
 
 #[derive(Debug, Deserialize)]
 pub(crate) struct Writers {
-    /// The virtual ids of those that hold a lock for writing.
-    holders: Vec<String>,
+    /// The virtual ids of those that hold a lock for writing, with their processes. A prepared transaction has none.
+    holders: Vec<(String, Option<u32>)>,
     /// A standby does not see its primary's locks, so there all transactions count: the oldest that is running, and
     /// the first that has not begun.
     on_standby: Option<(u64, u64)>,
@@ -27,12 +27,12 @@ impl Writers {
         let query = format!(
             "SET LOCAL lock_timeout = '10ms';
              WITH locks AS MATERIALIZED (
-                 SELECT relation, virtualtransaction, mode, granted FROM pg_locks
+                 SELECT relation, virtualtransaction, pid, mode, granted FROM pg_locks
                  WHERE mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation IS NOT NULL
                      AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
              ), held AS MATERIALIZED (SELECT * FROM locks WHERE granted AND NOT pg_is_in_recovery())
              SELECT coalesce(json_object_agg(oid, json_build_object(
-                 'holders', ARRAY(SELECT virtualtransaction FROM held WHERE relation = oid),
+                 'holders', ARRAY(SELECT json_build_array(virtualtransaction, pid) FROM held WHERE relation = oid),
                  'on_standby', CASE WHEN pg_is_in_recovery() THEN json_build_array(
                      pg_snapshot_xmin(now)::text::int8,
                      pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid)
@@ -61,6 +61,19 @@ impl Writers {
 
     pub fn have_ended(&self, now: &Writers) -> bool {
         let has_passed = self.on_standby.zip(now.on_standby).is_none_or(|((_, next), (oldest, _))| oldest >= next);
-        has_passed && self.holders.iter().all(|holder| !now.holders.contains(holder))
+        has_passed && self.first_remaining(now).is_none()
+    }
+
+    /// Names one of them that is still there `now`.
+    pub fn describe(&self, now: &Writers) -> String {
+        match self.first_remaining(now) {
+            Some((_, Some(process))) => format!("the open transaction of process {process}"),
+            Some((_, None)) => "a transaction in pg_prepared_xacts".into(),
+            None => "the open transactions of the source's primary".into(),
+        }
+    }
+
+    fn first_remaining<'a>(&self, now: &'a Writers) -> Option<&'a (String, Option<u32>)> {
+        now.holders.iter().find(|(id, _)| self.holders.iter().any(|(awaited, _)| awaited == id))
     }
 }

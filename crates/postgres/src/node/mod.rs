@@ -206,7 +206,7 @@ impl FrontEnd for Node {
     }
 
     fn describe(&self, status: &mut NodeStatus) {
-        let (phase, followed) = (*self.status.phase.lock(), self.followed.lock().clone());
+        let (phase, followed) = (self.status.phase.lock().clone(), self.followed.lock().clone());
         let is_held_back = self.status.slot.is_held_back.load(Relaxed);
         status.cause = match phase {
             Phase::Connecting if followed.is_some() => {
@@ -220,10 +220,11 @@ impl FrontEnd for Node {
             }
             Phase::Connecting => self.shell.trouble.latest().or(Some("connecting to the source".into())),
             Phase::AwaitingSlot => Some("a copy must wait for the source's open transactions to end".into()),
-            Phase::Copying { progress, time_left } => {
+            Phase::Copying { progress, time_left, awaited } => {
                 status.base_backup = Some(progress);
                 let [copied, total] = [progress.copied_bytes, progress.total_bytes].map(|it| it.div_ceil(1_000_000));
                 let left = match time_left.map(|left| left.as_secs() + 1) {
+                    _ if let Some(awaited) = awaited => format!("; {awaited}"),
                     None => String::new(),
                     Some(seconds @ ..120) => format!(", about {seconds} s left"),
                     Some(seconds) => format!(", about {} min left", seconds / 60),

@@ -29,6 +29,8 @@ const BASE_BACKUP_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) struct UnmetRequests {
     began: Instant,
     last_request: Instant,
+    /// How far the copies in ranges had come by then.
+    ranges_kept: f64,
 }
 
 #[async_trait]
@@ -150,12 +152,17 @@ impl Node {
     }
 
     /// While we are behind the source no replica can become fit to give a base backup, so that time does not count.
+    /// Nor may one while ranges of a copy keep coming.
     fn note_unmet_request(&self) {
         let (now, mut unmet) = (Instant::now(), self.unmet.lock());
         let is_current = self.current_at.borrow().is_some_and(|at| now - at < STALE_AFTER);
-        let lasting = unmet.filter(|unmet| is_current && now - unmet.last_request < SILENCE_MAX);
+        let tables = self.released.borrow().catalog.tables.clone();
+        let ranges_kept = tables.values().filter_map(|table| Some(table.ranged_copy()?.share_kept())).sum();
+        let lasting = unmet
+            .filter(|unmet| is_current && unmet.ranges_kept == ranges_kept && now - unmet.last_request < SILENCE_MAX);
         let began = lasting.map_or(now, |unmet| unmet.began);
-        *unmet = (now - began < BASE_BACKUP_PATIENCE).then_some(UnmetRequests { began, last_request: now });
+        *unmet =
+            (now - began < BASE_BACKUP_PATIENCE).then_some(UnmetRequests { began, last_request: now, ranges_kept });
         if unmet.is_none() {
             self.status.copy_wanted.notify_waiters();
         }

@@ -121,7 +121,7 @@ async fn obstacle(sql: &mut Connection, source: &Source) -> Result<Option<String
         return Ok(Some(format!("the server's physical WAL cannot be read: {problem}")));
     }
     if !has_two_slots(sql, source).await? {
-        return Ok(Some("the physical WAL takes two slots during a copy: raise max_replication_slots".into()));
+        return Ok(Some("the physical WAL takes a second slot for a moment: raise max_replication_slots".into()));
     }
     if !lacked.is_empty() || !server_problems(sql, &with_wal).await?.is_empty() {
         // Such a problem may be gone in a moment, so it must end this attempt. A check words it best.

@@ -134,7 +134,7 @@ impl Shown {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) enum Phase {
     #[default]
     Connecting,
@@ -143,6 +143,8 @@ pub(crate) enum Phase {
     Copying {
         progress: CopyProgress,
         time_left: Option<Duration>,
+        /// Says which table has long been waiting for whom, if one has.
+        awaited: Option<String>,
     },
     Streaming,
 }
@@ -421,7 +423,7 @@ impl Session {
             (connection, Reader::Pgoutput(Default::default()))
         };
         *self.status.phase.lock() = match translator.log.catalog().copy_of_all {
-            Some(_) => Phase::Copying { progress: CopyProgress::default(), time_left: None },
+            Some(_) => Phase::Copying { progress: CopyProgress::default(), time_left: None, awaited: None },
             None => Phase::Streaming,
         };
 

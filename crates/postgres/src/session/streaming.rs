@@ -114,9 +114,7 @@ impl Streaming<'_> {
                 translator.tables.note_unpublished(&mut translator.log, oid, rows);
             }
             copies.tend(translator, &mut outlet.sql).await?;
-            if let Some(phase) =
-                meter.read(translator.log.catalog().copy_of_all.is_some(), || copies.progress(translator))
-            {
+            if let Some(phase) = meter.read(copies, translator) {
                 *session.status.phase.lock() = phase;
             }
             while let Some(probe) = awaited.take_if(|probe| translator.is_current_with(probe.lsn, &probe.snapshot)) {

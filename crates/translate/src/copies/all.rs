@@ -7,7 +7,7 @@
 
 use freshet_types::Lsn;
 use freshet_types::showing::Showing;
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::catalog::{Catalog, CopyOfAll, Replicated, Rows, by_name};
 use crate::pgoutput::Oid;
@@ -58,7 +58,7 @@ impl Sequencer {
         }
         let awaiting_copy = |schema: TableSchema| {
             let (reason, tries_among_all) = match schema.can_stream() {
-                true => ("all tables are being copied", TRIES_MAX),
+                true => ("it has yet to be read to its end", TRIES_MAX),
                 false => ("it has only now been published", 0),
             };
             let table = Replicated::new(self.new_table_id(), schema, Rows::Stale(reason.into()));
@@ -80,14 +80,21 @@ impl Sequencer {
 
     /// Ends the copy of all tables, if there is one and no table holds it up.
     pub fn try_to_finish_copy_of_all(&mut self) {
-        if self.catalog().copy_of_all.is_none() || self.unsettled_tables().any(Replicated::holds_up_all) {
-            return;
+        if self.catalog().copy_of_all.is_some() && !self.unsettled_tables().any(Replicated::holds_up_all) {
+            self.finish_copy_of_all();
+        }
+    }
+
+    /// Ends the copy of all tables. Any that are not whole go on with their own.
+    pub fn finish_copy_of_all(&mut self) {
+        match self.unsettled_tables().filter(|table| table.holds_up_all()).count() {
+            0 => info!("the copy is whole"),
+            tables => warn!(tables, "the copy of all tables has stalled, and leaves some to be copied later"),
         }
         let left_behind = self.unsettled_tables().filter(|table| table.tries_among_all > 0);
         for oid in Vec::from_iter(left_behind.map(|table| table.schema.oid)) {
             table_mut(self, oid).tries_among_all = 0;
         }
         self.end_copy_of_all();
-        info!("the copy is whole");
     }
 }

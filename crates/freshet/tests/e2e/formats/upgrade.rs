@@ -17,7 +17,7 @@ use tokio_postgres::Client;
 
 use super::recording::{SMALL_FILES, copy_directory, files};
 use super::{RELEASED, is_recording, samples};
-use crate::harness::{Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, Tap, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
 
 const TABLES: &str = "
     CREATE TABLE orders (id int PRIMARY KEY, note text);
@@ -349,5 +349,39 @@ async fn tables_that_were_kept_off_for_their_row_security_stay_off_until_that_is
         }
         let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&decoder.data));
         assert!(wanted == "hunter" || !stream.contains("hunter"));
+    }
+}
+
+#[tokio::test]
+async fn midway_through_the_first_copy() {
+    for front_end in ["pgoutput", "wal"] {
+        let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+        sql(
+            &postgres.connect().await,
+            &format!("{TABLES}; DROP TABLE keyless; UPDATE orders SET note = repeat(md5(id::text), 50)"),
+        )
+        .await;
+        let tap = Tap::to(&postgres.address).await;
+        let url = format!("postgres://freshet@{}/postgres", tap.address);
+        let mut decoder = old_node(Role::Decoder, &["--source", &url, "--read", front_end]);
+        let mut replica = old_node(Role::Replica, &["--upstream", &decoder.peer_address]);
+        decoder.start();
+        replica.start();
+        tap.allow(3_000_000);
+        wait_for_status(&replica, "stages", |status| {
+            status["open_transactions"][0]["staged_bytes"].as_u64() > Some(200_000)
+        })
+        .await;
+        for node in [&mut decoder, &mut replica] {
+            node.kill();
+            node.program = None;
+        }
+        tap.allow(1 << 30);
+        decoder.restart().await;
+        replica.restart().await;
+        assert_eq!(
+            sql(&replica.connect().await, "SELECT count(*), sum(length(note)) FROM orders").await,
+            ["6000|9600000"]
+        );
     }
 }

@@ -98,9 +98,9 @@ async fn a_row_with_a_long_value_that_changes_its_key_costs_one_snapshot_unless_
 async fn a_rewrite_voids_the_ranges_and_a_new_column_or_label_does_not() {
     let altered = [
         "ALTER TABLE papers ADD pages int DEFAULT 7",
+        "ALTER TABLE papers RENAME title TO name",
         "ALTER TYPE kind ADD VALUE 'lost'",
         "UPDATE papers SET pages = id, kind = 'lost' WHERE id % 25 = 0",
-        "ALTER TABLE papers RENAME title TO name",
     ];
     for read in [PGOUTPUT, WAL] {
         interrupt_with("", &read, &["DELETE FROM papers WHERE id <= 1000", "VACUUM FULL papers"]).await;
@@ -192,7 +192,10 @@ async fn with_the_wal_a_table_answers_while_another_waits_for_a_job_that_is_olde
     trio.decoder.start();
     trio.replica.start();
     trio.assert_returns("orders").await;
-    assert!(!trio.decoder.log().contains("the copy is whole"));
+    assert!(!trio.replica.status().await.ready);
+    let wait =
+        format!("papers waits for the open transaction of process {}", sql(&job, "SELECT pg_backend_pid()").await[0]);
+    trio.decoder.wait_until("names the job", |status| status.cause.as_ref().is_some_and(|it| it.contains(&wait))).await;
 
     sql(&job, "INSERT INTO orders VALUES (2); RELEASE s; INSERT INTO lines VALUES (1); COMMIT").await;
     for table in ["orders", "lines", "papers"] {

@@ -43,6 +43,10 @@ const RETRY_FACTOR: u32 = 4;
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(200);
 /// How long readers wait for a table's lock at first, while other tables could use them.
 const PATIENCE_MIN: Duration = Duration::from_secs(1);
+/// Disks fill while a copy of all tables lasts, so it ends without those that have stood still for
+/// this long. A hidden one is more patient, since replicas then lose their old rows of those.
+const STALL_MAX: Duration = Duration::from_secs(60);
+const HIDDEN_STALL_MAX: Duration = Duration::from_secs(900);
 
 pub(super) struct TableCopies<'a> {
     site: Site,
@@ -59,6 +63,8 @@ pub(super) struct TableCopies<'a> {
     spare: Option<Connection>,
     /// Something has happened after which another piece might start, or the copy of all end.
     has_news: bool,
+    /// When a piece last got further.
+    moved_at: Instant,
 }
 
 /// What a piece has read, with that piece's place among those under way.
@@ -67,7 +73,18 @@ pub(super) struct Arrival(usize, Result<Copied>);
 impl<'a> TableCopies<'a> {
     pub fn new(site: Site, mailbox: &'a Mailbox) -> TableCopies<'a> {
         let (pieces, ending, troubled, idle) = Default::default();
-        TableCopies { site, mailbox, queue: Queue::new(), pieces, ending, troubled, idle, spare: None, has_news: true }
+        TableCopies {
+            site,
+            mailbox,
+            queue: Queue::new(),
+            pieces,
+            ending,
+            troubled,
+            idle,
+            spare: None,
+            has_news: true,
+            moved_at: Instant::now(),
+        }
     }
 
     /// The next thing that a piece has read, or `None` when it is time to [`TableCopies::tend`] them.
@@ -94,7 +111,10 @@ impl<'a> TableCopies<'a> {
         let piece = &mut self.pieces[place];
         match copied {
             Ok(Copied::Measured(measure, file_bytes)) => (piece.measure, piece.file_bytes) = (measure, file_bytes),
-            Ok(Copied::Read(file_bytes)) => piece.read_bytes += file_bytes,
+            Ok(Copied::Read(file_bytes)) => {
+                piece.read_bytes += file_bytes;
+                self.moved_at = Instant::now();
+            }
             Ok(Copied::Rows(run)) => piece.rows.add(&mut translator.log, run),
             // The stream may have yet to come to a change that explains it, such as an enum's new label.
             Ok(Copied::Failed(_, failure @ (Failure::Altered(_) | Failure::Unfit(_))))
@@ -149,6 +169,14 @@ impl<'a> TableCopies<'a> {
         if std::mem::take(&mut self.has_news) {
             self.start_pieces(translator).await;
             translator.log.try_to_finish_copy_of_all();
+        }
+        let catalog = translator.log.catalog();
+        if catalog.copy_of_all.is_some() {
+            if self.pieces.iter().any(|piece| piece.kept_at.is_some() && piece.failure.is_none()) {
+                self.moved_at = Instant::now();
+            } else if self.moved_at.elapsed() > if catalog.is_hidden() { HIDDEN_STALL_MAX } else { STALL_MAX } {
+                translator.log.finish_copy_of_all();
+            }
         }
         translator.log.commit_catalog();
         Ok(())
@@ -245,6 +273,11 @@ impl<'a> TableCopies<'a> {
         let unqueued = self.pieces.iter().filter(|piece| piece.extent == Extent::Table);
         progress.total_bytes += whole_bytes + unqueued.map(Piece::bytes).sum::<u64>();
         Some(progress)
+    }
+
+    /// Says which table has long been waiting for whom, if one has.
+    pub fn awaited(&self) -> Option<String> {
+        self.queue.awaited.clone()
     }
 
     fn readings(&self) -> impl Iterator<Item = &Reading> {

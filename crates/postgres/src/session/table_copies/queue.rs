@@ -19,6 +19,7 @@ use crate::copy::writers::Writers;
 /// Between two looks at the tables that wait. It grows with the time that they have waited.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 pub(super) const PAUSE_MAX: Duration = Duration::from_millis(500);
+const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 const TABLES_ASKED_MAX: usize = 4000;
 
 pub(super) struct Queue {
@@ -28,6 +29,8 @@ pub(super) struct Queue {
     next_look: Option<Instant>,
     /// The most that has been queued since the queue was last empty.
     most_bytes: u64,
+    /// Says which table has long been waiting for whom, if one has.
+    pub awaited: Option<String>,
 }
 
 struct Queued {
@@ -65,7 +68,7 @@ impl Queued {
 
 impl Queue {
     pub fn new() -> Queue {
-        Queue { tables: BTreeMap::new(), not_before: BTreeMap::new(), next_look: None, most_bytes: 0 }
+        Queue { tables: BTreeMap::new(), not_before: BTreeMap::new(), next_look: None, most_bytes: 0, awaited: None }
     }
 
     /// When [`Queue::tend`] must be called at the latest.
@@ -110,6 +113,7 @@ impl Queue {
 
     async fn ask(&mut self, catalog: &Catalog, sql: &mut Connection) -> Result<()> {
         let mut asked = Vec::from_iter(self.waiting().map(|(&oid, table)| (table.asked_at, oid)));
+        self.awaited = None;
         if asked.is_empty() {
             return Ok(());
         }
@@ -129,6 +133,9 @@ impl Queue {
                 table.wait = Wait::Over(inserted);
             } else if let Wait::Unasked = table.wait {
                 table.wait = Wait::For(writers);
+            } else if now > table.began + NOTABLE_WAIT && self.awaited.is_none() {
+                let name = catalog.tables.get(&oid).map(|table| table.schema.name());
+                self.awaited = name.map(|name| format!("{name} waits for {}", awaited.describe(&writers)));
             }
         }
         Ok(())
