@@ -328,7 +328,9 @@ impl<'a> Reader<'a> {
         // A transcoder takes every value for text.
         let is_all_text = select.is_empty() || self.transcoder.is_some();
         let are_binary = if is_all_text { Vec::new() } else { columns::are_binary(table) };
-        let pipeline = Pipeline { before: &before, query, are_binary: &are_binary, after: UNLOCK };
+        // So that `pg_stat_activity` shows what an idle reader is working on. Only a line's end ends the comment.
+        let after = format!("-- {};\n{UNLOCK}", select.replace(['\n', '\r'], " "));
+        let pipeline = Pipeline { before: &before, query, are_binary: &are_binary, after: &after };
         let mut answer = Answer { are_binary: are_binary.clone(), ..Answer::default() };
         let (share_bytes, has_turn) = (self.work.site.share_bytes, self.wide_turn.is_some());
         let wants = |answer: &mut Answer, bytes| answer.wants(bytes, share_bytes, has_turn);
