@@ -55,6 +55,30 @@ unreachable in 200,000 seeds, so a third of the seeds now have bursts that take 
   Such a commit used to cost a copy of all. Now it costs a copy of the tables that those savepoints wrote, unless these have waited for it.
 - **Retention.** One open spool was never trimmed, and committed ranges would be. The stream is held from the origin until the copy ends.
 
+## Figures
+
+Each is one run, on 32 cores with a load of over 100, and with part of the decoder built without full optimization. So only the
+processor times say much. The table has 401 MB and a UUID key, and the decoder reads the WAL.
+
+| | |
+|---|---|
+| All connections ended at 90%, after 6.3 s | It answered after 7.6 s |
+| A cap of 100 MB on the WAL, beside 1,000 commits a second of 15 kB | One try, 8.1 s |
+| 10,000 tables of one row, until the last answers | 18.8 s, and 22.4 s for 0.1.0. The source took 19 processor seconds for either, and the decoder 13 for 6 |
+
+| Processor ms for each MB, by `perf` | The source | Readers | The stream's thread | A replica's stagers |
+|---|--:|--:|--:|--:|
+| All values as text | 18.4 | 11.8 | 1.0 | 11.3 |
+| Integers, times, UUIDs, bytes and `ctid` in binary | 16.5 | 9.9 | 1.1 | 12.5 |
+
+Four connections of plain binary `COPY` took 1.0 s, which is at most 10 ms for each MB. Binary gained less than I expected: the server's time
+goes to forming rows, whatever their format. It takes the extended protocol, since a binary cursor or `COPY` has one format for all
+columns, and a type's binary form need not be known here. Floats stay text, because a table with no key must have one NaN.
+
+A reader keeps one server process busy at best, so 16 should give up to 970 MB/s, which is also about what the stream's one thread can
+take. 560 MB/s would use 22 cores in all. **That is arithmetic, and has not been measured.** A reader packs full runs while the
+server is still sending, but asks for no answer ahead, since each query's size follows from the last.
+
 ## Wrong guesses
 
 1. A small table gave up after a second of waiting for locks, to free its batch. One whose writers lock it in turn was then never copied.

@@ -41,7 +41,8 @@ impl Slowed {
             let progress = self.trio.decoder.status().await.base_backup.filter(|it| it.total_bytes > 1_000_000);
             let reached = progress.map(|it| it.copied_bytes * 100 / it.total_bytes).filter(|&it| it >= percent);
             if reached.is_none() {
-                self.tap.top_up(20_000);
+                // The catalog's readers take some megabytes at the start of each session.
+                self.tap.top_up(40_000);
             }
             reached
         })
