@@ -351,7 +351,7 @@ impl<'a> Reader<'a> {
         };
         let misses_a_name = refusal.as_ref().is_some_and(event_triggers::misses_a_name);
         if let Some(Refusal { code, message, .. }) = refusal {
-            self.sql.execute(UNLOCK).await?;
+            self.sql.execute(&after).await?;
             match code.as_bytes() {
                 _ if code == QUERY_CANCELED => answer.is_cut_short = true,
                 _ if code == LOCK_NOT_AVAILABLE => (answer.is_cut_short, answer.has_met_lock) = (true, true),

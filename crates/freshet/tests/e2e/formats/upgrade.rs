@@ -367,8 +367,8 @@ async fn midway_through_the_first_copy() {
         let mut replica = old_node(Role::Replica, &["--upstream", &decoder.peer_address]);
         decoder.start();
         replica.start();
-        tap.allow(3_000_000);
         wait_for_status(&replica, "stages", |status| {
+            tap.top_up(40_000);
             status["open_transactions"][0]["staged_bytes"].as_u64() > Some(200_000)
         })
         .await;
