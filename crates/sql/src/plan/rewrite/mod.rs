@@ -5,10 +5,12 @@
 //! - So is a security barrier that has [nothing to hold back](barriers).
 //! - Into any other, the planner may [move conditions](pushdown).
 //! - `IN` and `EXISTS` can become [joins](semi_joins), so that their subquery may be read first.
+//! - Several `min` and `max` can be [found apart](extremes).
 //!
 //! Each may change how often an expression is evaluated, so none is for a volatile tree.
 
 mod barriers;
+mod extremes;
 mod merge;
 pub mod pushdown;
 mod semi_joins;

@@ -5,6 +5,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
 use freshet_types::row::Field;
 use freshet_types::{SqlResult, Type, Value};
@@ -46,7 +47,16 @@ impl<'a> Run<'a> {
         }
         self.each_row(nest, &mut |run| {
             run.answer_subqueries(&grouping.subqueries)?;
-            let group = match groups.entry(Key(run.fields(grouping.keys.iter())?)) {
+            let key = Key(run.fields(grouping.keys.iter())?);
+            if nest.loops.groups_in_turn && !groups.is_empty() && !groups.contains_key(&key) {
+                let current = run.save_slots(nest)?;
+                if !run.visit_groups(take(&mut groups), nest, grouping, visit)? {
+                    return Ok(false);
+                }
+                run.restore_slots(nest, current);
+                run.answer_subqueries(&grouping.subqueries)?;
+            }
+            let group = match groups.entry(key) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     let first_row = run.save_slots(nest)?;
@@ -58,16 +68,27 @@ impl<'a> Run<'a> {
             }
             Ok(!nest.loops.needs_one_row)
         })?;
+        self.visit_groups(groups, nest, grouping, visit).map(drop)
+    }
+
+    /// Visits groups that have had all their rows. Returns whether more are wanted.
+    fn visit_groups(
+        &mut self,
+        groups: BTreeMap<Key<'a>, Group<'a>>,
+        nest: Nest<'a>,
+        grouping: &'a Grouping,
+        visit: Visit<'_, 'a>,
+    ) -> SqlResult<bool> {
         for Group { first_row, states } in groups.into_values() {
             self.restore_slots(nest, first_row);
             for (state, aggregate) in states.into_iter().zip(&grouping.aggregates) {
                 self.row[aggregate.slot] = self.result(aggregate, state)?;
             }
             if self.all_hold(&grouping.having)? && !visit(self)? {
-                break;
+                return Ok(false);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     fn new_group(&mut self, first_row: Fields<'a>, grouping: &Grouping) -> SqlResult<Group<'a>> {

@@ -36,6 +36,8 @@ pub struct Loops {
     pub sorts: bool,
     /// Whether the query's one aggregate is a `min` or `max` that the first row settles.
     pub needs_one_row: bool,
+    /// Whether each row of the outermost loop makes one group, so that a LIMIT can end the loops.
+    pub groups_in_turn: bool,
     /// Whether the outputs have subqueries, and are computed only for the rows that a sort and a LIMIT leave.
     pub defers_outputs: bool,
     /// About how many rows the innermost loop gives.
@@ -113,7 +115,9 @@ impl<'a> Planner<'a> {
 
     /// Fails if some table could only be searched.
     pub fn loops(&self, query: &Query, wanted: Wanted) -> SqlResult<Loops> {
-        let is_limited = !query.gathers() && (query.limit.is_some() || wanted == Wanted::UpToLimit);
+        let grouped_table = grouped_table(query);
+        let is_limited =
+            (!query.gathers() || grouped_table.is_some()) && (query.limit.is_some() || wanted == Wanted::UpToLimit);
         let mut partial =
             Partial { query, unplaced: (0..query.tables.len()).collect(), pending: query.filter.clone(), is_limited };
         let (first_conditions, mut steps) = (partial.take_ready(), Vec::new());
@@ -121,10 +125,14 @@ impl<'a> Planner<'a> {
             steps.push(self.next_step(&mut partial)?);
         }
         let needs_one_row = direct_to_extreme(query, &mut steps);
-        let sorts = !query.order.is_empty() && (query.gathers() || !direct_to_order(&partial, &mut steps));
+        let leads =
+            |step: &mut Step| Some(step.table) == grouped_table && step.feed.direct(&query.order, true).is_some();
+        let groups_in_turn = is_limited && steps.first_mut().is_some_and(leads);
+        let sorts =
+            !query.order.is_empty() && !groups_in_turn && (query.gathers() || !direct_to_order(&partial, &mut steps));
 
         // Only the outermost loop may go through a whole table, and only if it can hope to end early.
-        let is_in_order = !sorts && !query.gathers();
+        let is_in_order = groups_in_turn || !sorts && !query.gathers();
         let takes_first = needs_one_row || is_in_order && wanted == Wanted::One;
         let may_scan = is_in_order && is_limited
             || query.filter.is_empty() && (takes_first || is_in_order && wanted == Wanted::Streamed);
@@ -142,7 +150,7 @@ impl<'a> Planner<'a> {
         let keys = query.order.iter().map(|key| &key.value).chain(query.distinct.iter().flatten());
         let can_defer = sorts && query.is_cut() && !query.gathers() && self.needs(keys).subqueries.is_empty();
         let defers_outputs = can_defer && !query.output_subqueries.is_empty();
-        Ok(Loops { first_conditions, steps, sorts, needs_one_row, defers_outputs, rows, cost })
+        Ok(Loops { first_conditions, steps, sorts, needs_one_row, groups_in_turn, defers_outputs, rows, cost })
     }
 
     fn next_step(&self, partial: &mut Partial<'_>) -> SqlResult<Step> {
@@ -273,6 +281,19 @@ impl Feed {
             Feed::Queries(_) | Feed::Computed { .. } => None,
         }
     }
+}
+
+/// The table whose rows the query's groups are, if it groups by one's whole key and nothing of any other.
+fn grouped_table(query: &Query) -> Option<usize> {
+    let slot_of = |key: &Expr| if let Expr::Column(slot) = key { Some(*slot) } else { None };
+    let keys: Vec<_> = query.grouping.as_ref()?.keys.iter().map(slot_of).collect::<Option<_>>()?;
+    query.tables.iter().position(|Joined { source, slots, .. }| {
+        // The tables that inherit from one may repeat its keys.
+        let Source::Table(table) = source else { return false };
+        !table.primary_key.is_empty()
+            && table.primary_key.iter().all(|column| keys.contains(&(slots.start + column)))
+            && keys.iter().all(|key| slots.contains(key))
+    })
 }
 
 /// About how many rows the outermost loop reads before the query's LIMIT ends it.

@@ -74,6 +74,12 @@ pub enum RowPlan {
 impl ShortPlan {
     /// Fails if some table could only be searched.
     pub fn new(mut tree: Tree, planning: Planning<'_>) -> SqlResult<ShortPlan> {
+        let reads_one_row = |step: &Step| matches!(&step.feed, Feed::Queries(arms) if arms[0].loops.needs_one_row);
+        if let Some(Ok(apart)) = tree.with_extremes_apart().map(|tree| ShortPlan::of(tree, false, planning))
+            && apart.loops.steps.iter().all(reads_one_row)
+        {
+            return check_can_start_again(&apart.tree).map(|()| apart);
+        }
         // A streamed table's slots must be the numbers of its columns, and an unused WITH query takes the first.
         let is_one_table =
             matches!(&tree.query.tables[..], [Joined { source: Source::Table(_), slots, .. }] if slots.start == 0);

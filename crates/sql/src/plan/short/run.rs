@@ -149,13 +149,21 @@ impl<'a> Run<'a> {
         }
         let end = skip.saturating_add(take.min(wanted));
         let order = if loops.sorts { &query.order[..] } else { &[] };
-        let stops_early = loops.needs_one_row || end < usize::MAX && !loops.sorts && !query.gathers();
+        let stops_early =
+            loops.needs_one_row || loops.groups_in_turn || end < usize::MAX && !loops.sorts && !query.gathers();
         let nest = Nest { query, loops, stops_early, rows_max: end };
+        // Rows that come in their final order need not be kept in order to be skipped.
+        let mut unseen = if loops.sorts || query.distinct.is_some() { 0 } else { skip };
+        let (skip, end) = (skip - unseen, end - unseen);
         let (mut rows, mut seen) = (Vec::new(), BTreeSet::new());
         let mut is_first = |key| query.distinct.is_none() || seen.insert(Key(key));
         let mut output = |run: &mut Run<'a>| {
             if query.gathers() {
                 run.scope.context.interrupt.check()?;
+            }
+            if unseen > 0 {
+                unseen -= 1;
+                return Ok(true);
             }
             if !loops.defers_outputs {
                 run.answer_subqueries(&query.output_subqueries)?;

@@ -34,3 +34,8 @@ SELECT * FROM red_wrappings WHERE id < 5 AND colour = CAST('red'::text AS public
 WITH unused AS (VALUES (1)) SELECT id, name FROM goods WHERE id = 2
 SELECT name FROM goods WHERE id IN (SELECT unnest(ARRAY[gift_id, gift_id + 1]) FROM purchases WHERE id IN (8, 9)) ORDER BY 1
 SELECT id, (SELECT sum(n) FROM lines WHERE purchase_id = p.id) FROM purchases p WHERE id < 3000 ORDER BY gift_id, total DESC LIMIT 3 OFFSET 2
+SELECT p.id, total, count(n), array_agg((SELECT name FROM goods WHERE id = item_id) ORDER BY n) FROM purchases p LEFT JOIN lines ON purchase_id = p.id GROUP BY p.id HAVING count(n) <> 2 ORDER BY p.id DESC LIMIT 6 OFFSET 2
+SELECT p.id, sum(n) FROM purchases p JOIN lines ON purchase_id = p.id WHERE p.id > 5995 GROUP BY p.id, gift_id ORDER BY 1, 2 LIMIT 20
+SELECT max(id) - min(id), min(id) FROM purchases HAVING max(id) > 0
+SELECT min(n), max(n) FROM lines WHERE purchase_id = 4
+SELECT p.*, name FROM purchases p LEFT JOIN goods g ON g.id = gift_id ORDER BY p.id LIMIT 2 OFFSET 300
