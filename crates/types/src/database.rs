@@ -245,6 +245,9 @@ pub type Take<'a> = &'a mut dyn FnMut(&[u8]) -> Result<bool, Malformed>;
 
 /// Rows in key order. Equal rows of a table that has no key may come with the same one.
 pub trait Scan: Send {
+    /// Says that the reader may well stop after so many rows, so that no more are read ahead at first.
+    fn expect_rows(&mut self, _rows: usize) {}
+
     /// The next key and row.
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>>;
 

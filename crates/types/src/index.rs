@@ -194,6 +194,13 @@ pub trait IndexScan: Send {
     /// The probe's next row.
     fn next(&mut self) -> SqlResult<Found<'_>>;
 
+    /// For a reader that only counts. If the last row was [restored](Index::restore), this passes over
+    /// some later ones of its range that could be too, and returns how many. It looks at no more than
+    /// `entries_max` entries.
+    fn count_ahead(&mut self, _entries_max: u64) -> SqlResult<u64> {
+        Ok(0)
+    }
+
     /// Lets go of the store's cursors, since the reader may have long to wait. It keeps its place.
     fn rest(&mut self) {}
 }

@@ -162,10 +162,14 @@ impl<'a> Items<'a> {
         }
     }
 
-    /// How many items pass a test that holds for all up to some point, and for none after it.
-    #[inline]
-    pub fn count_while(self, holds: impl Fn(usize) -> bool) -> usize {
-        first_failing(0..self.count(), holds)
+    /// The index of the child beneath which `rank` lies, in an inner block that has these `ranks`.
+    pub fn child_with(self, rank: u64, ranks: &Range<u64>) -> usize {
+        // Children are about equally full, so a guess is nearly right, and spares most of a search's cache misses.
+        let guess = ((rank - ranks.start) * self.count() as u64 / (ranks.end - ranks.start)) as usize;
+        let (low, high) = (guess.saturating_sub(1), (guess + 2).min(self.count()));
+        let begins_by = |index| self.child(index).first_rank <= rank;
+        let is_near = begins_by(low) && (high == self.count() || !begins_by(high));
+        first_failing(if is_near { low..high } else { 0..self.count() }, begins_by) - 1
     }
 
     #[inline]
@@ -178,8 +182,9 @@ impl<'a> Items<'a> {
         &self.block[self.offset(index)..self.offset(index + 1) - self.tail_bytes]
     }
 
+    /// The number of an item.
     #[inline]
-    fn number(self, index: usize) -> u32 {
+    pub fn number(self, index: usize) -> u32 {
         u32::from_le_bytes(self.array(self.offset(index + 1) - self.tail_bytes))
     }
 

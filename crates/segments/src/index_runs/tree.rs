@@ -127,17 +127,29 @@ impl RunReader {
     /// Replaces `entry` with that of the item at `rank`, and returns its number.
     #[inline]
     pub fn read(&mut self, rank: u64, entry: &mut Vec<u8>) -> io::Result<u32> {
+        self.item(rank).map(|(items, index)| items.read(index, entry))
+    }
+
+    /// The number of the item at `rank`.
+    #[inline]
+    pub fn number(&mut self, rank: u64) -> io::Result<u32> {
+        self.item(rank).map(|(items, index)| items.number(index))
+    }
+
+    /// The leaf that has the item at `rank`, and its index there.
+    #[inline]
+    fn item(&mut self, rank: u64) -> io::Result<(Items<'_>, usize)> {
         assert!(rank < self.tree.count, "only an item's rank is read");
         let leaf = usize::from(self.tree.levels) - 1;
         if !self.path.get(leaf).is_some_and(|node| node.ranks.contains(&rank)) {
             self.load_root()?;
             for depth in 0..leaf {
-                let items = Items::new(&self.path[depth].block.bytes, false);
-                self.descend(depth, items.count_while(|index| items.child(index).first_rank <= rank) - 1)?;
+                let Node { block, ranks, .. } = &self.path[depth];
+                self.descend(depth, Items::new(&block.bytes, false).child_with(rank, ranks))?;
             }
         }
         let Node { block, ranks, .. } = &self.path[leaf];
-        Ok(Items::new(&block.bytes, true).read((rank - ranks.start) as usize, entry))
+        Ok((Items::new(&block.bytes, true), (rank - ranks.start) as usize))
     }
 
     fn load_root(&mut self) -> io::Result<()> {

@@ -60,6 +60,11 @@ impl KeptIndex {
         &self.context.locale
     }
 
+    /// Whether the predicate leaves one of the table's columns a single value.
+    pub fn fixes(&self, column: usize) -> bool {
+        self.columns.binary_search(&column).is_ok_and(|input| matches!(self.origins[input], Some(Origin::Constant(_))))
+    }
+
     fn origin_at(&self, place: usize) -> Option<&Origin> {
         self.origins[self.places.iter().position(|&input| input == place)?].as_ref()
     }

@@ -21,6 +21,7 @@ use crate::segments::{Piece, PieceTree, SegmentSet, TreeId};
 /// All of a segment counts as contested if more than so many others overlap it, or more than so many newer ones.
 const OVERLAPPING_MAX: usize = 256;
 const RIVALS_MAX: usize = 4;
+const ALL_NUMBERS: Range<u32> = 0..u32::MAX;
 
 /// An index that the store keeps.
 pub struct KeptIndex {
@@ -136,15 +137,14 @@ impl Coverage {
         Coverage { tree: set.of(table).id(), runs, lacking: lacking.collect(), contested }
     }
 
-    /// True only if no segment of `set` has another version of this one's key that is as new.
+    /// The numbers of a piece's versions of whose keys a segment of `set` may have another that is as new.
     #[inline]
-    pub fn is_uncontested(&self, set: &SegmentSet, piece: &Piece, number: u32) -> Result<bool, Fault> {
-        let Some(known) = self.contested.get(&piece.number) else { return Ok(false) };
-        let ranges = match known.get() {
-            Some(ranges) => ranges,
-            None => contested_in(set.of(piece.table), piece).map(|ranges| known.get_or_init(|| ranges))?,
-        };
-        Ok(!ranges.iter().any(|range| range.contains(&number)))
+    pub fn contested(&self, set: &SegmentSet, piece: &Piece) -> Result<&[Range<u32>], Fault> {
+        let Some(known) = self.contested.get(&piece.number) else { return Ok(std::slice::from_ref(&ALL_NUMBERS)) };
+        match known.get() {
+            Some(ranges) => Ok(ranges),
+            None => contested_in(set.of(piece.table), piece).map(|ranges| &known.get_or_init(|| ranges)[..]),
+        }
     }
 }
 
@@ -156,7 +156,7 @@ fn contested_in(tree: &PieceTree, piece: &Piece) -> Result<Vec<Range<u32>>, Faul
     let is_simple = summary.is_plain && piece.from == summary.first_key() && rivals.len() <= OVERLAPPING_MAX;
     rivals.retain(|other| other.number != piece.number && other.summary().positions.end() >= summary.positions.start());
     if !is_simple || rivals.len() > RIVALS_MAX {
-        return Ok(Vec::from_iter(Some(0..u32::MAX)));
+        return Ok(vec![ALL_NUMBERS]);
     }
     let mut cursor = piece.segment.sharing_cursor();
     rivals.iter().map(|rival| Ok(cursor.count_below(&rival.from)?..cursor.count_below(rival.last_key())? + 1)).collect()

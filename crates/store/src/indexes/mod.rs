@@ -40,4 +40,4 @@ pub use self::recent::{Recent, Rescan};
 pub use self::registry::{Indexes, TableIndexes};
 pub use self::segment_run::{Member, SegmentRun};
 pub use self::sheet::{Sheet, SheetWriter};
-pub use self::visibility_map::VisibilityMap;
+pub use self::visibility_map::{DirtyBits, VisibilityMap};

@@ -39,6 +39,19 @@ pub struct VisibilityMap {
     progress: RwLock<Progress>,
 }
 
+/// One segment's part of a map.
+#[derive(Clone, Copy)]
+pub struct DirtyBits<'a>(&'a [AtomicU64]);
+
+impl DirtyBits<'_> {
+    /// Whether no key that has been taken can be that of the version with this number.
+    #[inline]
+    pub fn is_clean(self, number: u32) -> bool {
+        let bit = number / VERSIONS_FOR_A_BIT;
+        self.0[(bit / u64::BITS) as usize].load(Relaxed) >> (bit % u64::BITS) & 1 == 0
+    }
+}
+
 struct Progress {
     pending: Vec<Arc<Sheet>>,
     /// How many bytes of each log have been taken.
@@ -61,11 +74,10 @@ impl VisibilityMap {
         VisibilityMap { table, tree: tree.id(), wanted_at: tick.into(), dirty, progress }
     }
 
-    /// Whether no key that has been taken can be that of this version. `None` if its segment is not mapped.
+    /// One segment's part of the map. `None` if it is not mapped.
     #[inline]
-    pub fn is_clean(&self, segment: u64, number: u32) -> Option<bool> {
-        let bit = number / VERSIONS_FOR_A_BIT;
-        Some(self.dirty.get(&segment)?[(bit / u64::BITS) as usize].load(Relaxed) >> (bit % u64::BITS) & 1 == 0)
+    pub fn of(&self, segment: u64) -> Option<DirtyBits<'_>> {
+        self.dirty.get(&segment).map(|words| DirtyBits(words))
     }
 
     /// Takes one pending sheet, and returns whether there was any. Only the indexer calls this.

@@ -4,7 +4,7 @@
 //! holds a page, and no memtable or file. Pages start small, for a query that wants a few rows.
 //! A reader that can take rows as they come is fed from the cursor, with no page between.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
 use freshet_types::database::{Scan, Take};
 use freshet_types::{Fault, Lsn, Malformed, Op, SqlResult, TableId};
@@ -24,6 +24,8 @@ pub struct RowScan {
     /// What is not yet in a page.
     rest: Span,
     page_bytes: usize,
+    /// The next page has no more rows than this.
+    expected_rows: usize,
     /// Keys and rows, back to back.
     page: Vec<u8>,
     /// Where each key starts, where its row starts, and where that ends.
@@ -62,6 +64,7 @@ impl RowScan {
             table,
             rest: span,
             page_bytes: PAGE_BYTES_MIN,
+            expected_rows: usize::MAX,
             page: Vec::new(),
             rows: Vec::new(),
             returned: 0,
@@ -96,6 +99,7 @@ impl RowScan {
 
     fn read_page(&mut self) -> Result<(), Fault> {
         let (mut page, mut rows, page_bytes) = (take(&mut self.page), take(&mut self.rows), self.page_bytes);
+        let rows_max = replace(&mut self.expected_rows, usize::MAX);
         page.clear();
         rows.clear();
         self.returned = 0;
@@ -104,7 +108,7 @@ impl RowScan {
             page.extend_from_slice(key);
             page.extend_from_slice(row);
             rows.push([start, start + key.len(), page.len()]);
-            Ok(page.len() < page_bytes)
+            Ok(page.len() < page_bytes && rows.len() < rows_max)
         })?;
         (self.page, self.rows) = (page, rows);
         Ok(())
@@ -170,6 +174,10 @@ impl RowScan {
 }
 
 impl Scan for RowScan {
+    fn expect_rows(&mut self, rows: usize) {
+        self.expected_rows = rows;
+    }
+
     fn next(&mut self) -> SqlResult<Option<(&[u8], &[u8])>> {
         Ok(self.next_row()?)
     }

@@ -11,6 +11,7 @@
 //! A search is planned once, and gives [ranges](ranges) for each execution's values. As with
 //! [keys](super::access), those need only *include* the rows that match.
 
+mod counting;
 mod guard;
 mod matching;
 mod ordering;

@@ -82,7 +82,7 @@ impl Search {
 }
 
 /// Whether an entry holds all of every value of the type.
-fn is_never_cut(ty: Type) -> bool {
+pub fn is_never_cut(ty: Type) -> bool {
     use Type::*;
     matches!(ty, Bool | Int2 | Int4 | Int8 | Float4 | Float8 | Date | Time | Timestamp | TimestampTz | Interval | Uuid)
 }

@@ -26,6 +26,9 @@ const SCANNED_PER_FETCHED: f64 = 100.0;
 /// The most rows, and bytes of them, by which indexes can raise a run's budget. It never lets go of its thread.
 const EXTRA_ROWS_MAX: usize = 60_000;
 const EXTRA_BYTES_PER_ROW: usize = 64;
+/// So many entries are counted in the time that fetching one row takes, and so many between two checks for a cancel.
+const COUNTED_PER_FETCHED: u64 = 64;
+const COUNTED_AT_ONCE_MAX: u64 = 4096;
 /// Each holds a few pages that no pool counts, and a run may go through thousands of partitions.
 const IDLE_SCANS_MAX: usize = 16;
 
@@ -80,6 +83,15 @@ pub enum Fetch<'a> {
     Ranges(TableId, vec::IntoIter<KeyRange>, Option<Box<dyn Scan>>),
     Backwards(Box<Backwards>),
     Probe(BorrowedScan),
+}
+
+impl Fetch<'_> {
+    /// See [`IndexScan::count_ahead`].
+    pub fn count_ahead(&mut self, budget: &mut Budget) -> SqlResult<u64> {
+        let Fetch::Probe(BorrowedScan { scan: Some(scan), .. }) = self else { return Ok(0) };
+        let count = scan.count_ahead(COUNTED_AT_ONCE_MAX)?;
+        budget.rows.spend((count / COUNTED_PER_FETCHED) as usize).map(|()| count)
+    }
 }
 
 impl<'a> Store<'a> {
@@ -150,6 +162,7 @@ impl<'a> Store<'a> {
         &mut self,
         fetch: &mut Fetch<'a>,
         wants_key: bool,
+        expected_rows: usize,
         budget: &mut Budget,
     ) -> SqlResult<Option<Fetched<'a>>> {
         let arena = self.arena;
@@ -179,7 +192,7 @@ impl<'a> Store<'a> {
                         return keep(key, row);
                     }
                     let Some(range) = ranges.next() else { return Ok(None) };
-                    *scan = Some(self.view.scan(*table, &range)?);
+                    scan.insert(self.view.scan(*table, &range)?).expect_rows(expected_rows);
                 }
                 Fetch::Backwards(rows) if rows.has_ended() => return Ok(None),
                 Fetch::Backwards(rows) => {

@@ -63,7 +63,9 @@ impl<'a> Run<'a> {
                     entry.insert(run.new_group(first_row, grouping)?)
                 }
             };
+            let counted_ahead = take(&mut run.counted_ahead) as i64;
             for (state, aggregate) in group.states.iter_mut().zip(&grouping.aggregates) {
+                state.count += counted_ahead;
                 run.feed(aggregate, state)?;
             }
             Ok(!nest.loops.needs_one_row)

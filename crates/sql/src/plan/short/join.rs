@@ -40,8 +40,12 @@ impl<'a> Run<'a> {
     }
 
     /// Runs the first of `steps`, with the others within it. Returns whether more rows are wanted.
+    #[inline]
     fn join(&mut self, nest: Nest<'a>, steps: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
-        let [step, inner @ ..] = steps else { return visit(self) };
+        if let [step, inner @ ..] = steps { self.run_loop(nest, step, inner, visit) } else { visit(self) }
+    }
+
+    fn run_loop(&mut self, nest: Nest<'a>, step: &'a Step, inner: &'a [Step], visit: Visit<'_, 'a>) -> SqlResult<bool> {
         let joined = &nest.query.tables[step.table];
         let (mut rows, mut ahead) = (self.open(nest, step)?, Vec::new());
         if !nest.stops_early && !inner.is_empty() {
@@ -58,7 +62,13 @@ impl<'a> Run<'a> {
                 continue;
             }
             has_match = true;
-            if self.all_hold(&step.conditions)? && !self.join(nest, inner, visit)? {
+            if !self.all_hold(&step.conditions)? {
+                continue;
+            }
+            if let (Rows::Table(reader, _), true) = (&mut rows, nest.loops.only_counts) {
+                self.count_ahead(reader)?;
+            }
+            if !self.join(nest, inner, visit)? {
                 return Ok(false);
             }
         }
@@ -72,7 +82,16 @@ impl<'a> Run<'a> {
     fn open(&mut self, nest: Nest<'a>, step: &'a Step) -> SqlResult<Rows<'a>> {
         self.answer_subqueries(&step.feed_subqueries)?;
         let listed = match (&step.feed, &nest.query.tables[step.table].source) {
-            (Feed::Table(way), _) => return Ok(Rows::Table(self.open_reader(way)?, &way.table)),
+            (Feed::Table(way), _) => {
+                let mut reader = self.open_reader(way)?;
+                if nest.stops_early {
+                    // A few more, since a filter may drop some, and a second page costs a new cursor.
+                    let wanted = if nest.loops.needs_one_row { 1 } else { nest.rows_max };
+                    reader.expected_rows =
+                        wanted.saturating_add(if step.conditions.len() > 1 { 4 + wanted / 4 } else { 1 });
+                }
+                return Ok(Rows::Table(reader, &way.table));
+            }
             (Feed::Partitions(plan), _) => return PartitionRows::open(plan, self).map(Rows::Partitions),
             (Feed::Queries(arms), Source::Recursion { last_row, distinct, .. }) => {
                 self.rows_of_recursion(arms, last_row, distinct.as_deref())?

@@ -38,6 +38,8 @@ pub struct Loops {
     pub needs_one_row: bool,
     /// Whether each row of the outermost loop makes one group, so that a LIMIT can end the loops.
     pub groups_in_turn: bool,
+    /// Whether the query only counts the rows of one table, so that one row may stand for many.
+    pub only_counts: bool,
     /// Whether the outputs have subqueries, and are computed only for the rows that a sort and a LIMIT leave.
     pub defers_outputs: bool,
     /// About how many rows the innermost loop gives.
@@ -150,7 +152,18 @@ impl<'a> Planner<'a> {
         let keys = query.order.iter().map(|key| &key.value).chain(query.distinct.iter().flatten());
         let can_defer = sorts && query.is_cut() && !query.gathers() && self.needs(keys).subqueries.is_empty();
         let defers_outputs = can_defer && !query.output_subqueries.is_empty();
-        Ok(Loops { first_conditions, steps, sorts, needs_one_row, groups_in_turn, defers_outputs, rows, cost })
+        let only_counts = prepare_to_count(query, &mut steps);
+        Ok(Loops {
+            first_conditions,
+            steps,
+            only_counts,
+            sorts,
+            needs_one_row,
+            groups_in_turn,
+            defers_outputs,
+            rows,
+            cost,
+        })
     }
 
     fn next_step(&self, partial: &mut Partial<'_>) -> SqlResult<Step> {
@@ -343,4 +356,19 @@ fn direct_to_extreme(query: &Query, steps: &mut [Step]) -> bool {
         Feed::Partitions(partitions) => partitions.direct_to_extreme(key, *beats),
         Feed::Queries(_) | Feed::Computed { .. } => false,
     }
+}
+
+/// If the query asks only for `count(*)` of one table, lets that table's paths count their entries.
+fn prepare_to_count(query: &Query, steps: &mut [Step]) -> bool {
+    let (Some(grouping), [Step { table, feed: Feed::Table(way), conditions, .. }]) = (&query.grouping, steps) else {
+        return false;
+    };
+    let counts_rows = |aggregate: &Aggregate| {
+        matches!(aggregate, Aggregate { fold: Fold::Count, distinct: None, filter: None, .. })
+            && matches!(&aggregate.argument, Expr::Constant(value) if !value.is_null())
+    };
+    grouping.keys.is_empty()
+        && grouping.aggregates.iter().all(counts_rows)
+        && !query.tables[*table].is_left_joined
+        && way.prepare_to_count(conditions)
 }

@@ -48,6 +48,8 @@ pub struct Path {
     /// About how many rows it has for typical values.
     pub rows: f64,
     pub sequence: Sequence,
+    /// Whether its entries may be counted, once one has met the conditions.
+    pub is_countable: bool,
     /// An execution for which any of these is true cannot take it.
     pub unless: Vec<Expr>,
 }

@@ -32,6 +32,8 @@ pub struct Reader<'a> {
     opened: Opened<'a>,
     fetch: Option<Fetch<'a>>,
     fetched_rows: usize,
+    /// How many rows the loop is likely to take at most.
+    pub expected_rows: usize,
     /// The path to turn to if this one has not stopped early after all.
     narrowest: Option<Opened<'a>>,
     /// The keys of the rows that have come from this read, if another may find them again.
@@ -56,6 +58,7 @@ impl<'a> Reader<'a> {
             opened: best,
             fetch: None,
             fetched_rows: 0,
+            expected_rows: usize::MAX,
             narrowest: narrowest.filter(|_| !way.table.primary_key.is_empty()),
             keys: Vec::new(),
             earlier_keys: FxHashSet::default(),
@@ -98,6 +101,20 @@ impl<'a> Reader<'a> {
         Ok(next.map(|next| next.row))
     }
 
+    /// Passes over some rows that are like the last as far as the query can tell, and returns how many.
+    pub fn count_ahead(&mut self, store: &mut Store<'a>, budget: &mut Budget) -> SqlResult<u64> {
+        let Some(fetch) = self.fetch.as_mut().filter(|_| self.opened.path.is_countable) else { return Ok(0) };
+        if budget.rows.check(ROWS_BEFORE_ESTIMATE).is_err() {
+            store.raise_budget(&self.way.table, budget);
+        }
+        let count = fetch.count_ahead(budget)?;
+        if count > 0 {
+            // The number of entries no longer says how many rows will be fetched.
+            self.opened.rows = Some(0.0);
+        }
+        Ok(count)
+    }
+
     /// The next row as the store gives it.
     fn next_unsorted(&mut self, store: &mut Store<'a>, budget: &mut Budget) -> SqlResult<Option<Fetched<'a>>> {
         let is_union = self.opened.path.legs.len() > 1;
@@ -115,7 +132,7 @@ impl<'a> Reader<'a> {
             if matches!(fetch, Fetch::Probe(_)) && budget.rows.check(1).is_err() {
                 store.raise_budget(&self.way.table, budget);
             }
-            let Some(fetched) = store.fetch(fetch, wants_key, budget)? else {
+            let Some(fetched) = store.fetch(fetch, wants_key, self.expected_rows, budget)? else {
                 self.fetch = None;
                 continue;
             };

@@ -54,6 +54,8 @@ pub struct Run<'a> {
     pub planning: Planning<'a>,
     /// Keeps those plans for as long as they may be read by.
     pub members: &'a Arena<Arc<Member>>,
+    /// For how many more rows the one in the slots stands. Its group takes this at once.
+    pub counted_ahead: u64,
     scratch: Vec<u8>,
     pub budget: Budget,
 }
@@ -109,6 +111,7 @@ pub fn all_rows(
         kept: Vec::new(),
         planning: Planning { context: scope.context, view: &**view },
         members: &members,
+        counted_ahead: 0,
         scratch: Vec::new(),
         budget,
     };
@@ -206,6 +209,11 @@ impl<'a> Run<'a> {
     /// The next encoded row of `reader`.
     pub fn next_of(&mut self, reader: &mut Reader<'a>) -> SqlResult<Option<&'a [u8]>> {
         reader.next(&mut self.store, &mut self.budget)
+    }
+
+    /// Lets the row in the slots stand also for those that `reader` can count without reading them.
+    pub fn count_ahead(&mut self, reader: &mut Reader<'a>) -> SqlResult<()> {
+        reader.count_ahead(&mut self.store, &mut self.budget).map(|count| self.counted_ahead = count)
     }
 
     /// Whether every condition is true of the row. A subquery is run only once those before its own have held.

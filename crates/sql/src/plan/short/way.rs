@@ -16,6 +16,7 @@ pub use super::path::{Planning, Target};
 use crate::indexes::rows_within;
 use crate::plan::access::Access;
 use crate::plan::order::{SortKey, key_direction};
+use crate::plan::tree::Condition;
 use crate::plan::walk::each_column;
 use crate::quote::quote_name;
 use crate::scalar::Expr;
@@ -166,6 +167,19 @@ impl Way {
     pub fn direct_to_extreme(&mut self, key: &Expr, beats: Comparison) -> bool {
         let order = [SortKey { value: key.clone(), descending: beats == Comparison::Greater, nulls_first: false }];
         self.direct(&order, true).is_some_and(<[SortKey]>::is_empty)
+    }
+
+    /// Says that the rows which meet `conditions` are only counted. Returns whether any path gains by that.
+    pub fn prepare_to_count(&mut self, conditions: &[Condition]) -> bool {
+        for path in &mut self.paths {
+            path.is_countable = matches!(path.sequence, Sequence::Any)
+                && path.search().is_some_and(|search| {
+                    conditions
+                        .iter()
+                        .all(|it| it.needs.subqueries.is_empty() && search.is_alike_for_all(&it.expr, &self.table))
+                });
+        }
+        self.paths.iter().any(|path| path.is_countable)
     }
 
     fn reads_only_own(&self, value: &Expr) -> bool {

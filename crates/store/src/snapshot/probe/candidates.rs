@@ -4,6 +4,7 @@
 //! as its bound. So "the latest 20" of a column that grows with time searches one or two.
 
 use std::cmp::Ordering;
+use std::collections::VecDeque;
 use std::io;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use freshet_types::KeyRange;
 use freshet_types::index::{Order, Probe};
 
 use super::sources::{Sources, log_bounds, prefix_hash};
-use crate::indexes::KeyedEntry;
+use crate::indexes::{Covering, KeyedEntry, Member};
 
 /// A probe that has more untold versions than this to work out gives up, whatever it may waste.
 const UNTOLD_MAX: u64 = 32 << 10;
@@ -92,6 +93,8 @@ struct Stream {
     /// For a run or a sheet: its entries, and the ranks that are left.
     entries: Option<RunReader>,
     ranks: Range<u64>,
+    /// The ranks that a count has passed and could not count, which come first.
+    uncounted: VecDeque<u64>,
     /// One more reader for each of the probe's further entries.
     also: Vec<RunReader>,
     /// For a run: whether the snapshot may see what each of its writers wrote.
@@ -248,6 +251,35 @@ impl Candidates {
         Ok(None)
     }
 
+    /// Takes the versions that `counts` out of the present run's next so many entries, and returns how many
+    /// those are. No entry is read, and nothing is merged.
+    pub fn count_ahead<E: From<io::Error>>(
+        &mut self,
+        probe: &Probe,
+        entries_max: u64,
+        mut counts: impl FnMut(Place) -> Result<bool, E>,
+    ) -> Result<u64, E> {
+        let Holder::Run(index) = self.present.holder else { return Ok(0) };
+        let Covering { run, is_live, .. } = &self.sources.coverage.runs[index];
+        let stream = self.streams.iter_mut().find(|it| matches!(it.holder, Holder::Run(other) if other == index));
+        let Some(Stream { entries: Some(entries), ranks, uncounted, .. }) = stream else { return Ok(0) };
+        if run.has_several || probe.order != Order::Any || !probe.also.is_empty() || !uncounted.is_empty() {
+            return Ok(0);
+        }
+        let mut count = 0;
+        for rank in ranks.by_ref().take(entries_max as usize) {
+            let number = entries.number(rank)?;
+            let member = run.member_at(number);
+            let Member { segment, first, .. } = run.members[member];
+            if is_live[member] && counts(Place { segment, number: number - first })? {
+                count += 1;
+            } else {
+                uncounted.push_back(rank);
+            }
+        }
+        Ok(count)
+    }
+
     fn range_index(&self, probe: &Probe) -> usize {
         if probe.order == Order::Descending { probe.ranges.len() - self.ranges_begun } else { self.ranges_begun - 1 }
     }
@@ -317,13 +349,18 @@ impl Stream {
         if !hash.map_or(Ok(true), |hash| run.may_hold(hash))? {
             return Ok(false);
         }
+        self.uncounted.clear();
         self.ranks = self.entries.get_or_insert_with(|| run.entries()).ranks(range)?;
         Ok(!self.ranks.is_empty())
     }
 
     fn move_in_run(&mut self, sources: &Sources, probe: &Probe) -> io::Result<Moved> {
         let is_descending = probe.order == Order::Descending;
-        let Some(rank) = (if is_descending { self.ranks.next_back() } else { self.ranks.next() }) else {
+        let Some(rank) = (if is_descending {
+            self.ranks.next_back()
+        } else {
+            self.uncounted.pop_front().or_else(|| self.ranks.next())
+        }) else {
             return Ok(Moved::ToEnd);
         };
         let entries = self.entries.as_mut().expect("the run has been searched");

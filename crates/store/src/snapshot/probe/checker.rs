@@ -105,13 +105,10 @@ impl Checker {
     /// True only if the snapshot shows this version, which is a whole row. It reads no leaf.
     #[inline]
     pub fn surely_shows(&mut self, Place { segment, number }: Place) -> Result<bool, Fault> {
-        let sources = &*self.sources;
-        let Some(is_clean) = sources.map().and_then(|map| map.is_clean(segment, number)) else {
+        if self.sources.map().and_then(|map| map.of(segment)).is_none() {
             self.unmapped += CHECKS_FOR_A_FETCH;
-            return Ok(false);
-        };
-        let piece = sources.set.get(segment).expect("it is one of the probe's");
-        Ok(is_clean && sources.has_all_committed(piece) && sources.is_uncontested(piece, number)?)
+        }
+        Ok(self.sources.sure_versions(segment)?.is_some_and(|sure| sure.has(number)))
     }
 
     /// Checks a segment's version if there is a `place`, and else the engine's row at `key`.
@@ -132,9 +129,9 @@ impl Checker {
     fn check_version(&mut self, sources: &Sources, piece: &Piece, number: u32) -> Result<Verdict, Fault> {
         let (replaced, lsn) = (&sources.snapshot.shared.indexes.replaced, sources.snapshot.pin.lsn);
         let asks_map = self.versions_checked >= CHECKED_BEFORE_MAP;
-        let is_clean = asks_map.then(|| sources.map()?.is_clean(piece.number, number)).flatten();
+        let is_clean = asks_map.then(|| sources.map()?.of(piece.number)).flatten().map(|bits| bits.is_clean(number));
         self.unmapped += u64::from(asks_map && is_clean.is_none());
-        let is_uncontested = sources.is_uncontested(piece, number)?;
+        let is_uncontested = !sources.coverage.contested(&sources.set, piece)?.iter().any(|it| it.contains(&number));
         let reads_marks = match is_clean {
             Some(is_clean) => !(is_clean && is_uncontested),
             None => self.has_met_stale || self.versions_checked == 0,

@@ -39,6 +39,8 @@ const INDEXED_VERSIONS_MAX: u64 = 1 << 20;
 const LOOSE_BYTES_MAX: usize = 4 << 20;
 /// However well they compress, no more than a version's worth of the engine is in this many bytes.
 const ENGINE_BYTES_FOR_A_VERSION_MAX: u64 = 256;
+/// A count remembers which versions are sure in so many segments.
+const KNOWN_SEGMENTS_MAX: usize = 128;
 
 /// Why a probe ends early.
 enum Stop {
@@ -94,6 +96,8 @@ struct Open {
     repeats: u64,
     /// Whether an entry says all that the present probe wants of a row.
     is_index_only: bool,
+    /// Whether the checker's row was made of its entry.
+    has_restored: bool,
 }
 
 impl Prober {
@@ -118,6 +122,7 @@ impl Prober {
                 waste: 0,
                 repeats: 0,
                 is_index_only: false,
+                has_restored: false,
             }
         });
         if self.state == State::Sought {
@@ -125,6 +130,13 @@ impl Prober {
             open.begin(read, probe, &mut self.unindexed)?;
         }
         open.advance(read, probe)
+    }
+
+    fn give_up(&mut self, stop: Stop) -> Result<(), Fault> {
+        let shared = &self.snapshot.shared;
+        (self.state, self.open) = (State::GaveUp, None);
+        shared.indexes.call_for(self.table);
+        if let Stop::Failed(fault) = stop { shared.engine.manifest.damage.note(Err(fault)) } else { Ok(()) }
     }
 }
 
@@ -152,14 +164,7 @@ impl IndexScan for Prober {
                 Ok(true) => break,
                 Err(Stop::Overtaken) => (self.state, self.open) = (State::Sought, None),
                 Ok(false) => self.state = State::Ended,
-                Err(stop) => {
-                    let shared = &self.snapshot.shared;
-                    (self.state, self.open) = (State::GaveUp, None);
-                    shared.indexes.call_for(self.table);
-                    if let Stop::Failed(fault) = stop {
-                        shared.engine.manifest.damage.note::<()>(Err(fault))?;
-                    }
-                }
+                Err(stop) => self.give_up(stop)?,
             }
         }
         Ok(match (self.state, &self.open) {
@@ -167,6 +172,24 @@ impl IndexScan for Prober {
             (State::Ended, _) => Found::End,
             _ => Found::GaveUp,
         })
+    }
+
+    fn count_ahead(&mut self, entries_max: u64) -> SqlResult<u64> {
+        let Some(Open { sources, candidates, has_restored: true, .. }) =
+            self.open.as_mut().filter(|_| self.state == State::Reading)
+        else {
+            return Ok(0);
+        };
+        // Entries in no order of segments would otherwise each look theirs up in several trees.
+        let mut known = [None; KNOWN_SEGMENTS_MAX];
+        let counted = candidates.count_ahead(&self.probe, entries_max, |Place { segment, number }| {
+            let sure = match &mut known[segment as usize % KNOWN_SEGMENTS_MAX] {
+                Some((other, sure)) if *other == segment => *sure,
+                other => other.insert((segment, sources.sure_versions(segment)?)).1,
+            };
+            Ok(sure.is_some_and(|sure| sure.has(number)))
+        });
+        Ok(counted.or_else(|stop| self.give_up(stop).map(|()| 0))?)
     }
 
     fn rest(&mut self) {
@@ -309,6 +332,7 @@ impl Open {
     }
 
     fn advance(&mut self, read: &IndexRead, probe: &Probe) -> Result<bool, Stop> {
+        self.has_restored = false;
         while self.repeats == 0 {
             let steps_max = (read.waste_max - self.waste).saturating_mul(STEPS_FOR_A_VERSION);
             if !self.candidates.advance(probe, steps_max)?.ok_or(Stop::GaveUp)? {
@@ -324,6 +348,7 @@ impl Open {
                 )
             {
                 self.checker.key.clear();
+                self.has_restored = true;
                 return Ok(true);
             }
             match self.checker.check(&candidate.key, candidate.place)? {

@@ -1,7 +1,7 @@
 //! Everything in which a probe looks for candidates, taken at its start.
 
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
@@ -11,7 +11,7 @@ use freshet_types::{Fault, KeyRange, TableId, Xid};
 
 use crate::Snapshot;
 use crate::engine::Access;
-use crate::indexes::{Coverage, Covering, KeptIndex, KeyedEntry, Log, Recent, Sheet, VisibilityMap};
+use crate::indexes::{Coverage, Covering, DirtyBits, KeptIndex, KeyedEntry, Log, Recent, Sheet, VisibilityMap};
 use crate::layout;
 use crate::segments::{Piece, SegmentSet};
 use crate::shared::{Shared, VersionCursor};
@@ -35,6 +35,21 @@ pub struct Sources {
     pub(super) set: Arc<SegmentSet>,
     pub(super) coverage: Arc<Coverage>,
     is_map_complete: OnceLock<bool>,
+}
+
+/// Those of a segment's versions that are whole rows of a snapshot, as far as that is known without their keys.
+#[derive(Clone, Copy)]
+pub struct SureVersions<'a> {
+    bits: DirtyBits<'a>,
+    contested: &'a [Range<u32>],
+}
+
+impl SureVersions<'_> {
+    /// Whether the version with this number is one of them.
+    #[inline]
+    pub fn has(self, number: u32) -> bool {
+        self.bits.is_clean(number) && !self.contested.iter().any(|range| range.contains(&number))
+    }
 }
 
 impl Sources {
@@ -145,18 +160,15 @@ impl Sources {
         Arc::ptr_eq(now, &self.set) || now.of(self.table).is(&self.set.of(self.table).id())
     }
 
-    /// True only if no segment of `set` has another version of this one's key that is as new.
-    #[inline]
-    pub(super) fn is_uncontested(&self, piece: &Piece, number: u32) -> Result<bool, Fault> {
-        self.coverage.is_uncontested(&self.set, piece, number)
-    }
-
-    /// True only if each of the piece's versions has committed by the snapshot.
-    #[inline]
-    pub(super) fn has_all_committed(&self, piece: &Piece) -> bool {
+    /// The versions of a segment that the snapshot is sure to show. `None` if it is sure of none.
+    pub(super) fn sure_versions(&self, segment: u64) -> Result<Option<SureVersions<'_>>, Fault> {
+        let Some(bits) = self.map().and_then(|map| map.of(segment)) else { return Ok(None) };
+        let piece = self.set.get(segment).expect("it is one of the probe's");
         let transaction = piece.summary().staged_by.and_then(|xid| self.transactions.get(xid));
-        piece.committed_by(&self.transactions).is_some_and(|at| at <= self.snapshot.pin.lsn)
-            && transaction.is_none_or(|it| it.cuts.is_empty())
+        let has_all_committed = piece.committed_by(&self.transactions).is_some_and(|at| at <= self.snapshot.pin.lsn)
+            && transaction.is_none_or(|it| it.cuts.is_empty());
+        let sure = || Ok(SureVersions { bits, contested: self.coverage.contested(&self.set, piece)? });
+        has_all_committed.then(sure).transpose()
     }
 
     /// A cursor over the engine alone, unless the table's segments are no longer those of `set`. Versions

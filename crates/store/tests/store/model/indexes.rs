@@ -163,6 +163,16 @@ impl Probing {
         found.sort();
         expected.sort();
         assert_eq!(found, expected, "{:?}", self.index.id());
+
+        scan.seek(Probe { needs_no_keys: true, ..self.probe.clone() });
+        let mut count = 0;
+        loop {
+            match scan.next().unwrap() {
+                Found::Row { .. } => count += 1 + scan.count_ahead(1 + count % 5).unwrap(),
+                Found::GaveUp => return,
+                Found::End => return assert_eq!(count, expected.len() as u64, "{:?}", self.index.id()),
+            }
+        }
     }
 
     /// Reads at most so many rows. Returns whether the probe has ended, and has been checked.

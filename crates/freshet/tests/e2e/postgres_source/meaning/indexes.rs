@@ -55,14 +55,41 @@ async fn what_an_index_lacks_or_has_too_much_of_is_found_in_another_way() {
     let pair = desk().await;
     for condition in ["state = 'done'", "owner_id = 0", "opened > '2025-01-02'", "tags @> '{}'", "facts @> '{}'"] {
         // This leaves a shared plan that uses the partial index.
-        pair.compare("SELECT count(*) FROM tickets WHERE state = 'late'").await;
-        let query = format!("SELECT count(*) FROM tickets WHERE {condition}");
+        pair.compare("SELECT count(cost) FROM tickets WHERE state = 'late'").await;
+        let query = format!("SELECT count(cost) FROM tickets WHERE {condition}");
         assert!(!pair.ends_by_row(&query).await, "{query}");
         pair.compare(&query).await;
     }
     let streamed = "SELECT id FROM tickets WHERE id > 5 AND owner_id = 0 ORDER BY id LIMIT 9000";
     assert!(pair.ends_by_row(streamed).await);
     pair.compare(streamed).await;
+}
+
+#[tokio::test]
+async fn an_index_alone_counts_more_rows_than_may_be_fetched_and_follows_their_changes() {
+    let pair = desk().await;
+    let long = "SELECT count(*) FROM tickets WHERE opened > '2025-01-02'";
+    wait_for("the count to end by row", async || pair.ends_by_row(long).await.then_some(())).await;
+    let script = "SELECT count(*) FROM tickets WHERE opened > '2025-01-02'
+        SELECT count(*), count(1) FROM tickets WHERE '2025-01-02' <= opened AND opened < '2025-01-09'
+        SELECT count(*) FROM tickets WHERE owner_id = 0 AND opened <= '2025-01-05'
+        SELECT count(*) FROM tickets WHERE owner_id = 0 AND owner_id > 0
+        SELECT count(*) FROM tickets WHERE owner_id = 0.4
+        SELECT count(*) FROM tickets WHERE opened < '2025-01-02' AND id % 3 = 0
+        SELECT count(*) FROM tickets WHERE opened < '2025-01-02' AND opened <> '2025-01-01 12:00'
+        SELECT count(opened) FROM tickets WHERE owner_id = 999
+        SELECT count(*) FROM tickets WHERE state = 'late'
+        SELECT opened, id FROM tickets WHERE opened > '2025-01-03' ORDER BY opened, id LIMIT 30
+        SELECT owner_id, opened FROM tickets WHERE owner_id = 999 ORDER BY opened DESC LIMIT 30
+        SELECT id, (SELECT count(*) FROM tickets WHERE owner_id = p.id) FROM people p WHERE id < 6 ORDER BY id";
+    for change in [
+        "UPDATE tickets SET owner_id = 3, opened = NULL WHERE id % 1500 = 0",
+        "DELETE FROM tickets WHERE id % 1900 = 2",
+        "INSERT INTO tickets (id, owner_id, opened, state) VALUES (30000, 0, '2025-01-03 00:10', 'late')",
+    ] {
+        pair.change(change).await;
+        pair.compare(script).await;
+    }
 }
 
 #[tokio::test]
