@@ -3,7 +3,7 @@
 //! A template must mean just what its statement does. A number has a type of its own, and so is like a parameter
 //! of that type wherever it is a value. A string takes its type from where it stands, so it is lifted only from
 //! places where that is plain: after `=`, and as a whole item of VALUES. In a query's conditions it is also lifted after any
-//! comparison, from an IN list, and before a cast. In doubt, there is no template.
+//! comparison, from an IN list or a row, and before a cast. In doubt, there is no template.
 
 use std::fmt::Write;
 
@@ -21,6 +21,8 @@ const COMPARISONS: [&str; 14] =
     ["=", "<", ">", "<=", ">=", "<>", "!=", "@>", "<@", "&&", "like", "ilike", "between", "and"];
 /// The words after which each item within the brackets may be. An index's expression has other functions' arguments.
 const LIST_STARTS: [&str; 5] = ["in", "any", "array", "lower", "upper"];
+/// The same for operators, as in `(at, id) < ('2025-01-01', 7)`.
+const ROW_COMPARISONS: [&str; 4] = ["<", ">", "<=", ">="];
 /// What may follow a string that is a whole operand.
 const OPERAND_ENDS: [&str; 15] =
     ["", ",", ")", "]", "union", "and", "or", "where", "returning", "group", "order", "limit", "join", "inner", "left"];
@@ -43,7 +45,7 @@ pub struct Template {
 #[derive(Clone, Copy, Default)]
 struct Place {
     clause: Clause,
-    /// Whether it follows one of [`LIST_STARTS`].
+    /// Whether it follows one of [`LIST_STARTS`] or [`ROW_COMPARISONS`].
     is_list: bool,
 }
 
@@ -90,7 +92,7 @@ impl Template {
                 b'$' => return None,
                 b'(' | b'[' => {
                     outer.push(place);
-                    place.is_list = is_any(last, &LIST_STARTS);
+                    place.is_list = is_any(last, &LIST_STARTS) || is_any(&operator, &ROW_COMPARISONS);
                 }
                 b')' | b']' => place = outer.pop().unwrap_or_default(),
                 b'0'..=b'9' | b'\'' if place.clause == Clause::Keys && !is_any(last, &["limit", "offset"]) => {}
@@ -203,6 +205,10 @@ mod tests {
             (
                 "INSERT INTO t (a, b) VALUES (1, 'it''s'), (-2.5, f('x'))",
                 "INSERT INTO t (a, b) VALUES ($1, $2), (-$3, f('x'))",
+            ),
+            (
+                "SELECT a FROM t WHERE (a, b) <= ('x', 2) AND c < ('y' || d) AND e > (SELECT 'z')",
+                "SELECT a FROM t WHERE (a, b) <= ($1, $2) AND c < ('y' || d) AND e > (SELECT 'z')",
             ),
             ("update t1 set v = 'a', w = 'b' || v where k = 7", "update t1 set v = $1, w = 'b' || v where k = $2"),
             (
