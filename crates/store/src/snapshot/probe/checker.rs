@@ -188,7 +188,10 @@ impl Checker {
             return Ok(Verdict::Wide);
         }
         key.clone_into(&mut self.key);
-        if let Some(position) = self.fetch_from_memtables(sources)? {
+        // A probe that has needed the files once is likely to again, and would seek twice for each row.
+        if self.present.is_none()
+            && let Some(position) = self.fetch_from_memtables(sources)?
+        {
             let is_owner = self.rival(sources, position, u64::MAX)?.is_none();
             return Ok(if is_owner { Verdict::Shown { times: 1 } } else { Verdict::Stale });
         }
