@@ -311,6 +311,9 @@ The protocol that Raft replaced, whose code is gone:
 - [340](340-types-that-were-only-shown.md) Types that could only be shown
 - [278](278-what-an-index-means.md) What an index means on a replica
 - [279](279-choosing-an-index.md) Choosing an index at each execution
+- [343](343-pages-that-point-at-their-children.md) Pages that point at their children
+- [344](344-reading-the-index-alone.md) Reading the index alone
+- [345](345-what-a-short-query-costs.md) What a short query costs
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests
 - [313](313-outside-checks-of-indexes-and-the-followed-catalog.md) Outside checks of indexes and of the followed catalog
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
