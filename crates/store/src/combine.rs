@@ -9,7 +9,7 @@
 //!
 //! On the left, the long text comes from the highest visible version that has it. On the right, five rows are equal.
 //! Applying stays a blind write. The cost falls on readers, until compactions drop the versions in between, and the
-//! vacuum fills in moved rows and writes totals.
+//! vacuum fills in moved rows and writes totals. A fold moves a total of one into a segment, as a plain `Insert`.
 //!
 //! Invariant: a row that cannot be put together costs only its table. Its readers fail, and the vacuum leaves it as it is.
 //! Nor is one put together that would be longer than any one version may be. Its values are kept, for when it is shorter again.
@@ -197,7 +197,7 @@ impl Count {
                 if count.row.is_empty() {
                     count.row.extend_from_slice(row);
                 }
-                if version.op == Op::Total {
+                if matches!(version.op, Op::Total | Op::Insert) {
                     break;
                 }
             }
@@ -210,7 +210,7 @@ impl Count {
     pub fn decode<'a>(version: &Stored<'a>) -> Result<(i64, &'a [u8]), Malformed> {
         let mut row = Cursor(version.row);
         let rows = match version.op {
-            Op::Increment => 1,
+            Op::Increment | Op::Insert => 1,
             Op::Decrement => -1,
             Op::Total => row.varint()?.try_into().map_err(|_| Malformed("a total is out of range"))?,
             _ => return Err(Malformed("a table with no key has a version with one")),

@@ -3,6 +3,7 @@
 //! A sheet does not outlast a crash, so unlike the engine it keeps nothing for a replay. A hot row
 //! thus has one version here, and one more for each old reader.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use freshet_types::partial::PartialRow;
@@ -28,6 +29,7 @@ pub struct Sifter<'a> {
     prefix: Vec<u8>,
     /// The earliest commit among the present row's versions that hide those beneath.
     above: Option<Lsn>,
+    has_decrement: bool,
 }
 
 impl<'a> Sifter<'a> {
@@ -42,6 +44,7 @@ impl<'a> Sifter<'a> {
             seen,
             prefix: Vec::new(),
             above: None,
+            has_decrement: false,
         }
     }
 
@@ -61,12 +64,18 @@ impl<'a> Sifter<'a> {
     pub fn take(&mut self, version: &Stored) -> Result<bool, Fault> {
         if version.prefix != self.prefix {
             version.prefix.clone_into(&mut self.prefix);
-            self.above = None;
+            (self.above, self.has_decrement) = (None, false);
         } else if self.above.is_some_and(|above| above <= self.bounds.oldest()) {
             return Ok(false);
         }
         let status = self.statuses.of(version);
-        if status == VersionStatus::Void || matches!(version.op, Op::Lock | Op::Decrement) {
+        if status == VersionStatus::Void || version.op == Op::Lock {
+            return Ok(true);
+        } else if version.op == Op::Decrement {
+            // It has no entry, but its key must be known, since it may take away a row that a segment has.
+            if !replace(&mut self.has_decrement, true) {
+                self.writer.push(version.key(), version.op, &[]).map_err(self.shared.indexes.failed())?;
+            }
             return Ok(true);
         }
         if version.op.is_counted() {

@@ -162,9 +162,13 @@ impl Snapshot {
         }
     }
 
+    /// The target's row, and how many times it occurs.
+    fn rows_through(&self, versions: &mut VersionCursor, target: &mut Target) -> Result<(Vec<u8>, u64), Fault> {
+        self.find(versions, target)?.map_or(Ok((Vec::new(), 0)), |_| self.combine(versions))
+    }
+
     fn row_through(&self, versions: &mut VersionCursor, target: &mut Target) -> Result<Option<Vec<u8>>, Fault> {
-        let found = self.find(versions, target)?.map(|_| self.combine(versions)).transpose()?;
-        Ok(found.filter(|&(_, times)| times > 0).map(|(row, _)| row))
+        self.rows_through(versions, target).map(|(row, times)| (times > 0).then_some(row))
     }
 
     fn row(&self, table: TableId, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {

@@ -39,10 +39,10 @@ pub struct RowScan {
 
 /// A row of a table that has no key, and how many more times it is to be returned.
 #[derive(Default)]
-struct Repeats {
-    key: Vec<u8>,
-    row: Vec<u8>,
-    times: u64,
+pub struct Repeats {
+    pub key: Vec<u8>,
+    pub row: Vec<u8>,
+    pub times: u64,
 }
 
 impl Repeats {
@@ -86,10 +86,13 @@ impl RowScan {
     }
 
     /// Shows the first rows, each with its key, until `show` wants no more or they have been many. Returns the key at which
-    /// the others begin, if there are any.
+    /// the others begin, if there are any. Of equal rows it may show only two.
     pub fn first_rows(mut self, mut show: impl FnMut(&[u8], &[u8]) -> bool) -> Result<Option<Vec<u8>>, Fault> {
         self.in_bulk();
         self.walk(|key, row| Ok(show(key, row)))?;
+        if self.repeats.times > 0 {
+            show(&self.repeats.key, &self.repeats.row);
+        }
         Ok((!self.rest.is_empty()).then(|| self.rest.start.split_off(TABLE_BYTES)))
     }
 

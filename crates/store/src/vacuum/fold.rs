@@ -25,6 +25,7 @@ use freshet_segments::{Head, Version};
 use freshet_types::partial::{PartialRow, RowAssembler};
 use freshet_types::{Fault, KeyRange, Lsn, Op, TableId, Xid};
 
+use crate::combine::Count;
 use crate::engine::{Access, Batch};
 use crate::garbage::{Collector, Disposition, VersionsSeen};
 use crate::indexer::index_ahead;
@@ -122,6 +123,17 @@ struct Row {
     is_beneath_marker: bool,
     /// A committed version that someone may need stays in the engine, or has been written out.
     is_split: bool,
+    /// In a table with no key: the lowest version so far that counts, if it could go into a segment.
+    single: Option<Single>,
+}
+
+/// An increment, or a total of one, that every reader sees and beneath which nothing can still be written. If it is
+/// its row's lowest version, it is as good as an insert. Other counted versions stay in the engine.
+struct Single {
+    engine_key: Vec<u8>,
+    position: Lsn,
+    commit: Lsn,
+    row: Vec<u8>,
 }
 
 impl Rewrite {
@@ -144,6 +156,7 @@ impl Rewrite {
             collector: (self.is_fold || self.above.is_some()).then_some(collector),
             horizon: bounds.horizon,
             oldest,
+            settled_below: if self.is_fold { shared.metadata_writer().settled_below(bounds) } else { Lsn::ZERO },
             output: Output::default(),
             written: Vec::new(),
             deletions: Deletions::default(),
@@ -210,6 +223,8 @@ struct Reading {
     horizon: Lsn,
     /// No reader of this table is before this commit.
     oldest: Lsn,
+    /// No version is yet to be written below this position.
+    settled_below: Lsn,
     output: Output,
     /// In files, and not yet named.
     written: Vec<Piece>,
@@ -342,6 +357,16 @@ impl Reading {
             // A write of it may be in flight, and the vacuum comes back for it.
             Disposition::Held(_) if status == VersionStatus::Void => return Ok(()),
             Disposition::Keep | Disposition::Marker(_) | Disposition::SpentMarker | Disposition::Held(_) => {
+                self.row.single = None;
+                if op.is_counted()
+                    && let Ok((1, row)) = Count::decode(&version)
+                    && let Some((engine_key, commit)) = engine_key.zip(commit.filter(|&at| at <= self.oldest))
+                    && position < self.settled_below
+                    && fits_in_segment(rewrite.table, Op::Insert, row)
+                {
+                    self.row.single =
+                        Some(Single { engine_key: engine_key.to_vec(), position, commit, row: row.to_vec() });
+                }
                 if matches!(place, Place::Engine(row) if commit.is_none() || !fits_in_segment(rewrite.table, op, row)) {
                     self.row.is_split |= commit.is_some();
                     return Ok(());
@@ -361,6 +386,11 @@ impl Reading {
 
     /// If every reader sees a partial version, it takes the values that it lacks from those beneath, which then go.
     fn end_row(&mut self, &Rewrite { table, is_fold, .. }: &Rewrite) -> Result<(), Fault> {
+        if let Some(Single { engine_key, position, commit, row }) = self.row.single.take() {
+            let key = &self.row.prefix[layout::TABLE_BYTES..];
+            self.output.push(Head { key, position, origin: Origin::Committed(commit), op: Op::Insert }, &row);
+            self.deletions.versions.delete(&engine_key);
+        }
         let Output { bytes, versions } = &self.output;
         let [newest, earlier @ ..] = &versions[self.row.first..] else { return Ok(()) };
         let is_for_all = matches!(newest.origin, Origin::Committed(at) if at <= self.oldest);

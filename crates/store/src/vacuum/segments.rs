@@ -17,7 +17,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::fold::{DEPTH_MIN, Rewrite, cursors_bytes_max};
 use super::plan::{self, Survey};
-use super::{parts, step, totals};
+use super::{parts, step};
 use crate::cuts::is_among;
 use crate::engine::Engine;
 use crate::layout;
@@ -218,7 +218,7 @@ impl Tending<'_> {
             segment_bytes: layers.manifest.segment_bytes,
             oldest: self.bounds.oldest(),
             replaced: &replaced,
-            is_scanned: is_scanned && !totals::is_counted(shared, &span)?,
+            is_scanned,
             engine_bytes: &|range| {
                 if range.is_empty() { 0 } else { layers.rows.span_bytes(&layout::span(self.table, range)) }
             },

@@ -8,14 +8,15 @@ use freshet_types::{Change, Fault, Op, TableId};
 use super::STEP_ENTRIES;
 use crate::combine::{self, Count};
 use crate::engine::{Access, Batch, Engine};
-use crate::layout::{Origin, Span, Stored, TABLE_BYTES};
-use crate::shared::Shared;
+use crate::layout::{Origin, Span, Stored, TABLE_BYTES, Target};
+use crate::shared::{Shared, VersionCursor};
+use crate::transactions::StatusLookup;
 
 const STEP_BYTES: usize = 1 << 20;
 
-/// Whether the span is of a table that has no key.
+/// Whether the engine's versions in the span are of a table that has no key.
 pub fn is_counted(shared: &Shared, span: &Span) -> Result<bool, Fault> {
-    let mut cursor = shared.engine.cursor(Access::Until(&span.end));
+    let mut cursor = shared.engine.rows.cursor(Access::Until(&span.end));
     cursor.seek(&span.start);
     Ok(cursor.entry()?.map(Stored::decode).transpose()?.is_some_and(|version| version.op.is_counted()))
 }
@@ -24,7 +25,9 @@ pub fn is_counted(shared: &Shared, span: &Span) -> Result<bool, Fault> {
 pub fn write(shared: &Shared, table: TableId, rest: &mut Span) -> Result<(), Fault> {
     let bounds = shared.visibility.bounds();
     let (oldest, settled_below) = (bounds.oldest(), shared.metadata_writer().settled_below(&bounds));
-    let (mut versions, mut totals) = (shared.read(Access::Bulk(&rest.end)), Batch::default());
+    let statuses = StatusLookup::new(shared.visibility.transactions.load());
+    let (cursor, segments) = shared.engine.capture(Access::Bulk(&rest.end));
+    let (mut versions, mut with_segments, mut totals) = (VersionCursor { statuses, cursor }, None, Batch::default());
     versions.cursor.seek(&rest.start);
     rest.start.clone_from(&rest.end);
     let (mut prefix, mut is_summed, mut rows) = (Vec::new(), false, 0);
@@ -44,9 +47,14 @@ pub fn write(shared: &Shared, table: TableId, rest: &mut Span) -> Result<(), Fau
             continue;
         }
         is_summed = true;
-        let count = Count::read(&mut versions, &prefix, oldest)?;
+        let (key, mut count) = (&prefix[TABLE_BYTES..], Count::read(&mut versions, &prefix, oldest)?);
+        if (count.versions > 1 || count.rows < 0) && segments.of(table).covers(key) {
+            let versions = with_segments.get_or_insert_with(|| shared.read(Access::PassingRow));
+            versions.cursor.seek(Target::new(table, key, position).bytes());
+            count = Count::read(versions, &prefix, oldest)?;
+        }
         if let Some(row) = count.to_total().filter(|_| count.versions > 1) {
-            let total = Change { op: Op::Total, table, key: &prefix[TABLE_BYTES..], row: &row };
+            let total = Change { op: Op::Total, table, key, row: &row };
             Stored::encode(position, Origin::Committed(oldest), &total, |key, value| totals.put(key, value));
         }
     }

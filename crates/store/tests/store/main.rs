@@ -1,6 +1,7 @@
 //! The store through its public face, on both engines.
 
 mod copies;
+mod counted;
 mod folders;
 mod garbage;
 mod history;

@@ -1,6 +1,6 @@
 //! The rows of one batch: which version of which source each is. Those that are in no segment's columns are held whole.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::ops::Range;
 
 use freshet_types::cell::Cell;
@@ -14,6 +14,7 @@ use crate::layout::Target;
 use crate::shared::VersionCursor;
 use crate::snapshot::Snapshot;
 use crate::snapshot::marks::{ImageBuilder, Refused};
+use crate::snapshot::scan::Repeats;
 
 /// In place of a source's index.
 const HELD: u32 = u32::MAX;
@@ -32,6 +33,8 @@ pub struct Batch {
     held: Vec<Range<usize>>,
     held_bytes: Vec<u8>,
     grouped: Option<Grouped>,
+    /// What did not fit of the last row that was looked up. The next batch begins with it.
+    repeats: Repeats,
     /// Only while rows are being picked.
     versions: Option<VersionCursor>,
 }
@@ -63,6 +66,7 @@ impl Batch {
             held: Vec::new(),
             held_bytes: Vec::new(),
             grouped: None,
+            repeats: Repeats::default(),
             versions: None,
         }
     }
@@ -74,6 +78,12 @@ impl Batch {
         self.grouped = None;
         self.held.clear();
         self.held_bytes.clear();
+        self.hold_repeats();
+    }
+
+    /// Whether some of a row's occurrences are left for the next batch.
+    pub fn has_repeats(&self) -> bool {
+        self.repeats.times > 0
     }
 
     /// Returns how many rows it has.
@@ -111,9 +121,20 @@ impl Batch {
     /// For a row that cannot be had from one version's columns. It is read as any other reader would read it.
     pub fn look_up(&mut self, key: &[u8]) -> Result<(), Fault> {
         let versions = self.versions.get_or_insert_with(|| self.snapshot.read(Access::PassingRow));
-        let row = self.snapshot.row_through(versions, &mut Target::new(self.table, key, Default::default()))?;
-        row.inspect(|row| self.hold(key, row));
+        let (row, times) =
+            self.snapshot.rows_through(versions, &mut Target::new(self.table, key, Default::default()))?;
+        self.repeats = Repeats { key: key.to_vec(), row, times };
+        self.hold_repeats();
         Ok(())
+    }
+
+    fn hold_repeats(&mut self) {
+        let mut repeats = take(&mut self.repeats);
+        while repeats.times > 0 && self.room() > 0 {
+            self.hold(&repeats.key, &repeats.row);
+            repeats.times -= 1;
+        }
+        self.repeats = repeats;
     }
 
     fn hold(&mut self, key: &[u8], row: &[u8]) {

@@ -66,7 +66,11 @@ impl Delta {
         self.bytes.clear();
         self.versions.clear();
         let next = RowScan::new(snapshot.clone(), table, layout::span(table, stretch)).first_rows(|key, row| {
-            self.push(key, row, Lsn::ZERO, Op::Insert);
+            match self.versions.last_mut().filter(|last| self.bytes[last.key.clone()] == *key) {
+                // A row that occurs several times will be looked up.
+                Some(last) => last.op = Op::Total,
+                None => self.push(key, row, Lsn::ZERO, Op::Insert),
+            }
             self.bytes.len() < ALL_ROWS_BYTES_MAX
         })?;
         stretch.end = next.or(stretch.end.take());

@@ -83,6 +83,10 @@ impl SnapshotColumns {
     }
 
     fn pick(&mut self, rows_max: usize) -> Result<Option<usize>, Fault> {
+        if self.batch.has_repeats() {
+            self.batch.begin(batch_rows_max(&self.wanted, 0, rows_max), BATCH_BYTES_MAX);
+            return Ok(Some(self.batch.finish()));
+        }
         let mut picker = match self.picker.take() {
             Some(picker) => picker,
             None if self.rest.is_empty() => return Ok(None),

@@ -19,7 +19,7 @@ use super::delta::walk_engine;
 use super::source::Source;
 use super::{REMEMBERED_SOURCES_MAX, SnapshotColumns};
 use crate::engine::Access;
-use crate::layout;
+use crate::layout::{self, Target};
 use crate::segments::Piece;
 use crate::snapshot::Snapshot;
 use crate::snapshot::marks::{ImageBuilder, KeyedRows, Refused};
@@ -134,7 +134,7 @@ impl Snapshot {
         inputs: &mut [Hashed],
         builder: &mut ImageBuilder,
     ) -> Result<(), Refused> {
-        let (mut sorted, mut last_key) = (Vec::from_iter(contenders.iter()), None);
+        let (mut sorted, mut last_key, mut versions) = (Vec::from_iter(contenders.iter()), None, None);
         // The sort is stable, so of one version in two places, a segment's comes first.
         sorted.sort_by_key(|&(key, _, contender)| (key, Reverse(contender.position)));
         for (key, row, Contender { op, input, number, .. }) in sorted {
@@ -148,11 +148,10 @@ impl Snapshot {
                 }
                 None => {}
             }
-            if is_newest
-                && op != Op::Delete
-                && let Some(row) = self.row(table, key)?
-            {
-                builder.hold(key, &row)?;
+            if is_newest && op != Op::Delete {
+                let versions = versions.get_or_insert_with(|| self.read(Access::PassingRow));
+                let (row, times) = self.rows_through(versions, &mut Target::new(table, key, Lsn::MAX))?;
+                (0..times).try_for_each(|_| builder.hold(key, &row))?;
             }
         }
         Ok(())

@@ -13,6 +13,8 @@ use freshet_types::{Lsn, Op};
 use super::rows::{HeldRows, KeyedRows};
 use super::{Refused, TableMarks};
 use crate::Snapshot;
+use crate::engine::Access;
+use crate::layout::Target;
 use crate::segments::{Allowance, Grant, Piece};
 
 /// A region that would hold more in memory gets no image. Its scans then pay for a fold.
@@ -132,14 +134,18 @@ impl Image {
 
         let mut image = Image { lsn, ..self.clone() };
         image.mark(newest.iter().map(|(key, ..)| *key).collect(), &marks.memory)?;
-        let (places, mut rows, mut finder) = (marks.places.lock().clone(), KeyedRows::default(), None);
+        let (places, mut rows, mut versions) = (marks.places.lock().clone(), KeyedRows::default(), None);
         for (key, row, Logged { op, .. }) in newest {
             match op {
                 Op::Insert | Op::Update => rows.push_places(key, row, &places, ()),
                 Op::Delete => {}
                 _ => {
-                    let find = finder.get_or_insert_with(|| snapshot.finder(marks.table));
-                    find(key).map_err(|_| Refused)?.inspect(|row| rows.push_places(key, row, &places, ()));
+                    let versions = versions.get_or_insert_with(|| snapshot.read(Access::PassingRow));
+                    let (row, times) = snapshot.rows_through(versions, &mut Target::new(marks.table, key, Lsn::MAX))?;
+                    if times.saturating_mul((key.len() + row.len()) as u64) > HELD_BYTES_MAX as u64 {
+                        return Err(Refused);
+                    }
+                    (0..times).for_each(|_| rows.push_places(key, &row, &places, ()));
                 }
             }
             if rows.memory_bytes() > HELD_BYTES_MAX {
@@ -150,13 +156,14 @@ impl Image {
         Ok(image)
     }
 
-    /// Marks the rows that have these keys, which ascend. Each shows in at most one place.
+    /// Marks the rows that have these keys, which ascend. Each shows in one segment, or among one set of held rows, or nowhere.
     fn mark(&mut self, mut keys: Vec<&[u8]>, memory: &Allowance) -> Result<(), Refused> {
         for (held, shown) in self.held.iter_mut().rev() {
             let mut found = Vec::new();
             keys.retain(|key| {
-                let number = held.rows.find(key).filter(|&number| shown.contains(number));
-                number.inspect(|&number| found.push(number)).is_none()
+                let before = found.len();
+                found.extend(held.rows.find(key).filter(|&number| shown.contains(number)));
+                found.len() == before
             });
             shown.mark(&found, memory)?;
         }

@@ -121,7 +121,7 @@ impl Region {
         let mut log = self.log.lock();
         // Any other row is looked up.
         let kept = if matches!(op, Op::Insert | Op::Update) { row } else { &[] };
-        if !log.is_kept || op.is_counted() || row.len() > ORDINARY_ROW_BYTES_MAX {
+        if !log.is_kept || row.len() > ORDINARY_ROW_BYTES_MAX {
             log.miss(at);
         } else if log.changes.push(key, kept, Logged { at, position, op }, memory).is_err() {
             log.give_up();

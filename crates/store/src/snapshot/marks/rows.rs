@@ -70,9 +70,9 @@ impl<T: Copy> KeyedRows<T> {
             as u32
     }
 
-    /// The number of the row with this key, if the rows are in key order.
-    pub fn find(&self, key: &[u8]) -> Option<u32> {
-        Some(self.count_below(key)).filter(|&number| number < self.count() && self.get(number).0 == key)
+    /// The numbers of the rows with this key, if the rows are in key order.
+    pub fn find(&self, key: &[u8]) -> impl Iterator<Item = u32> {
+        (self.count_below(key)..self.count()).take_while(move |&number| self.get(number).0 == key)
     }
 
     /// Adds a row.

@@ -217,6 +217,8 @@ impl Follower<'_> {
             (300..330, _) => tokio::time::sleep(Duration::from_millis(2)).await,
             (330..400, _) => self.probe_slowly(checks),
             (400..450, _) => self.check_readers(),
+            // A table with no key gets segments only once scans have paid for them.
+            (900..1000, _) => self.store.snapshot().note_rows_scanned(super::TABLES[1], 1),
             // Long enough for the indexes to be dropped as unwanted.
             (450, Some(_)) if self.vacuum.is_none() => tokio::time::sleep(Duration::from_secs(65)).await,
             (460..480, Some(machine)) if checks.is_damaging => {

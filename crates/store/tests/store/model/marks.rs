@@ -25,6 +25,8 @@ impl Follower<'_> {
                 }
             }
             4 if rig.machine.is_some() => tokio::time::sleep(Duration::from_millis(400)).await,
+            // A table with no key gets segments only once scans have paid for them.
+            5 => self.store.snapshot().note_rows_scanned(TABLES[1], 1),
             _ => {}
         }
     }
