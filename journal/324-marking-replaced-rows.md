@@ -36,6 +36,12 @@ Nanoseconds of processor time for a row, from one run on a machine with three ti
 
 An update of a row that is still in a segment cost 15 µs in all, applying included. Most of that should be finding its number in the row pages.
 
+Listing unmarked numbers a byte at a time took a repeated scan from 15 to 10 in two of four states, and left the others within the noise.
+Finding a region's borders in the row pages, and not among the keys, showed no gain.
+
+Whole reports were timed only in a build that was partly unoptimized, at a load of over 100 on 32 cores. Under 12,000 updates a second on three million rows, one took
+0.13 to 0.27 s, against 0.08 at rest. The first after a copy of 500 MB took 0.71 s, against 0.15. Both miss their targets, of 1.5 and 2 times.
+
 ## What is left
 
 - The first scan after a load must read every key, to find those that two ranges have copied. Hashing them takes a fifth of what merging does, but that is still
