@@ -70,9 +70,9 @@ pub struct PostgresArgs {
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 enum Read {
     /// What the directory has. For a new one, wal if the server allows it, the link is local or verified, and no column is lost
+    #[default]
     Auto,
     /// The source decodes its changes, for a logical slot
-    #[default]
     Pgoutput,
     /// The decoder reads the source's physical WAL, which is faster and costs the source less
     Wal,

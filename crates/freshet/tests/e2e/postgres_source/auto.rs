@@ -3,6 +3,7 @@
 use freshet_net::status::Duty;
 
 use super::{ORDERS, Trio, decoder_as, decoder_at, source_with};
+use crate::cluster::Site;
 use crate::harness::{Node, Postgres, assert_mentions, freshet, output_of, sql, wait_for};
 
 const AUTO: [&str; 2] = ["--read", "auto"];
@@ -24,6 +25,26 @@ impl Trio {
     async fn assert_says(&self, phrases: &[&str]) {
         assert_mentions(&self.decoder.log(), phrases);
         assert_mentions(&output_of(freshet().args(["status", &self.decoder.http_address])), phrases);
+    }
+}
+
+#[tokio::test]
+async fn with_no_flag_a_new_cluster_reads_the_wal_and_an_old_one_keeps_pgoutput() {
+    for (first_flags, slot_type) in [("", "physical"), ("--read pgoutput", "logical")] {
+        let (postgres, site) = (source_with(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await, Site::new());
+        let up = |flags| {
+            output_of(site.up(&format!("--detach --source {} {flags}", postgres.url())).env_remove("FRESHET_READ"))
+        };
+        let check =
+            output_of(freshet().env_remove("FRESHET_READ").args(["source", "check", "--source", &postgres.url()]));
+        assert_mentions(&check, &["would read the physical WAL"]);
+        up(first_flags);
+        site.down();
+        up("");
+        assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees"]);
+        let slots = "SELECT slot_type FROM pg_replication_slots WHERE NOT temporary";
+        assert_eq!(sql(&postgres.connect().await, slots).await, [slot_type]);
+        site.down();
     }
 }
 
