@@ -4,7 +4,7 @@
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, lit, scalar_subquery, when};
-use freshet_sql::scalar::check_overloads;
+use freshet_sql::scalar::{Purpose, check_overloads};
 use freshet_types::{Declared, SqlError, SqlResult, Type};
 use freshet_value::typing::{Category, array_type, category, element_type};
 use sqlparser::ast;
@@ -15,8 +15,10 @@ use super::relation::{Relation, Typed, build};
 use super::scope::Clause;
 use super::subquery::only_column;
 use super::{Binder, refuse};
+use crate::collator::Collator;
 use crate::error::Explained;
 use crate::functions::collect::collect;
+use crate::functions::comparable::is_comparable;
 use crate::functions::in_order::in_order;
 use crate::functions::percentile::{Percentile, Pick};
 
@@ -117,11 +119,24 @@ impl Binder<'_> {
             ("mode", [_, _]) => (Pick::Mode, ScalarValue::Null),
             _ => return Ok(result),
         };
+        let collation = self.collation_for(Purpose::Order, &value)?;
+        let (mut args, mut key_call, mut collator) = (vec![value.expr], None, None);
+        match sort.expr {
+            // Such keys cost more to make than the values do to compare.
+            Expr::ScalarFunction(mut key)
+                if key.args.first() == args.first() && (is_comparable(&key.func) || key.name() == "collated key") =>
+            {
+                key.args.remove(0);
+                (key_call, collator) =
+                    (Some(key), collation.map(|it| Collator::new(&self.context.locale, it.number())));
+            }
+            key if key != args[0] => args.push(key),
+            _ => {}
+        }
         let (is_descending, value_type, returns) = (!sort.asc, value.ty, result.ty);
-        let function = Percentile { pick, fractions, is_descending, value_type, returns, is_ranked: false }.function();
-        let key = Some(sort.expr).filter(|key| *key != value.expr && !matches!(value.ty, Type::Float4 | Type::Float8));
-        let args = [value.expr].into_iter().chain(key).collect();
-        Ok(Typed { expr: self.fold(function, args, returns, &feed).expr, ..result })
+        let call =
+            Percentile { pick, fractions, is_descending, value_type, collator, key_call, returns, is_ranked: false };
+        Ok(Typed { expr: self.fold(call.function(), args, returns, &feed).expr, ..result })
     }
 }
 

@@ -1,17 +1,14 @@
 //! For a query's second attempt: a [percentile](crate::functions::percentile) is taken of rows that have been sorted and counted,
 //! which can both spill, and not of a group that is held in memory.
 
-use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Window};
-use freshet_types::Type;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
 
 use crate::bind::row_number;
-use crate::functions::comparable::comparable;
 use crate::functions::percentile::Percentile;
 
 /// The same plan, with its percentiles taken that way.
@@ -21,11 +18,8 @@ pub fn rank_percentiles(plan: LogicalPlan) -> Result<LogicalPlan> {
         let (mut input, mut calls) = (aggregate.input.clone(), aggregate.aggr_expr.clone());
         for (index, named) in calls.iter_mut().enumerate() {
             let Expr::AggregateFunction(mut call) = named.clone().unalias_nested().data else { continue };
-            let Some(function) = Percentile::of_ranked(&call.func) else { continue };
-            let (value, mut key) = (call.params.args[0].clone(), call.params.args.pop().expect("it has a value"));
-            if key.get_type(input.schema())? == DataType::Float64 {
-                key = comparable(key, Type::Float8);
-            }
+            let Some((function, key)) = Percentile::of_ranked(&call) else { continue };
+            let value = call.params.args[0].clone();
             let groups = aggregate.group_expr.iter().map(|key| key.clone().unalias());
             let partition = Vec::from_iter(groups.chain(call.params.filter.as_deref().cloned()));
             let mut count = WindowFunction::new(count_udaf(), vec![value.clone()]);

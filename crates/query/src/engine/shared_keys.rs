@@ -5,6 +5,7 @@
 //!
 //! Invariant: once the pool has refused it memory, the table takes no key again. So a key that was turned away is never in it.
 
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -146,8 +147,17 @@ impl<T> Shard<T> {
                 self.slots[free.expect("half are free")] = slot;
             }
         }
-        let first_byte = |&hash: &u32| self.keys.get(self.slots[hash as usize & (self.slots.len() - 1)].1 as usize);
-        std::hint::black_box(hashes.iter().filter_map(first_byte).fold(0, |all, byte| all ^ byte));
+        let mask = self.slots.len() - 1;
+        let slot = |hash: u32| self.slots[hash as usize & mask];
+        black_box(hashes.iter().fold(0, |all, &hash| all ^ slot(hash).1));
+        // A slot that has another hash leads to the first key instead, which is in the cache already.
+        let offsets = hashes.iter().map(|&hash| (slot(hash).1 * u32::from(slot(hash).0 == hash)) as usize);
+        let byte = |offset: usize| self.keys.get(offset).copied().unwrap_or(0);
+        let key_bytes = self.keys.len() / self.count().max(1);
+        black_box(
+            offsets
+                .fold(0, |all, offset| all ^ byte(offset) ^ byte(offset + key_bytes.saturating_sub(NUMBER_BYTES + 1))),
+        );
     }
 
     #[inline(always)]
@@ -157,7 +167,7 @@ impl<T> Shard<T> {
         while let (known, offset @ 1..) = self.slots[index] {
             if known == hash
                 && let (before, from_key) = self.keys.split_at(offset as usize)
-                && from_key.starts_with(key)
+                && begins_with(from_key, key)
             {
                 return u32::from_ne_bytes(*before.last_chunk().expect("its number comes first")) as usize;
             }
@@ -181,5 +191,20 @@ impl<T> Shard<T> {
         let has_room = bytes <= BYTES_MIN / SHARDS || self.reservation.try_resize(bytes).is_ok();
         self.reservation.resize(bytes);
         has_room && bytes <= SHARD_BYTES_MAX
+    }
+}
+
+/// The same as `starts_with`, with no call for a key of a few words.
+#[inline(always)]
+fn begins_with(bytes: &[u8], key: &[u8]) -> bool {
+    let Some(bytes) = bytes.get(..key.len()) else { return false };
+    match (bytes.last_chunk::<8>(), key.last_chunk::<8>()) {
+        (Some(last), Some(last_of_key)) if key.len() <= 64 => bytes
+            .as_chunks::<8>()
+            .0
+            .iter()
+            .zip(key.as_chunks::<8>().0)
+            .fold(last == last_of_key, |all, (a, b)| all & (a == b)),
+        _ => bytes == key,
     }
 }

@@ -8,6 +8,8 @@ use datafusion::arrow::compute::{filter, filter_record_batch};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
@@ -48,9 +50,27 @@ fn visit(node: Plan, merged_rows: Option<usize>) -> Result<Plan> {
     if !is_one_contest || !sorted_by.is_empty() || !may_be_tried(&sort.expr().first().expr) {
         return Ok(node);
     }
+    if let Some((list, beneath)) = beneath_select_list(sort) {
+        let first = visit(Arc::new(beneath), Some(rows))?;
+        return Ok(Tap::in_place_of(sort, Arc::new(ProjectionExec::try_new(list.expr().to_vec(), first)?)));
+    }
     let (leaders, value) = Leaders::new(sort.expr().first(), rows);
     let contest = Contest { leaders, value, takes_all_rows: true, takes_any_order: true };
     with_children(&node, vec![only_contenders(sort.input(), contest)?])
+}
+
+/// If `sort` takes groups through a select list that merely passes its keys on: that list, and the same sort beneath it.
+/// Most groups may tie on the first key, as on a count of 1, and their means need not be worked out.
+fn beneath_select_list(sort: &SortExec) -> Option<(&ProjectionExec, SortExec)> {
+    let list = sort.input().downcast_ref::<ProjectionExec>().filter(|list| list.input().is::<AggregateExec>())?;
+    let key = |key: &PhysicalSortExpr| {
+        let is_passed_on =
+            collect_columns(&key.expr).iter().all(|it| index_of(&list.expr()[it.index()].expr).is_some());
+        Some(PhysicalSortExpr::new(origins(sort.input(), &key.expr).pop().filter(|_| is_passed_on)?.1, key.options))
+    };
+    let keys = LexOrdering::new(sort.expr().iter().map(key).collect::<Option<Vec<_>>>()?)?;
+    let beneath = SortExec::new(keys, list.input().clone()).with_preserve_partitioning(sort.preserve_partitioning());
+    list.expr().iter().all(|column| may_be_tried(&column.expr)).then(|| (list, beneath.with_fetch(sort.fetch())))
 }
 
 /// `node`, without the rows that cannot win. They are left out beneath any select list that merely passes the key on.

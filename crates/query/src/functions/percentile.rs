@@ -4,6 +4,7 @@
 //! [second attempt](crate::engine) sorts the rows, which can spill, and [ranks](Percentile::of_ranked) them. Then only the
 //! rows whose ranks the fractions name are kept.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,15 +13,19 @@ use datafusion::arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use datafusion::arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, UInt64Type};
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::expr::{AggregateFunction, ScalarFunction};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility};
 use freshet_sql::scalar::percentiles_among;
 use freshet_types::row::Field;
 use freshet_types::{SqlResult, Type, Value};
 
+use super::comparable::comparable_array;
 use super::gathered::{Finish, gathered, state_fields};
 use super::one_group::one_group;
 use super::ordinal::ordinal_of;
+use crate::collator::Collator;
 use crate::columns::{Builder, Reader, data_type};
 use crate::error::external;
 use crate::numerics::Narrow;
@@ -36,7 +41,7 @@ pub enum Pick {
     Mode,
 }
 
-/// One call. Its arguments are the value, and its sort key unless the value is its own or is a float.
+/// One call. Its arguments are the value, and its sort key unless it can order the values without that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Percentile {
     pub pick: Pick,
@@ -44,6 +49,10 @@ pub struct Percentile {
     pub fractions: ScalarValue,
     pub is_descending: bool,
     pub value_type: Type,
+    /// If the values are text under a collation.
+    pub collator: Option<Collator>,
+    /// The function that makes the sort key, with its operands after the value, if the key is no argument.
+    pub key_call: Option<ScalarFunction>,
     pub returns: Type,
     /// The arguments are the value, its place from 1 in ascending order, and how many values are not NULL.
     pub is_ranked: bool,
@@ -55,10 +64,14 @@ impl Percentile {
         Arc::new(Function { call: self, signature: Signature::variadic_any(Volatility::Immutable) }.into())
     }
 
-    /// The same as `function` for rows that are ranked, if that is a percentile.
-    pub fn of_ranked(function: &AggregateUDF) -> Option<Arc<AggregateUDF>> {
-        let call = &function.inner().downcast_ref::<Function>()?.call;
-        (call.pick != Pick::Mode).then(|| Percentile { is_ranked: true, ..call.clone() }.function())
+    /// If `call` is a percentile: the same function for rows that are ranked, and the key to rank them by.
+    pub fn of_ranked(call: &AggregateFunction) -> Option<(Arc<AggregateUDF>, Expr)> {
+        let (own, last) = (&call.func.inner().downcast_ref::<Function>()?.call, call.params.args.last()?);
+        let key = own
+            .key_call
+            .as_ref()
+            .map_or(last.clone(), |key| key.func.call([std::slice::from_ref(last), &key.args].concat()));
+        (own.pick != Pick::Mode).then(|| (Percentile { is_ranked: true, ..own.clone() }.function(), key))
     }
 
     fn fractions(&self) -> Value {
@@ -167,13 +180,40 @@ impl Finish for Percentile {
             && let Some(narrow) = Narrow::of(numerics)
         {
             self.by_keys(values, groups, |row| narrow.digits[row])
+        } else if let Some(collator) = &self.collator {
+            let texts = keys.as_string::<i32>();
+            self.by_keys(values, groups, |row| Collated(texts.value(row), collator))
         } else {
+            let keys = &if self.key_call.is_some() { comparable_array(keys.clone()) } else { keys.clone() };
             let converter = RowConverter::new(vec![SortField::new(keys.data_type().clone())])?;
             let keys = converter.convert_columns(std::slice::from_ref(keys))?;
             self.by_keys(values, groups, |row| keys.row(row).data())
         }
     }
 }
+
+/// A text that is ordered by its collation.
+struct Collated<'a>(&'a str, &'a Collator);
+
+impl Ord for Collated<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.1.compare(self.0, other.0).expect("the binder has checked that the collation has an order")
+    }
+}
+
+impl PartialOrd for Collated<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Collated<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Collated<'_> {}
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Function {

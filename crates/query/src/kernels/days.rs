@@ -21,6 +21,9 @@ const OTHERS_BYTES_MAX: usize = 1024;
 /// Of `date_trunc` and `extract`, the units that do not look at the time of day.
 const UNITS: [&str; 9] = ["day", "week", "month", "quarter", "year", "isoyear", "doy", "dow", "isodow"];
 
+/// Every pattern of `to_char` that looks at the time of day, or at the zone's offset, holds one of these.
+const PATTERNS_OF_TIME: [&str; 12] = ["HH", "MI", "SS", "MS", "US", "FF", "AM", "PM", "A.M", "P.M", "TZ", "OF"];
+
 #[derive(Default)]
 struct Slots {
     /// The place of the operand that varies, and the others as a row holds them.
@@ -57,6 +60,10 @@ impl Days {
             (Type::Timestamp | Type::TimestampTz, Expr::Call(function, _), [Field::Text(unit), _]) => {
                 matches!(function.name, "date_trunc" | "extract" | "date_part")
                     && UNITS.iter().any(|known| known.as_bytes().eq_ignore_ascii_case(unit))
+            }
+            (Type::Timestamp | Type::TimestampTz, Expr::Call(function, _), [_, Field::Text(template)]) => {
+                let template = String::from_utf8_lossy(template).to_ascii_uppercase();
+                function.name == "to_char" && !PATTERNS_OF_TIME.iter().any(|pattern| template.contains(pattern))
             }
             _ => false,
         };

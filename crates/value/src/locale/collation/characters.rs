@@ -68,7 +68,16 @@ impl Characters {
             (Characters::SimpleUnicode, false) => text.chars().filter_map(|it| it.to_lowercase().next()).collect(),
             (Characters::FullUnicode, true) => text.to_uppercase(),
             (Characters::FullUnicode, false) => text.to_lowercase(),
-            (Characters::Libc(locale), _) => text.chars().map(|it| locale.change_case(it, to_upper)).collect(),
+            (Characters::Libc(locale), _) => {
+                let mut changed = String::with_capacity(text.len());
+                // Of ASCII, locales differ only in what they pair with `i` and `I`.
+                changed.extend(text.chars().map(|it| match it {
+                    'i' | 'I' | '\u{80}'.. => locale.change_case(it, to_upper),
+                    _ if to_upper => it.to_ascii_uppercase(),
+                    _ => it.to_ascii_lowercase(),
+                }));
+                changed
+            }
             (Characters::Icu(locale), _) => locale.change_case(text, to_upper),
         }
     }
