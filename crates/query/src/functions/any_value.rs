@@ -52,7 +52,12 @@ impl AggregateUDFImpl for AnyValue {
     }
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
-        Ok(Box::new(Firsts { arrays: vec![new_null_array(call.return_type(), 1)], places: Vec::new(), array_bytes: 0 }))
+        Ok(Box::new(Firsts {
+            arrays: vec![new_null_array(call.return_type(), 1)],
+            places: Vec::new(),
+            set_count: 0,
+            array_bytes: 0,
+        }))
     }
 }
 
@@ -60,6 +65,8 @@ struct Firsts {
     arrays: Vec<ArrayRef>,
     /// For each group, which array has its value, and in which row.
     places: Vec<(u32, u32)>,
+    /// How many groups have their value.
+    set_count: usize,
     array_bytes: usize,
 }
 
@@ -81,9 +88,13 @@ impl GroupsAccumulator for Firsts {
         self.places.resize(group_count, UNSET);
         let mut rows = Vec::new();
         for (row, &group) in groups.iter().enumerate() {
+            if self.set_count == group_count {
+                break;
+            }
             if self.places[group] == UNSET && passes(filter, row) {
                 self.places[group] = (self.arrays.len() as u32, rows.len() as u32);
                 rows.push(row as u32);
+                self.set_count += 1;
             }
         }
         if !rows.is_empty() {
@@ -110,6 +121,7 @@ impl GroupsAccumulator for Firsts {
     fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
         let given = emit.take_needed(&mut self.places);
         let is_set = BooleanArray::from(BooleanBuffer::collect_bool(given.len(), |group| given[group] != UNSET));
+        self.set_count -= is_set.true_count();
         let (values, rest) = (self.values_at(&given)?, self.values_at(&self.places)?);
         for (place, row) in self.places.iter_mut().zip(0..).filter(|(place, _)| **place != UNSET) {
             *place = (1, row);

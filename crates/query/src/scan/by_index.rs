@@ -75,6 +75,11 @@ impl ByIndex {
         Ok(rows.map(|rows| Box::new(FetchedRows { rows, given: 0 }) as _))
     }
 
+    /// Whether the scan has begun, and goes through an index.
+    pub fn is_used(&self) -> bool {
+        matches!(self.fetched.get(), Some(Some(_)))
+    }
+
     async fn fetch(&self, keys: &[(usize, Vec<ArrayRef>)]) -> SqlResult<Option<Vec<Fetched>>> {
         let StoredTable { view, table } = &self.source;
         let of_joins = keys.iter().filter_map(|(column, values)| is_among(*column, values, table));

@@ -279,6 +279,7 @@ impl DisplayAs for TableScan {
         let (keys, partitions) = (&self.keys, self.plan.partitions.len());
         write!(f, "TableScan: {}, columns=[{}], keys={keys}, partitions={partitions}", table.name, names.join(", "))?;
         self.plan.by_column.iter().try_for_each(|_| f.write_str(", by column"))?;
+        self.plan.by_index.iter().filter(|it| it.is_used()).try_for_each(|_| f.write_str(", read through an index"))?;
         let name = |value| index_of(value).map_or("an expression", |column| names[column]);
         self.plan.required.iter().try_for_each(|required| write!(f, ", join keys for {}", name(&required.value)))
     }

@@ -38,8 +38,10 @@ async fn check(shop: &Shop, heading: &str) {
     let (sessions, queries) = (shop.sessions().await, part(heading));
     sessions.assert_same(&queries).await;
     for (query, piece) in queries.lines().filter_map(|line| line.split_once(" -- ")) {
-        let plan = sql(&sessions.replica, &format!("EXPLAIN ANALYZE {query}")).await.join("\n");
-        assert!(plan.contains(piece), "{query}\nhas no {piece} in\n{plan}");
+        // An index is made in the background, so a plan may gain its piece later.
+        let plan = async || sql(&sessions.replica, &format!("EXPLAIN ANALYZE {query}")).await.concat();
+        wait_for(&format!("\"{piece}\" in the plan of {query}"), async || plan().await.contains(piece).then_some(()))
+            .await;
     }
 }
 

@@ -32,6 +32,7 @@ for x in b; f; m; u; code; t; lower(t)
 SELECT count(*), sum(id) FROM (SELECT id, {x} AS k FROM facts) f JOIN (SELECT {x} AS k FROM picks WHERE id % 900 = 1) p USING (k) -- join keys
 SELECT count(*), sum(f.id - 2 * g.id) FROM (SELECT id, few, {x} AS k FROM facts) f JOIN (SELECT id, few, {x} AS k FROM facts) g USING (k, few) WHERE f.id % 5 < g.id % 7 -- may spill
 SELECT count(*), sum(p.id) FROM facts f JOIN picks p USING (u) WHERE f.id % 20000 = 0
+SELECT u, few, avg(n) FROM facts GROUP BY 1, 2 ORDER BY count(*), 1, 2 DESC LIMIT 9
 SELECT id FROM facts ORDER BY id % 60000 DESC, word LIMIT 3 -- Contenders
 SELECT percentile_cont(ARRAY[0.1, 0.2, 0.3, 0.4, 0.5, 0.6]) WITHIN GROUP (ORDER BY f), percentile_cont(0.333) WITHIN GROUP (ORDER BY iv) FILTER (WHERE flag) FROM facts
 SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY f) FROM facts WHERE id % 2 = 2
@@ -42,9 +43,9 @@ SELECT sum(hashed * id) FROM (SELECT id, length(concat(lag(t) OVER w, lead(word,
 for x in ; PARTITION BY i; PARTITION BY few ORDER BY word; ORDER BY id ROWS 3 PRECEDING; PARTITION BY i ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING; PARTITION BY flag ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 FOLLOWING
 SELECT sum(a * id), sum(b * id), sum(c * id), sum(d * id), sum(e * id), sum(nullif(g, 'NaN')::numeric), count(*) FILTER (WHERE h) FROM (SELECT id, sum(i) FILTER (WHERE flag) OVER w AS a, sum(m) OVER w AS b, count(word) OVER w AS c, max(few) OVER w AS d, min(n) OVER w AS e, sum(f) OVER w AS g, bool_and(flag) OVER w AS h FROM facts WINDOW w AS ({x})) w -- Windows
 SELECT sum(a::numeric * id), sum(b::numeric * id), sum(c * id) FROM (SELECT id, percent_rank() OVER w AS a, cume_dist() OVER w AS b, dense_rank() OVER w AS c FROM facts WINDOW w AS (PARTITION BY i / 3 ORDER BY word)) w -- Windows
-SELECT id, word, sum(n) OVER (ORDER BY id RANGE 9000 PRECEDING) FROM facts WHERE i IN (5, -9) ORDER BY 1
-SELECT few, count(*) FROM facts WHERE flag AND lower(t) = 'user.a87ff67@example.com/ ' GROUP BY ROLLUP (1) ORDER BY 1, 2
-SELECT f.id, f.word FROM facts f JOIN picks p USING (i) WHERE p.b % 4999 = 1 ORDER BY 1
+SELECT id, word, sum(n) OVER (ORDER BY id RANGE 9000 PRECEDING) FROM facts WHERE i IN (5, -9) ORDER BY 1 -- through an index
+SELECT few, count(*) FROM facts WHERE flag AND lower(t) = 'user.a87ff67@example.com/ ' GROUP BY ROLLUP (1) ORDER BY 1, 2 -- through an index
+SELECT f.id, f.word FROM facts f JOIN picks p USING (i) WHERE p.b % 4999 = 1 ORDER BY 1 -- through an index
 for x in j->>'kind'; j->'kind'; j->'place'->>'city'; j->>'tags'; j->>'size'; j->>'none'; j->>'a"b'; j ? 'kind'; j @> '{"kind": "k1", "place": {"city": "c2"}}'; j @> '{"tags": [1.0, {"kind": 0}, []]}'; j @> '{"tags": "x]"}'; j @> '["kind"]'; j @> '{"kind": null}'; j @> '{}'; lower(t); upper(word); upper(t COLLATE "C"); length(t); left(t, 2); substr(t, 3, 4); substr(word, 2); split_part(t, '.', 2); rtrim(t); strpos(t, 'a'); t || word || '!'; t ILIKE '%ÜSER%a_c%'; t LIKE '_ser%1'; t LIKE '%_1_@%'; word LIKE 'r_le_'; word ILIKE 'ROLE1'; word < 'ro-le3'; t ~ '\d{4}'; replace(word, 'l', 'LL'); regexp_replace(t, '^(?:www\.)?([^@]+)@(.*)\.(?:com|co)?.*$', '\1-\2'); extract(hour FROM tz); extract(minute FROM tz::timestamp); extract(second FROM tz); extract(epoch FROM tz); date_trunc('hour', tz); date_trunc('minute', tz); to_char(tz, 'YYYY-MM-DD Dy'); to_char(tz, 'DD HH24 TZ'); round(n, 1); round(n, 3); trunc(n); floor(n); ceil(n); abs(n); n::int; abs(i); round(f); sqrt(abs(f)); nullif(few, 3); greatest(id, 500); least(i, few)
 SELECT sum(id), count(v), md5(string_agg(v, ',' ORDER BY id)) FROM (SELECT id, ({x})::text AS v FROM facts WHERE id > 45000) v
 
