@@ -303,6 +303,8 @@ The protocol that Raft replaced, whose code is gone:
 - [271](271-outside-checks-after-the-last-fixes.md) The outside checks, repeated after the last fixes
 - [312](312-row-pages.md) Row pages beside a segment's columns
 - [338](338-the-sources-functions.md) The source's functions
+- [348](348-going-wide.md) Going wide: every operation of a report beside PostgreSQL and DuckDB
+- [350](350-operators-that-spill.md) Operators that spill, and one hash table for all partitions
 - [349](349-holding-an-answer-back.md) Holding an answer back until its first plan cannot fail
 - [323](323-ranges-in-the-store.md) A copy's ranges in the store
 - [324](324-marking-replaced-rows.md) Marking replaced rows by position
