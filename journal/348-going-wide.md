@@ -32,8 +32,26 @@ overloaded threefold, the figure before is of one run and the one after is the b
 | `jsonb` read in place | `j->>'kind'`; `j @> …` | 1,198; 3,614 | 214; 209 | 210; 386 |
 | Kernels for rounding and the time of day | `round(n, 1)`; `extract(hour …)` | 224; 219 | 24; 26 | 13; 91 |
 
+## Whole workloads
+
+One run on an otherwise idle machine of 32 cores, with all six of these side by side on cores of their own, and no writes. Wall time over
+DuckDB's as a geometric mean, with the worst in brackets. Times under 5 ms count as 5.
+
+| | 0.1.0 | After these changes |
+|---|--:|--:|
+| Like ClickBench, 4M rows, 8 cores | 3.05 (32), and one failed | 1.89 (3.6) |
+| Like CH-benCHmark, the same | 2.14 (10) | 2.01 (10) |
+| The two in 256 MB, 3M rows, 4 cores | | 2.14 (4.5); 1.88 (30) |
+| Single operations, 1M rows, 4 cores | | 1.84 (28) |
+| TPC-H at scale 1, with an index on each foreign key, 4 cores | 1.3 | 1.7 |
+
+The target of 1.5, with none over 5, is missed. The join table shows little gain on whole queries.
+
 ## Wrong guesses, and what is left
 
+- **Asking an index about a join's keys is not nearly free.** That made TPC-H slower: Q5, Q7, Q20 and Q21 took two to three times as long. With `enable_indexscan` off, Q5 and Q7 took
+  little over half the processor time. Hundreds of keys were each estimated, at about 0.4 ms, only for the table to be scanned after all. Now only a few keys are, by the table's size,
+  and fetching stops at the number of rows that was allowed. TPC-H has not been timed on an idle machine since.
 - **Join keys for UUIDs gained nothing here.** Reading the key's own column is most of that scan. They pay only when other columns are wide.
 - **A bound on the first key does nothing if most rows tie on it,** as when every group's count is 1. So the sort also moves beneath the select list
   over a `GROUP BY`, and means are worked out for the winners alone.

@@ -26,6 +26,11 @@ use crate::functions::operation::Operation;
 
 /// How many rows a scan reads in the time that it takes to fetch one through an index, on each of its threads.
 const SCANNED_ROWS_PER_FETCH: usize = 500;
+/// Estimating the rows of one key of a join can take 0.4 ms, and is wasted if they are many. So a key counts as so many
+/// fetches, which keeps that waste to a fraction of the scan (journal/348).
+const FETCHES_PER_KEY: usize = 256;
+/// So many keys are always worth an estimate.
+const KEYS_MIN: usize = 4;
 /// The pool does not see the rows that have been fetched.
 const FETCHED_BYTES_MAX: usize = 2 << 20;
 const FETCHED_ROWS_MAX: usize = 16_384;
@@ -82,7 +87,13 @@ impl ByIndex {
 
     async fn fetch(&self, keys: &[(usize, Vec<ArrayRef>)]) -> SqlResult<Option<Vec<Fetched>>> {
         let StoredTable { view, table } = &self.source;
-        let of_joins = keys.iter().filter_map(|(column, values)| is_among(*column, values, table));
+        let are_few = |values: &[ArrayRef]| {
+            values.iter().map(Array::len).sum::<usize>() <= self.rows_max.div_ceil(FETCHES_PER_KEY).max(KEYS_MIN)
+        };
+        let of_joins = keys
+            .iter()
+            .filter(|(_, values)| are_few(values))
+            .filter_map(|(column, values)| is_among(*column, values, table));
         let conditions = Vec::from_iter(self.conditions.iter().cloned().chain(of_joins));
         let narrowest = narrowest_probe(table, &conditions, &**view, &self.context);
         let Some(Narrowest { index, probe, .. }) = narrowest.filter(|it| it.rows <= self.rows_max as f64) else {
@@ -92,7 +103,7 @@ impl ByIndex {
         let Some(mut scan) = view.scan_index(table.id, read) else { return Ok(None) };
         scan.seek(probe);
         let (mut rows, mut bytes) = (Vec::<Fetched>::new(), 0);
-        while bytes <= FETCHED_BYTES_MAX {
+        while bytes <= FETCHED_BYTES_MAX && rows.len() <= self.rows_max {
             match scan.next()? {
                 Found::Row { key, row } => {
                     bytes += size_of::<Fetched>() + key.len() + row.len();
