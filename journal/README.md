@@ -312,6 +312,7 @@ The protocol that Raft replaced, whose code is gone:
 - [339](339-materialized-views-and-sequences.md) Materialized views and sequences
 - [340](340-types-that-were-only-shown.md) Types that could only be shown
 - [326](326-segments-for-counted-tables.md) Segments for tables with no key
+- [341](341-like-a-standby.md) Advisory locks, and the time of the last commit
 - [278](278-what-an-index-means.md) What an index means on a replica
 - [279](279-choosing-an-index.md) Choosing an index at each execution
 - [343](343-pages-that-point-at-their-children.md) Pages that point at their children

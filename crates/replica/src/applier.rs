@@ -53,6 +53,7 @@ pub(crate) async fn apply(
         batch: vec![],
         bytes: 0,
         heartbeat: None,
+        source_commit: None,
     };
     loop {
         let through = *released.borrow_and_update();
@@ -91,6 +92,7 @@ struct Applier {
     batch: Vec<(Lsn, Bytes)>,
     bytes: usize,
     heartbeat: Option<Timestamp>,
+    source_commit: Option<Timestamp>,
     deferred: Vec<DeferredCommit>,
 }
 
@@ -109,6 +111,11 @@ impl Applier {
             }
             if matches!(located.record, Record::StreamCommit { .. } | Record::StreamAbort { .. }) {
                 self.store.announce(end)?;
+            }
+            if let Record::Commit { source: Some(it), .. } | Record::StreamCommit { source: Some(it), .. } =
+                &located.record
+            {
+                self.source_commit = Some(it.time);
             }
             match located.record {
                 Record::Running { .. } | Record::Epoch { .. } => self.abort_ruled_out(&located).await?,
@@ -221,6 +228,9 @@ impl Applier {
             self.write_batch().await?;
             self.store.publish(self.end, self.end)?;
             *self.node.moved_at.lock() = Instant::now();
+        }
+        if let Some(time) = self.source_commit.take() {
+            self.node.activity.lock().source_commit = Some(time);
         }
         if let Some(time) = self.heartbeat.take() {
             self.node.activity.lock().heartbeat = Some(time);

@@ -132,6 +132,8 @@ pub(crate) struct Activity {
     pub refills: u64,
     /// The last that was applied.
     pub heartbeat: Option<Timestamp>,
+    /// The time of the source's last commit that was applied, by the source's clock.
+    pub source_commit: Option<Timestamp>,
     /// The commit that the applier is waiting at, and where its spool ends.
     pub awaited: Option<(Xid, Lsn)>,
 }

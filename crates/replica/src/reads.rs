@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use freshet_net::peer::{Reach, WhileBehind};
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
-use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState};
+use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use crate::node::{Node, Parts};
@@ -88,6 +88,13 @@ impl Database for Reads {
 
     fn is_replica(&self) -> bool {
         true
+    }
+
+    /// The built-in primary's commits carry no time, so its heartbeats stand for them.
+    fn last_commit_time(&self) -> Option<Timestamp> {
+        let is_behind_postgres = self.0.source_history.is_behind_postgres();
+        let activity = self.0.activity.lock();
+        if is_behind_postgres { activity.source_commit } else { activity.heartbeat }
     }
 
     /// Behind PostgreSQL this is a place in its WAL, since that is what clients can compare it with.

@@ -1,5 +1,6 @@
 //! What each session is doing, so that another can find a runaway statement and end it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_types::Timestamp;
@@ -25,6 +26,16 @@ pub struct Activity {
     /// Ends the session.
     pub terminate: Notify,
     pub doing: Mutex<Doing>,
+    /// Those that it holds, each with how many times it has taken it.
+    pub advisory_locks: Mutex<BTreeMap<AdvisoryLock, u64>>,
+}
+
+/// An advisory lock, in one of its two modes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AdvisoryLock {
+    /// One `bigint`, or two `integer`s.
+    pub key: (i64, Option<i64>),
+    pub is_shared: bool,
 }
 
 #[derive(Clone, Default)]

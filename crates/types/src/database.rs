@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use crate::columnar::{ColumnScan, Wanted};
 use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use crate::memo::Memo;
-use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, WideRows};
+use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, Timestamp, WideRows};
 
 /// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
 /// term that it leads, because a position that one leader gave out and never committed is used again by the next.
@@ -37,6 +37,11 @@ pub trait Database: Send + Sync {
     fn begin(&self, isolation: Isolation) -> SqlResult<Box<dyn Transaction>>;
 
     fn is_replica(&self) -> bool;
+
+    /// On a replica, when the last transaction that it has applied since it started was committed.
+    fn last_commit_time(&self) -> Option<Timestamp> {
+        None
+    }
 
     /// The durable end of the log on a primary; the visible position on a replica.
     fn position(&self) -> SqlResult<Lsn>;

@@ -70,6 +70,7 @@ impl Session<'_> {
                 self.settings.reset_all();
                 self.settings.set("role", None, false)?;
                 self.portals.clear();
+                self.context.activity.advisory_locks.lock().clear();
                 self.deallocate(None).map(|_| Outcome::Done("DISCARD ALL"))?
             }
             Command::Maintenance(tag @ "VACUUM") => self.refuse_block(tag, alone).map(|()| Outcome::Done(tag))?,

@@ -3,6 +3,7 @@
 //!
 //! A command that leaves this module is shallow enough for plain recursion to walk.
 
+mod advisory;
 mod control;
 mod copy;
 pub mod copy_options;
@@ -141,6 +142,7 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     dialect::respell(&mut tokens)?;
     let mut lists = Some(NumberLists::set_aside(&mut tokens));
     let has_expansions = expansions::are_needed(&tokens);
+    advisory::check(&tokens)?;
     let has_set_config = set_config::is_named(&tokens);
     let mut words = Words::new(tokens);
     let mut data = |words: &mut Words| {
@@ -192,6 +194,7 @@ pub fn parse_query(text: &str) -> SqlResult<ast::Query> {
     if let Command::Data(statement) = parse(text)?
         && let ast::Statement::Query(query) = Arc::unwrap_or_clone(statement)
     {
+        advisory::check_inner(&query)?;
         return set_config::check_view(&query).map(|()| *query);
     }
     Err(SqlError::unsupported("this query"))

@@ -25,6 +25,7 @@ mod keys;
 mod large_catalogs;
 mod late_withdrawals;
 mod later_changes;
+mod like_a_standby;
 mod load;
 mod locales;
 mod locked_tables;

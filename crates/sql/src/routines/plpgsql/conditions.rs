@@ -36,6 +36,19 @@ pub fn named(name: &str) -> SqlResult<SqlState> {
     code.and_then(SqlState::of_code).ok_or_else(|| SqlError::unsupported(format_args!("the condition {name}")))
 }
 
+/// What becomes of an error that has a handler but may not be caught. It must not pass for the source's own.
+pub fn uncaught(error: SqlError) -> SqlError {
+    if OUR_OWN.iter().any(|class| error.state.code().starts_with(class)) {
+        return error;
+    }
+    let refusal = SqlError::unsupported("catching an error that the source might not have had")
+        .with_detail(error.message.clone());
+    match &error.hint {
+        Some(hint) => refusal.with_hint(hint.to_string()),
+        None => refusal,
+    }
+}
+
 /// Whether the source would have had this error too. To catch any other would give another answer than the source's.
 pub fn may_be_caught(error: &SqlError, context: &Context) -> bool {
     match error.state {

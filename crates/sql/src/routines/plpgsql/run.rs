@@ -91,12 +91,14 @@ impl Call<'_, '_> {
     }
 
     fn handle<'t>(&mut self, block: &'t Block, error: SqlError) -> SqlResult<Flow<'t>> {
-        let may_be_caught = self.raised.as_ref() == Some(&error) || conditions::may_be_caught(&error, self.context);
-        let mut handlers = block.handlers.iter().filter(|_| may_be_caught);
+        let mut handlers = block.handlers.iter();
         let Some(handler) = handlers.find(|it| it.conditions.iter().any(|&it| conditions::matches(it, error.state)))
         else {
             return Err(error);
         };
+        if self.raised.as_ref() != Some(&error) && !conditions::may_be_caught(&error, self.context) {
+            return Err(conditions::uncaught(error));
+        }
         for (variable, text) in handler.variables.into_iter().zip([error.state.code(), &error.message]) {
             self.variables.declare_as(variable, Type::Text, Value::Text(text.to_owned()))?;
         }

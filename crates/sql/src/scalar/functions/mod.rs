@@ -1,6 +1,7 @@
 //! The table of functions, and the choice among those of one name. An operator that needs no speed
 //! is a function here too, under its symbol.
 
+mod advisory;
 mod arrays;
 mod calendar;
 mod catalog;
@@ -120,6 +121,7 @@ fn named(name: &str) -> impl Iterator<Item = &'static Function> {
         json::read::FIXED,
         network::FUNCTIONS,
         system::FUNCTIONS,
+        advisory::FUNCTIONS,
         strings::FIXED,
         settings::FUNCTIONS,
         sequences::FUNCTIONS,

@@ -1,6 +1,6 @@
 //! Functions that ask about the node, or draw on its randomness. A position in the log is given as text.
 
-use freshet_types::Type::{Bool, Float8, Int4, Text, Uuid};
+use freshet_types::Type::{Bool, Float8, Int4, Text, TimestampTz, Uuid};
 use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
@@ -30,6 +30,9 @@ pub(super) static FUNCTIONS: &[Function] = &[
     volatile("pg_current_wal_insert_lsn", Text, primary_position),
     volatile("freshet_position", Text, |a| text(Target::of_session(a.context)?.to_string())),
     volatile("pg_last_wal_replay_lsn", Text, replica_position),
+    volatile("pg_last_xact_replay_timestamp", TimestampTz, |a| {
+        Ok(a.context.database.last_commit_time().map_or(Value::Null, |time| Value::Timestamp(time.0 as i64)))
+    }),
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];

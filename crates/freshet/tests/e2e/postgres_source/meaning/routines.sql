@@ -52,3 +52,5 @@ SELECT try_int(it) FROM unnest('{5, 0, x, -1, 99999999999}'::text[]) AS it
 ?SELECT lacks()
 SELECT try_date('never'), less_one(2), lower('A'), lower(1), lower(1::int2), round(1.26, 1), round(1.26::real, 1), round(1, 1)
 SELECT count(DISTINCT drawn()), min(p.title) FROM people p
+?SELECT leaves_early()
+?SELECT try_date('J2450001')
