@@ -324,3 +324,4 @@ The protocol that Raft replaced, whose code is gone:
 - [329](329-an-emptied-decoder-goes-on.md) An emptied decoder goes on from a replica
 - [330](330-jobs-that-resume.md) Open jobs resume from bookmarks
 - [331](331-the-proof-as-a-state-machine.md) The proof of history as a state machine
+- [353](353-outside-checks-of-ranges-rights-and-functions.md) Outside checks of ranges, recovery, rights and functions, and three applications' logs
