@@ -17,7 +17,8 @@ MediaWiki was browsed only as a visitor.
 | MediaWiki 1.39 | 45,908 | 261 | 55% | 94.65% | 94.71% |
 
 No answer was wrong. Those that differed in order were asked again with their ties broken. The last column is not blind, since text
-search was written after the first replay had named it.
+search was written after the first replay had named it. These figures are with the physical WAL. With `pgoutput`, Redmine is at 89.0%,
+since seven of its tables have no replica identity.
 
 **A share of reads can mislead.** One of Redmine's two refusals was `SET intervalstyle = iso_8601`, which Rails sends as it connects.
 So Redmine could not use a replica at all. That is mended. MediaWiki misses 98% because of its cache's advisory locks.
@@ -33,7 +34,8 @@ dbt's tests, PgBouncer, Django's `inspectdb` and `dumpdata`, and plain `pg_dump`
 | A materialized view carried an excluded column. Its view had been replaced since the refresh, and a `GRANT` hid that | With any exclusion, each must be named |
 | One forgotten writer kept a first copy from ending, and the decoder then retained the whole stream | A stalled copy of all tables ends without that table |
 | A replica was healthy as soon as its first table was whole | Healthy once the first copy ends |
-| A sequence "did not exist" for a moment after any DDL | Mended |
+| A sequence "did not exist" for a moment after any DDL | Mended beside a refresh, but still so just after its own `GRANT` |
+| A role's login can read a sequence that its `--tables` does not list | Open |
 | Functions ignored domains' constraints, and remembered a stable function that calls `random()` | Mended |
 | `EXCEPTION` caught errors that the source does not raise: of a date in a spelling that we lack, and of a row that a `FOR` never reaches | These now end the statement. So does text that is no date, which the source would catch |
 | A table with `FORCE ROW LEVEL SECURITY` is set aside if the decoder is a superuser | Open, and documented |
@@ -46,7 +48,7 @@ Both leaks lay where a new feature met `--exclude-columns`. Each feature was rig
 ## What held
 
 - **Copies and recovery.** Triggers kept a ledger of six tables' counts and sums, which each snapshot of a replica had to match, by scan and by index.
-  Beside it ran jobs with savepoints, prepared transactions, changes of key, rewrites, and up to twelve kinds of fault. Eleven runs, with both
+  Beside it ran jobs with savepoints, prepared transactions, changes of key, rewrites, and up to twelve kinds of fault. Twelve runs, with both
   front ends and PostgreSQL 14 and 18, showed no difference. Nor did 58 transactions that were older than the slot, 20 migrations amid a table's ranges, or a
   restored source beside an emptied decoder.
 - **Rights.** Seven roles asked about 28,000 questions of tables with 22 sets of policies, through errors, casts, joins, views, functions, kept plans and `SET ROLE`.
