@@ -78,7 +78,7 @@ def measure(connection: Any, sql: str, runs: int, processor_seconds: Callable[[]
 
 
 def processor_clock(pid: int) -> Callable[[], float]:
-    """Reads the processor time of all of a process's threads. The number is what clock_getcpuclockid(3) gives on Linux."""
+    """Reads the processor time of all of a process's threads, by the clock that clock_getcpuclockid(3) names."""
     return lambda: time.clock_gettime((~pid << 3) | 2)
 
 
@@ -169,7 +169,7 @@ def main() -> int:
     options = parser.parse_args()
     if options.action == "run" and not (options.replica and options.replica_pid):
         parser.error("run needs --replica and --replica-pid")
-    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
+    sys.stdout.reconfigure(line_buffering=True)  # type: ignore
 
     source = psycopg.connect(options.source, autocommit=True, prepare_threshold=None)
     duck = duckdb.connect(options.scratch / "peer.duckdb", config={"threads": len(os.sched_getaffinity(0))})
