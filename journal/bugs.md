@@ -446,6 +446,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Open cursors on a join took a small replica over its budget](bug-cursors-on-a-join-exceed-memory.md)
 - **Open:** [A small replica that catches up with the widest rows, while a query reads them, can pass its budget](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md)
 - Fixed: [Wide rows that were rolled back during a compaction kept their room on the disk](bug-garbage-deleted-by-name-keeps-its-room.md)
+- [A fold that renumbered copied rows hid them from probes](bug-fold-that-renumbers-copied-rows-hides-them-from-probes.md)
 - [A job, and every commit after it, waits behind the copy of another table](bug-job-waits-behind-another-tables-copy.md)
 - **Open:** [A migration that is rolled back to a savepoint and done again can cost a copy of all tables](bug-migration-done-again-costs-a-copy-of-all.md)
 - Fixed: [One error while the last commit was read in the WAL stopped replicas, and cost a copy of all tables](bug-one-failed-reading-costs-a-copy.md)

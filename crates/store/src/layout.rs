@@ -24,9 +24,6 @@ pub const SYSTEM: TableId = TableId(0);
 /// Freshet's own tables come before this one. In some, one key may begin with another.
 pub const FIRST_TABLE: TableId = TableId(16);
 
-/// No version is stored beneath this.
-pub const LOWEST_POSITION: Lsn = Lsn(1);
-
 /// The position under which a change is stored. That of an [`Op::Copied`] is beneath every streamed version of its table,
 /// none of which comes before the table's id.
 ///
@@ -36,7 +33,7 @@ pub const LOWEST_POSITION: Lsn = Lsn(1);
 #[inline]
 pub fn stored_position(position: Lsn, origin: Origin, change: &Change) -> Lsn {
     match (change.op, origin) {
-        (Op::Copied, Origin::Committed(_)) => LOWEST_POSITION,
+        (Op::Copied, Origin::Committed(_)) => Lsn(1),
         (Op::Copied, Origin::Staged(xid)) => Lsn(2 + xid.0.0 % (change.table.0.max(Lsn::FIRST.0) - 2)),
         _ => position,
     }

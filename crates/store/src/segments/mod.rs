@@ -17,6 +17,7 @@
 //! Invariants:
 //! - a segment is synced before the engine [names](manifest) it, and removed only once that name is gone from the files;
 //! - a version that moves is in its new place before it leaves the old. If it is in both, the segment's counts;
+//! - a version keeps its position wherever it moves, since probes of indexes know it by that;
 //! - a cursor sees the engine and the set of segments as they were at one instant.
 
 mod allowance;

@@ -29,7 +29,7 @@ use crate::combine::Count;
 use crate::engine::{Access, Batch};
 use crate::garbage::{Collector, Disposition, VersionsSeen};
 use crate::indexer::index_ahead;
-use crate::layout::{self, LOWEST_POSITION, Origin, Stored};
+use crate::layout::{self, Origin, Stored};
 use crate::readers::Bounds;
 use crate::segments::{Allowance, Edit, Manifest, Merge, Piece, PieceTree, Run, fits_in_segment, rank};
 use crate::shared::Shared;
@@ -384,7 +384,7 @@ impl Reading {
         Ok(())
     }
 
-    /// Simplifies a row that every reader sees alike. A partial version takes the values that it lacks from those beneath, which then go.
+    /// If every reader sees a partial version, it takes the values that it lacks from those beneath, which then go.
     fn end_row(&mut self, &Rewrite { table, is_fold, .. }: &Rewrite) -> Result<(), Fault> {
         if let Some(Single { engine_key, position, commit, row }) = self.row.single.take() {
             let key = &self.row.prefix[layout::TABLE_BYTES..];
@@ -394,14 +394,7 @@ impl Reading {
         let Output { bytes, versions } = &self.output;
         let [newest, earlier @ ..] = &versions[self.row.first..] else { return Ok(()) };
         let is_for_all = matches!(newest.origin, Origin::Committed(at) if at <= self.oldest);
-        if !is_for_all || self.row.is_split || !is_fold {
-            return Ok(());
-        } else if newest.op == Op::Copied && earlier.is_empty() {
-            // Which range brought the row no longer matters, and would take a dozen bytes to say.
-            let only = &mut self.output.versions[self.row.first];
-            (only.position, only.origin) = (LOWEST_POSITION, Origin::Committed(LOWEST_POSITION));
-            return Ok(());
-        } else if newest.op != Op::Partial {
+        if newest.op != Op::Partial || !is_for_all || self.row.is_split || !is_fold {
             return Ok(());
         }
         let decode = |kept: &Kept| PartialRow::decode(kept.op, &bytes[kept.row.clone()]);

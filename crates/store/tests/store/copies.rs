@@ -2,10 +2,10 @@
 
 use freshet_store::DeferredCommit;
 use freshet_types::database::View;
-use freshet_types::{Change, Checksum, KeyRange, Lsn, Op, Progress, TableId, Xid, copy};
+use freshet_types::{Change, Checksum, Lsn, Op, Progress, TableId, Xid, copy};
 
 use crate::history::{History, ORDERS, changes, delete, update};
-use crate::rig::{self, on_both_engines};
+use crate::rig::on_both_engines;
 
 fn begin_range(history: &mut History) -> Xid {
     let xid = history.begin();
@@ -99,31 +99,4 @@ fn a_copy_that_format_7_began_ends_with_its_one_transaction() {
         assert!(!is_being_copied(&history));
         assert_eq!(history.rows(), ["copied"]);
     });
-}
-
-#[test]
-fn once_it_is_folded_a_table_takes_the_same_disk_however_many_ranges_brought_it_and_though_it_has_marks() {
-    let folded_bytes = [2, 8].map(|ranges| {
-        let mut bytes = 0;
-        rig::simulated(1, async |rig| {
-            let mut history = History::new(rig.with_segments(256 << 10).create());
-            history.small(copy::begin(ORDERS));
-            for first in 0..ranges {
-                let (xid, numbers) = (begin_range(&mut history), (first..8000).step_by(ranges as usize));
-                let rows = numbers.flat_map(|number| changes(Op::Copied, ORDERS, number..number + 1, ""));
-                history.seal(xid, rows.chain(copy::end_range(ORDERS, xid)).collect());
-                history.commit(xid);
-            }
-            history.small(copy::end(ORDERS));
-            let scanned = rig::scan_in_any_order(&history.store.snapshot(), ORDERS, &KeyRange::default(), &[]);
-            assert_eq!(scanned.unwrap().len(), 8000);
-            history.collect().await;
-            // The marker lets go of the ranges' own files.
-            tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-            history.collect().await;
-            bytes = history.store.status().segment_disk_bytes;
-        });
-        bytes
-    });
-    assert_eq!(folded_bytes[0], folded_bytes[1]);
 }

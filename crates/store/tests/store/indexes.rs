@@ -367,3 +367,26 @@ fn probes_that_race_with_writers_folds_and_the_indexer_find_each_row_once() {
         });
     });
 }
+
+#[test]
+fn a_probe_loses_no_copied_row_to_a_fold_that_comes_in_its_midst() {
+    rig::simulated(1, async |rig| {
+        let (mut feeder, index) = (Feeder::new(rig.with_segments(4096).create()), on_places(&[1]));
+        feeder.apply(rows(Op::Copied, 0..100, |_| 7));
+        let range = feeder.begin();
+        feeder.seal(range, rows(Op::Copied, 0..100, |_| 7));
+        feeder.commit(range);
+        until("the index is built", || is_built(&feeder.store.snapshot(), TABLE, &index)).await;
+        let snapshot = feeder.store.snapshot();
+        let mut scan = snapshot.scan_index(TABLE, IndexRead { index, places: None, waste_max: u64::MAX }).unwrap();
+        scan.seek(equal_to(7));
+        assert!(matches!(scan.next().unwrap(), Found::Row { .. }));
+        scan.rest();
+
+        snapshot.note_rows_scanned(TABLE, 1 << 30);
+        feeder.store.flush().unwrap();
+        feeder.store.vacuum().await.unwrap();
+        assert!(feeder.store.status().folds > 0);
+        assert_eq!((0..).take_while(|_| matches!(scan.next().unwrap(), Found::Row { .. })).count(), 99);
+    });
+}
