@@ -23,4 +23,5 @@ A replica that needs a base backup answers from its old store meanwhile. Behind 
 Both rules are older than the vouch, which says exactly whether the source still has a replica's commits. So the old store now answers while it is vouched for, under the same `--max-source-silence` as any other.
 
 If no other replica has a store, the new one begins empty and is filled by a fresh copy. The old one used to be closed then, so the only replica refused for the whole copy. It now answers until the new one has caught up.
-Two open stores would each have a whole cache, so meanwhile the old one gives up its block cache, and the new one gets half of the budget. A full disk ends this, since the old files hold their room while they are open.
+Two open stores would each have a whole cache, so meanwhile the old one gives up its block cache, and the new one gets half of the budget. A full disk ends this.
+At first its directory was removed at once, as before. But a store holds only a quarter of the limit on files open, so one with more segments than that failed. The directory now stays for as long as it answers.

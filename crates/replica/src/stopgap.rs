@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use freshet_net::peer::{self, Broken, Reach, WhileBehind};
 use freshet_store::Store;
-use freshet_types::SourcePosition;
+use freshet_types::{Fault, SourcePosition};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -47,8 +47,9 @@ pub(crate) fn hand_over(node: &Node, new: &Store) {
     parts.open(new);
 }
 
-/// For as long as an outdated store answers beside the `new` one. The new stream's upstreams say nothing of the old.
-pub(crate) async fn watch_beside(node: &Node, new: &Store) -> Infallible {
+/// Watches an outdated store for as long as it answers beside the `new` one, and then removes it.
+/// The new stream's upstreams say nothing of the old store.
+pub(crate) async fn watch_beside(node: &Node, new: &Store) -> Result<(), Fault> {
     if node.parts.read().outdated_view.is_some() {
         let _halved = node.directory.halve_memory(new);
         tokio::select! {
@@ -57,7 +58,14 @@ pub(crate) async fn watch_beside(node: &Node, new: &Store) -> Infallible {
             never = heed_doubts(node) => match never {},
         }
     }
-    std::future::pending().await
+    remove_unused_stores(node)
+}
+
+/// Removes every store but the current one, unless an outdated one still answers. That may have too
+/// many segments to hold them all open.
+pub(crate) fn remove_unused_stores(node: &Node) -> Result<(), Fault> {
+    let is_answering = node.parts.read().outdated_view.is_some();
+    if is_answering { Ok(()) } else { node.directory.remove_other_stores() }
 }
 
 async fn keep_asking(node: &Node, address: &str) -> Infallible {

@@ -148,7 +148,7 @@ impl Attempt {
             biased;
             damage = store.damaged() => damage.into(),
             () = stream.failed() => Fault::Stopping.into(),
-            never = stopgap::watch_beside(&self.node, &store) => match never {},
+            Err(fault) = stopgap::watch_beside(&self.node, &store) => fault.into(),
         }
     }
 
@@ -164,7 +164,7 @@ impl Attempt {
         };
         let open = self.node.parts.read().store.clone();
         let store = open.map_or_else(|| directory.open_store(&current), Ok)?;
-        directory.remove_other_stores()?;
+        stopgap::remove_unused_stores(&self.node)?;
         *self.node.database.lock() = Some(current.database);
         let stream = directory.open_stream(&current, &store)?;
         stream.note_store(store.history(), store.tip().lsn);
@@ -183,7 +183,7 @@ impl Attempt {
         *node.database.lock() = Some(database);
         node.activity.lock().base_backup = Some(CopyProgress { copied_bytes: 0, total_bytes });
 
-        node.directory.remove_other_stores()?;
+        stopgap::remove_unused_stores(&node)?;
         // A job may have filled the disk through it, and nobody reads it any more to hear of the abort.
         Stream::destroy(&node.env, &node.directory.stream())?;
         let current = node.directory.next_store(database);
@@ -221,7 +221,7 @@ impl Attempt {
         node.directory.adopt(&current)?;
         *node.outdated.lock() = None;
         stopgap::hand_over(&node, &store);
-        node.directory.remove_other_stores()?;
+        stopgap::remove_unused_stores(&node)?;
         let mut activity = node.activity.lock();
         (activity.base_backup, activity.base_backups) = (None, activity.base_backups + 1);
         Ok((stream, store))

@@ -8,7 +8,7 @@ use super::load::{ACCOUNTS, Load};
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, assert_mentions, sql};
+use crate::harness::{Node, assert_mentions, sql, wait_for};
 
 /// Fails if the replica refuses a query during the story.
 async fn answering_throughout(replica: Client, story: impl Future<Output = ()>) {
@@ -48,8 +48,13 @@ async fn so_does_the_only_replica_while_a_fresh_copy_fills_its_next_store() {
         link.set(State::Reset);
         trio.run("DELETE FROM orders WHERE id % 2 = 0").await;
         wait_until_it_forgets(&trio).await;
+        link.set(State::Thin(100_000));
+        let stores = || std::fs::read_dir(trio.replica.data.join("store")).unwrap().count();
+        trio.replica.wait_until("has an empty store", |status| status.totals.base_backups == 1).await;
+        assert!(stores() == 2 || trio.replica.status().await.ready, "the store that answers has been removed");
         link.set(State::Open);
-        trio.replica.wait_until("has another store", |status| status.totals.base_backups == 1 && status.ready).await;
+        trio.replica.wait_until("is ready", |status| status.ready).await;
+        wait_for("the old store to go", async || (stores() == 1).then_some(())).await;
     };
     answering_throughout(trio.catch_up(&trio.replica).await, story).await;
     trio.assert_same("orders").await;
