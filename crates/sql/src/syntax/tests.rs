@@ -44,9 +44,10 @@ fn bad_syntax_and_missing_features_are_told_apart() {
     for text in ["selec 1", "select 1 1", "select 'open", "select 1 /* open", "begin read", "rollback to", "set a"] {
         assert_eq!(state_of(text), "42601", "{text}");
     }
-    for text in ["listen a", "commit prepared 'a'", "copy t to '/tmp/t'", "copy t from program 'ls'", "set role a"] {
+    for text in ["listen a", "commit prepared 'a'", "copy t to '/tmp/t'", "copy t from program 'ls'"] {
         assert_eq!(state_of(text), "0A000", "{text}");
     }
+    assert_eq!(state_of("set role a"), "ok");
 }
 
 #[test]
