@@ -14,15 +14,27 @@ fn is_function(name: &str) -> bool {
     begins("pg_advisory_") || begins("pg_try_advisory_")
 }
 
+/// Refuses a statement that names one of them and reads.
 pub fn check(tokens: &[TokenWithSpan]) -> SqlResult<()> {
-    let mut words = tokens.iter().filter_map(|it| if let Token::Word(word) = &it.token { Some(word) } else { None });
-    if !words.clone().any(|word| is_function(&word.value)) {
+    if !tokens.iter().any(|it| matches!(&it.token, Token::Word(word) if is_function(&word.value))) {
         return Ok(());
     }
-    let reads_nothing = words.next().is_some_and(|word| word.keyword == Keyword::SELECT)
-        && !words
-            .any(|word| matches!(word.keyword, Keyword::SELECT | Keyword::FROM | Keyword::TABLE | Keyword::VALUES));
-    if reads_nothing { Ok(()) } else { Err(misplaced()) }
+    let (mut has_begun, mut depth) = (false, 0);
+    for it in tokens {
+        match &it.token {
+            Token::LParen if has_begun => depth += 1,
+            Token::RParen => depth -= 1,
+            Token::Word(word) => match (has_begun, word.keyword) {
+                (false, Keyword::SELECT) => has_begun = true,
+                // As in `EXTRACT(epoch FROM now())`.
+                (true, Keyword::FROM) if depth > 0 => {}
+                (false, _) | (_, Keyword::SELECT | Keyword::FROM | Keyword::TABLE | Keyword::VALUES) => return Err(misplaced()),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// The query of a view or of a function is never the outermost.
