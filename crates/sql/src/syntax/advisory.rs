@@ -28,7 +28,9 @@ pub fn check(tokens: &[TokenWithSpan]) -> SqlResult<()> {
                 (false, Keyword::SELECT) => has_begun = true,
                 // As in `EXTRACT(epoch FROM now())`.
                 (true, Keyword::FROM) if depth > 0 => {}
-                (false, _) | (_, Keyword::SELECT | Keyword::FROM | Keyword::TABLE | Keyword::VALUES) => return Err(misplaced()),
+                (false, _) | (_, Keyword::SELECT | Keyword::FROM | Keyword::TABLE | Keyword::VALUES) => {
+                    return Err(misplaced());
+                }
                 _ => {}
             },
             _ => {}

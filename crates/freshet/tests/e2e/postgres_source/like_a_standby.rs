@@ -21,7 +21,7 @@ async fn advisory_locks_and_the_time_of_the_last_commit() {
         (0, "SELECT pg_advisory_unlock_all()", ""),
         (1, "SELECT pg_try_advisory_lock(7)", "t"),
         (1, "DISCARD ALL", ""),
-(1, "SELECT CASE WHEN pg_try_advisory_lock(9) THEN extract(epoch FROM now()) > 0 END", "t"),
+        (1, "SELECT CASE WHEN pg_try_advisory_lock(9) THEN extract(epoch FROM now()) > 0 END", "t"),
         (0, "SELECT pg_try_advisory_lock(7)", "t"),
     ] {
         assert_eq!(sql(&sessions[session], statement).await.concat(), expected, "{statement}");

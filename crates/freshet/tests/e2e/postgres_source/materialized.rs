@@ -81,4 +81,8 @@ async fn a_sequence_is_never_behind_the_rows() {
             assert_eq!(sql(&replica, query).await, trio.run(query).await);
         }
     }
+
+    // The mirror is behind just after this.
+    trio.run("GRANT SELECT ON unused TO PUBLIC").await;
+    assert_eq!(trio.read("SELECT last_value FROM unused").await, ["70"]);
 }

@@ -14,6 +14,7 @@ use super::polymorphic::Slot::{ArrayOf, Is};
 use super::polymorphic::{Polymorphic, function};
 use super::{Arguments, Function, list, volatile};
 use crate::statement::Context;
+use crate::system::names::RELATIONS;
 
 const CLASS: Type = Type::Oid(OidKind::Class);
 /// The decoder may rest for half of this, beside a very large catalog.
@@ -46,6 +47,10 @@ fn column(a: Arguments<'_>, part: fn(SequenceState) -> Value) -> SqlResult<Value
 }
 
 fn last_value_if_called(a: Arguments<'_>) -> SqlResult<Value> {
+    // Before 18 this is an error.
+    if a.context.source.as_ref().is_some_and(|source| source.version >= 180_000) && !may_read(a, "SELECT, USAGE")? {
+        return Ok(Value::Null);
+    }
     state(a, "SELECT, USAGE").map(|it| if it.is_called { Value::Int(it.last_value) } else { Value::Null })
 }
 
@@ -56,7 +61,7 @@ fn may_read(a: Arguments<'_>, privileges: &str) -> SqlResult<bool> {
 
 fn state(a: Arguments<'_>, privileges: &str) -> SqlResult<SequenceState> {
     if !may_read(a, privileges)? {
-        return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied for this sequence"));
+        return Err(denied());
     }
     let message = format!("the decoder could not read the sequence with oid {}", a.integer(0)?);
     known_state(a)?.ok_or_else(|| {
@@ -66,8 +71,16 @@ fn state(a: Arguments<'_>, privileges: &str) -> SqlResult<SequenceState> {
     })
 }
 
+fn denied() -> SqlError {
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied for this sequence")
+}
+
 fn known_state(a: Arguments<'_>) -> SqlResult<Option<SequenceState>> {
     let (catalog, oid) = (a.context.catalog()?, a.integer(0)? as u32);
+    let user = &a.context.user;
+    if user.tables.is_some() && !RELATIONS.name(&oid.to_string(), a.context)?.is_some_and(|name| user.may_read(&name)) {
+        return Err(denied().with_hint("An operator can allow it, with `freshet user set --tables`."));
+    }
     let sequences = catalog.sequences.get_or_init(|| await_reading(a.context));
     Ok(sequences.as_ref().map_err(Clone::clone)?.by_oid.get(&oid).copied())
 }
