@@ -328,8 +328,9 @@ impl<'a> Reader<'a> {
         // A transcoder takes every value for text.
         let is_all_text = select.is_empty() || self.transcoder.is_some();
         let are_binary = if is_all_text { Vec::new() } else { columns::are_binary(table) };
-        // So that `pg_stat_activity` shows what an idle reader is working on. Only a line's end ends the comment.
-        let after = format!("-- {};\n{UNLOCK}", select.replace(['\n', '\r'], " "));
+        // So that `pg_stat_activity` shows what an idle reader is working on. A line's end would end
+        // the comment, and it must be ASCII, since the query may have changed `client_encoding`.
+        let after = format!("-- {};\n{UNLOCK}", select.replace(|it: char| !it.is_ascii_graphic(), " "));
         let pipeline = Pipeline { before: &before, query, are_binary: &are_binary, after: &after };
         let mut answer = Answer { are_binary: are_binary.clone(), ..Answer::default() };
         let (share_bytes, has_turn) = (self.work.site.share_bytes, self.wide_turn.is_some());
