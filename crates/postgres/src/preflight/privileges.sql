@@ -19,7 +19,7 @@ WITH called (signature) AS (
         'pg_get_partkeydef(', 'pg_get_ruledef(', 'pg_get_triggerdef(', 'pg_get_viewdef(', 'pg_partition_ancestors(',
         'pg_relation_is_updatable(', 'pg_get_statisticsobjdef(', 'pg_get_statisticsobjdef_columns(',
         'pg_get_function_sqlbody(', 'pg_get_function_arg_default(', 'acldefault(', 'pg_sequence_last_value(',
-        'has_sequence_privilege(', 'pg_get_keywords(', 'aclexplode(', 'has_any_column_privilege(', 'has_column_privilege(',
+        'has_sequence_privilege(', 'pg_get_keywords(', 'aclexplode(', 'has_any_column_privilege(', 'has_column_privilege(', 'has_function_privilege(',
         'has_database_privilege(', 'has_schema_privilege(', 'has_table_privilege(', 'current_setting(', 'set_config('
     ] || CASE WHEN $READS_WAL THEN ARRAY['pg_copy_physical_replication_slot(', 'pg_create_physical_replication_slot(']
               ELSE ARRAY['pg_stat_get_replication_slot('] END
