@@ -22,6 +22,9 @@ From there on it is a decoder on an old disk, so no new proof of history was nee
 Followers already pinged on the commit lane. They now send how far their last checkpoint had every commit whole, and the slot waits for the furthest of them: about half a second.
 The source must not pay for a sick replica, so the wait ends after 5 s with no answer, after 30 s in any case, or at a quarter of `--max-source-wal`.
 
+**A mistake.** A decoder took its disk for current if the slot was not beyond it, and then asked no replica what had been excluded since. A slot that waits makes that false for longer, and an existing test met it.
+The decoder now also asks whenever the source shows exclusions that neither its stream nor its flags account for.
+
 ## What still costs a copy
 
 - The slot is gone. That is also how an operator starts over, so no replica's stream is taken then.

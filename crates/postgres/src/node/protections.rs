@@ -34,7 +34,8 @@ impl Node {
     /// What the furthest replica says, unless our own stream is up to date. A disk that is new or old is soon followed by a
     /// fresh copy. That does not begin just because the replicas are slow to call.
     pub(super) async fn ask_replicas(&self, files: &Files, traces: &Traces) -> Option<Recollection> {
-        if files.is_usable() && traces.confirmed.is_some() && !files.is_behind(traces.confirmed) {
+        let is_outdated = files.is_usable() && !self.could_have_left(files, traces);
+        if files.is_usable() && traces.confirmed.is_some() && !files.is_behind(traces.confirmed) && !is_outdated {
             return None;
         }
         let is_new = files.catalog.1.origin.is_none();
@@ -58,15 +59,17 @@ impl Node {
         }
     }
 
+    /// Whether our stream's flags, or our own, account for the traces. If not, the disk is old. The slot
+    /// need not show that: it may be gone, or held back by an open job or for a second node.
+    fn could_have_left(&self, files: &Files, traces: &Traces) -> bool {
+        traces.could_be_of([&files.catalog.1.choices, &self.source.choices()])
+    }
+
     /// Whether something has been kept off the replicas, and nobody can say what. That outlasts the traces, which go with
     /// the slot if that comes to hold too much.
     pub(super) fn has_forgotten(&self, files: &Files, traces: &Traces, is_told: bool) -> Result<bool, Fault> {
         let remembers = match files.is_usable() {
-            // No slot says whether the disk is old.
-            true if traces.confirmed.is_none() => {
-                traces.could_be_of([&files.catalog.1.choices, &self.source.choices()])
-            }
-            true => !files.lacks_the_end(traces.confirmed),
+            true => self.could_have_left(files, traces) && !files.lacks_the_end(traces.confirmed),
             false => files.last_protections()?.is_some(),
         };
         let had_forgotten = self.has_forgotten.load(Relaxed) && (!files.is_usable() || traces.confirmed.is_none());
