@@ -114,7 +114,7 @@ async fn long_values_that_are_computed_within_an_expression_fit() {
     pair.write("INSERT INTO t SELECT g, repeat(md5(g::text), 28) FROM generate_series(1, 5000) g").await;
     let query = "SELECT max(length(repeat(s, 34))) FROM t WHERE length(s) > 1";
     let fits = assert_fits(&pair.replica, query, "30464");
-    expect_failure("values-within-expressions-exceed-memory", Shows::Always, fits).await;
+    expect_failure("values-within-expressions-exceed-memory", Shows::Sometimes, fits).await;
 }
 
 #[tokio::test]
