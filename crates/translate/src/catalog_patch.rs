@@ -216,7 +216,11 @@ pub fn patched(before: &Catalog, patch: &[u8]) -> Result<Catalog, Malformed> {
     };
     let [base_digest, history_digest] = patch.history_digests;
     let fits = base_digest == before.history_digest && tables.len() == patch.table_count;
-    if fits { Ok(Catalog { tables, overrides, history_digest, ..rest }) } else { Err(MISFIT) }
+    if fits {
+        Ok(Catalog { tables, overrides, history_digest, stored_patches: patch.stored_patches, ..rest })
+    } else {
+        Err(MISFIT)
+    }
 }
 
 /// The whole catalog, for a reader that has none.
