@@ -93,7 +93,9 @@ async fn a_replica_that_must_fill_itself_from_a_new_stream_shows_no_lost_commit(
 #[tokio::test]
 async fn nor_does_one_that_was_away_until_the_stream_had_gone_far_past_the_restore() {
     let mut trio = Trio::start_with(ORDERS, &FORGETFUL).await;
-    let away = Node::replica(&[&trio.decoder, &Node::new(Role::Decoder, &[])], &[]).await;
+    let mut away = Node::replica(&[&trio.decoder, &Node::new(Role::Decoder, &[])], &[]).await;
+    // A replica waits for no other upstream if the one that has just filled it turns it away.
+    away.restart().await;
     let backup = trio.back_up().await;
     trio.run(LOST).await;
     let reader = trio.catch_up(&away).await;
