@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 
 use freshet_net::status::{NodeStatus, Role};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, kill_process, waitid};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
@@ -184,7 +184,10 @@ impl Node {
     pub async fn wait_until(&self, what: &str, condition: impl Fn(&NodeStatus) -> bool) -> NodeStatus {
         let what = format!("the {} at {} until it {what}", self.role, self.http_address);
         wait_for(&what, async || {
-            assert!(!self.has_ended(), "the node ended while waiting for {what}");
+            if let Some(end) = self.end() {
+                let (code, signal) = (end.exit_status(), end.terminating_signal());
+                panic!("the node ended with code {code:?} or signal {signal:?} while waiting for {what}");
+            }
             let (_, body) = self.get("/status").await?;
             Some(serde_json::from_str(&body).unwrap()).filter(&condition)
         })
@@ -197,10 +200,14 @@ impl Node {
         self.wait_until(&format!("reaches {target}"), |status| status.ready && status.position >= target).await;
     }
 
-    /// Leaves the exit status to be collected by [`Node::exit`].
     pub fn has_ended(&self) -> bool {
+        self.end().is_some()
+    }
+
+    /// Leaves the exit status to be collected by [`Node::exit`].
+    fn end(&self) -> Option<WaitIdStatus> {
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        waitid(WaitId::Pid(self.pid()), peek).unwrap().is_some()
+        waitid(WaitId::Pid(self.pid()), peek).unwrap()
     }
 
     pub fn url(&self) -> String {
