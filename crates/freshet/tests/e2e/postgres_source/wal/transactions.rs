@@ -77,10 +77,8 @@ async fn the_first_copy_waits_for_a_job_that_began_before_the_slot() {
     sql(&other, "CHECKPOINT").await;
     let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
     decoder.start();
-    wait_for("the slots", async || {
-        (sql(&other, "SELECT count(*) FROM pg_replication_slots").await == ["2"]).then_some(())
-    })
-    .await;
+    let wait = "orders waits for the open transaction";
+    decoder.wait_until("waits for the job", |status| status.cause.as_ref().is_some_and(|it| it.contains(wait))).await;
     sql(&job, &format!("{} COMMIT", many_orders(100_000))).await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     trio.assert_streamed("orders").await;
