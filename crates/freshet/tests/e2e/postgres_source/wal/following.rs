@@ -1,7 +1,6 @@
 //! Soon after its start, the decoder takes the catalog from the WAL. All that polling guards must still hold.
 
 use rand::prelude::*;
-use tokio_postgres::error::SqlState;
 
 use super::super::{ORDERS, Trio};
 use super::catalog_rows::{random_statement, variable};
@@ -138,8 +137,7 @@ async fn views_and_overloads_are_never_behind_the_rows() {
         trio.assert_same("firsts").await;
     }
     trio.run("CREATE FUNCTION upper(int) RETURNS text LANGUAGE sql AS 'SELECT ''own'''").await;
-    let refusal = trio.catch_up(&trio.replica).await.simple_query("SELECT upper(id) FROM pairs").await.unwrap_err();
-    assert_eq!(refusal.code(), Some(&SqlState::FEATURE_NOT_SUPPORTED));
+    assert_eq!(trio.read("SELECT upper(id) FROM pairs").await, ["own"; 5]);
 }
 
 /// `STATEMENTS` and `SEED` choose a longer or another run.
