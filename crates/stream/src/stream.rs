@@ -288,6 +288,11 @@ impl Stream {
         self.0.log.bytes() + self.spool_table().finished_bytes()
     }
 
+    /// How many nodes are being sent the commit log.
+    pub fn follower_count(&self) -> u64 {
+        Arc::strong_count(&self.0.followers) as u64 - 1
+    }
+
     /// For commits that would cost too much to make again, were a slow follower to miss them. What is returned
     /// counts as a follower at their start, until it is dropped.
     pub fn hold_for_followers(&self, commits: Range<Lsn>) -> Arc<impl Send + Sync + use<>> {
@@ -343,7 +348,7 @@ impl Stream {
             (table.received, all, table.unfinished(applied).cloned().collect())
         };
         status.received = Some(received);
-        status.followers = Arc::strong_count(&self.0.followers) as u64 - 1;
+        status.followers = self.follower_count();
         status.lag_seconds = self.0.heartbeat.lock().map(|time| self.0.env.clock.now().seconds_since(time));
         status.open_transactions = unfinished.iter().map(|spool| spool.status(staged(spool.xid()))).collect();
         status.disk.retain_bytes = self.retain_bytes();

@@ -147,19 +147,22 @@ impl Node {
             link.sender.send(&timeline).await?;
             return base_backup::send_empty(origin, stream.history_through(origin), link).await;
         }
-        self.note_unmet_request();
+        self.note_unmet_request(stream);
         Err(Broken::Peer("no replica can give one; if none soon can, the source will be copied afresh".into()))
     }
 
     /// While we are behind the source no replica can become fit to give a base backup, so that time does not count.
-    /// Nor may one while ranges of a copy keep coming.
-    fn note_unmet_request(&self) {
+    /// Nor may one that follows us while ranges of a copy keep coming.
+    fn note_unmet_request(&self, stream: &Stream) {
         let (now, mut unmet) = (Instant::now(), self.unmet.lock());
         let is_current = self.current_at.borrow().is_some_and(|at| now - at < STALE_AFTER);
         let tables = self.released.borrow().catalog.tables.clone();
         let ranges_kept = tables.values().filter_map(|table| Some(table.ranged_copy()?.share_kept())).sum();
+        // A partner is a follower too, but has no store.
+        let has_replica = stream.follower_count() > u64::from(!self.decoders.is_empty());
         let lasting = unmet
-            .filter(|unmet| is_current && unmet.ranges_kept == ranges_kept && now - unmet.last_request < SILENCE_MAX);
+            .filter(|unmet| is_current && now - unmet.last_request < SILENCE_MAX)
+            .filter(|unmet| !has_replica || unmet.ranges_kept == ranges_kept);
         let began = lasting.map_or(now, |unmet| unmet.began);
         *unmet =
             (now - began < BASE_BACKUP_PATIENCE).then_some(UnmetRequests { began, last_request: now, ranges_kept });
