@@ -193,6 +193,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Security
 
 - Closed: [A job that enables row security sends its rows to the spools](bug-job-that-enables-row-security-spools-its-rows.md)
+- Fixed: [A decoder on an old disk could forget what had been excluded since](bug-old-decoder-disk-forgets-an-exclusion.md)
 - Fixed: [A revoked certificate passed, and a service's `sslmode` was ignored](bug-libpqs-safeguards-are-ignored.md)
 - Fixed: [A source that was given as keywords lost its `sslmode`](bug-keyword-string-loses-its-sslmode.md)
 - Fixed: [An ordinary user of the source had code run with the decoder's rights](bug-source-user-runs-code-as-decoder.md)
