@@ -8,14 +8,14 @@ eleven steps, what is built, what was measured and what is missing, after the th
 
 None of these has an expected failure or a line in the known issues yet.
 
-- **A replica said that a lasting table does not exist** (`42P01`), once, for under 0.15 s, in an outside run with seed 210301 (354). It had begun from an empty base backup during a fresh copy.
+- **A replica said that a lasting table does not exist** (`42P01`), for about 0.1 s as a fresh copy ended, which breaks promises 6 and 7. It is new in this stage, and came in two outside runs, with seeds 210301 and 210502 (354). The replica had begun from an empty base backup.
   By reading, `become_ready` in `replica/src/supervisor.rs` waits for any snapshot to be shown, and not for one that has reached its target. It was found after the last whole run had begun.
 - **A replica ended with no word in its log,** once in about 15 runs of `night::a_starved_replica…` at `fc3b5193`. The kernel logged no fault. The cause is unknown; the harness now prints the exit code or signal.
 - **`current_setting('x.y', true)` can wrongly give NULL,** if only a client's query names it, and it is set in server files that the decoder may not read (334). So can a trigram threshold that is set there (340).
 - With a polled catalog, `SUPERUSER` or `BYPASSRLS` that is taken and given back between two readings goes unseen (333). A domain's new constraint reaches functions late (338).
 - `ROLLUP` of one column twice differs from the source (353). Untried: a policy whose PL/pgSQL does `SELECT * INTO` beside an excluded column.
 - Two ranges of a copy can share a position, by a chance of about one in 2^32 for each pair (323).
-- Replicas that all needed a base backup waited 129 s for the fresh copy (seed 210502). `16d802e9` is meant to mend that, and has no test of its own.
+- Replicas that all needed a base backup waited 129 s for the fresh copy (seed 210502). `16d802e9` mends that (10.2 s with that seed), and has no test of its own.
 - A fresh copy over a link of 200 ms takes 63 s from a promotion, where 0.1.0 took 42, which broke the outside case `distant-new-primary-is-never-chosen`. A new sequence can briefly "not exist".
 
 ## 1. Wrong answers, leaks and unsafe defaults
@@ -136,3 +136,7 @@ Each commit showed within 0.8 s. No running replica refused a query, and there w
   an outdated store that was removed while it answered, and wrong answers of functions. An existing test found a third leak, from a decoder on an old disk. All are mended, and none was released.
 - **The first whole run** (`fc3b5193`) failed 20 tests. Nine ran out of time at a load of 500 to 800, beside builds, a long run and the outside check. Run again to find the cause, eight passed, and one is the replica that ended. The other eleven are mended, or are listed above.
 - **Long runs.** Besides the hour in step 5, 18 minutes of each passed with ranges and resumed jobs, at about `e62dcbd5`. One on `fc3b5193` was stopped after eight minutes, to free the machine. **The final code has had none.**
+- **Outside, under faults** (354): no commit was lost. On `fc3b5193`, all five runs on the built-in primary held, and 10 of 19 behind PostgreSQL. Three lagged on a saturated disk, two met the late fresh copy, one the `42P01`, one an unreadable kept copy,
+  one the known issue after a restore, and one was undecided. **On the last code, `16d802e9`, two of five held:** one met the `42P01`, and two the known failure of `VACUUM FULL` on the source, which small ranges may have made likelier.
+  Four outside cases assume `pgoutput`, and are kept only with it. This check began 20 minutes later than planned.
+- **The second whole run** (`16d802e9`) passed all 1,883 tests. It took 25 minutes beside the outside check, which is its limit. The five upgrade tests passed there with 0.1.0's binary. Only documents have changed since.
