@@ -7,10 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_env::WorkerPool;
 use freshet_log::LogHandle;
 use freshet_types::{Fault, Frame, Lsn};
-use futures::future::{OptionFuture, try_join};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -154,11 +152,7 @@ impl Driver {
     }
 
     /// Group commit: whatever gathers during one sync is proposed together, and the followers sync while we do.
-    ///
-    /// A lone voter must then sync the WAL's witness too. If the next group is ready by that time,
-    /// `helper` syncs the witness while this task writes that group.
-    pub async fn keep_writing(self: &Arc<Self>, mut wal: Wal, helper: WorkerPool) -> Result<(), Fault> {
-        let mut is_witness_due = false;
+    pub async fn keep_writing(&self, mut wal: Wal) -> Result<(), Fault> {
         loop {
             let writes = self.drive(|State { machine, proposer, .. }| {
                 if let Some((_, proposer)) = proposer.as_ref().filter(|_| machine.takes_proposals()) {
@@ -168,27 +162,14 @@ impl Driver {
             });
             match writes {
                 Some(writes) => {
-                    let driver = self.clone();
-                    let witnessed = is_witness_due.then(|| helper.run(move || driver.sync_witness()));
-                    let witnessed = async { OptionFuture::from(witnessed).await.transpose() };
-                    (is_witness_due, _) = try_join(wal.write(writes), witnessed).await?;
-                    if !is_witness_due {
-                        self.drive(|state| state.machine.on_synced());
-                    }
+                    wal.write(writes).await?;
+                    self.drive(|state| state.machine.on_synced());
                     // Under load there is always more, and the task can be stopped only where it waits.
                     tokio::task::coop::consume_budget().await;
                 }
-                None if std::mem::take(&mut is_witness_due) => self.sync_witness()?,
                 None => self.has_work.notified().await,
             }
         }
-    }
-
-    /// Completes the oldest write that is under way, whose entries must be durable already.
-    fn sync_witness(&self) -> Result<(), Fault> {
-        self.log.sync_witness()?;
-        self.drive(|state| state.machine.on_synced());
-        Ok(())
     }
 
     /// A process that was paused counts one tick for the pause, so it listens before it calls an election.

@@ -211,9 +211,8 @@ impl Wal {
         control::write(&self.env, &self.control_path, &control)
     }
 
-    /// Makes the writes durable, and waits while the disk is full. Returns whether
-    /// [`LogHandle::sync_witness`] must follow before they count as synced.
-    pub(crate) async fn write(&mut self, Writes { control, entries }: Writes) -> Result<bool, Fault> {
+    /// Durable on return. It waits while the disk is full.
+    pub(crate) async fn write(&mut self, Writes { control, entries }: Writes) -> Result<(), Fault> {
         // The entries that are written with the arrival of a second voter are still committed by one.
         let (log, had_one_voter) = (self.log.handle(), self.has_one_voter);
         if let Some(first) = entries.first().filter(|first| first.frame.start < log.end()) {
@@ -228,7 +227,7 @@ impl Wal {
         }
         self.log.append_when_room(&Vec::from_iter(entries.iter().map(Entry::stored))).await?;
         log.sync()?;
-        Ok(had_one_voter || self.has_one_voter)
+        if had_one_voter || self.has_one_voter { log.sync_witness() } else { Ok(()) }
     }
 }
 

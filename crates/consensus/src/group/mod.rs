@@ -14,7 +14,7 @@ mod outdated;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_env::{Env, Priority, Task, WorkerPool};
+use freshet_env::{Env, Priority, Task};
 use freshet_log::LogHandle;
 use freshet_net::peer::{Broken, Link, STALE_AFTER};
 use freshet_net::status::{GroupStatus, VoterState, VoterStatus};
@@ -120,9 +120,8 @@ impl Group {
         *stage = Stage::TakingPart(links.clone());
         drop(stage);
 
-        let (helper, helper_tasks) = WorkerPool::with_workers(env, "wal-witness", Priority::Normal, 1);
         let writing = async move {
-            match driver.keep_writing(wal, helper).await {
+            match driver.keep_writing(wal).await {
                 Err(fault) if fault.is_full_disk() || matches!(fault, Fault::Damaged { .. }) => {
                     driver.finish(End::Failed(fault));
                     Ok(())
@@ -141,13 +140,12 @@ impl Group {
             };
             ticked.driver.keep_ticking(tick, after_each).await
         };
-        let mut tasks = vec![
+        let tasks = vec![
             env.spawn("wal", Priority::Normal, writing),
             env.spawn("raft-clock", Priority::Normal, ticking),
             env.spawn("raft-search", Priority::Normal, self.clone().keep_searching(links.clone())),
             env.spawn("raft-silent", Priority::Normal, self.clone().keep_asking_the_silent(links.clone())),
         ];
-        tasks.extend(helper_tasks);
         Participation { group: self.clone(), links, tasks }
     }
 

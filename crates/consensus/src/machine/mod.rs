@@ -100,8 +100,7 @@ pub struct Machine {
     stall: Stall,
 
     unwritten: Vec<Entry>,
-    /// The writes that are under way, oldest first.
-    writing: VecDeque<Writing>,
+    writing: Option<Writing>,
     /// The number of Raft's last batch of work.
     last_batch: u64,
     /// Messages that wait for the sync of their batch.
@@ -161,7 +160,7 @@ impl Machine {
             handed_over_in: None,
             stall: Stall::default(),
             unwritten: Vec::new(),
-            writing: VecDeque::new(),
+            writing: None,
             last_batch: 0,
             held: VecDeque::new(),
             outbox: Vec::new(),
@@ -279,7 +278,7 @@ impl Machine {
 
     /// Its disk is full, or does not answer.
     fn is_stuck(&self) -> bool {
-        self.writing.front().is_some_and(|writing| self.ticks - writing.since_tick > WRITE_TICKS_MAX as u64)
+        self.writing.as_ref().is_some_and(|writing| self.ticks - writing.since_tick > WRITE_TICKS_MAX as u64)
     }
 
     /// Not while it hands over, nor while the members change: see [`changes`].
@@ -368,22 +367,22 @@ impl Machine {
         held + self.unwritten.iter().map(|entry| entry.bytes.len() + size_of::<Entry>()).sum::<usize>()
     }
 
-    /// [`Machine::on_synced`] must follow for each, in order. At most two may be under way.
+    /// [`Machine::on_synced`] must follow before more are taken.
     pub fn take_writes(&mut self) -> Option<Writes> {
-        assert!(self.writing.len() < 2, "one write is synced while the one before it is witnessed");
+        assert!(self.writing.is_none(), "one write at a time");
         self.has_writes().then(|| {
             let storage = self.raft.mut_store();
             let control = std::mem::take(&mut storage.is_control_changed).then(|| storage.control.clone());
             let (end, has_control) = (storage.last.lsn, control.is_some());
-            self.writing.push_back(Writing { batch: self.last_batch, end, has_control, since_tick: self.ticks });
+            self.writing = Some(Writing { batch: self.last_batch, end, has_control, since_tick: self.ticks });
             Writes { control, entries: std::mem::take(&mut self.unwritten) }
         })
     }
 
     pub fn on_synced(&mut self) {
-        let Writing { batch, end, .. } = self.writing.pop_front().expect("a write was under way");
+        let Writing { batch, end, .. } = self.writing.take().expect("a write was under way");
         self.synced = end;
-        self.release(if self.is_all_synced() { self.last_batch } else { batch });
+        self.release(if self.has_writes() { batch } else { self.last_batch });
         self.advance();
     }
 
@@ -420,7 +419,8 @@ impl Machine {
             self.last_batch = ready.number();
 
             // A leader's entries leave while it syncs them, once its term is on disk. Heartbeats promise nothing.
-            let is_term_synced = !self.storage().is_control_changed && self.writing.iter().all(|it| !it.has_control);
+            let is_term_synced =
+                !self.storage().is_control_changed && self.writing.as_ref().is_none_or(|it| !it.has_control);
             let own = ready.take_messages().into_iter().map(|message| (is_term_synced, message));
             for (may_leave, message) in own.chain(ready.take_persisted_messages().into_iter().map(|it| (false, it))) {
                 use MessageType::{MsgHeartbeat, MsgHeartbeatResponse, MsgReadIndex};
@@ -475,12 +475,12 @@ impl Machine {
     }
 
     fn is_all_synced(&self) -> bool {
-        self.writing.is_empty() && !self.has_writes()
+        self.writing.is_none() && !self.has_writes()
     }
 
     /// A voter whose disk does not answer would make no leader.
     fn may_campaign(&self) -> bool {
-        let is_synced = self.writing.is_empty() && self.unwritten.is_empty();
+        let is_synced = self.writing.is_none() && self.unwritten.is_empty();
         is_synced && !self.is_below_floor() && (self.ticks >= self.abstains_until || self.has_been_led_or_is_alone())
     }
 
