@@ -106,6 +106,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [75](75-sharing-a-backlog.md) Sharing a replica's backlog among threads
 - [95](95-what-following-costs.md) What following costs, thread by thread
 - [220](220-what-the-fixes-cost.md) What the fixes since `f6fbb40` cost: commits, a job, lag, TPC-H and a failover
+- [390](390-a-lone-voters-second-sync.md) What a lone voter's second sync costs, and why it stays
 
 ## SQL
 
@@ -151,6 +152,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [39](39-filling-a-long-link.md) Filling a long link
 - [40](40-what-three-regions-taught.md) What three regions on separate machines taught
 - [84](84-the-whole-night.md) The whole night
+- [391](391-the-whole-night-again.md) The whole night again, three times
 
 ## Losing the primary
 

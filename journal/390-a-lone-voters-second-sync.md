@@ -1,0 +1,55 @@
+# 390. A lone voter's second sync
+
+**The problem.** A lone voter makes [31% fewer commits](220-what-the-fixes-cost.md#one-voter) than at `f6fbb40`. Beside four flat-out jobs, its
+orders' p99 went from between 35 and 75 ms to between 91 and 142, and the worst lag from between 34 and 65 ms to between 82 and 151.
+The [witness's sync](bug-lone-voter-drops-a-damaged-tail.md) was suspected, but had never been measured alone.
+
+**The outcome.** That sync is two fifths of the time that the WAL spends syncing. We found no safe way to hide it, so nothing was won back.
+
+## What it costs
+
+A preloaded library timed every sync of `eb0381fa`, and could skip the witness's. The machine's 32 cores had a load of 37 to 47, so
+trust the syncs more than the rates. Each run was 6 s flat out, on 64 connections with one transaction in flight on each.
+
+| Three runs, in turn | Thousand commits a second | Groups | In the WAL's syncs, s | In the witness's, s |
+|---|---|---|---|---|
+| As it is | 25.3, 26.9, 20.1 | 6,840, 6,480, 5,271 | 2.4, 2.4, 2.5 | 1.8, 2.0, 1.9 |
+| With the witness's sync skipped, which is unsafe | 35.3, 24.3, 20.2 | 11,081, 8,911, 6,989 | 3.6, 3.5, 3.6 | none |
+
+So it adds 0.3 ms to each group's 0.4. A commit waits for half of the group before its own, and then for its own: 0.45 ms more, which
+matches the 0.51 ms by which the median latency had grown. Processor time for a commit was the same with and without it.
+
+Beside four jobs it was again two fifths: 15.8 s of 38.6, and 18.0 of 44.5. But the machine's load was then about 100, and it did not hold even
+20,000 a second. **So we have not shown what lengthens the p99 and the worst lag beside jobs.** Two syncs meet a busy disk's stalls twice, which may explain
+the p99. They cannot by themselves explain the lag, which counts from the acknowledgement. One change that we did not try alone is that
+RocksDB's top-level indexes are no longer pinned in its cache.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Sync the witness in the background | Unsafe, and how it first was: after a power cut, damage to acknowledged commits passes for a tear |
+| Sync the WAL and its witness at once | A power cut may then keep only the witness, and a sound voter refuses to start |
+| The same, with a copy of the group in the witness, from which a start repairs the WAL | Safe, but a new stored format. A model took 369 µs for both at once, against 444 in turn and 230 for one. Not built |
+| Keep the note in the segment, under one sync | Whatever takes the segment takes the note |
+| Sync one group's witness while the next group is written | Safe, and built. No faster, so not kept |
+
+The last is in the history, as "Sync a lone voter's witness beside the next group's write". It took turns with its parent, both only partly optimised, under a load of 44 to 51.
+It was not run in the simulator.
+
+| Five runs | Thousand commits a second | Median | Groups |
+|---|---|--:|---|
+| In turn | 28.3, 28.0, 17.6, 23.3, 17.6 | 23.3 | 5,802 to 7,778 |
+| Overlapped | 20.5, 30.1, 26.8, 22.2, 12.9 | 22.2 | 6,246 to 11,277 |
+
+**Wrong guess:** that two syncs at once take as long as one, which would have won back half. On this virtual disk they take one and a half times as long.
+A model with nothing but the writes and syncs, whose three ways alternated at each step, is less noisy than the runs above:
+
+| Medians of three runs, µs | From one group to the next | A commit's wait, worked out from that |
+|---|---|---|
+| One sync | 153, 183, 167 | 229, 275, 250 |
+| Two in turn | 296, 367, 329 | 444, 550, 494 |
+| Overlapped | 236, 279, 251 | 541, 646, 573 |
+
+Groups come more often, but each commit still waits for two syncs, and both are slower. A disk that serves flushes side by side might gain.
+Three voters do not pay this at all.
