@@ -329,3 +329,4 @@ The protocol that Raft replaced, whose code is gone:
 - [331](331-the-proof-as-a-state-machine.md) The proof of history as a state machine
 - [353](353-outside-checks-of-ranges-rights-and-functions.md) Outside checks of ranges, recovery, rights and functions, and three applications' logs
 - [354](354-outside-checks-of-copies-under-faults.md) Outside checks of copies under faults
+- [410](410-running-the-manual.md) Running the manual as a new user
