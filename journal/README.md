@@ -153,6 +153,7 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [40](40-what-three-regions-taught.md) What three regions on separate machines taught
 - [84](84-the-whole-night.md) The whole night
 - [391](391-the-whole-night-again.md) The whole night again, three times
+- [395](395-many-replicas.md) 100 replicas on one machine, and 48 in three regions behind PostgreSQL
 
 ## Losing the primary
 
