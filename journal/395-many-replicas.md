@@ -81,7 +81,7 @@ load had printed anything. So this run has no verdict on its answers, and no slo
 |---|---|
 | The decoder | Its partner had the slot after 4 s, resumed the four jobs from their bookmarks, and released commits after 10 s. Lag was still 6 s at the third fault |
 | The lead | Its deputy left it within a second |
-| The primary | The promotion was seen within a second, the WAL was read from 7 s later, and commits came after 34 s. Lag reached 42 s, and 56 s on one replica. It was still 20 s when the load ended, 107 s after the promotion |
+| The primary | The promotion was seen within a second, the WAL was read from 7 s later, and commits came after 34 s. Lag reached 42 s, and 56 s on the slowest replica. It was still 20 s when the load ended, 107 s after the promotion |
 
 There was no fresh copy, but 128 copies of single tables. After the takeover the decoder did not take the catalog from the WAL again until the load had
 ended. The likely cause of the lasting lag and of the copies is that it polled 5,000 tables' catalog beside migrations all that time. The jobs that the failover had rolled
@@ -89,6 +89,9 @@ back were read again for 14 s, from 1.2 GB back.
 
 Two rehearsals on one machine, with 121 tables and 500 transactions a second, paused the processes instead. Every answer was right, none was missing, and the slowest took
 121 ms. Lag reached 4.2 s for the decoder, 0.45 s for the lead, and 6.8 and 5.4 s for the primary.
+A third, afterwards, had 5,071 tables, 2,500 a second, two replicas that were read, and jobs of 300,000 rows that were open only at the last fault. Every answer was
+right, and none was missing. Lag reached 5.5, 0.46 and 7.1 s, and the slowest reads took 248, 6 and 26 ms. The catalog came from the WAL again within 3 s each time, so
+the lasting lag seems to need long jobs.
 
 ## A decoder far from its source
 
