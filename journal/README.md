@@ -188,6 +188,8 @@ The protocol that Raft replaced, whose code is gone:
 - [127](127-copying-one-table.md) Copying one table, and never holding its lock
 - [315](315-a-model-of-copying-in-ranges.md) A model of copying in ranges
 - [318](318-one-way-to-copy.md) One way to copy
+- [370](370-a-fresh-copy-over-a-long-link.md) A fresh copy over a long link
+- [371](371-what-ranges-left-open.md) What copies in ranges had left open
 - [128](128-partitions.md) Publishing partitions, and tomorrow's from its first row
 - [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
 - [133](133-random-migrations.md) Random migrations, checked from recorded reads
