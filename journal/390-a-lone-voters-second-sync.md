@@ -19,10 +19,22 @@ trust the syncs more than the rates. Each run was 6 s flat out, on 64 connection
 So it adds 0.3 ms to each group's 0.4. A commit waits for half of the group before its own, and then for its own: 0.45 ms more, which
 matches the 0.51 ms by which the median latency had grown. Processor time for a commit was the same with and without it.
 
-Beside four jobs it was again two fifths: 15.8 s of 38.6, and 18.0 of 44.5. But the machine's load was then about 100, and it did not hold even
-20,000 a second. **So we have not shown what lengthens the p99 and the worst lag beside jobs.** Two syncs meet a busy disk's stalls twice, which may explain
-the p99. They cannot by themselves explain the lag, which counts from the acknowledgement. One change that we did not try alone is that
-RocksDB's top-level indexes are no longer pinned in its cache.
+Three more pairs, once the machine was nearly idle, made 28.4, 19.3 and 18.4 thousand a second as it is, and 33.9, 19.3 and 25.7 without the sync.
+
+## Beside four jobs
+
+These ran in turn on that quieter machine, with 40,000 a second offered and 3.2M rows. Its speed still varied: the same work took the primary
+from 154 to 255 s of processor time. Four earlier runs, under a load of about 100, did not hold even 20,000 a second without queueing, and say nothing.
+
+| Three runs | Orders' p99, ms | The jobs, s | Worst lag while all are open, ms | From the first COMMIT on |
+|---|---|---|---|---|
+| As it is | 1,046, 39, 1,584 | 16.8, 9.5, 23.1 | 16, 13, 37 | 58, 21, 82 |
+| With the witness's sync skipped | 100, 37, 22 | 13.2, 9.6, 9.5 | 17, 16, 21 | 109, 25, 37 |
+
+- **The p99 probably comes from the same sync.** 256 connections hold 40,000 a second only while a commit takes under 6.4 ms. With both syncs
+  two runs passed that, and orders queued; the first made only 38,414 a second. In the one pair that ran at equal speed there was no difference, so this is not proved.
+- **The worst lag does not come from it.** In all six runs it came once the jobs began to commit, with the sync or without. We did not find what lengthened it.
+  Our build of `f6fbb40` took several times the processor time, as if unoptimised, so it was of no use for comparison.
 
 ## The options
 
@@ -34,7 +46,7 @@ RocksDB's top-level indexes are no longer pinned in its cache.
 | Keep the note in the segment, under one sync | Whatever takes the segment takes the note |
 | Sync one group's witness while the next group is written | Safe, and built. No faster, so not kept |
 
-The last is in the history, as "Sync a lone voter's witness beside the next group's write". It took turns with its parent, both only partly optimised, under a load of 44 to 51.
+The last is `c2aef99b`. It took turns with its parent, both only partly optimised, under a load of 44 to 51.
 It was not run in the simulator.
 
 | Five runs | Thousand commits a second | Median | Groups |
