@@ -330,6 +330,7 @@ The protocol that Raft replaced, whose code is gone:
 - [329](329-an-emptied-decoder-goes-on.md) An emptied decoder goes on from a replica
 - [330](330-jobs-that-resume.md) Open jobs resume from bookmarks
 - [331](331-the-proof-as-a-state-machine.md) The proof of history as a state machine
+- [420](420-a-third-plan.md) A third plan, which runs a subquery for each row
 - [353](353-outside-checks-of-ranges-rights-and-functions.md) Outside checks of ranges, recovery, rights and functions, and three applications' logs
 - [354](354-outside-checks-of-copies-under-faults.md) Outside checks of copies under faults
 - [410](410-running-the-manual.md) Running the manual as a new user
