@@ -28,6 +28,7 @@ use super::catalog_patch;
 use super::columns::Columns;
 use super::lineage::{Landmark, Lineage};
 use super::pgoutput::{Oid, SourceXid};
+use super::plain_runs::PlainRuns;
 use super::table_map::Difference;
 use super::told::Told;
 
@@ -60,6 +61,8 @@ pub struct Committed {
 
 pub struct Sequencer {
     frame: FrameBuilder,
+    /// `None` if each run is compressed at once, which takes the least memory.
+    plain_runs: Option<PlainRuns>,
     next: Lsn,
     open: BTreeMap<Xid, Progress>,
     /// Where the stream ended before this session.
@@ -110,6 +113,7 @@ impl Sequencer {
         let open = jobs.iter().map(|job| (job.xid, Progress::none(job.xid))).collect();
         let mut sequencer = Sequencer {
             frame,
+            plain_runs: None,
             next: first,
             open,
             after,
@@ -494,6 +498,21 @@ impl Sequencer {
         self.open.insert(xid, Progress { through: self.next, checksum });
     }
 
+    /// From now on, leaves the compression of the source's rows to whoever takes the frames.
+    pub fn leave_runs_plain(&mut self) {
+        self.plain_runs.get_or_insert_default();
+    }
+
+    /// Adds a run that need not be compressed until the frame has been [drafted](Sequencer::draft_frame).
+    pub fn add_plain_run(&mut self, xid: Xid, changes: Vec<u8>) {
+        let run = match &mut self.plain_runs {
+            Some(plain_runs) => plain_runs.add(changes),
+            // The changes go first, or a wide row would be here three times.
+            None => pack(&{ changes }),
+        };
+        self.add_run(xid, run);
+    }
+
     /// Each of `changes` becomes a run.
     pub fn add_changes(&mut self, xid: Xid, changes: &[Vec<u8>]) {
         for changes in changes {
@@ -539,7 +558,11 @@ impl Sequencer {
 
     /// Zero if the frame has no record yet.
     pub fn unsent_bytes(&self) -> usize {
-        if self.frame.is_empty() { 0 } else { self.frame.payload_bytes() }
+        if self.frame.is_empty() {
+            0
+        } else {
+            self.frame.payload_bytes() + self.plain_runs.as_ref().map_or(0, PlainRuns::bytes)
+        }
     }
 
     /// Whether the frame commits any of the source's transactions.
@@ -555,6 +578,13 @@ impl Sequencer {
 
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
     pub fn finish_frame(&mut self) -> Batch {
+        let (mut batch, plain_runs) = self.draft_frame();
+        plain_runs.pack_into(&mut batch.frame);
+        batch
+    }
+
+    /// As [`Sequencer::finish_frame`], but the frame is whole only after [`PlainRuns::pack_into`].
+    pub fn draft_frame(&mut self) -> (Batch, PlainRuns) {
         self.commit_catalog();
         self.put_away_columns();
         let mut patch = Vec::new();
@@ -572,7 +602,12 @@ impl Sequencer {
         changes.extend(stored.with_position);
         self.commit_small(changes);
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish_in_memory();
-        Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }
+        if self.plain_runs.is_some() {
+            self.frame.expect(frame.payload.len());
+        }
+        let batch =
+            Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) };
+        (batch, self.plain_runs.as_mut().map(take).unwrap_or_default())
     }
 
     fn append(&mut self, record: Record) -> Lsn {

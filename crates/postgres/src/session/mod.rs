@@ -9,6 +9,7 @@
 
 mod copy_meter;
 mod copying;
+pub(crate) mod deliveries;
 mod jobs;
 mod joining;
 mod origins;
@@ -38,7 +39,6 @@ use freshet_translate::{Budget, Catalog, Sequencer, Translator, failover};
 use freshet_types::{Bookmark, DatabaseId, Lsn, SourcePosition, Tip};
 use futures::future::maybe_done;
 use outlet::Outlet;
-pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 pub(crate) use passing::{Met, Prospect, Shown, meet_unless_taken};
 use tokio::sync::{Notify, mpsc, watch};
@@ -162,7 +162,7 @@ pub(crate) struct Resumption {
     pub kept_off: KeptOff,
     /// The random id of this session's term.
     pub term: u64,
-    pub deliveries: mpsc::Sender<Delivery>,
+    pub deliveries: deliveries::Sender,
 }
 
 struct Session {
@@ -340,6 +340,9 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let first = position_limit.limit().max(received);
     let mut log = Sequencer::keeping(&bookmarks, received, first, shown.position, catalog);
     log.begin_term(term);
+    if deliveries.has_packers() {
+        log.leave_runs_plain();
+    }
     log.follow_timeline(slot.timeline);
     log.catalog_mut().whereabouts = whereabouts;
     log.catalog_mut().choices.take_up(source.choices());
@@ -352,7 +355,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness, bookmarks };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
     let sql = sql.repeat_if_lost(Reopener::new(&source.server));
-    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries, &status.budget));
+    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries));
     let following = async {
         let confirmed = match loss {
             Some(loss) => {
