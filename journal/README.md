@@ -215,6 +215,7 @@ The protocol that Raft replaced, whose code is gone:
 - [304](304-rows-known-by-their-places.md) Rows that are known by their places
 - [305](305-delayed-reads.md) Delayed reads
 - [306](306-a-standby-as-the-source.md) The WAL of a standby, and its own lag
+- [385](385-beside-the-translator.md) Work beside the translator's thread, and what the source pays
 - [262](262-indexes-and-bounds.md) Replicas learn the source's indexes and partition bounds
 - [263](263-one-form-for-catalog-changes.md) One form for changes of the catalog
 - [293](293-judging-tables-in-rust.md) Tables are judged in Rust, over the catalog's rows
