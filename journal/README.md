@@ -334,4 +334,5 @@ The protocol that Raft replaced, whose code is gone:
 - [420](420-a-third-plan.md) A third plan, which runs a subquery for each row
 - [353](353-outside-checks-of-ranges-rights-and-functions.md) Outside checks of ranges, recovery, rights and functions, and three applications' logs
 - [354](354-outside-checks-of-copies-under-faults.md) Outside checks of copies under faults
+- [357](357-regression-scripts-with-their-tables.md) PostgreSQL's regression scripts, with their tables
 - [410](410-running-the-manual.md) Running the manual as a new user
