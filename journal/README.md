@@ -326,6 +326,7 @@ The protocol that Raft replaced, whose code is gone:
 - [345](345-what-a-short-query-costs.md) What a short query costs
 - [317](317-the-first-stage.md) The account at the end of the first stage, with its timings and changed tests
 - [356](356-the-second-stage.md) The same at the end of the second
+- [358](358-the-third-stage.md) The same at the end of the third
 - [313](313-outside-checks-of-indexes-and-the-followed-catalog.md) Outside checks of indexes and of the followed catalog
 - [328](328-retention-by-the-free-disk.md) Retention by the free disk, and an old store that outlasts a session
 - [329](329-an-emptied-decoder-goes-on.md) An emptied decoder goes on from a replica
