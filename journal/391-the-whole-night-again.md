@@ -31,3 +31,43 @@ when our time on the machines ended. A replica then had 21 GB on its disk of 25,
 of its processors' time, and we stopped it after 33 s. Eight trials of 28 s with other settings said nothing: most of that time went on the load's start.
 
 So the night needs replicas of four cores, and 8 connections if the job is to go faster than its floor.
+
+## Three nights
+
+**The target was missed: one run of three met it.** They ran side by side at `eb0381fa`, which is before the release's last fixes.
+
+Each had 18 machines of its own: a leader of 8 cores, two followers of 5, two decoders of 3, twelve replicas of 4, and 8 cores for the load. Four replicas were at home, four 60 ms
+away and four 80 ms away, and lag includes that round trip. A machine could send 1 Gbit/s to another region, and the three nights together 3. The network's tunnels use
+the machines' own processors, whose speeds differ up to twofold. Order keys were recycled and the replaced rows repetitive, [as before](84-the-whole-night.md).
+Unlike before, there were 8 connections, and no replica was restarted, added or capped.
+
+| | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| Worst lag | **2.62 s** | 606 ms | **1.17 s** |
+| Replicas that passed 1 s | 4 | 0 | 1 |
+| p99 on the slowest; in the worst minute | 1.73; 2.55 s | 157; 304 ms | 210; 894 ms |
+| Worst lag after the job | 199 ms | 176 ms | 468 ms |
+| Small transactions a second | 40,000 | 40,000 | 40,000 |
+| Their p99 before the job; during it | 56; 57 ms | 150; 195 ms | 23; 34 ms |
+| Job time | 759 s | 911 s | 432 s |
+| Its COMMIT; its slowest ROLLBACK TO | 11; 66 ms | 15; 64 ms | 13; 264 ms |
+| The last of the 301 jobs to be visible, after | 2.40 s | 614 ms | 1.21 s |
+| The longest from a job's commit to a first report of it | 13.2 s | 4.6 s | 4.9 s |
+
+Every answer was right, and after each night `freshet verify` found both followers and all twelve replicas equal to the leader.
+In the third, a replica used at most 21 GB of disk and 1,158 MiB of memory.
+
+**The 20 GB commit is not what costs.** In all three, the worst lag came as the 300 other jobs committed together. The replicas' own traces say where it went:
+
+- In the first, three replicas of one region waited 1.3 to 1.5 s for staging. Their lead's four cores were full, and it fell 2.5 s behind in applying. They get their spools through it, which probably held them up.
+- In the third, the slowest spent 505 ms waiting for staging and 532 applying, with 6% of its processor time idle. Another once lost 932 ms on a link.
+- In the second, the same two steps took 246 and 337 ms.
+
+Larger replicas may therefore meet the target, but we did not try them.
+
+```sh
+export REPLICA_FLAGS='--retain 1GB' DECODER_FLAGS='--memory 256MB --retain 2GB'    # and NODES
+scripts/whole-night.sh serve HOST      # on each machine; then `freshet voters lead` names the largest
+scripts/whole-night.sh load
+scripts/whole-night.sh night --connections 8 --pipeline 128 --burst-at 200 --before 20 --after 30 --seed 1    # 2, 3
+```
