@@ -336,3 +336,4 @@ The protocol that Raft replaced, whose code is gone:
 - [354](354-outside-checks-of-copies-under-faults.md) Outside checks of copies under faults
 - [357](357-regression-scripts-with-their-tables.md) PostgreSQL's regression scripts, with their tables
 - [410](410-running-the-manual.md) Running the manual as a new user
+- [430](430-the-last-outside-check.md) The last outside check before 0.2.0
