@@ -25,7 +25,7 @@ test: export PROPTEST_RNG_SEED ?= 1
 test:
 	@scripts/install-dependencies test
 	cargo fmt --all --check
-	shellcheck scripts/application.sh scripts/many-replicas.sh scripts/demo.sh scripts/postgres-peer.sh scripts/reports.sh scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
+	shellcheck scripts/application.sh scripts/reports.sh scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
 	flake8 --max-line-length 120 scripts/reports
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
@@ -37,9 +37,9 @@ deny:
 	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny@0.22.3
 	cargo deny --workspace --locked check licenses bans sources
 
-## Freshet beside a physical standby, in a minute or two. With no PostgreSQL server installed, `freshet demo`.
+## A cluster on this machine, a night of load in about a minute, and a verdict.
 demo: build
-	@scripts/demo.sh
+	@target/release/freshet demo
 
 ## Whole clusters under faults, one for each seed: make simulate SEEDS=0..100000, and RECKLESS=1 for more to befall the voters
 SEEDS ?= 0..10000

@@ -1,5 +1,7 @@
 # PostgreSQL's regression scripts, with their tables
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 **The question.** [235](235-versions-and-encodings.md) ran only those queries of the scripts that name no table. Do the others get the source's answers, and does the default front end follow the scripts' DDL?
 
 **The method.** About a hundred scripts from the branch of 18 ran on a source of 18, with a replica behind it and no flag. Each query outside a transaction ran on both, after `wait_for_lsn`, unless it was volatile or named a temporary table.

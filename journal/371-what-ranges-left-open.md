@@ -1,5 +1,7 @@
 # What copies in ranges had left open
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 ## They failed `VACUUM FULL` on the source
 
 [PostgreSQL's bug](bug-copy-can-fail-a-vacuum-full.md) needs a snapshot that is older than a rewrite's own, and that ends during it. With one snapshot, only a

@@ -1,5 +1,7 @@
 # Work beside the translator's thread
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 With the physical WAL, one thread of the decoder read the socket, checked records, converted rows and compressed runs. It was
 the limit for every shape of backlog, and slower than a standby's replay for three of seven.
 
@@ -19,8 +21,8 @@ stream at once decompressed that to learn its records.
 |---|---|
 | A first stage that receives and checks records | Not built. It was the first guess, but could save only those few percent, and adds a hop to each commit |
 | Translate whole transactions on a pool | Not built. A row's schema, id and fate depend on every earlier commit |
-| [Packers](../crates/postgres/src/session/deliveries.rs) compress runs after their frame has left | Built. A run's positions count its plain bytes, so nothing waits for the result |
-| [Converters](../crates/translate/src/wal/converters.rs) encode a buffer's rows from its back, by a guess | Built. The translator checks each guess and never waits, so order and errors stay its own |
+| Packers compress runs after their frame has left | Built. A run's positions count its plain bytes, so nothing waits for the result |
+| Converters encode a buffer's rows from its back, by a guess | Built. The translator checks each guess and never waits, so order and errors stay its own |
 | Two threads compress full frames of the commit log, and the sorter keeps their records | Built |
 | Less work: scalars without a `Value`, short numerics in 64 bits, no copy of a record within a page, buffers that do not grow by doubling, no copy of half of each message | Built. They were measured only together |
 

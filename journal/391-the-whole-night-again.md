@@ -1,5 +1,7 @@
 # 391. The whole night again
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 **The question.** Does [the first job](01-the-job.md) still meet its target, flat out and at full size: a worst lag under 1 s on twelve
 replicas in three regions, in three runs of three? It [last did](244-earlier-benchmarks.md#the-whole-night) before admission control, the
 fixes and row pages. Only separate machines can say, since fifteen copies of 20 GB fit neither one machine's disk nor its cores.

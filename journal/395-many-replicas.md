@@ -1,5 +1,7 @@
 # Many replicas behind PostgreSQL
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 **The question that only separate machines can answer.** Do 48 replicas in three regions, 80 ms and 1 Gbit/s apart, all stay within 1 s of a real
 PostgreSQL that takes 2,500 application transactions a second beside jobs, while they all serve reads? Does the source pay what it pays for one? What
 do readers see when the active decoder's machine, a region's lead and the source's primary vanish without closing a connection? And what do `pgoutput`

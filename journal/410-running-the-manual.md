@@ -1,5 +1,7 @@
 # Running the manual as a new user
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 The physical WAL had become the default, and copies, rights and functions had changed, each with a few lines added to the manual.
 Nobody had then read or run it whole. So its commands were run with `eb0381fa`, from the Debian package, unpacked outside the checkout.
 Local servers stood in for the examples' hosts: PostgreSQL 15, with a user that is no superuser, and 18 for the standby.

@@ -1,5 +1,7 @@
 # The last outside check before 0.2.0
 
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+
 [The outside checks](354-outside-checks-of-copies-under-faults.md) were repeated, apart from the writing of the code. Each run records what clients
 send and get during 90 s of faults under load, and judges that record. **On the final code, `c53f2789`, all 13 runs held.** No run on any build
 lost a commit or leaked a row. The scripts are not in the repository.
@@ -33,7 +35,7 @@ lost a commit or leaked a row. The scripts are not in the repository.
 | | Built in | 241506, 241508, 244104 | Held |
 
 The last runs were beside the test suite, at a load of up to 410 on 32 cores. Four gave the decoder 256 or 512 MB, so that it had all its converters.
-210301 and 210502 had shown [the false `42P01`](bug-fresh-copy-is-ready-before-it-shows.md). A seed does not fix the timing, so that bug's own test proves more.
+210301 and 210502 had shown the false `42P01`. A seed does not fix the timing, so that bug's own test proves more.
 
 ## What is open
 

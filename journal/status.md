@@ -1,60 +1,68 @@
 # Status
 
-The aim was a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **0.2.0 meets it in part.** This page says what was built, what was measured and what is missing after the last of four stages.
-[317](317-the-first-stage.md), [356](356-the-second-stage.md) and [358](358-the-third-stage.md) have the others. `1c593c10` is 0.1.0, and this stage began at `eb0381fa`.
+The aim was a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is met in part, and 0.2.0 is not released.**
+The last stage's code failed the whole test run too late to be mended, so **the code is again that of `eb0381fa`,** the last commit that passed. The stage's work is in history, at `706dbbda`.
+[317](317-the-first-stage.md), [356](356-the-second-stage.md) and [358](358-the-third-stage.md) have the earlier stages. All that 358 lists as open or missing still is.
 
-## The target, line by line
+## Why the code was taken back
+
+The work was first put together and tested two hours in, at `c53f2789`, which was too late. Of the end-to-end tests 1,127 passed and **20 failed,** beside long runs, the outside check and a build of the fuzzers.
+
+| Failures | Cause |
+|---|---|
+| Most: the differential tests and several of reports | Nodes die of a general protection fault in `Percentile::finish` and `by_keys`. The optimised build stores with `movaps` at `0x3e8(%rsp)`, which is not aligned. No `unsafe` was added, so it looks like a miscompilation by Rust 1.95.0. What provokes it is unknown, and not every failure was traced to it. Partly optimised builds had passed some of these tests |
+| Three of `formats` | Format 8's samples were recorded before the last change to the catalog. Recording them again worked, but was not committed |
+| `the_grants_that_the_check_prints…`, `a_job_does_not_wait_for_the_copy…`, `the_ends_of_ranges…`, `what_only_postgres_has…` | Not looked into |
+
+**To go on:** revert the commit that took the code back, mend those, and record the samples again.
+
+## Bugs in the present code whose fixes are only in history
+
+None has an expected failure or a line in the known issues. The manual names the first three.
+
+- **Two leaks under row security:** a policy's function takes another column for an excluded one, and `BYPASSRLS` that is taken and given back between two readings goes unseen.
+- **Tables "do not exist"** for about 0.1 s if a fresh copy ends amid DDL, and `max_staleness` can wrongly pass then. The fix is `e2f05650`.
+- **Wrong answers:** `RETURN` and `BEGIN ATOMIC` bodies take their arguments' collation. 460,000 random queries found only this.
+- More wrong answers: settings in files that the decoder cannot read, altered text search, a domain's new constraint, and a new sequence.
+- Ranges make `VACUUM FULL` fail on the source more often ([371](371-what-ranges-left-open.md)). A fresh copy over a long link takes 63 s, and 32 with its fix ([370](370-a-fresh-copy-over-a-long-link.md)).
+- A view whose window frame has an interval cannot be read ([357](357-regression-scripts-with-their-tables.md)).
+- The manual has about ten false statements ([410](410-running-the-manual.md)).
+
+**With no fix anywhere:** after a decoder's takeover beside 5,000 tables, migrations and long jobs, lag stayed at 20 s or more until the load ended, and that run has no verdict on its answers ([395](395-many-replicas.md)).
+A second kept copy can be older than the first. The replica that once ended with no word is unexplained.
+
+## The target
+
+Measured at `eb0381fa` unless a commit is named. Every answer that was checked was right.
 
 | | Aim | Result | |
 |--:|---|---|---|
-| 1 | Worst lag of 1 s behind the application | About 0.1 s with the WAL | Met; not shown with `pgoutput` |
-| 2 | 5,000 short reads a second, with a p99 of 20 ms | See [Timings](#timings) | Met; processor time is undecided |
-| 3 | Reports ten times as fast | About 6 to 14 times | **Missed,** and not run with capped memory |
+| 1 | Worst lag of 1 s | Beside four jobs: 47, 100, 111 ms; the standby 161, 318, 161 ms; 0.1.0 30, 36, 35 s. Behind the application, at `f60b261c`: 158, 180, 113 ms; the standby 6.7, 3.6, 4.4 s; 0.1.0 13, 11, 17 s | Met with the WAL |
+| 2 | Short reads with a p99 of 20 ms, for no more processor time | At `f60b261c`: 7.5, 10.5, 8.2 ms, on 3.1 cores with the decoder, against 2.6. At `7006b639`, with the default memory: 1.26, 1.36, 1.28 of the standby's rate, and 0.28 to 0.40 for the worst kind | Met, but for processor time |
+| 3 | Reports ten times as fast | 4.2, 7.8, 8.0 and 11.3 times, at `f60b261c`. TPC-H takes 1.7 times DuckDB's time, where 0.1.0 took 1.3 on another host | **Missed** |
 | 4 | 5,000 tables under migrations | No query failed | Met without faults |
-| 5 | The source keeps 95% | Its jobs kept 93, 103 and 99% | **Missed** in the worst run |
-| 6 | A first copy at 560 MB/s, and 280 with indexes | 468 and 154, at 3 to 5 GB | **Missed** |
-| 7 | Fresh within 5 s of a fault | Within 3.9 s with few tables (358). Up to 56 s with 5,000 tables and long jobs | **Missed** |
-| 8 | 48 replicas in three regions within 1 s | 11.8 and 10.9 s. The source paid what it pays for one | **Missed** |
-| 9 | 98% of real applications' reads | 99.99, 99.4 and 94.7% before we looked (358) | Met for two of three |
+| 5 | The source keeps 95% | Its jobs kept 93, 103 and 99% | **Missed** once |
+| 6 | A first copy at 560 MB/s, and 280 with indexes | 468 and 154, once each at `7006b639`, with 3 to 5 GB | **Missed** |
+| 7 | Fresh within 5 s of a fault | Up to 56 s with 5,000 tables and long jobs | **Missed** |
+| 8 | 48 replicas in three regions within 1 s | 11.8 and 10.9 s; a third run did not start. The source paid what it pays for one | **Missed** |
+| 9 | 98% of applications' reads | Not run again (358) | |
+| | [The whole night](391-the-whole-night-again.md) within 1 s | 2.62, 0.61 and 1.17 s, on 8 connections and not 64 | **Missed** in two of three |
 
-## Open, with no expected failure or known-issues line
+## What the stage did, by step
 
-- **After a decoder's takeover beside 5,000 tables, migrations and long jobs, lag stayed at 20 s or more** until the load ended ([395](395-many-replicas.md)). The catalog stayed polled, and 128 tables were copied again. That run has no verdict on its answers.
-- After two losses, a replica can keep a second copy that is older than the first, though newer by name (seed 224006). The first is still there.
-- The replica that once ended with no word is still unexplained. Three silent ways to end now say why.
-- Beside a `VACUUM FULL`, each range of a copy writes "division by zero" to the source's log. No statement of the application fails.
-- Some valid statements fail as if they were mistaken, and a few that PostgreSQL rejects are answered ([357](357-regression-scripts-with-their-tables.md)).
-- Untried: `jsonb` that is short when stored and huge when printed might take the decoder's new threads past `--memory` ([385](385-beside-the-translator.md)).
-
-## By step
-
-1. **Wrong answers and leaks.** Mended, each with a test that failed first: [tables that did not exist at a fresh copy's end](bug-fresh-copy-is-ready-before-it-shows.md),
-   [two](bug-function-takes-another-column-for-an-excluded-one.md) [leaks](bug-role-altered-and-restored-between-readings.md) under row security, [a function's collation](bug-standard-body-takes-its-arguments-collation.md),
-   settings in files that the decoder cannot read, altered text search, domains' constraints and new sequences. A subquery now fails for a dropped row in fewer cases ([420](420-a-third-plan.md)), but that known issue stays.
-2. **Groundwork.** It is called 0.2.0, and format 8 has samples. The manual's commands were run, but for a few ([410](410-running-the-manual.md)), and all of 0.1.0's flags remain.
-   **Missing:** the trait for front ends, a crate for scalars, a test for long cycles, and a new try of `cargo install --git`. The manual has about 25,000 words, not 20,000.
-3. **Short queries.** With the default memory: 1.26, 1.36 and 1.28 of a standby's rate. **The worst kind has 0.28 to 0.40** (0.4), and **TPC-H is slower than in 0.1.0,** at 1.7 times DuckDB's time for 1.3 on another host.
-   460,000 random queries found one bug. The regression scripts of 18 found no wrong row. **Missing:** the old binders remain; TPC-DS and the other versions' scripts were not run.
-4. **The store.** Two ranges can no longer share a position. What 358 lists is still missed or missing.
-5. **The WAL.** Rows are converted and compressed on further threads (385). The geometric mean of 2.5 times a standby's replay is **missed.** Real schemas were not tried.
-6. **The catalog.** Unchanged, but that the query which each commit waits for is prepared. What 356 lists is still missing.
-7. **Copies.** A fresh copy over a link of 200 ms takes 32 s, for 63, and 42 in 0.1.0 ([370](370-a-fresh-copy-over-a-long-link.md)). Ranges had made `VACUUM FULL` fail more often; now only an interrupted copy or a new slot can ([371](371-what-ranges-left-open.md)). What 358 lists is still missing.
-8. **Roles, functions and tools.** Only the fixes above.
-9. **Reports.** Unchanged.
-10. **Feeding others.** Not begun.
-11. **The whole target.** 100 replicas ran as processes, at 184 threads and 69 MB each, and 48 on separate machines (395). Only two of those three runs took place.
-    The built-in primary's lost commits are its second sync, and nothing was won back ([390](390-a-lone-voters-second-sync.md)). `make demo` compares Freshet with a standby.
-    **Missing:** the manual's figures come from several commits and not from one, and the README has a table and no chart.
-
-## Tests that were changed
-
-| Test | Why, and how |
+| Step | In history only, unless it is a measurement |
 |---|---|
-| The store's `check_settled`, and the floor of the differential test under rights | As strict again as before the third stage. The generator now fills every table, and rarely tries one with no policy |
-| `ranged_copies` | An update before a rename is covered again. It may cost a copy, for one named reason |
-| `the_ends_of_ranges…` (new) | **Changed after it failed:** its setup hung with the WAL, and now lets the copy go on until a range is open |
-| `formats::behind_postgres` | **Changed after it failed** on the new samples: it now applies the catalog's patches. The assertions are the same |
-| `a_setting_of_the_servers_own…` | It expects a refusal, where it expected NULL |
-| `a_key_of_a_subquery…` | It must now pass, and a case with `LATERAL` is the expected failure |
+| 1, 8 | The fixes above, and [a third plan](420-a-third-plan.md) for subqueries |
+| 2 | The version 0.2.0, a manual of 25,000 words whose commands were run, and a demo beside a standby |
+| 3 | The regression scripts of PostgreSQL 18, with their tables, showed no wrong row (357) |
+| 5 | The WAL drains at 0.36 to 3.3 times a standby's replay, and more slowly for three shapes of seven. [Further threads](385-beside-the-translator.md) were built |
+| 7 | The fixes in 370 and 371 |
+| 4, 6, 9, 10 | Nothing. Step 10 was never begun |
+| 11 | 100 replicas as processes, 48 on separate machines, and the night. A lone voter's [second sync](390-a-lone-voters-second-sync.md) explains its lower rate, and nothing was won back |
 
-`long_values_that_are_computed_within…` is still expected to fail only sometimes.
+## Checks and tests
+
+An hour each of `front-ends` and `upheaval` passed on the present code, with the new seed 410001. Its outside checks are in 358, and some broke promises. The 100,000 new seeds were not run, nor the outside cases.
+
+The tests are those of `eb0381fa`, so the four that 358 lists as less strict still are. In history two of them are strict again, and two others were changed after they failed:
+the setup of `the_ends_of_ranges…`, which hung, and `formats::behind_postgres`, which had to apply the catalog's patches.

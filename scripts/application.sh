@@ -2,8 +2,7 @@
 # application.sh SYSTEM... [-- FLAG...]
 #
 # Runs `freshet bench application` on this machine against each SYSTEM in turn, each behind a new
-# PostgreSQL primary, and ends with a table that compares them. The flags go to that command.
-# A SYSTEM is one of:
+# PostgreSQL primary. The flags go to that command. A SYSTEM is one of:
 #
 #   standby         PostgreSQL's physical standby
 #   default         Freshet with no flag
@@ -19,11 +18,10 @@ here=$(dirname "$0")
 freshet=${FRESHET:-$here/../target/release/freshet}
 bench=${BENCH:-$freshet}
 port=${PORT:-5600}
-# The cores that this process may use. In a container they need not begin at 0.
-mapfile -t allowed < <(awk '$1 == "Cpus_allowed_list:" { print $2 }' /proc/self/status | tr , '\n' |
-    while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done)
-cores=${#allowed[@]}
+cores=$(nproc)
 first_replica_core=$((cores - ${REPLICA_CORES:-8}))
+replica_cores=$first_replica_core-$((cores - 1))
+other_cores=0-$((first_replica_core - 1))
 primary=postgres://postgres@127.0.0.1:$port/postgres
 
 systems=()
@@ -35,8 +33,6 @@ done
 ((${#systems[@]})) || { echo "name a system; see the top of $0" >&2 && exit 2; }
 ((first_replica_core > 0)) || { echo "this machine has $cores cores; set REPLICA_CORES to fewer" >&2 && exit 2; }
 flags=("${@:2}")
-replica_cores=$(IFS=, && echo "${allowed[*]:first_replica_core}")
-other_cores=$(IFS=, && echo "${allowed[*]:0:first_replica_core}")
 
 with_children() { echo "$1" && { pgrep --parent "$1" || true; }; }
 
@@ -111,7 +107,4 @@ measure() (
     { "$bench" bench application --primary "$primary" --replica "$replica" --skip-load "${flags[@]}" 2>&1 >&3 | account; } 3>&1
 )
 
-output=$(mktemp)
-trap 'rm -f "$output"' EXIT
-for system in "${systems[@]}"; do measure "$system"; done | tee "$output"
-awk -f "$here/application-table.awk" "$output"
+for system in "${systems[@]}"; do measure "$system"; done

@@ -11,7 +11,6 @@ usage() {
 usage: postgres-peer.sh primary DIR PORT [NAME=VALUE ...]   start a primary; the settings reach its replicas too
        postgres-peer.sh replicas DIR on|parallel|physical N add N replicas on the next ports; nothing may be writing
        postgres-peer.sh destroy DIR                         stop every node and delete DIR
-       postgres-peer.sh version                             print the server's major version
 
 `on` and `parallel` are logical subscribers with that kind of streaming. The user and database are `postgres`.
 PG_BIN names the directory of initdb, pg_ctl and postgres (default: the newest in /usr/lib/postgresql); psql must be
@@ -146,12 +145,8 @@ destroy() {
     rm -rf "$dir"
 }
 
-[[ $* == version || $# -ge 2 && $1 =~ ^(primary|replicas|destroy)$ ]] || usage
+[[ $# -ge 2 && $1 =~ ^(primary|replicas|destroy)$ ]] || usage
 PG_BIN=${PG_BIN:-$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)}
 [[ -x $PG_BIN/initdb ]] || fail "no initdb in $PG_BIN; install PostgreSQL or set PG_BIN"
-if [[ $1 == version ]]; then
-    "$PG_BIN/initdb" --version | sed -E 's/[^0-9]*([0-9]+).*/\1/'
-    exit
-fi
 dir=$(realpath -m "$2")
 "$1" "${@:3}"

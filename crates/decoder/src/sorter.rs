@@ -4,11 +4,10 @@
 //! After a restart the log is read again from the oldest record that was still in memory at the last
 //! checkpoint. Whatever the commit log or a spool holds already is skipped.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use freshet_env::{Env, Priority, Task, WorkerPool};
+use freshet_env::{Env, Task};
 use freshet_net::trace::Stage;
 use freshet_stream::{RestartPositions, Stream};
 use freshet_types::{Fault, Frame, FrameBuilder, Lsn, Record};
@@ -23,7 +22,6 @@ use crate::sealers::{Durability, Sealers};
 const OVERHEAD_BYTES: u64 = 96 << 20;
 const QUEUE_BYTES_MIN: u64 = 1 << 20;
 const COMMIT_FRAME_BYTES: usize = 1 << 20;
-const COMPRESSORS: usize = 2;
 
 pub struct Sorter {
     stream: Stream,
@@ -33,8 +31,6 @@ pub struct Sorter {
     /// The buffer's size, for the node's status.
     buffered_bytes: Arc<AtomicU64>,
     sealers: Sealers,
-    /// For full frames of the commit log, which only a backlog makes. A small budget has none.
-    compressors: Option<Arc<WorkerPool>>,
     /// Every record before this is in the stream, or in the sealers' queues.
     handed_over: Arc<Mutex<Lsn>>,
     tasks: Vec<Task>,
@@ -53,11 +49,6 @@ impl Sorter {
             .min(options.memory_bytes / 3);
         let limits = Limits { budget_bytes: share, chunk_bytes: options.chunk_bytes, chunk_age: options.chunk_age };
         let (sealers, mut tasks) = Sealers::start(env, &stream, share);
-        let compressors = (options.memory_bytes > OVERHEAD_BYTES).then(|| {
-            let (pool, workers) = WorkerPool::with_workers(env, "compressor", Priority::Normal, COMPRESSORS);
-            tasks.extend(workers);
-            Arc::new(pool)
-        });
         let handed_over = Arc::new(Mutex::new(resume));
         tasks.extend(stream.maintain({
             let (handed_over, unsealed) = (handed_over.clone(), sealers.unsealed.clone());
@@ -76,7 +67,6 @@ impl Sorter {
             buffer: ReorderBuffer::new(limits),
             buffered_bytes,
             sealers,
-            compressors,
             handed_over,
             tasks,
         }
@@ -101,16 +91,11 @@ impl Sorter {
     /// On return the commit log goes through the end of the frames, even if they held no record for it, and the spool
     /// of every commit in it is whole.
     pub async fn sort(&mut self, frames: &[Frame], durability: Durability) -> Result<(), Fault> {
-        let (stream, compressors) = (self.stream.clone(), self.compressors.clone());
+        let stream = self.stream.clone();
         let _batch = stream.traces().begin_batch(Stage::Decode);
         let (received, now) = (stream.received(), Instant::now());
-        let (mut full, mut building, mut finishing) = (VecDeque::new(), FrameBuilder::new(received), Vec::new());
-        // The records of each frame are kept, or the stream would have to decompress it again.
-        let (mut commits, mut records, mut placed) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut commits, mut building, mut finishing) = (Vec::new(), FrameBuilder::new(received), Vec::new());
         for frame in frames {
-            if building.is_empty() && compressors.is_some() {
-                building.expect(frame.payload.len());
-            }
             for located in frame.records()? {
                 if let Some(xid) = located.record.spool() {
                     self.buffer.push(xid, located, now)?;
@@ -133,37 +118,25 @@ impl Sorter {
                 }
                 if is_new {
                     building.place(&located);
-                    placed.push(located);
                 }
             }
             if building.payload_bytes() >= COMMIT_FRAME_BYTES {
                 let next = FrameBuilder::new(building.end());
-                let plain = std::mem::replace(&mut building, next).finish();
-                records.push(std::mem::take(&mut placed));
-                match &compressors {
-                    Some(compressors) => full.push_back(compressors.run(move || Ok(plain.compressed()))),
-                    None => commits.push(plain.compressed()),
-                }
-                if full.len() > COMPRESSORS {
-                    commits.push(full.pop_front().expect("it is not empty").await?);
-                }
+                commits.push(std::mem::replace(&mut building, next).finish().compressed());
             }
             self.position = frame.end;
             self.stream.count(|totals| totals.received_bytes += frame.payload.len() as u64);
         }
         self.seal_evicted(now).await?;
-        let last = (self.position > building.start()).then(|| building.finish_at(self.position).compressed());
-        for compressed in full {
-            commits.push(compressed.await?);
+        if self.position > building.start() {
+            commits.push(building.finish_at(self.position).compressed());
         }
-        records.extend(last.is_some().then_some(placed));
-        commits.extend(last);
 
         for finished in finishing {
             finished.await.map_err(|_| Fault::Stopping)?;
         }
         if !commits.is_empty() {
-            self.stream.append_known_commits(&commits, records)?;
+            self.stream.append_commits(&commits)?;
             if durability == Durability::Beforehand {
                 self.stream.sync_commits()?;
             }

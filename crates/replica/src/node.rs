@@ -21,7 +21,7 @@ use crate::directory::DataDirectory;
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
-use crate::source_history::{SourceHistory, has_source_rows, may_answer_for_a_table};
+use crate::source_history::{SourceHistory, has_source_rows};
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -73,11 +73,11 @@ pub(crate) struct Parts {
     pub stream: Option<Stream>,
     /// Missing while a base backup is being copied.
     pub store: Option<Store>,
-    /// What readers see of the store has reached a position that the primary gave since it was opened.
+    /// The store has reached a position that the primary gave since it was opened.
     pub is_ready: bool,
     /// What [answers](crate::stopgap) until then, if anything does.
     pub stopgap: Option<Store>,
-    /// What the stopgap shows, while that is an outdated store and the new one had nothing to show at first.
+    /// What the stopgap shows, while that is an outdated store and the new one began empty.
     pub outdated_view: Option<Snapshot>,
     /// Of the store, or of the stopgap while there is no store.
     pub passing: Option<Passing>,
@@ -175,7 +175,7 @@ impl Node {
     /// Call this before the store gives up rows that PostgreSQL may have lost.
     pub fn keep_copy_of(&self, store: &Store) {
         let database = *self.database.lock();
-        if let Some(database) = database.filter(|_| has_source_rows(store) && may_answer_for_a_table(store)) {
+        if let Some(database) = database.filter(|_| has_source_rows(store)) {
             self.kept_copies.keep(store, database);
         }
     }

@@ -11,7 +11,6 @@
 //! | what it takes to read the rows of the tables that are being written | it is all made anew |
 //! | messages from the sender | the source waits |
 //! | frames that are not yet durable | the translator waits |
-//! | what the threads that convert and compress rows are working on | rows are left to the translator |
 
 use super::spill::Spill;
 
@@ -21,10 +20,6 @@ const SHARES: u64 = 12;
 const SHARE_BYTES_MIN: u64 = 512 << 10;
 /// More would gain nothing.
 const SHARE_BYTES_MAX: u64 = 16 << 20;
-/// What one thread of each kind may take together.
-const HELPER_BYTES: usize = 4 << 20;
-/// With this many, the translator's own part of the work is the limit.
-const HELPER_THREADS_MAX: usize = 3;
 
 #[derive(Clone)]
 pub struct Budget {
@@ -36,12 +31,6 @@ impl Budget {
     pub fn new(memory_bytes: u64, spill: Spill) -> Budget {
         let share_bytes = (memory_bytes.saturating_sub(IDLE_BYTES) / SHARES).clamp(SHARE_BYTES_MIN, SHARE_BYTES_MAX);
         Budget { share_bytes: share_bytes as usize, spill }
-    }
-
-    /// How many threads may convert rows beside the translator, and how many more compress them.
-    pub fn helper_threads(&self) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        (self.share_bytes / HELPER_BYTES).min(cores / 2).min(HELPER_THREADS_MAX)
     }
 }
 

@@ -27,7 +27,6 @@ pub mod lineage;
 mod new_fields;
 mod overtaking;
 pub mod pgoutput;
-mod plain_runs;
 mod polling;
 pub mod protections;
 mod ranges;
@@ -67,7 +66,6 @@ use new_fields::FieldAnswers;
 pub use new_fields::{FieldCounts, Fields};
 use overtaking::Races;
 use pgoutput::{Description, Edit, Message, Oid, SourceXid};
-pub use plain_runs::PlainRuns;
 pub use polling::readings::{Moment, OverridesReading, Readings, SchemaChange, Seen, Sign, Stretch};
 use polling::stretches::Stretches;
 use relation::{Codecs, Relation};
@@ -82,7 +80,7 @@ pub use transaction::XactStatuses;
 use transaction::{ASKED_MAX, Fate, TableEvent, Transaction};
 pub use transcoder::Transcoder;
 pub use types::{NAMING_OBJECTS, SourceType, built_in_types};
-pub use wal::{Awaited, Converters, Resumed, ResumingJobs, WalFormat, WalLane, WalNeed, WalReader, push_wal};
+pub use wal::{Awaited, Resumed, ResumingJobs, WalFormat, WalLane, WalNeed, WalReader, push_wal};
 
 /// A transaction with this much is large, and leaves in runs of this size.
 pub const RUN_BYTES: usize = 256 << 10;
@@ -134,8 +132,6 @@ pub struct Translator {
     /// The other streamed ones.
     streams: FxHashMap<SourceXid, Transaction>,
     pub budget: Budget,
-    /// They help with the rows of the physical WAL.
-    pub converters: Option<Converters>,
     scales: Scales,
     races: Races,
     statuses: XactStatuses,
@@ -171,7 +167,6 @@ impl Translator {
             streams,
             races: Races::new(budget.clone()),
             budget,
-            converters: None,
             scales,
             statuses,
             fields: FieldAnswers::default(),
@@ -432,9 +427,7 @@ impl Translator {
         let (codec, out) = (codecs.of(&reader, self.budget.share_bytes), transaction.pending_for(id));
         let encoded = match edit {
             Edit::Insert(_, new) => codec.insert(id, &new.row(), scratch, out),
-            Edit::Update(_, old, new) => {
-                codec.update(id, (old.map(|old| old.row()).as_ref(), &mut new.row()), scratch, out)
-            }
+            Edit::Update(_, old, new) => codec.update(id, (old.map(|old| old.row()), new.row()), scratch, out),
             Edit::Delete(_, old) => codec.delete(id, &old.row(), scratch, out),
             Edit::Oversized(_) => Err(Interruption::Recopy("one row is larger than a replica can hold".into())),
             Edit::Truncate(_) => unreachable!("it has no rows"),

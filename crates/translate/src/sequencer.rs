@@ -28,7 +28,6 @@ use super::catalog_patch;
 use super::columns::Columns;
 use super::lineage::{Landmark, Lineage};
 use super::pgoutput::{Oid, SourceXid};
-use super::plain_runs::PlainRuns;
 use super::table_map::Difference;
 use super::told::Told;
 
@@ -61,8 +60,6 @@ pub struct Committed {
 
 pub struct Sequencer {
     frame: FrameBuilder,
-    /// `None` if each run is compressed at once, which takes the least memory.
-    plain_runs: Option<PlainRuns>,
     next: Lsn,
     open: BTreeMap<Xid, Progress>,
     /// Where the stream ended before this session.
@@ -88,8 +85,6 @@ pub struct Sequencer {
     has_told_oids: bool,
     /// Replicas lack the last [`Showing::Hold`], since it came during a hidden copy.
     has_withheld_hold: bool,
-    /// A hidden copy has ended within a stretch, and no mark has moved readers since.
-    is_switch_unshown: bool,
     /// As of the last frame.
     sent_catalog: Catalog,
     committed: Vec<Committed>,
@@ -113,7 +108,6 @@ impl Sequencer {
         let open = jobs.iter().map(|job| (job.xid, Progress::none(job.xid))).collect();
         let mut sequencer = Sequencer {
             frame,
-            plain_runs: None,
             next: first,
             open,
             after,
@@ -132,7 +126,6 @@ impl Sequencer {
             protected_by: None,
             has_told_oids: false,
             has_withheld_hold: false,
-            is_switch_unshown: false,
             committed,
         };
         sequencer.told.update(&sequencer.catalog.tables);
@@ -310,14 +303,8 @@ impl Sequencer {
         }
         if !(is_hidden || mark == Showing::Prove && self.has_withheld_hold) {
             self.commit_small(mark.to_change());
-            self.is_switch_unshown &= mark == Showing::Hold;
         }
         self.has_withheld_hold &= mark != Showing::Resume;
-    }
-
-    /// Whether readers see none of the catalog's tables yet, and so are not fresh wherever the stream stands.
-    pub fn shows_no_table(&self) -> bool {
-        self.is_switch_unshown || self.catalog.shows_no_table()
     }
 
     /// Ends any copy of all tables. If it was hidden, one commit gives replicas the tables as they are.
@@ -334,7 +321,6 @@ impl Sequencer {
         Told::default().compare_definitions(tables, |name, table| runs.push(pack(&definition_change(name, table))));
         self.commit_runs(runs);
         // Within a stretch, readers move on with its next mark.
-        self.is_switch_unshown = true;
         if !self.has_withheld_hold {
             self.mark_showing(Showing::Resume);
         }
@@ -438,11 +424,6 @@ impl Sequencer {
         }
     }
 
-    /// Leaves so many positions unused.
-    pub(crate) fn skip(&mut self, positions: u64) {
-        self.next = self.next + positions;
-    }
-
     pub fn new_table_id(&mut self) -> TableId {
         self.next = self.next + 1;
         TableId(self.next.0)
@@ -498,21 +479,6 @@ impl Sequencer {
         self.open.insert(xid, Progress { through: self.next, checksum });
     }
 
-    /// From now on, leaves the compression of the source's rows to whoever takes the frames.
-    pub fn leave_runs_plain(&mut self) {
-        self.plain_runs.get_or_insert_default();
-    }
-
-    /// Adds a run that need not be compressed until the frame has been [drafted](Sequencer::draft_frame).
-    pub fn add_plain_run(&mut self, xid: Xid, changes: Vec<u8>) {
-        let run = match &mut self.plain_runs {
-            Some(plain_runs) => plain_runs.add(changes),
-            // The changes go first, or a wide row would be here three times.
-            None => pack(&{ changes }),
-        };
-        self.add_run(xid, run);
-    }
-
     /// Each of `changes` becomes a run.
     pub fn add_changes(&mut self, xid: Xid, changes: &[Vec<u8>]) {
         for changes in changes {
@@ -558,11 +524,7 @@ impl Sequencer {
 
     /// Zero if the frame has no record yet.
     pub fn unsent_bytes(&self) -> usize {
-        if self.frame.is_empty() {
-            0
-        } else {
-            self.frame.payload_bytes() + self.plain_runs.as_ref().map_or(0, PlainRuns::bytes)
-        }
+        if self.frame.is_empty() { 0 } else { self.frame.payload_bytes() }
     }
 
     /// Whether the frame commits any of the source's transactions.
@@ -578,13 +540,6 @@ impl Sequencer {
 
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.
     pub fn finish_frame(&mut self) -> Batch {
-        let (mut batch, plain_runs) = self.draft_frame();
-        plain_runs.pack_into(&mut batch.frame);
-        batch
-    }
-
-    /// As [`Sequencer::finish_frame`], but the frame is whole only after [`PlainRuns::pack_into`].
-    pub fn draft_frame(&mut self) -> (Batch, PlainRuns) {
         self.commit_catalog();
         self.put_away_columns();
         let mut patch = Vec::new();
@@ -602,12 +557,7 @@ impl Sequencer {
         changes.extend(stored.with_position);
         self.commit_small(changes);
         let frame = replace(&mut self.frame, FrameBuilder::new(self.next)).finish_in_memory();
-        if self.plain_runs.is_some() {
-            self.frame.expect(frame.payload.len());
-        }
-        let batch =
-            Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) };
-        (batch, self.plain_runs.as_mut().map(take).unwrap_or_default())
+        Batch { frame, source_position: self.source_position, catalog, committed: take(&mut self.committed) }
     }
 
     fn append(&mut self, record: Record) -> Lsn {

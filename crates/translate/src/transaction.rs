@@ -29,7 +29,7 @@ use super::overtaking::Races;
 use super::pgoutput::{Oid, SourceXid};
 use super::ranges::{Ranges, Start};
 use super::relation::{Relation, RowReader};
-use super::sequencer::Sequencer;
+use super::sequencer::{Sequencer, pack};
 use super::spill::{Spill, Spilled};
 use super::type_parts::TypeUse;
 use crate::Result;
@@ -357,9 +357,7 @@ impl Transaction {
     /// Call this before a new change and not after it: see [`overtaking`](super::overtaking).
     pub fn make_room(&mut self, run_bytes: usize, spill: &Spill, log: &mut Sequencer, races: &mut Races) {
         if self.pending.len() >= run_bytes || self.ranges.is_crowded() && !self.pending.is_empty() {
-            let expected_bytes = self.pending.len().min(run_bytes) / 8 * 9;
             self.place(log, races);
-            self.pending.reserve_exact(expected_bytes);
         }
         self.ranges.spill_older(spill);
         let tables = self.held.len();
@@ -371,7 +369,7 @@ impl Transaction {
         let xid = *self.xid.get_or_insert_with(|| log.begin());
         races.note_deletes(self.id, &self.pending);
         races.note_inserts(self.id, xid, &self.pending);
-        let mut before = log.next_run(xid);
+        let (run, mut before) = (pack(&self.pending), log.next_run(xid));
 
         let placed = self.ranges.recent.iter().rposition(|range| matches!(range.start, Start::Placed(_)));
         let mut summed = 0;
@@ -381,7 +379,9 @@ impl Transaction {
             before.through = before.through + (offset - summed) as u64;
             (range.start, summed) = (Start::Placed(before), offset);
         }
-        log.add_plain_run(xid, std::mem::take(&mut self.pending));
+        // First, or a wide row would be here three times.
+        self.pending = Vec::new();
+        log.add_run(xid, run);
     }
 
     pub fn has_changes(&self, log: &Sequencer) -> bool {

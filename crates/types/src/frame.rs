@@ -94,11 +94,6 @@ impl FrameBuilder {
         FrameBuilder { start, end: start, payload: vec![PLAIN], previous: SourceCommit::default() }
     }
 
-    /// Makes room for about this many more bytes, up to the usual size of a full frame.
-    pub fn expect(&mut self, bytes: usize) {
-        self.payload.reserve(bytes.min(1 << 20) / 4 * 5);
-    }
-
     /// Gives the record the next free position, and returns its start.
     pub fn append(&mut self, record: &Record) -> Lsn {
         let start = self.end;

@@ -37,7 +37,6 @@ const HEADER_BYTES: usize = 5;
 /// The database's, and the most bytes that a character takes in it.
 const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
                         FROM current_setting('server_encoding') AS name";
-const SERVER_START: &str = "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
 pub(crate) const SAVEPOINT: &str = "SAVEPOINT unlocked";
 /// An answer that is larger than the socket's buffers keeps its locks until we have read it.
@@ -65,14 +64,14 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub async fn for_sql(server: &Server) -> Result<Connection> {
-        in_time(login::log_in(server, "false", &[])).await
+        in_time(Connection::open(server, "false", &[])).await
     }
 
     /// A session that has the source's own defaults for the settings that replicas follow. It can tell which search path it
     /// started with, but does not use that.
     pub async fn with_defaults(server: &Server) -> Result<Connection> {
         let kept = [&DatabaseSettings::FOLLOWED[..], &DatabaseSettings::SESSION_DEFAULTS].concat();
-        in_time(login::log_in(server, "false", &kept)).await
+        in_time(Connection::open(server, "false", &kept)).await
     }
 
     /// A physical replication connection, on which `SHOW` gives the server's own value of each setting in
@@ -83,7 +82,15 @@ impl Connection {
 
     /// It takes SQL too.
     pub async fn for_replication(server: &Server) -> Result<Connection> {
-        in_time(login::log_in(server, "database", &[])).await
+        in_time(Connection::open(server, "database", &[])).await
+    }
+
+    async fn open(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
+        let mut connection = login::log_in(server, replication, kept).await?;
+        if server.pin().is_some() {
+            check_pin(server, &connection.server_start().await?)?;
+        }
+        Ok(connection)
     }
 
     /// The server counts a connection that just ends as abandoned, and with TLS may log it.
@@ -97,7 +104,7 @@ impl Connection {
 
     /// When the server started, to the microsecond. That tells it from any other, its own standbys too.
     pub(crate) async fn server_start(&mut self) -> Result<String> {
-        self.ask(&format!("SELECT to_json({SERVER_START})")).await
+        self.ask("SELECT to_json(extract(epoch FROM pg_postmaster_start_time())::text)").await
     }
 
     pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {
@@ -326,10 +333,7 @@ impl Connection {
     }
 
     async fn read_more(&mut self) -> Result<()> {
-        // Making room copies what has come of the next message, so that is put off if it fits.
-        let room = self.input.len() + 1..=self.input.capacity();
-        let fits = self.next_header().is_some_and(|(_, bytes)| bytes >= READ_BYTES / 4 && room.contains(&bytes));
-        if !fits && self.input.capacity() - self.input.len() < READ_BYTES / 4 {
+        if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
             self.input.reserve(READ_BYTES);
         }
         match self.socket.take().await?.read_buf(&mut self.input).await? {
@@ -368,10 +372,8 @@ impl Connection {
             )));
         }
         if self.input.len() < bytes {
-            if bytes > self.input.capacity().max(READ_BYTES / 4) {
-                // The last read then brings the next header, and nothing more that would be copied.
-                self.input.reserve(bytes - self.input.len() + HEADER_BYTES);
-            }
+            // With room to spare, or the last read of a huge message would move it all.
+            self.input.reserve(bytes - self.input.len() + READ_BYTES / 4);
             return Ok(None);
         }
         let body = self.input.split_to(bytes).freeze().slice(HEADER_BYTES..);

@@ -9,7 +9,7 @@ use freshet_env::Priority;
 use freshet_net::peer::RETRY_PAUSE;
 use freshet_translate::protections::KeptOff;
 use freshet_types::{Fault, Lsn};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -21,8 +21,7 @@ use super::release_gate::Evidence;
 use super::released::Released;
 use super::takeover::Verdict;
 use crate::Interruption;
-use crate::session::deliveries::{self, Delivery};
-use crate::session::{self, Resumption};
+use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Resumption};
 use crate::slot::ownership::Witness;
 use crate::slot::traces::Traces;
 use crate::walsender::prober::PERIOD;
@@ -139,7 +138,7 @@ impl Node {
         self.released.send_replace(Released::new(catalog.clone(), durable.borrow().passed, received));
         let mut confirmation = Confirmation::new(durable.borrow().needed_from(), self.source.wal_bytes_max);
         self.status.slot.confirmable.store(0, Relaxed);
-        let (deliveries, mut delivered) = deliveries::queue(&self.shell.env, &self.status.budget);
+        let (deliveries, mut delivered) = mpsc::channel(DELIVERIES_QUEUED_MAX);
         let term = self.shell.env.random.next_u64();
         *self.term.lock() = Some(term);
         let bookmarks = match catalog.choices.reads_wal {
@@ -158,9 +157,10 @@ impl Node {
             deliveries,
         });
 
-        while let Some(group) = delivered.next_group().await? {
+        let mut group = Vec::new();
+        while delivered.recv_many(&mut group, DELIVERIES_QUEUED_MAX).await > 0 {
             let current_at = group.iter().filter_map(|delivery| delivery.current_at).next_back();
-            self.store(files, group).await?;
+            self.store(files, std::mem::take(&mut group)).await?;
             self.are_spools_ours.store(true, Relaxed);
             if self.wait_for_standby(files.stream.received(), &delivered).await {
                 files.stream.release();
@@ -195,7 +195,7 @@ impl Node {
     }
 
     /// Returns whether the log may be released through `end`. If the session ends first, that is left to the next.
-    async fn wait_for_standby(&self, end: Lsn, session: &deliveries::Receiver) -> bool {
+    async fn wait_for_standby(&self, end: Lsn, session: &mpsc::Receiver<Delivery>) -> bool {
         if self.decoders.is_empty() {
             return true;
         }

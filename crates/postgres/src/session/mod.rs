@@ -9,7 +9,6 @@
 
 mod copy_meter;
 mod copying;
-pub(crate) mod deliveries;
 mod jobs;
 mod joining;
 mod origins;
@@ -39,6 +38,7 @@ use freshet_translate::{Budget, Catalog, Sequencer, Translator, failover};
 use freshet_types::{Bookmark, DatabaseId, Lsn, SourcePosition, Tip};
 use futures::future::maybe_done;
 use outlet::Outlet;
+pub(crate) use outlet::{DELIVERIES_QUEUED_MAX, Delivery};
 use parking_lot::Mutex;
 pub(crate) use passing::{Met, Prospect, Shown, meet_unless_taken};
 use tokio::sync::{Notify, mpsc, watch};
@@ -46,7 +46,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
-use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
+use crate::catalog::poller::{CatalogPoller, Mailbox};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
@@ -162,7 +162,7 @@ pub(crate) struct Resumption {
     pub kept_off: KeptOff,
     /// The random id of this session's term.
     pub term: u64,
-    pub deliveries: deliveries::Sender,
+    pub deliveries: mpsc::Sender<Delivery>,
 }
 
 struct Session {
@@ -325,12 +325,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let passed = catalog.is_whole.then_some(shown.position.passed);
     let former_databases = FormerDatabases::find(&mut sql, &source, &mut whereabouts, passed).await?;
     let former_servers = FormerServers::find(&mut slot, &source, &mut whereabouts, witness).await?;
-    let mut is_slot_read = catalog.is_whole && !must_copy;
-    // This is usual after a failover. To find it out only in `resume` would cost another session's round trips.
-    if is_slot_read && ownership::check_came_through(&catalog, &source).is_ok() && slot.confirmed().await?.is_none() {
-        warn!("copying {} afresh, because the slot is gone", source.server);
-        is_slot_read = false;
-    }
+    let is_slot_read = catalog.is_whole && !must_copy;
     let verdict = shown.hold_against(&mut slot, is_slot_read).await?;
 
     let received = shown.tip.lsn;
@@ -340,9 +335,6 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let first = position_limit.limit().max(received);
     let mut log = Sequencer::keeping(&bookmarks, received, first, shown.position, catalog);
     log.begin_term(term);
-    if deliveries.has_packers() {
-        log.leave_runs_plain();
-    }
     log.follow_timeline(slot.timeline);
     log.catalog_mut().whereabouts = whereabouts;
     log.catalog_mut().choices.take_up(source.choices());
@@ -355,7 +347,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness, bookmarks };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
     let sql = sql.repeat_if_lost(Reopener::new(&source.server));
-    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries));
+    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries, &status.budget));
     let following = async {
         let confirmed = match loss {
             Some(loss) => {
@@ -409,19 +401,18 @@ impl Session {
         confirmed: Option<Lsn>,
     ) -> Result<Infallible> {
         let mut settings = SettingsWatch::new(self.status.role_names.clone());
-        let for_poller = match confirmed {
-            Some(_) => PollerConnection::open(&self.source, log.catalog().publication).await?,
+        let confirmed = match confirmed {
+            Some(confirmed) => confirmed,
             None => copying::begin(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,
         };
-        let confirmed = confirmed.unwrap_or(log.source_position().needed_from());
         let leftovers = in_time(Leftovers::of(&self.source, &mut slot.connection, !self.source.reads_wal())).await?;
         let mailbox = Mailbox::default();
-        let mut poller = CatalogPoller::start(&self.source, for_poller, log.catalog(), &mailbox).await?;
+        let mut poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
         let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;
         let mut translator = Translator::within(self.status.budget.clone(), log);
         let (env, source, share_bytes) = (self.env.clone(), self.source.clone(), self.status.budget.share_bytes);
-        let copies = TableCopies::new(Site::new(env, source, share_bytes, Some(slot.holder)), &mailbox);
+        let copies = TableCopies::new(Site { env, source, share_bytes, session: Some(slot.holder) }, &mailbox);
         let (connection, reader) = if self.source.reads_wal() {
             let (connection, feed) =
                 WalFeed::start(self, slot, &mut outlet.sql, &mut translator, confirmed, &currency).await?;

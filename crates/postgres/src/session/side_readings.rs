@@ -20,12 +20,9 @@ use crate::catalog::large_objects::LargeObjects;
 use crate::catalog::poller::{Mailbox, list_of_large_objects};
 use crate::catalog::{self, overrides};
 use crate::connection::reopening::Reopener;
-use crate::connection::{Connection, in_time, wal};
+use crate::connection::{Connection, wal};
 use crate::{Result, Source, publication};
 
-/// Gives how far commits may be passed on, and a snapshot. Planning that each time would cost the
-/// source more than running it.
-const GLANCE: &str = "EXECUTE glance";
 /// After a glance. After a reading the pause is as long as that took, which spares the source.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 /// Between two looks at whether the last large object has gone.
@@ -66,11 +63,7 @@ impl SideReadings<'_> {
         }
     }
 
-    /// Answers requests until the connection, which must be new, fails.
     async fn answer(&mut self, reopener: &mut Reopener) -> Result<Infallible> {
-        let (releasable, snapshot) = (wal::releasable(self.source), catalog::SNAPSHOT);
-        in_time(self.sql.execute(&format!("PREPARE glance AS SELECT json_build_array({releasable}, {snapshot})")))
-            .await?;
         // A request may have been lost with the last connection.
         self.read().await?;
         reopener.note_progress();
@@ -89,8 +82,14 @@ impl SideReadings<'_> {
         }
     }
 
+    /// SQL for how far commits may be passed on, and a snapshot.
+    fn glance_query(&self) -> String {
+        format!("SELECT json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT)
+    }
+
     async fn glance(&mut self) -> Result<()> {
-        let [(flushed, snapshot)]: [(String, _); 1] = self.large_objects.look_after(&mut self.sql, GLANCE).await?;
+        let query = self.glance_query();
+        let [(flushed, snapshot)]: [(String, _); 1] = self.large_objects.look_after(&mut self.sql, &query).await?;
         let has_told = self.overrides.as_ref().map(|told| told.relations.contains(&list_of_large_objects()));
         if has_told != Some(self.large_objects.may_exist()) {
             return self.read().await;
@@ -102,9 +101,9 @@ impl SideReadings<'_> {
     }
 
     async fn read(&mut self) -> Result<()> {
-        let sql = &mut self.sql;
+        let (query, sql) = (self.glance_query(), &mut self.sql);
         catalog::begin(sql).await?;
-        let (flushed, snapshot): (String, _) = sql.ask(GLANCE).await?;
+        let (flushed, snapshot): (String, _) = sql.ask(&query).await?;
         let mut overrides = overrides::read_printed(sql).await?;
         if publication::has_strays(sql, self.source).await? {
             self.has_strays.notify_one();

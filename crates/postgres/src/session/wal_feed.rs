@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_env::{Priority, Task};
-use freshet_translate::{Converters, Resumed, ResumingJobs, Translator, WalLane, WalReader};
+use freshet_translate::{Resumed, ResumingJobs, Translator, WalLane, WalReader};
 use freshet_types::{Lsn, SourcePosition};
 use futures::future::OptionFuture;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -84,7 +84,6 @@ impl WalFeed {
         }
         let mut reader = WalReader::new(wal::format(sql).await?, position, needed_from, backlog_start);
         reader.resume(resumed);
-        translator.converters = Converters::start(&session.env, translator.budget.helper_threads());
         let circumstances = Circumstances { timeline: slot.timeline, currency: currency.into() };
         let sender = slot.start_physical(reader.live_from()).await?;
         Ok((

@@ -69,14 +69,11 @@ use self::scope::Scope;
 pub use self::shared::ROWS_MAX;
 pub use self::window::row_number;
 use super::error::Explained;
-use crate::functions::per_row::Runner;
 
 pub struct Report {
     pub plan: LogicalPlan,
     pub columns: Vec<OutputColumn>,
     pub explain: Option<Explain>,
-    /// Whether a [third plan](crate::third_plan) would differ, and may be run after this one.
-    pub has_third_plan: bool,
 }
 
 struct Binder<'a> {
@@ -101,16 +98,10 @@ struct Binder<'a> {
     unlisted_tables: usize,
     /// The [excluded] columns of the tables so far, once for each time that its table is named.
     excluded_columns: Vec<String>,
-    /// The address of the last EXISTS's select list in its syntax tree, if nothing reads that list.
-    unread_outputs: Option<usize>,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
     /// Whether some table is read under row security.
     has_policy: bool,
-    /// Given for a [third plan](crate::third_plan), whose subqueries it runs.
-    runner: Option<Runner>,
-    /// Whether a join has been made of a subquery that a third plan would run for each row.
-    has_joined_subquery: bool,
     copying: Copying,
     /// Whether the query has been found too large without that.
     keeps_rows: bool,
@@ -136,17 +127,14 @@ pub fn describe(
     Ok(Signature { parameters: binder.parameter_types.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns })
 }
 
-/// The plan of a statement. With a `runner` it is the [third plan](crate::third_plan).
 pub fn bind(
     statement: &ast::Statement,
     parameters: &[(Type, Value)],
     view: Arc<dyn View>,
     context: &Context,
-    runner: Option<Runner>,
 ) -> SqlResult<Report> {
     let context = &context.with_catalog(view.clone());
     let mut binder = Binder::new(view, context, parameters, parameters.iter().map(|(ty, _)| Some(*ty)).collect());
-    binder.runner = runner;
     let report = binder.statement(statement)?;
     match binder.parameter_types.len() {
         last if last > parameters.len() => Err(no_parameter(format_args!("${last}"))),
@@ -176,11 +164,8 @@ impl<'a> Binder<'a> {
             depth,
             unlisted_tables: 0,
             excluded_columns: Vec::new(),
-            unread_outputs: None,
             has_outer_join,
             has_policy: false,
-            runner: None,
-            has_joined_subquery: false,
             copying: Copying::Allowed,
             keeps_rows: false,
             has_doubtful_using: false,
@@ -213,7 +198,7 @@ impl<'a> Binder<'a> {
                     _ => return report,
                 };
                 let fresh = Binder::new(self.view.clone(), self.context, self.parameters, declared.clone());
-                *self = Binder { copying, keeps_rows, equates_using, runner: self.runner.take(), ..fresh };
+                *self = Binder { copying, keeps_rows, equates_using, ..fresh };
             },
         )
     }
@@ -226,13 +211,11 @@ impl<'a> Binder<'a> {
                 true => self.withheld_plan(options)?,
                 false => build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?,
             };
-            return Ok(Report { plan, columns: options.columns(), explain, has_third_plan: false });
+            return Ok(Report { plan, columns: options.columns(), explain });
         }
         let relation = self.with_oids_as_names(relation)?;
         let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-        let plan = self.finish(relation.plan)?;
-        let has_third_plan = self.has_joined_subquery && !failures::has_effects(&plan);
-        Ok(Report { plan, columns: columns.collect(), explain, has_third_plan })
+        Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explain })
     }
 
     /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a

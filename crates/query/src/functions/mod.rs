@@ -42,7 +42,6 @@ pub mod only;
 pub mod operation;
 pub mod ordinal;
 pub mod pairs;
-pub mod per_row;
 pub mod percentile;
 pub mod pinned;
 pub mod rows_of;

@@ -31,9 +31,6 @@ use crate::kernels;
 use crate::kernels::days::Days;
 use crate::kernels::repeats::Repeats;
 
-/// The name in a plan of a [subquery that runs for each row](super::per_row).
-pub const PER_ROW: &str = "subquery per row";
-
 /// A literal is copied for each row of a batch where no bound sees it, so long ones are not made.
 const FOLDED_BYTES_MAX: usize = 4096;
 
@@ -228,9 +225,9 @@ impl ScalarUDFImpl for Operation {
 /// queries for such a row, or never end.
 pub fn may_be_tried(value: &Arc<dyn PhysicalExpr>) -> bool {
     let is_routine = |node: &Arc<dyn PhysicalExpr>| {
-        let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() else { return false };
-        let operation = call.fun().inner().downcast_ref::<Operation>();
-        call.name() == PER_ROW || operation.is_some_and(|operation| matches!(operation.node, scalar::Expr::Routine(..)))
+        let operation =
+            node.downcast_ref::<ScalarFunctionExpr>().and_then(|call| call.fun().inner().downcast_ref::<Operation>());
+        operation.is_some_and(|operation| matches!(operation.node, scalar::Expr::Routine(..)))
     };
     matches!(value.exists(|node| Ok(node.is_volatile_node() || is_routine(node))), Ok(false))
 }

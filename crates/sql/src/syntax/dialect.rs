@@ -140,13 +140,12 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     Ok(())
 }
 
-/// The keyword that a token is, if any.
-pub(super) fn keyword_of(it: &TokenWithSpan) -> Keyword {
+fn keyword_of(it: &TokenWithSpan) -> Keyword {
     if let Token::Word(word) = &it.token { word.keyword } else { Keyword::NoKeyword }
 }
 
 /// The places of the tokens from `start` on, but for spaces and comments.
-pub(super) fn visible(tokens: &[TokenWithSpan], start: usize) -> impl Iterator<Item = usize> {
+fn visible(tokens: &[TokenWithSpan], start: usize) -> impl Iterator<Item = usize> {
     (start..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)))
 }
 

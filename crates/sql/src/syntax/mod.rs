@@ -11,10 +11,8 @@ mod cursors;
 mod depth;
 mod dialect;
 mod expansions;
-mod lacking;
 mod lists;
 mod print;
-mod rare_forms;
 mod set_config;
 mod source_reading;
 mod split;
@@ -30,7 +28,6 @@ pub use cursors::Named;
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
 pub use print::{printed, stored_text};
-pub(crate) use rare_forms::symmetric_bound;
 pub use source_reading::as_source_reads;
 pub(crate) use source_reading::lexemes;
 pub(crate) use split::{Lexeme, lexeme};
@@ -143,15 +140,13 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let mut tokens = tokens.map_err(|cause| syntax_error(format!("syntax error: {cause}")))?;
     let maybe_deep = depth::check_tokens(&tokens)?;
     dialect::respell(&mut tokens)?;
-    rare_forms::spell_out(&mut tokens);
     let mut lists = Some(NumberLists::set_aside(&mut tokens));
     let has_expansions = expansions::are_needed(&tokens);
     advisory::check(&tokens)?;
     let has_set_config = set_config::is_named(&tokens);
     let mut words = Words::new(tokens);
     let mut data = |words: &mut Words| {
-        let refusal = || dialect::other_ddl(statement).or_else(|| lacking::refusal(statement));
-        let mut tree = words.statement().map_err(|error| refusal().unwrap_or(error))?;
+        let mut tree = words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?;
         words.end()?;
         if maybe_deep {
             depth::check_tree(&tree)?;

@@ -13,7 +13,7 @@ use crate::Result;
 use crate::following::{Feeder, Migration};
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::transaction::TableEvent;
-use crate::{CatalogChange, Question, RUN_BYTES, Translator, XactStatuses};
+use crate::{CatalogChange, Question, Translator, XactStatuses};
 
 /// Of the source's catalog, from after a commit. A reading or a glance comes by [`Translator::learn_catalog`].
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -114,10 +114,6 @@ impl Commit {
             } else {
                 Message::Begin(xid, record.start)
             })?;
-            if let Some((small, false)) = &mut translator.current {
-                // Long values expand, and growing would copy what is there.
-                small.pending.reserve(RUN_BYTES.min(3 * transaction.buffer.bytes()));
-            }
         }
         readers.translate(&mut self.transaction, translator)
     }

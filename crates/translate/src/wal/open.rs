@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use super::buffer::{Buffer, Buffered, Kind};
 use super::chunks::Chunks;
-use super::converters::Ahead;
 use super::new_files::{NewFiles, OpenCatalog, Sight};
 use super::subxids::Subxids;
 use crate::budget::Scales;
@@ -72,9 +71,6 @@ pub(super) struct Open {
     tentative: Vec<(SourceXid, File, Vec<u8>)>,
     #[serde(skip)]
     pub buffer: Buffer,
-    /// What converters have made of the buffer, while a full frame has interrupted its translation.
-    #[serde(skip)]
-    pub ahead: Option<Ahead>,
     /// `None` until it makes a file, or writes a row after it has changed the catalog.
     pub files: Option<Box<NewFiles>>,
     /// The translator has some of its changes.

@@ -81,7 +81,6 @@ mod takeover;
 mod tools;
 mod types;
 mod unjudged;
-mod unseen;
 mod upheaval;
 mod users_code;
 mod verdicts;

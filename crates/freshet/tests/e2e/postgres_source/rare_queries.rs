@@ -645,38 +645,10 @@ async fn a_column_of_a_long_answer_is_not_computed_for_a_dropped_row() {
 
 #[tokio::test]
 async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row() {
-    let query =
+    let queries = [
         "WITH found AS (SELECT id, (SELECT id FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1) AS other FROM shares)
-            SELECT other FROM found WHERE id = 1";
-    let subqueries = [
-        "(SELECT id FROM wanted ORDER BY id / units DESC, id LIMIT 1)",
-        "(SELECT count(*) FROM wanted GROUP BY id * 0 / units)",
-        "(SELECT max(r) FROM (SELECT rank() OVER (ORDER BY id / units) AS r FROM wanted) AS ranked)",
-        "(SELECT count(*) FROM wanted a JOIN wanted b ON a.id / units = b.id)",
-        "ARRAY(SELECT id FROM wanted WHERE id = 3 * note::int ORDER BY 1 LIMIT 5)",
-        "EXISTS (SELECT FROM wanted WHERE id = note::int LIMIT 3)",
-        "21 IN (SELECT id FROM wanted WHERE id = 3 * note::int GROUP BY id)",
-        "(SELECT sum((SELECT b.id FROM wanted b WHERE b.id = a.id / units LIMIT 1)) FROM wanted a)",
+            SELECT other FROM found WHERE id = 1",
     ];
-    let (trio, mut answers) = (Trio::start(&format!("{SHARES}; {PARTS}")).await, Vec::new());
-    answers.push(Answers::to(&trio, &[query]).await);
-    for subquery in subqueries {
-        let found = format!("SELECT other FROM (SELECT id, {subquery} AS other FROM shares) AS found");
-        for rest in ["WHERE id = 1", "JOIN wanted USING (id) ORDER BY id"] {
-            answers.push(Answers::to(&trio, &[&format!("{found} {rest}")]).await);
-        }
-        // A row that is read still fails.
-        let failing = ask(&trio.replica.url(), &[&format!("{found} WHERE id = 10")]).await.unwrap();
-        assert!(failing.as_ref().is_err_and(|error| error.starts_with("22")), "{subquery}: {failing:?}");
-    }
-    assert_right(&answers);
-}
-
-#[tokio::test]
-async fn a_key_of_a_lateral_subquery_is_not_computed_for_a_dropped_row() {
-    let queries = ["SELECT other FROM (SELECT id, other FROM shares LEFT JOIN LATERAL (
-            SELECT id AS other FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1
-        ) AS first ON true) AS found WHERE id = 1"];
     let answers = answers(&format!("{SHARES}; {PARTS}"), &queries).await;
     expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Always, async {
         assert_right_or_refused(&answers)
@@ -914,68 +886,6 @@ async fn an_outer_querys_whole_row_is_not_aggregated_in_the_subquery() {
         "SELECT (SELECT json_agg(ROW(a.id, 1))) FROM t a",
     ];
     let answers = answers(schema, &queries).await;
-    assert_right_or_refused(&answers);
-    assert_right(&answers[..1]);
-}
-
-#[tokio::test]
-async fn forms_that_the_parser_lacks_are_answered() {
-    let queries = [
-        "SELECT id FROM shares WHERE id BETWEEN SYMMETRIC 3 + 2 AND 2 AND units BETWEEN ASYMMETRIC 3 AND 9 ORDER BY id",
-        "SELECT a, b, 2 BETWEEN SYMMETRIC a AND b, 2 NOT BETWEEN SYMMETRIC (a) * 1 AND b
-            FROM unnest('{1,3,NULL}'::int[]) a, unnest('{1,3,NULL}'::int[]) b ORDER BY 1, 2",
-        "SELECT 2 BETWEEN SYMMETRIC CASE WHEN true AND 1 BETWEEN SYMMETRIC 2 AND 0 THEN 3 END AND 1",
-        "SELECT 'b' BETWEEN SYMMETRIC (SELECT max(note) FROM shares) AND 'a'",
-        "SELECT id FROM shares WHERE id IN ((SELECT 4), 7) OR id IN (((SELECT 8) + 1) * 2) ORDER BY id",
-        "SELECT 4 NOT IN (((SELECT id FROM nothing)), 7), 4 IN ((SELECT id FROM shares)), 4 IN ((SELECT 3) UNION (SELECT 4))",
-        "SELECT",
-        "SELECT count(*), EXISTS (SELECT), EXISTS (SELECT LIMIT 0), 1 AS select FROM (SELECT) AS one",
-        "SELECT id FROM shares WHERE EXISTS (SELECT WHERE units = 3) ORDER BY id",
-    ];
-    assert_right(&answers(SHARES, &queries).await);
-}
-
-#[tokio::test]
-async fn a_body_in_the_standards_form_takes_no_collation_from_its_arguments() {
-    let schema = r#"CREATE TABLE words (id int PRIMARY KEY, plain text COLLATE "C", english text COLLATE "en-x-icu");
-        INSERT INTO words VALUES (1, 'a', 'a');
-        CREATE FUNCTION returned(w text) RETURNS bool RETURN w < 'B';
-        CREATE FUNCTION in_block(w text) RETURNS bool BEGIN ATOMIC SELECT w < 'B' WHERE true; END;
-        CREATE FUNCTION quoted(w text) RETURNS bool LANGUAGE sql AS $$SELECT w < 'B'$$"#;
-    let queries = [
-        "SELECT returned(plain), returned(english) FROM words",
-        "SELECT in_block(plain), in_block(english) FROM words",
-        "SELECT quoted(plain), quoted(english) FROM words",
-    ];
-    assert_right(&answers(schema, &queries).await);
-}
-
-#[tokio::test]
-async fn a_view_may_have_a_frame_of_some_days() {
-    let schema = "CREATE TABLE sales (day date PRIMARY KEY, units int);
-        INSERT INTO sales SELECT date '2027-01-01' + n * n, n FROM generate_series(1, 6) n;
-        CREATE VIEW weekly AS SELECT day,
-            sum(units) OVER (ORDER BY day RANGE BETWEEN INTERVAL '7 days' PRECEDING AND '3 days' FOLLOWING) FROM sales";
-    let queries = [
-        "SELECT * FROM weekly ORDER BY day",
-        "SELECT sum(units) OVER (ORDER BY day RANGE '1 week'::interval PRECEDING) FROM sales ORDER BY day",
-    ];
-    assert_right(&answers(schema, &queries).await);
-}
-
-#[tokio::test]
-async fn what_only_postgres_has_is_refused_and_not_called_a_mistake() {
-    let queries = [
-        "SELECT lcm((-2147483648)::int, 0)",
-        "SELECT tableoid::regclass FROM shares",
-        "SELECT s.ctid, count(*) FROM shares s GROUP BY 1",
-        "SELECT xmin FROM shares WHERE id = 1",
-        "SELECT sum(units) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM shares",
-        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) CYCLE n SET again USING path SELECT n FROM r",
-        "SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3))",
-        "SELECT (ROW(1, 2)).*",
-    ];
-    let answers = answers(SHARES, &queries).await;
     assert_right_or_refused(&answers);
     assert_right(&answers[..1]);
 }

@@ -162,31 +162,3 @@ async fn a_commit_is_passed_on_only_once_it_shows_on_the_source() {
     });
     trio.assert_streamed("orders").await;
 }
-
-/// Converters encode these rows ahead of the translator. They must leave it the long values that
-/// expand to much, and the tables that they have no guess for.
-#[tokio::test]
-async fn rows_that_other_threads_convert_keep_their_tables_and_their_long_values() {
-    let tables = Vec::from_iter((0..18).map(|table| format!("t{table}")));
-    let each = |statement: &str| String::from_iter(tables.iter().map(|table| statement.replace('@', table)));
-    let trio = Trio::reading_wal(&each("CREATE TABLE @ (id int PRIMARY KEY, amount numeric, body text);")).await;
-    let body = "CASE WHEN g % 97 = 0 THEN repeat('@' || g, 60000)
-                     WHEN g % 7 = 0 THEN (SELECT string_agg(md5('@' || g * h), '') FROM generate_series(1, 150) h)
-                     ELSE repeat('@' || g, 30) END";
-    let load = |table: &str| {
-        format!("INSERT INTO @ SELECT g, g / 8.0, {body} FROM generate_series(1000, 4000) g;").replace('@', table)
-    };
-    let in_turn = each(&format!("INSERT INTO @ VALUES (g, round(g / -7.0, g % 20), {body});"));
-    let [undone, kept, reloaded] = ["t0", "t1", "t2"].map(load);
-    trio.run(&format!(
-        "BEGIN; DO $$ BEGIN FOR g IN 1..100 LOOP {in_turn} END LOOP; END $$;
-         SAVEPOINT a; {undone} ROLLBACK TO a; {kept}
-         UPDATE t1 SET amount = -amount; UPDATE t1 SET id = -id WHERE id % 2 = 0;
-         UPDATE t1 SET body = body || id WHERE id % 3 = 0; DELETE FROM t1 WHERE id % 5 = 0; COMMIT"
-    ))
-    .await;
-    trio.run(&format!("BEGIN; {reloaded} TRUNCATE t2; {reloaded} COMMIT")).await;
-    for table in &tables {
-        trio.assert_streamed(table).await;
-    }
-}
