@@ -66,3 +66,6 @@ An hour each of `front-ends` and `upheaval` passed on the present code, with the
 
 The tests are those of `eb0381fa`, so the four that 358 lists as less strict still are. In history two of them are strict again, and two others were changed after they failed:
 the setup of `the_ends_of_ranges…`, which hung, and `formats::behind_postgres`, which had to apply the catalog's patches.
+
+On `c53f2789`, which was taken back, all 13 [outside runs](430-the-last-outside-check.md) held. So did 30 minutes of each long run, and 90 s of each fuzz target. On earlier builds 13 of 15 held: seed 224006 met the second kept copy in the present code, and 233002 the known issue after a restore.
+In one run, `c53f2789` drained the WAL at 0.60 to 4.3 times a standby's replay, with only `jsonb` under 1. Its worst lag behind the application was 91 to 133 ms in three.
