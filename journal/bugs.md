@@ -47,6 +47,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [As a fresh copy ended, a replica said that its tables did not exist](bug-fresh-copy-is-ready-before-it-shows.md)
 - Fixed: [A literal that its arm of a `UNION` sorts by took the other arm's type](bug-sorted-literal-takes-the-other-arms-type.md)
 - Fixed: [`json_agg` of an outer query's whole row was aggregated in the subquery](bug-json-agg-of-an-outer-row.md)
 - Fixed: [The name of an excluded column silently meant another column](bug-excluded-name-means-another-column.md)

@@ -73,11 +73,11 @@ pub(crate) struct Parts {
     pub stream: Option<Stream>,
     /// Missing while a base backup is being copied.
     pub store: Option<Store>,
-    /// The store has reached a position that the primary gave since it was opened.
+    /// What readers see of the store has reached a position that the primary gave since it was opened.
     pub is_ready: bool,
     /// What [answers](crate::stopgap) until then, if anything does.
     pub stopgap: Option<Store>,
-    /// What the stopgap shows, while that is an outdated store and the new one began empty.
+    /// What the stopgap shows, while that is an outdated store and the new one had nothing to show at first.
     pub outdated_view: Option<Snapshot>,
     /// Of the store, or of the stopgap while there is no store.
     pub passing: Option<Passing>,

@@ -1,8 +1,8 @@
 //! A store that is only behind is still right. So while it is replaced, a replica that was answering goes on: from the
 //! old store until the new one is whole, and from the new one until that has caught up. Only one is ever written.
 //!
-//! Behind PostgreSQL the new one may begin empty, and be filled by a fresh copy. The old one then answers until the new one
-//! has caught up, and they share the memory of one.
+//! Behind PostgreSQL the new one may begin empty, and be filled by a fresh copy, or begin amid commits that may not be
+//! shown. The old one then answers until the new one has caught up, and they share the memory of one.
 //!
 //! This ends if the store is found damaged or of a lost history, or if its room is needed. PostgreSQL can lose commits
 //! between two sessions of a decoder, so a later session must [vouch](crate::silence) for the old store.
@@ -17,6 +17,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
+use crate::passing::Passing;
 use crate::source_history::has_source_rows;
 use crate::upstreams::{HOPS_MAX, heed_doubts};
 
@@ -35,8 +36,9 @@ pub(crate) fn hand_over(node: &Node, new: &Store) {
     let mut parts = node.parts.write();
     let shown = parts.shown();
     let old = parts.stopgap.take().filter(|old| new.has_applied(old.tip()));
+    let has_rows_to_show = has_source_rows(new) && Passing::of(new).is_none();
     (parts.stopgap, parts.outdated_view) = match old {
-        Some(old) if !is_behind_postgres(&old) || has_source_rows(new) => (Some(new.clone()), None),
+        Some(old) if !is_behind_postgres(&old) || has_rows_to_show => (Some(new.clone()), None),
         Some(old) if shown.is_some() => {
             node.directory.shrink_outdated(&old);
             (Some(old), shown)

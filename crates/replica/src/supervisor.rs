@@ -24,6 +24,7 @@ use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE, Reach, WhileBehind
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream, role_names};
+use freshet_types::database::View;
 use freshet_types::{Fault, Lsn, Tip};
 use futures::future::join_all;
 use tracing::info;
@@ -331,8 +332,10 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible
     };
     // A base backup alone may reach the target, and would then be all that the replica ever showed.
     let _ = node.has_upstream.subscribe().wait_for(|&has_one| has_one).await;
+    // Readers may be held far behind what has been applied, even at the empty store that a fresh copy has filled since.
     let mut applied = store.watch_applied();
-    while node.parts.read().newest_shown().is_none() && applied.changed().await.is_ok() {}
+    let is_target_shown = || node.parts.read().newest_shown().is_some_and(|shown| shown.lsn() >= target.lsn);
+    while !is_target_shown() && applied.changed().await.is_ok() {}
     node.vouch_by_position(target, asked);
     node.parts.write().note_ready();
     info!(at = %target.lsn, "caught up with the primary; answering queries");

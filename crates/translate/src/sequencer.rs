@@ -85,6 +85,8 @@ pub struct Sequencer {
     has_told_oids: bool,
     /// Replicas lack the last [`Showing::Hold`], since it came during a hidden copy.
     has_withheld_hold: bool,
+    /// A hidden copy has ended within a stretch, and no mark has moved readers since.
+    is_switch_unshown: bool,
     /// As of the last frame.
     sent_catalog: Catalog,
     committed: Vec<Committed>,
@@ -126,6 +128,7 @@ impl Sequencer {
             protected_by: None,
             has_told_oids: false,
             has_withheld_hold: false,
+            is_switch_unshown: false,
             committed,
         };
         sequencer.told.update(&sequencer.catalog.tables);
@@ -303,8 +306,14 @@ impl Sequencer {
         }
         if !(is_hidden || mark == Showing::Prove && self.has_withheld_hold) {
             self.commit_small(mark.to_change());
+            self.is_switch_unshown &= mark == Showing::Hold;
         }
         self.has_withheld_hold &= mark != Showing::Resume;
+    }
+
+    /// Whether readers see none of the catalog's tables yet, and so are not fresh wherever the stream stands.
+    pub fn shows_no_table(&self) -> bool {
+        self.is_switch_unshown || self.catalog.shows_no_table()
     }
 
     /// Ends any copy of all tables. If it was hidden, one commit gives replicas the tables as they are.
@@ -321,6 +330,7 @@ impl Sequencer {
         Told::default().compare_definitions(tables, |name, table| runs.push(pack(&definition_change(name, table))));
         self.commit_runs(runs);
         // Within a stretch, readers move on with its next mark.
+        self.is_switch_unshown = true;
         if !self.has_withheld_hold {
             self.mark_showing(Showing::Resume);
         }

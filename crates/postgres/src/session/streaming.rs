@@ -118,7 +118,7 @@ impl Streaming<'_> {
                 *session.status.phase.lock() = phase;
             }
             while let Some(probe) = awaited.take_if(|probe| translator.is_current_with(probe.lsn, &probe.snapshot)) {
-                if !translator.log.catalog().shows_no_table() {
+                if !translator.log.shows_no_table() {
                     outlet.current_at = Some(probe.instant);
                     translator.log.heartbeat(probe.time);
                 }

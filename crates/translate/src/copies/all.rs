@@ -25,7 +25,7 @@ impl Catalog {
     }
 
     /// Whether replicas can answer for no table at the stream's position, and so are not fresh.
-    pub fn shows_no_table(&self) -> bool {
+    pub(crate) fn shows_no_table(&self) -> bool {
         self.is_hidden() || self.copy_of_all.as_ref().is_some_and(|all| all.whole_bytes.is_none())
     }
 

@@ -1,21 +1,25 @@
 //! No single fault takes a running replica's answers away, or has the source copied again.
 
+use std::time::Duration;
+
 use freshet_net::status::Role;
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use super::copies::FORGETFUL;
 use super::load::{ACCOUNTS, Load};
+use super::promises::drop_slots;
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, assert_mentions, sql, wait_for};
+use crate::harness::{Node, assert_mentions, connect, sql, wait_for};
 
 /// Fails if the replica refuses a query during the story.
 async fn answering_throughout(replica: Client, story: impl Future<Output = ()>) {
     let reading = async {
         loop {
             assert_eq!(sql(&replica, "SELECT id FROM orders WHERE id = 1").await, ["1"]);
-            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
     tokio::select! { () = reading => {}, () = story => {} }
@@ -59,6 +63,49 @@ async fn so_does_the_only_replica_while_a_fresh_copy_fills_its_next_store() {
     answering_throughout(trio.catch_up(&trio.replica).await, story).await;
     trio.assert_same("orders").await;
     assert_eq!(trio.copies().await, 2);
+}
+
+/// Readers are then held for a while yet where the copy began: at the old rows, or in a new store at none.
+#[tokio::test]
+async fn a_fresh_copy_that_ends_amid_migrations_makes_no_replica_ready_or_fresh_before_it_shows() {
+    let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1, '0')")).await;
+    let (bounded, migrator) = (trio.catch_up(&trio.replica).await, trio.postgres.connect().await);
+    sql(&bounded, "SET max_staleness = '500ms'").await;
+    let migrating = async {
+        loop {
+            sql(&migrator, "CREATE VIEW passing AS SELECT 1").await;
+            sql(&migrator, "DROP VIEW passing").await;
+        }
+    };
+    let note_unless_refused = async |replica: &Client| match replica.query_typed("SELECT note FROM orders", &[]).await {
+        Err(error) if error.code() == Some(&SqlState::CANNOT_CONNECT_NOW) => None,
+        answer => Some(answer.unwrap()[0].get::<_, String>(0)),
+    };
+    let story = async {
+        for round in ["1", "2"] {
+            trio.decoder.kill();
+            drop_slots(&trio.postgres).await;
+            trio.run(&format!("UPDATE orders SET note = '{round}'")).await;
+            let bound_passes = tokio::time::sleep(Duration::from_millis(500));
+            let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
+            // With no replica to give it a base backup, the new one begins empty.
+            trio.replica.pause();
+            let mut new = Node::new(Role::Replica, &["--upstream", &trio.decoder.peer_address]);
+            trio.decoder.start();
+            trio.decoder.wait_until("copies", |status| status.base_backup.is_some()).await;
+            new.start();
+            new.wait_until("has a store", |status| status.totals.base_backups == 1).await;
+            trio.replica.resume();
+            bound_passes.await;
+
+            sql(&writer, "COMMIT").await;
+            let first = async || note_unless_refused(&connect(&new.url()).await.ok()?).await;
+            let fresh = async || note_unless_refused(&bounded).await;
+            let answers = tokio::join!(wait_for("a first answer", first), wait_for("a fresh answer", fresh));
+            assert_eq!(answers, (round.into(), round.into()));
+        }
+    };
+    tokio::select! { () = migrating => {}, () = story => {} }
 }
 
 #[tokio::test]
