@@ -148,7 +148,7 @@ impl Request<'_> {
             return Ok(());
         }
         Err(denied(self.kind, &self.name.table)
-            .with_detail("Its rows are under row security, and this login is none of the source's roles.")
+            .with_detail("It may hold rows that are under row security, and this login is none of the source's roles.")
             .with_hint("Log in under the name of one."))
     }
 

@@ -140,7 +140,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             }
             let opaque = freshet_postgres::opaque_columns(&source).await?;
             if !opaque.is_empty() {
-                println!("Opaque columns, which a query can only select, test for NULL and cast to text:");
+                println!("Opaque columns, which replicas hold as text, so that only some operations work on them:");
                 opaque.iter().for_each(|column| println!("  {column}"));
             }
             let roles = freshet_postgres::roles_to_trust(&source).await?;
