@@ -1,7 +1,7 @@
 # 317. The account at the end of the first stage (`173a94d3`)
 
 The aim is a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is not met yet:** the default is still
-`pgoutput`, and replicas have no secondary indexes. This page says, for each of the eleven steps, what is built, what was measured and what is missing.
+`pgoutput`, and replicas have no secondary indexes. This page says, for each area, what is built, what was measured and what is missing.
 `1c593c10` is the release, 0.1.0. Unless a figure is under [Timings](#timings), it is from one run on a crowded machine.
 
 ## 1. Wrong answers, leaks and unsafe defaults
@@ -43,7 +43,7 @@ Three tables joined by key fell from 6,300 µs of processor time to 339, where P
 About 70,000 comparisons with PostgreSQL, on both executors, found none wrong.
 
 **Missing.** Indexes, pruning, views and subqueries in FROM by row, lowering the tree to DataFusion, deleting the old binders, `EXPLAIN` as JSON, the two spurious errors, and every figure that the step must show.
-TPC-H and TPC-DS were not run again after step 1's fences.
+TPC-H and TPC-DS were not run again after the fix that keeps conditions out of fenced subqueries.
 
 ## 4. The store
 

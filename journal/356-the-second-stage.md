@@ -1,8 +1,8 @@
 # The second stage
 
 The aim is a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is not met yet:** the default is still
-`pgoutput`, and short queries run at 0.57 of a standby's rate. This page said, for each of the eleven steps, what is built, what was measured and what is missing,
-after the second of four stages. [317](317-the-first-stage.md) has the first. `1c593c10` is the release, 0.1.0. Unless a figure is under [Timings](#timings), it is from one run on a
+`pgoutput`, and short queries run at 0.57 of a standby's rate. This page said, for each area, what is built, what was measured and what is missing,
+at `2305d931`. [317](317-the-first-stage.md) has the first. `1c593c10` is the release, 0.1.0. Unless a figure is under [Timings](#timings), it is from one run on a
 crowded machine, often of a build that was only partly optimised.
 
 ## Two failures under faults, to be mended first
@@ -37,7 +37,7 @@ At the next release, add 8 to `RELEASED` in `e2e/formats` and record its samples
 **Built.** Short queries use B-tree, hash, partial, expression and GIN indexes, chosen at each execution (278, 279). Views, subqueries in FROM, unions, `WITH` and small tables run by row (283). Partitions are pruned (284):
 one key among 10,000 took 0.26 ms. `EXPLAIN` has JSON. `freshet bench queries` is the second mix. The differential tool asks both executors, with and without indexes.
 
-**Missing.** The rate: a geometric mean of 0.57 against 1.0, and six of 26 cases under 0.4. A count by an index is worst, at 0.07, since it fetches every row; reading the index alone needs step 4's marks. The second mix was never
+**Missing.** The rate: a geometric mean of 0.57 against 1.0, and six of 26 cases under 0.4. A count by an index is worst, at 0.07, since it fetches every row; reading the index alone needs the store's marks of replaced rows. The second mix was never
 run beside a standby, and two of its kinds were near 0.05 of the source's rate. Reports cannot read through an index. The tree is not lowered to DataFusion, and the old binders remain.
 A short query can hold about 6 MB that no pool counts. TPC-H and TPC-DS have not been run since 0.1.0.
 
