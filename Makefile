@@ -25,7 +25,7 @@ test: export PROPTEST_RNG_SEED ?= 1
 test:
 	@scripts/install-dependencies test
 	cargo fmt --all --check
-	shellcheck scripts/application.sh scripts/reports.sh scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
+	shellcheck scripts/application.sh scripts/many-replicas.sh scripts/reports.sh scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
 	flake8 --max-line-length 120 scripts/reports
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings

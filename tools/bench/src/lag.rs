@@ -36,6 +36,11 @@ pub fn lags(beats: &[Beat], replicas: &[&[Beat]], end: Duration) -> Vec<Lag> {
     beats.iter().filter_map(lag_of).collect()
 }
 
+/// The time from the last of `beats` until `now`, or from the start if there is none.
+pub fn since_last(beats: &[Beat], now: Duration) -> Duration {
+    now.saturating_sub(beats.last().map_or(Duration::ZERO, |beat| beat.at))
+}
+
 /// Those of `lags`, which ascend in time, that count from within a span.
 pub fn between(lags: &[Lag], start: Duration, end: Duration) -> &[Lag] {
     &lags[lags.partition_point(|lag| lag.from < start)..lags.partition_point(|lag| lag.from < end)]

@@ -12,7 +12,6 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::history::History;
 use crate::node::{Node, RETRY_PAUSE, retry};
 
 /// A leader that acknowledges no heartbeat for this long may have been replaced.
@@ -85,12 +84,13 @@ impl Leader {
     }
 
     /// Looks for the leader whenever the heartbeat stalls. One that is paused or powerless closes no connection.
-    pub async fn keep_track(&self, history: &History) -> Infallible {
+    ///
+    /// `silence` says how long ago the last heartbeat was acknowledged.
+    pub async fn keep_track(&self, silence: impl Fn() -> Duration) -> Infallible {
         loop {
             sleep(RETRY_PAUSE).await;
-            let last_beat = history.beats_acknowledged.lock().last().map_or(Duration::ZERO, |beat| beat.at);
             if self.may_change()
-                && history.now() > last_beat + SUSPECT_AFTER
+                && silence() > SUSPECT_AFTER
                 && let Ok(Ok(found)) = timeout(SEARCH_TIMEOUT, self.search()).await
             {
                 self.current.send_if_modified(|current| std::mem::replace(current, found) != found);

@@ -86,7 +86,8 @@ pub async fn run(args: &BenchArgs, progress: &(dyn Fn(&Progress) + Sync)) -> Res
         pools,
     };
     let (history, leader) = (night.history.clone(), night.leader.clone());
-    night.pools.batch.spawn(async move { leader.keep_track(&history).await });
+    let silence = move || crate::lag::since_last(&history.beats_acknowledged.lock(), history.now());
+    night.pools.batch.spawn(async move { leader.keep_track(silence).await });
     night.start_readers();
     let mut committed = Vec::new();
     let (latencies, jobs) = tokio::select! {

@@ -14,7 +14,8 @@ const READS: &str = "Reads on each replica";
 
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct ApplicationArgs {
-    /// The PostgreSQL server that takes the writes. Its schemas shop and shop_tenant_* are replaced
+    /// The PostgreSQL server that takes the writes. Its schemas shop and shop_tenant_* are replaced. If the URL
+    /// also names a synchronous standby, the run goes on when that is promoted
     #[arg(long, value_name = "URL")]
     pub(crate) primary: Node,
     /// Its replicas or standbys, separated by commas; with none, only the primary is measured
@@ -35,6 +36,9 @@ pub struct ApplicationArgs {
     /// The longest wait for a replica, before the run and after it, in seconds
     #[arg(long, default_value = "900")]
     pub(crate) catch_up: Seconds,
+    /// In the end, fetch and compare all rows of only one replica in this many, counted from the last
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub(crate) compare_every: u32,
 
     /// Make and fill the tables, and stop there
     #[arg(long, help_heading = TABLES, conflicts_with = "skip_load")]

@@ -4,30 +4,34 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::values::query_text;
+use crate::leader::Leader;
 use crate::node::{Node, is_outage, retry};
 use crate::pool::all;
 
 const CONNECTIONS: usize = 8;
+/// Tables that one connection asks for at once, so that a distant replica does not cost a round trip for each.
+const IN_FLIGHT: usize = 64;
 
 /// The application's tables that have rows of their own.
-pub async fn tables(primary: &Client) -> Result<Vec<String>> {
+pub async fn tables(primary: &Leader) -> Result<Vec<String>> {
     let query = "SELECT nspname || '.' || relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
                  WHERE relkind = 'r' AND nspname ~ '^shop(_tenant_\\d+)?$' ORDER BY 1";
-    Ok(query_text(primary, query).await?.concat())
+    primary.insist(|client| async move { Ok(query_text(&client, query).await?.concat()) }).await
 }
 
 /// Returns once the replica answers for every table.
 pub async fn await_tables(replica: &Node, tables: &[String], patience: Duration) -> Result<()> {
     let ask_all = || async {
-        let client = replica.connect().await?;
-        for table in tables {
-            query_text(&client, &format!("SELECT 1 FROM {table} LIMIT 1")).await?;
+        let client = &replica.connect().await?;
+        for some in tables.chunks(IN_FLIGHT) {
+            let ask = |table| async move { Ok(query_text(client, &format!("SELECT 1 FROM {table} LIMIT 1")).await?) };
+            all(some.iter().map(ask)).await?;
         }
         Ok(())
     };
@@ -35,24 +39,21 @@ pub async fn await_tables(replica: &Node, tables: &[String], patience: Duration)
 }
 
 /// The names of the tables whose rows differ.
-pub async fn differing(primary: &Node, replica: &Node, tables: &[String], patience: Duration) -> Result<Vec<String>> {
+pub async fn differing(primary: &Leader, replica: &Node, tables: &[String], patience: Duration) -> Result<Vec<String>> {
     let compare_share = async |first: usize| {
-        let (ours, theirs) = (connect(primary).await?, connect(replica).await?);
-        let mut differing = Vec::new();
-        for table in tables.iter().skip(first).step_by(CONNECTIONS) {
-            let found = retry(patience, is_not_ready, || digest(&theirs, table));
-            let (expected, found) = tokio::try_join!(digest(&ours, table), found)?;
-            differing.extend((expected != found).then(|| table.clone()));
-        }
-        Ok(differing)
+        let share: Vec<String> = tables.iter().skip(first).step_by(CONNECTIONS).cloned().collect();
+        let found = retry(patience, is_not_ready, || async { digests(replica.connect().await?, &share).await });
+        let (expected, found) = tokio::try_join!(primary.insist(|client| digests(client, &share)), found)?;
+        let differing = (0..share.len()).filter(|&index| expected[index] != found[index]);
+        Ok(Vec::from_iter(differing.map(|index| share[index].clone())))
     };
     Ok(all((0..CONNECTIONS).map(compare_share)).await?.concat())
 }
 
-async fn connect(node: &Node) -> Result<Client> {
-    let client = node.connect().await?;
+async fn digests(client: Client, tables: &[String]) -> Result<Vec<u64>> {
     client.batch_execute("SET TimeZone = 'UTC'").await?;
-    Ok(client)
+    let digests = Vec::from_iter(tables.iter().map(|table| digest(&client, table)));
+    stream::iter(digests).buffered(IN_FLIGHT).try_collect().await
 }
 
 /// A sum over the table's rows, each of which is one message of a COPY.

@@ -23,11 +23,14 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     /// Beats until the run is over.
-    pub async fn keep_beating(&self, run: &Run, primary: &Client) -> Result<()> {
-        while !run.is_over() {
-            self.beat(run, primary).await?;
-        }
-        Ok(())
+    pub async fn keep_beating(&self, run: &Run) -> Result<()> {
+        let beat_on = |primary| async move {
+            while !run.is_over() {
+                self.beat(run, &primary).await?;
+            }
+            Ok(())
+        };
+        run.primary.insist(beat_on).await
     }
 
     /// Writes the next beat once it is due, and returns its number. Those that a stall has missed are skipped.

@@ -5,9 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio_postgres::Client;
 
 use super::ledger::Key;
 use super::run::Run;
+use super::values::query_text;
 
 const BATCH_ROWS: i64 = 1_000;
 /// One batch in this many is rolled back.
@@ -29,10 +31,29 @@ pub fn batches(run: &Run, job: u32) -> impl Iterator<Item = Batch> {
     })
 }
 
-/// Runs one job, and returns how long it took.
+/// Whether the client sees the job as committed, going by its first invoice.
+pub async fn is_billed(run: &Run, client: &Client, job: u32) -> Result<bool> {
+    let Some(first) = batches(run, job).next() else { return Ok(false) };
+    let query = format!("SELECT billed FROM shop.invoices WHERE number = {}", first.numbers.start);
+    Ok(query_text(client, &query).await? == [["1"]])
+}
+
+/// Runs one job, and returns how long it took. A job that a failover has rolled back begins again.
 pub async fn bill(run: &Run, job: u32) -> Result<Duration> {
-    let client = run.args.primary.connect().await?;
-    run.sleep_until(run.args.before.0).await;
+    let bill_on = |client| async move {
+        run.sleep_until(run.args.before.0).await;
+        let is_in_doubt = run.ledger.sent(Key::Job(job)) > 0;
+        if is_in_doubt && is_billed(run, &client, job).await? {
+            return Ok(());
+        }
+        rewrite_invoices(run, &client, job).await
+    };
+    run.primary.insist(bill_on).await?;
+    run.ledger.acknowledge(Key::Job(job), run.now());
+    Ok(run.now() - run.args.before.0)
+}
+
+async fn rewrite_invoices(run: &Run, client: &Client, job: u32) -> Result<()> {
     client.batch_execute("BEGIN").await?;
     for Batch { numbers: Range { start, end }, is_rolled_back } in batches(run, job) {
         let undo = if is_rolled_back { "ROLLBACK TO batch;" } else { "" };
@@ -45,7 +66,5 @@ pub async fn bill(run: &Run, job: u32) -> Result<Duration> {
         client.batch_execute(&statements).await?;
     }
     run.ledger.begin(Key::Job(job));
-    client.batch_execute("COMMIT").await?;
-    run.ledger.acknowledge(Key::Job(job), run.now());
-    Ok(run.now() - run.args.before.0)
+    Ok(client.batch_execute("COMMIT").await?)
 }

@@ -1,9 +1,11 @@
 //! What an application does to its catalog: bursts of migrations in its tenants' busy tables, and a
 //! steady trickle of temporary tables.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio_postgres::Client;
 
 use super::rows::TenantTable;
 use super::run::{Run, Schedule};
@@ -12,18 +14,24 @@ const BURST_EVERY: Duration = Duration::from_secs(20);
 const BURST_LENGTH: Duration = Duration::from_secs(5);
 
 /// Migrates one table after another until the run is over. Returns the number of schema changes.
+///
+/// A migration that a failover interrupts is left half done.
 pub async fn migrate(run: &Run) -> Result<u64> {
-    let client = run.args.primary.connect().await?;
-    let (schedule, mut dice) = (Schedule::new(run.args.migration_rate), run.dice(&[1]));
-    let mut statements = (0..).flat_map(|number| migration(dice.tenant_table(), number));
-    let mut changes = 0;
-    while let Some(due) = schedule.next(run).await {
-        if due.as_millis() % BURST_EVERY.as_millis() < BURST_LENGTH.as_millis() {
-            client.batch_execute(&statements.next().expect("migrations never run out")).await?;
-            changes += 1;
+    let schedule = &Schedule::new(run.args.migration_rate);
+    let (begun, changes) = (&AtomicU64::new(0), &AtomicU64::new(0));
+    let migrate_on = |client: Client| async move {
+        let mut dice = run.dice(&[1]);
+        let mut statements =
+            std::iter::repeat_with(|| migration(dice.tenant_table(), begun.fetch_add(1, Relaxed))).flatten();
+        while let Some(due) = schedule.next(run).await {
+            if due.as_millis() % BURST_EVERY.as_millis() < BURST_LENGTH.as_millis() {
+                client.batch_execute(&statements.next().expect("migrations never run out")).await?;
+                changes.fetch_add(1, Relaxed);
+            }
         }
-    }
-    Ok(changes)
+        Ok(changes.load(Relaxed))
+    };
+    run.primary.insist(migrate_on).await
 }
 
 /// One migration's statements, each a transaction. None touches a column that the application names.
@@ -53,8 +61,12 @@ fn migration(table: TenantTable, number: u64) -> Vec<String> {
 
 /// Makes, uses and drops temporary tables until the run is over.
 pub async fn use_temporary_tables(run: &Run) -> Result<()> {
-    let client = run.args.primary.connect().await?;
-    let (schedule, mut dice) = (Schedule::new(run.args.temporary_rate), run.dice(&[2]));
+    let schedule = Schedule::new(run.args.temporary_rate);
+    run.primary.insist(|client| use_temporary_tables_on(run, &schedule, client)).await
+}
+
+async fn use_temporary_tables_on(run: &Run, schedule: &Schedule, client: Client) -> Result<()> {
+    let mut dice = run.dice(&[2]);
     while schedule.next(run).await.is_some() {
         let statements = format!(
             "CREATE TEMPORARY TABLE statement ON COMMIT DROP AS SELECT id, amount FROM shop.orders \

@@ -23,11 +23,11 @@ mod values;
 mod writes;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::Client;
 
 pub use args::ApplicationArgs;
 use heartbeat::Heartbeat;
@@ -37,7 +37,8 @@ use run::{Run, Schedule};
 pub use summary::Summary;
 use summary::{ReplicaSummary, SourceSummary};
 
-use crate::lag::Spread;
+use crate::lag::{Spread, since_last};
+use crate::leader::Leader;
 use crate::node::{RETRY_PAUSE, only_row, select};
 use crate::pool::{WorkerPool, all, joined};
 
@@ -57,14 +58,14 @@ pub async fn run_application(args: &ApplicationArgs, say: &(dyn Fn(&str) + Sync)
     if args.load_only {
         return Ok(None);
     }
-    let primary = args.primary.connect().await?;
-    let sizes = load::sizes_of_unused(&primary).await?;
+    let primary = Leader::find(&args.primary, args.catch_up.0).await?;
+    let sizes = primary.insist(|client| async move { load::sizes_of_unused(&client).await }).await?;
     say("waiting until the replicas have every table");
     let tables = compare::tables(&primary).await?;
     all(args.replicas.iter().map(|replica| compare::await_tables(replica, &tables, args.catch_up.0))).await?;
 
     say("running");
-    let summary = conduct(Arc::new(Run::new(args.clone(), sizes, LEAD_IN)), &primary, say).await?;
+    let summary = conduct(Arc::new(Run::new(args.clone(), primary, sizes, LEAD_IN)), say).await?;
     if let Some(path) = &args.json {
         let json = serde_json::to_string_pretty(&summary)?;
         std::fs::write(path, json + "\n").with_context(|| format!("cannot write {}", path.display()))?;
@@ -72,8 +73,8 @@ pub async fn run_application(args: &ApplicationArgs, say: &(dyn Fn(&str) + Sync)
     Ok(Some(summary))
 }
 
-async fn conduct(run: Arc<Run>, primary: &Client, say: &(dyn Fn(&str) + Sync)) -> Result<Summary> {
-    let args = &run.args;
+async fn conduct(run: Arc<Run>, say: &(dyn Fn(&str) + Sync)) -> Result<Summary> {
+    let Run { args, primary, .. } = &*run;
     // The meter has threads of its own, so that it never queues behind the load.
     let (meter, readers, reporters) =
         (WorkerPool::new("meter", 2)?, WorkerPool::new("reader", 4)?, WorkerPool::new("reporter", 1)?);
@@ -95,13 +96,21 @@ async fn conduct(run: Arc<Run>, primary: &Client, say: &(dyn Fn(&str) + Sync)) -
     }
     let beating = meter.spawn({
         let (run, heartbeat) = (run.clone(), heartbeat.clone());
-        async move { heartbeat.keep_beating(&run, &run.args.primary.connect().await?).await }
+        async move { heartbeat.keep_beating(&run).await }
     });
-    let ((source, length), ()) = tokio::try_join!(load_source(&run, primary), joined(beating))?;
+    let tracking = meter.spawn({
+        let (run, heartbeat) = (run.clone(), heartbeat.clone());
+        async move { run.primary.keep_track(|| since_last(&heartbeat.acknowledged.lock(), run.now())).await }
+    });
+    let ((source, length), ()) = tokio::try_join!(load_source(&run), joined(beating))?;
+    tracking.abort();
     drop(readers);
 
     say("waiting for the replicas to catch up");
-    let last_beat = heartbeat.beat(&run, primary).await?;
+    let last_beat = {
+        let (run, heartbeat) = (&run, &heartbeat);
+        primary.insist(|client| async move { heartbeat.beat(run, &client).await }).await?
+    };
     for replica in &replicas {
         let caught_up = async {
             while replica.sightings.last_number() < last_beat {
@@ -118,8 +127,8 @@ async fn conduct(run: Arc<Run>, primary: &Client, say: &(dyn Fn(&str) + Sync)) -
 
     say("comparing every table");
     let tables = compare::tables(primary).await?;
-    for replica in &replicas {
-        for table in compare::differing(&args.primary, &replica.node, &tables, args.catch_up.0).await? {
+    for replica in replicas.iter().rev().step_by(args.compare_every as usize) {
+        for table in compare::differing(primary, &replica.node, &tables, args.catch_up.0).await? {
             run.note_wrong(format!("{} has other rows in {table} than the source", replica.node));
         }
     }
@@ -127,6 +136,7 @@ async fn conduct(run: Arc<Run>, primary: &Client, say: &(dyn Fn(&str) + Sync)) -
     Ok(Summary {
         settings: args.clone(),
         sizes: run.sizes,
+        began: run.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64(),
         seconds: length.as_secs_f64(),
         source,
         replicas: replicas.iter().map(|it| ReplicaSummary::of(it, &beats, args.read_rate, length, end)).collect(),
@@ -135,7 +145,7 @@ async fn conduct(run: Arc<Run>, primary: &Client, say: &(dyn Fn(&str) + Sync)) -
 }
 
 /// Runs all the writes, and ends the run. Also returns how long that was.
-async fn load_source(run: &Arc<Run>, primary: &Client) -> Result<(SourceSummary, Duration)> {
+async fn load_source(run: &Arc<Run>) -> Result<(SourceSummary, Duration)> {
     let writers = WorkerPool::new("writer", 4)?;
     let schedule = Arc::new(Schedule::new(run.args.rate));
     let write = |connection| {
@@ -153,7 +163,7 @@ async fn load_source(run: &Arc<Run>, primary: &Client) -> Result<(SourceSummary,
         jobs_and_end,
         migrations::migrate(run),
         migrations::use_temporary_tables(run),
-        wal_each_second(run, primary),
+        wal_each_second(run),
     )?;
     let source = SourceSummary {
         transactions: Spread::of(latencies.concat()),
@@ -166,11 +176,15 @@ async fn load_source(run: &Arc<Run>, primary: &Client) -> Result<(SourceSummary,
 }
 
 /// How many bytes of WAL the source writes in each second of the run.
-async fn wal_each_second(run: &Run, primary: &Client) -> Result<Vec<i64>> {
-    let (schedule, mut positions) = (Schedule::new(1), Vec::new());
-    while schedule.next(run).await.is_some() {
-        let [position] = only_row(&select(primary, "SELECT (pg_current_wal_lsn() - '0/0')::bigint").await?.concat())?;
-        positions.push(position);
-    }
-    Ok(positions.windows(2).map(|pair| pair[1] - pair[0]).collect())
+async fn wal_each_second(run: &Run) -> Result<Vec<i64>> {
+    let (schedule, positions) = (&Schedule::new(1), &Mutex::new(Vec::new()));
+    let watch = |client| async move {
+        while schedule.next(run).await.is_some() {
+            let [position] =
+                only_row(&select(&client, "SELECT (pg_current_wal_lsn() - '0/0')::bigint").await?.concat())?;
+            positions.lock().push(position);
+        }
+        Ok(positions.lock().windows(2).map(|pair| pair[1] - pair[0]).collect())
+    };
+    run.primary.insist(watch).await
 }

@@ -40,6 +40,7 @@ pub struct Tally {
 
 #[derive(Clone, Copy)]
 pub struct Timing {
+    pub due: Duration,
     pub from_due: Duration,
     pub from_sent: Duration,
 }
@@ -92,7 +93,7 @@ impl Replica {
             let (horizon, sent) = (self.sightings.horizon(), run.now());
             match session.ask(&request.query).await {
                 Ok(rows) => {
-                    let timing = Timing { from_due: run.now() - due, from_sent: run.now() - sent };
+                    let timing = Timing { due, from_due: run.now() - due, from_sent: run.now() - sent };
                     if self.check(run, &request, horizon, &rows) {
                         self.tally.lock().answers[kind].push(timing);
                     }

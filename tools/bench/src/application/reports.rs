@@ -9,7 +9,7 @@ use anyhow::Result;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
-use super::jobs::batches;
+use super::jobs::{batches, is_billed};
 use super::ledger::Key;
 use super::reads::Replica;
 use super::rows::Row;
@@ -99,9 +99,7 @@ async fn run_one(run: &Run, replica: &Replica, client: &Client, report: &Report)
 async fn billed_invoices(run: &Run, client: &Client, horizon: Duration) -> Result<Vec<Row>> {
     let (mut billed, mut sum) = (0, 0);
     for job in 0..run.args.jobs {
-        let Some(first) = batches(run, job).next() else { continue };
-        let query = format!("SELECT billed FROM shop.invoices WHERE number = {}", first.numbers.start);
-        let shown = i64::from(query_text(client, &query).await? == [["1"]]);
+        let shown = i64::from(is_billed(run, client, job).await?);
         let revision =
             shown.clamp(run.ledger.acknowledged_before(Key::Job(job), horizon), run.ledger.sent(Key::Job(job)));
         for batch in batches(run, job).filter(|batch| revision == 1 && !batch.is_rolled_back) {

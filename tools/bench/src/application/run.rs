@@ -1,7 +1,7 @@
 //! What the writers and the readers of one run share: its clock, its record and its verdict.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use super::args::ApplicationArgs;
 use super::ledger::Ledger;
 use super::rows::{Account, Order, Sizes, TenantTable};
+use crate::leader::Leader;
 use crate::shuffle::mix;
 
 /// The skew in the choice of accounts and of tenants' tables.
@@ -22,6 +23,9 @@ pub struct Run {
     pub args: ApplicationArgs,
     pub sizes: Sizes,
     pub ledger: Ledger,
+    pub primary: Leader,
+    /// When the run's clock started, by the wall clock.
+    pub began_at: SystemTime,
     began: Instant,
     is_over: AtomicBool,
     wrong_answers: Mutex<Vec<String>>,
@@ -29,9 +33,10 @@ pub struct Run {
 
 impl Run {
     /// The run's clock starts after `delay`, in which its connections can be opened.
-    pub fn new(args: ApplicationArgs, sizes: Sizes, delay: Duration) -> Run {
+    pub fn new(args: ApplicationArgs, primary: Leader, sizes: Sizes, delay: Duration) -> Run {
         let (is_over, wrong_answers) = Default::default();
-        Run { args, sizes, ledger: Ledger::new(), began: Instant::now() + delay, is_over, wrong_answers }
+        let (began, began_at) = (Instant::now() + delay, SystemTime::now() + delay);
+        Run { args, sizes, ledger: Ledger::new(), primary, began_at, began, is_over, wrong_answers }
     }
 
     pub fn now(&self) -> Duration {

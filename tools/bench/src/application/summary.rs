@@ -11,12 +11,14 @@ use super::heartbeat::Heartbeat;
 use super::reads::{Errors, Replica, Tally};
 use super::requests::KINDS;
 use super::rows::Sizes;
-use crate::lag::{Beat, Spread, lags, ms, worst_minute_p99_ms};
+use crate::lag::{Beat, Lag, Spread, lags, ms, worst_minute_p99_ms};
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub settings: ApplicationArgs,
     pub sizes: Sizes,
+    /// When the load began, in seconds of Unix time.
+    pub began: f64,
     /// How long the load ran.
     pub seconds: f64,
     pub source: SourceSummary,
@@ -55,6 +57,16 @@ pub struct ReplicaSummary {
     pub answers_by_kind: BTreeMap<&'static str, Spread>,
     pub reports: BTreeMap<&'static str, Spread>,
     pub errors: BTreeMap<String, Errors>,
+    /// Each whole second of the load, which shows what a fault cost.
+    pub each_second: Vec<Second>,
+}
+
+/// What became of the heartbeats that were acknowledged in one second, and of the requests that fell due in it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Second {
+    pub worst_lag_ms: f64,
+    pub slowest_answer_ms: f64,
+    pub unanswered: u32,
 }
 
 impl ReplicaSummary {
@@ -93,8 +105,26 @@ impl ReplicaSummary {
                 .filter_map(|(&name, times)| Some((name, Spread::of(times.clone())?)))
                 .collect(),
             errors: tally.errors.clone(),
+            each_second: each_second(&lag, &tally, read_rate, length),
         }
     }
+}
+
+fn each_second(lags: &[Lag], tally: &Tally, read_rate: u32, length: Duration) -> Vec<Second> {
+    let silent = Second { worst_lag_ms: 0.0, slowest_answer_ms: 0.0, unanswered: read_rate };
+    let mut seconds = vec![silent; length.as_secs() as usize];
+    for lag in lags {
+        if let Some(second) = seconds.get_mut(lag.from.as_secs() as usize) {
+            second.worst_lag_ms = second.worst_lag_ms.max(ms(lag.lag));
+        }
+    }
+    for answer in tally.answers.iter().flatten() {
+        if let Some(second) = seconds.get_mut(answer.due.as_secs() as usize) {
+            second.slowest_answer_ms = second.slowest_answer_ms.max(ms(answer.from_due));
+            second.unanswered -= 1;
+        }
+    }
+    seconds
 }
 
 fn p99_of_all(tally: &Tally, offered: u64) -> Option<f64> {

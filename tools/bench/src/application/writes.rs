@@ -10,7 +10,7 @@ use tokio_postgres::{Client, Statement};
 use super::ledger::Key;
 use super::rows::{Row, TENANT_ROWS};
 use super::run::{Dice, Run, Schedule};
-use super::values::Parameter;
+use super::values::{Parameter, query_text};
 
 struct Writer {
     client: Client,
@@ -23,23 +23,59 @@ struct Writer {
     commit: Statement,
 }
 
+/// One transaction, which takes a key to its next revision.
+#[derive(Clone, Copy)]
+struct Write {
+    key: Key,
+    revision: i64,
+    due: Duration,
+}
+
+/// What one connection's writer keeps through a failover.
+struct Progress {
+    dice: Dice,
+    in_flight: Option<Write>,
+    latencies: Vec<Duration>,
+}
+
 /// Writes on one connection until the run is over. Returns how long each transaction took from when it was due.
 pub async fn write(run: &Run, schedule: &Schedule, connection: u32) -> Result<Vec<Duration>> {
-    let writer = Writer::prepare(run.args.primary.connect().await?).await?;
-    let (mut dice, mut latencies) = (run.dice(&[0, connection.into()]), Vec::new());
-    while let Some(due) = schedule.next(run).await {
-        let (key, revision) = loop {
-            let key = draw_key(&mut dice);
-            match run.ledger.begin(key) {
-                Some(revision) => break (key, revision),
-                None => tokio::task::yield_now().await,
-            }
-        };
-        writer.write(key, revision).await?;
-        run.ledger.acknowledge(key, run.now());
-        latencies.push(run.now() - due);
+    let mut progress = Progress { dice: run.dice(&[0, connection.into()]), in_flight: None, latencies: Vec::new() };
+    loop {
+        let session = run.primary.connect().await?;
+        if run.primary.attempt(session, |client| progress.write_on(client, run, schedule)).await?.is_some() {
+            return Ok(progress.latencies);
+        }
     }
-    Ok(latencies)
+}
+
+impl Progress {
+    async fn write_on(&mut self, client: Client, run: &Run, schedule: &Schedule) -> Result<()> {
+        let writer = Writer::prepare(client).await?;
+        if let Some(in_doubt) = self.in_flight {
+            writer.write_again(in_doubt).await?;
+            self.acknowledge(run, in_doubt);
+        }
+        while let Some(due) = schedule.next(run).await {
+            let write = loop {
+                let key = draw_key(&mut self.dice);
+                match run.ledger.begin(key) {
+                    Some(revision) => break Write { key, revision, due },
+                    None => tokio::task::yield_now().await,
+                }
+            };
+            self.in_flight = Some(write);
+            writer.write(write).await?;
+            self.acknowledge(run, write);
+        }
+        Ok(())
+    }
+
+    fn acknowledge(&mut self, run: &Run, write: Write) {
+        self.in_flight = None;
+        run.ledger.acknowledge(write.key, run.now());
+        self.latencies.push(run.now() - write.due);
+    }
 }
 
 fn draw_key(dice: &mut Dice) -> Key {
@@ -70,7 +106,19 @@ impl Writer {
         })
     }
 
-    async fn write(&self, key: Key, revision: i64) -> Result<()> {
+    /// Makes sure of a write that may have committed. Only an order cannot simply be written twice.
+    async fn write_again(&self, write: Write) -> Result<()> {
+        if let Key::Account(account) = write.key {
+            let order = account.orders(write.revision).next_back().expect("every account has an order");
+            let query = format!("SELECT 1 FROM shop.orders WHERE id = '{}'", order.id());
+            if !query_text(&self.client, &query).await?.is_empty() {
+                return Ok(());
+            }
+        }
+        self.write(write).await
+    }
+
+    async fn write(&self, Write { key, revision, .. }: Write) -> Result<()> {
         match key {
             Key::Account(account) => {
                 let order = account.orders(revision).next_back().expect("every account has an order");

@@ -1,19 +1,23 @@
 //! `freshet bench application`: it passes a replica and a standby, and catches a server that lies.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use tempfile::tempdir;
 
 use super::{decoder_at, source_with};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 const SMALL: &str = "--accounts 300 --tenants 2 --invoices 6000 --jobs 2 --rate 200 --connections 4 --read-rate 200 \
                      --read-connections 4 --migration-rate 5 --before 2 --after 2 --report-pause 0.1 --catch-up 120";
 
 fn bench(primary: &Postgres, flags: &[&str]) -> Command {
+    bench_at(&primary.url(), flags)
+}
+
+fn bench_at(url: &str, flags: &[&str]) -> Command {
     let mut command = freshet();
-    command.args(["bench", "application", "--primary", &primary.url()]).args(SMALL.split_whitespace()).args(flags);
+    command.args(["bench", "application", "--primary", url]).args(SMALL.split_whitespace()).args(flags);
     command
 }
 
@@ -54,6 +58,29 @@ async fn a_standby_passes_too_and_a_load_serves_one_run() {
     let standby = postgres.standby().await;
     assert_passes(&postgres, &standby.url());
     assert_mentions(&error_of(&mut bench(&postgres, &["--skip-load"])), &["load them again"]);
+}
+
+/// The standby replays each commit before that is acknowledged. Once it pauses, commits reach it and stay in doubt.
+#[tokio::test]
+async fn the_load_goes_on_through_a_failover_with_commits_in_doubt() {
+    let mut postgres = loaded_source().await;
+    let standby = postgres.standby().await;
+    postgres.restart_with("synchronous_commit=remote_apply").await;
+    postgres.restart_with("synchronous_standby_names=*").await;
+    standby.wait_until_streamed_from(&postgres).await;
+    let both = format!("postgres://freshet@{},{}/postgres", postgres.address, standby.address);
+    let run = bench_at(&both, &["--skip-load", "--replica", &standby.url()]).stdout(Stdio::piped()).spawn().unwrap();
+
+    let (on_primary, on_standby) = (postgres.connect().await, standby.connect().await);
+    wait_for("the run", async || sql(&on_primary, "SELECT FROM shop.heartbeat WHERE beat > 0").await.pop()).await;
+    sql(&on_standby, "SELECT pg_wal_replay_pause()").await;
+    let in_doubt = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT' HAVING count(*) > 1";
+    wait_for("commits in doubt", async || sql(&on_primary, in_doubt).await.pop()).await;
+    postgres.crash();
+    sql(&on_standby, "SELECT pg_promote()").await;
+
+    let output = run.wait_with_output().unwrap();
+    assert_mentions(&String::from_utf8_lossy(&output.stdout), &["Every answer was right."]);
 }
 
 /// The source stands in for its own replica, with rows that have been spoilt.
