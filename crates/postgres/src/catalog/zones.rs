@@ -14,7 +14,7 @@ use crate::Result;
 use crate::connection::{Connection, array};
 
 /// In one round trip.
-const ZONES_MAX: usize = 50;
+const ZONES_MAX: usize = 200;
 
 /// The default is among them even if it is a rule, such as `UTC+3`, and not a name.
 const NAMES: &str = "

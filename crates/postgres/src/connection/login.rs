@@ -9,7 +9,8 @@ use freshet_types::settings::DatabaseSettings;
 use postgres_protocol::escape::escape_literal;
 use tracing::debug;
 
-use super::{Connection, Refusal};
+use super::names::Encoding;
+use super::{Connection, Refusal, SERVER_START, check_pin};
 use crate::catalog::currency;
 use crate::{Interruption, Result};
 
@@ -62,7 +63,7 @@ pub(crate) fn pinned(name: &str) -> &'static str {
     SETTINGS.iter().find(|setting| setting.0 == name).expect("the setting is pinned").1
 }
 
-/// Logs in to the host of `server`. The settings that are named in `kept` stay out of the startup packet,
+/// Logs in to the host of `server`, and checks its pin. The settings named in `kept` stay out of the startup packet,
 /// so their `reset_val` is the source's. Those that replicas follow keep that value, but for the search path.
 pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
     let is_pinned = |name: &str| !kept.contains(&name);
@@ -73,7 +74,11 @@ pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) ->
     let currency = if is_pinned(currency::SETTING) { currency::hold_default() } else { String::new() };
     // The queries get a transaction of their own, which has the pinned isolation level.
     connection.execute(&format!("BEGIN; {sets}COMMIT; {PREFERENCES}; {currency}")).await?;
-    read_back(&mut connection, &pinned).await?;
+    let start = if server.pin().is_some() { SERVER_START } else { "NULL" };
+    let [start, encoding] =
+        read_back(&mut connection, &pinned, [start, "pg_catalog.current_setting('server_encoding')"]).await?;
+    check_pin(server, &start)?;
+    connection.encoding = (encoding == "UTF8").then_some(Encoding::Utf8);
     Ok(connection)
 }
 
@@ -117,12 +122,13 @@ fn without_settings(options: &str, names: &[&str]) -> String {
 }
 
 /// Fails unless a later message finds the `pinned` settings as they were set. It will not if a pooler
-/// resets the session between transactions, or gives the message to another.
-async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)]) -> Result<()> {
+/// resets the session between transactions, or gives the message to another. To spare round trips, it also
+/// returns the values of the expressions in `besides`.
+async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)], besides: [&str; 2]) -> Result<[String; 2]> {
     // The settings of TCP read as 0 on a Unix socket.
     let pinned: Vec<_> = pinned.iter().filter(|(name, _)| !name.starts_with("tcp_")).collect();
     let readings: Vec<_> = pinned.iter().map(|(name, _)| format!("pg_catalog.current_setting('{name}')")).collect();
-    let found = connection.execute(&format!("SELECT {}", readings.join(", "))).await?;
+    let found = connection.execute(&format!("SELECT {}, {}", readings.join(", "), besides.join(", "))).await?;
     for (index, &&(name, value)) in pinned.iter().enumerate() {
         let found = found.get(index).map_or("", String::as_str);
         // `DateStyle` goes on with the order of fields, which ISO does not use.
@@ -134,7 +140,7 @@ async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)]) -> Resu
             )));
         }
     }
-    Ok(())
+    Ok([0, 1].map(|index| found.get(pinned.len() + index).cloned().unwrap_or_default()))
 }
 
 #[cfg(test)]

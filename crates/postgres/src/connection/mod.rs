@@ -37,6 +37,7 @@ const HEADER_BYTES: usize = 5;
 /// The database's, and the most bytes that a character takes in it.
 const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
                         FROM current_setting('server_encoding') AS name";
+const SERVER_START: &str = "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
 pub(crate) const SAVEPOINT: &str = "SAVEPOINT unlocked";
 /// An answer that is larger than the socket's buffers keeps its locks until we have read it.
@@ -64,14 +65,14 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub async fn for_sql(server: &Server) -> Result<Connection> {
-        in_time(Connection::open(server, "false", &[])).await
+        in_time(login::log_in(server, "false", &[])).await
     }
 
     /// A session that has the source's own defaults for the settings that replicas follow. It can tell which search path it
     /// started with, but does not use that.
     pub async fn with_defaults(server: &Server) -> Result<Connection> {
         let kept = [&DatabaseSettings::FOLLOWED[..], &DatabaseSettings::SESSION_DEFAULTS].concat();
-        in_time(Connection::open(server, "false", &kept)).await
+        in_time(login::log_in(server, "false", &kept)).await
     }
 
     /// A physical replication connection, on which `SHOW` gives the server's own value of each setting in
@@ -82,15 +83,7 @@ impl Connection {
 
     /// It takes SQL too.
     pub async fn for_replication(server: &Server) -> Result<Connection> {
-        in_time(Connection::open(server, "database", &[])).await
-    }
-
-    async fn open(server: &Server, replication: &str, kept: &[&str]) -> Result<Connection> {
-        let mut connection = login::log_in(server, replication, kept).await?;
-        if server.pin().is_some() {
-            check_pin(server, &connection.server_start().await?)?;
-        }
-        Ok(connection)
+        in_time(login::log_in(server, "database", &[])).await
     }
 
     /// The server counts a connection that just ends as abandoned, and with TLS may log it.
@@ -104,7 +97,7 @@ impl Connection {
 
     /// When the server started, to the microsecond. That tells it from any other, its own standbys too.
     pub(crate) async fn server_start(&mut self) -> Result<String> {
-        self.ask("SELECT to_json(extract(epoch FROM pg_postmaster_start_time())::text)").await
+        self.ask(&format!("SELECT to_json({SERVER_START})")).await
     }
 
     pub(crate) fn over(socket: Box<dyn Socket>) -> Connection {

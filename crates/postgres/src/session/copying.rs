@@ -1,17 +1,20 @@
 //! Begins a stream, or begins it afresh: makes the publication and the slot, and lists the tables. It reads no row. Every
 //! table then awaits [its copy](super::table_copies), which runs beside the stream.
 
+use std::pin::pin;
+
 use freshet_translate::judge::Precedent;
 use freshet_translate::protections::KeptOff;
 use freshet_translate::{Catalog, Sequencer};
+use freshet_types::Restart;
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{Lsn, Restart};
 use futures::FutureExt;
+use futures::future::maybe_done;
 use tracing::info;
 
 use super::{Outlet, Phase, Session};
 use crate::catalog;
-use crate::catalog::poller::{CatalogPoller, Mailbox};
+use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::Connection;
 use crate::copy::new_slot;
@@ -24,25 +27,38 @@ use crate::{Interruption, Result, preflight, publication};
 const NEXT_XID: &str =
     "SELECT to_json(next::text::int8 + age(next::xid)) FROM pg_snapshot_xmax(pg_current_snapshot()) AS next";
 
-/// Returns the start of a new slot, which is where the sequencer then stands.
+/// Leaves the sequencer at the start of a new slot, and returns a connection for the stream's poller.
+///
+/// Steps that need not wait for each other run side by side, since the source may be far away.
 pub(super) async fn begin(
     session: &Session,
     slot: &mut Slot<'_>,
     log: &mut Sequencer,
     outlet: &mut Outlet,
     settings: &mut SettingsWatch,
-) -> Result<Lsn> {
+) -> Result<PollerConnection> {
     let has_no_rows = log.catalog().is_before_first_copy();
     if has_no_rows {
         claim::show_first_copy(&mut slot.connection, &session.source, true).await?;
     }
-    publication::recall(&mut slot.connection, &session.source, log.catalog().publication).await?;
-    // First, so that the source keeps nothing for us while we wait for a person.
-    slot.clear(session.witness).await?;
     let (source, is_first) = (&session.source, log.catalog().origin.is_none());
-    let mut sql = Connection::for_sql(&source.server).await?;
-    let tables = preflight::check_tables(&mut sql, source, &Precedent::of(log.catalog()), is_first).await?;
-    let settings = outlet.meanwhile(log, settings.look(&mut sql, source)).await??;
+    publication::recall(&mut slot.connection, source, log.catalog().publication).await?;
+    let precedent = Precedent::of(log.catalog());
+    let checking = async {
+        // First, so that the source keeps nothing for us while we wait for a person.
+        let (cleared, sql) = tokio::join!(slot.clear(session.witness), Connection::for_sql(&source.server));
+        let mut sql = cleared.and(sql)?;
+        preflight::check_tables(&mut sql, source, &precedent, is_first).await.map(|tables| (sql, tables))
+    };
+    let reading_settings = async { settings.look(&mut Connection::for_sql(&source.server).await?, source).await };
+    let mut reading_settings = pin!(maybe_done(reading_settings));
+    let (mut sql, tables) = tokio::select! {
+        checked = checking => checked?,
+        never = reading_settings.as_mut().then(|()| std::future::pending()) => never,
+    };
+    drop(precedent);
+    outlet.meanwhile(log, reading_settings.as_mut()).await?;
+    let settings = reading_settings.take_output().expect("they have been read")?;
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
     if is_first && source.choices().digest().is_some() {
         // A start that finds the publication, and no stream on its disk, must take that disk for a new one.
@@ -66,12 +82,20 @@ pub(super) async fn begin(
     let witness = Witness::of(&log.catalog().choices);
     // Its readings are not needed yet, but a table that loses its key must leave the publication at once.
     let unread = Mailbox::default();
-    let poller = CatalogPoller::start(source, &Catalog { publication, ..Catalog::default() }, &unread).await?;
-    unread.readings.lock().changes.clear();
-    let begun = tokio::select! {
-        begun = make_slot(session, slot, log, outlet, settings) => begun,
-        Err(interruption) = poller.run() => Err(interruption),
+    let polling = async {
+        let (connection, known) =
+            (PollerConnection::open(source, publication).await?, Catalog { publication, ..Catalog::default() });
+        let poller = CatalogPoller::start(source, connection, &known, &unread).await?;
+        unread.readings.lock().changes.clear();
+        poller.run().await
     };
+    let making = async {
+        tokio::select! {
+            begun = make_slot(session, slot, log, outlet, settings) => begun,
+            Err(interruption) = polling => Err(interruption),
+        }
+    };
+    let (begun, next_connection) = tokio::join!(making, PollerConnection::open(source, publication));
     if let Err(Interruption::Setup(_)) = begun {
         slot.clear(witness).await?;
     }
@@ -79,7 +103,7 @@ pub(super) async fn begin(
     if has_no_rows {
         claim::show_first_copy(&mut slot.connection, &session.source, false).await?;
     }
-    Ok(log.source_position().needed_from())
+    next_connection
 }
 
 async fn make_slot(

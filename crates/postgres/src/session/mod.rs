@@ -46,7 +46,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
-use crate::catalog::poller::{CatalogPoller, Mailbox};
+use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
 use crate::catalog::settings::SettingsWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
@@ -325,7 +325,12 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let passed = catalog.is_whole.then_some(shown.position.passed);
     let former_databases = FormerDatabases::find(&mut sql, &source, &mut whereabouts, passed).await?;
     let former_servers = FormerServers::find(&mut slot, &source, &mut whereabouts, witness).await?;
-    let is_slot_read = catalog.is_whole && !must_copy;
+    let mut is_slot_read = catalog.is_whole && !must_copy;
+    // This is usual after a failover. To find it out only in `resume` would cost another session's round trips.
+    if is_slot_read && ownership::check_came_through(&catalog, &source).is_ok() && slot.confirmed().await?.is_none() {
+        warn!("copying {} afresh, because the slot is gone", source.server);
+        is_slot_read = false;
+    }
     let verdict = shown.hold_against(&mut slot, is_slot_read).await?;
 
     let received = shown.tip.lsn;
@@ -401,13 +406,14 @@ impl Session {
         confirmed: Option<Lsn>,
     ) -> Result<Infallible> {
         let mut settings = SettingsWatch::new(self.status.role_names.clone());
-        let confirmed = match confirmed {
-            Some(confirmed) => confirmed,
+        let for_poller = match confirmed {
+            Some(_) => PollerConnection::open(&self.source, log.catalog().publication).await?,
             None => copying::begin(self, &mut slot, &mut log, &mut outlet, &mut settings).await?,
         };
+        let confirmed = confirmed.unwrap_or(log.source_position().needed_from());
         let leftovers = in_time(Leftovers::of(&self.source, &mut slot.connection, !self.source.reads_wal())).await?;
         let mailbox = Mailbox::default();
-        let mut poller = CatalogPoller::start(&self.source, log.catalog(), &mailbox).await?;
+        let mut poller = CatalogPoller::start(&self.source, for_poller, log.catalog(), &mailbox).await?;
         let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;
         let mut translator = Translator::within(self.status.budget.clone(), log);

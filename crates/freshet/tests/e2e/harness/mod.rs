@@ -7,6 +7,7 @@ mod budget;
 mod chain;
 mod group;
 pub mod link;
+pub mod lockstep;
 mod machine;
 mod node;
 mod open_bugs;

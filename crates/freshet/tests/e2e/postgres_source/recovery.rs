@@ -10,8 +10,9 @@ use super::copies::FORGETFUL;
 use super::load::{ACCOUNTS, Load};
 use super::promises::drop_slots;
 use super::takeover::wait_until_it_forgets;
-use super::{ORDERS, Trio, many_orders};
+use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
+use crate::harness::lockstep::Lockstep;
 use crate::harness::{Node, assert_mentions, connect, sql, wait_for};
 
 /// Fails if the replica refuses a query during the story.
@@ -152,4 +153,19 @@ async fn a_stream_from_a_replica_is_held_against_a_restored_source_like_any_othe
     trio.decoder.restart().await;
     assert_mentions(&trio.decoder.log(), &["takes that of", "has lost commits"]);
     trio.assert_returns("orders").await;
+}
+
+/// After a failover to another region, each of them is a fifth of a second with no fresh answer.
+#[tokio::test]
+async fn a_fresh_copy_makes_few_round_trips_in_turn() {
+    let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
+    trio.decoder.kill();
+    drop_slots(&trio.postgres).await;
+    let link = Lockstep::to(&trio.postgres.address).await;
+    trio.decoder.flags = decoder_at(&link.address, &["--copy-range", "8MB"]).flags.clone();
+    trio.decoder.start();
+    let is_whole = || trio.decoder.log().matches("the copy is whole").count() == 2;
+    let rounds = link.count_rounds(trio.decoder.pid(), is_whole).await;
+    println!("it took {rounds} rounds");
+    assert!(rounds <= 190);
 }

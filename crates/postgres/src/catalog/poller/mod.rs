@@ -128,12 +128,54 @@ pub(crate) struct CatalogPoller<'a> {
     stuck_at: Option<Instant>,
 }
 
+/// A connection that is ready for a poller. Making one takes a score of round trips, and reads no table.
+pub(crate) struct PollerConnection {
+    sql: Connection,
+    watches: Watches,
+}
+
+/// The watches that have prepared statements on a connection.
+struct Watches {
+    parents: ParentWatch,
+    stirrings: Stirrings,
+    rows: RowWatch,
+}
+
+impl PollerConnection {
+    /// Connects for a stream that comes through the publication with this oid.
+    pub async fn open(source: &Source, publication: Oid) -> Result<PollerConnection> {
+        let mut sql = Connection::for_sql(&source.server).await?;
+        publication::recall(&mut sql, source, publication).await?;
+        in_time(publication::renew_comment(&mut sql, source)).await?;
+        Ok(PollerConnection { watches: Watches::prepare(&mut sql, source, None).await?, sql })
+    }
+}
+
+impl Watches {
+    async fn prepare(sql: &mut Connection, source: &Source, currency: Option<&str>) -> Result<Watches> {
+        let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
+        let glance = format!("json_build_array({}, {})", wal::releasable(source), catalog::SNAPSHOT);
+        let prepare = format!(
+            "PREPARE wal_after AS SELECT {after}; PREPARE glance AS SELECT {glance}; {}",
+            currency.map(currency::hold).unwrap_or_default()
+        );
+        in_time(sql.execute(&prepare)).await?;
+        Ok(Watches {
+            parents: ParentWatch::start(sql).await?,
+            stirrings: Stirrings::start(sql).await?,
+            rows: RowWatch::start(sql).await?,
+        })
+    }
+}
+
 impl<'a> CatalogPoller<'a> {
     /// Takes the first reading, which has all that differs from what the decoder knows.
-    pub async fn start(source: &'a Source, known: &Catalog, mailbox: &'a Mailbox) -> Result<CatalogPoller<'a>> {
-        let mut sql = Connection::for_sql(&source.server).await?;
-        publication::recall(&mut sql, source, known.publication).await?;
-        crate::connection::in_time(publication::renew_comment(&mut sql, source)).await?;
+    pub async fn start(
+        source: &'a Source,
+        PollerConnection { mut sql, watches: Watches { parents, stirrings, rows } }: PollerConnection,
+        known: &Catalog,
+        mailbox: &'a Mailbox,
+    ) -> Result<CatalogPoller<'a>> {
         let timeline = TimelineWatch::start(&mut sql, source).await?;
         let mut poller = CatalogPoller {
             source,
@@ -143,37 +185,29 @@ impl<'a> CatalogPoller<'a> {
             mailbox,
             publication: known.publication,
             has_stream: known.is_whole,
-            rows: RowWatch::default(),
+            rows,
             judge: None,
             tables: ChosenTables::of(known),
             overrides: (*known.overrides).clone(),
             override_watch: OverrideWatch::default(),
             rights: RightsWatch::default(),
             undelivered_rights: RightsChange::default(),
-            parents: ParentWatch::default(),
-            stirrings: Stirrings::default(),
+            parents,
+            stirrings,
             large_objects: LargeObjects::default(),
             timeline,
             moment: Moment::default(),
             due_at: None,
             stuck_at: None,
         };
-        poller.read_first().await?;
+        poller.read_changes(Some(Sign::Clear)).await?;
         Ok(poller)
     }
 
     /// Prepares a new connection, and takes a reading that trusts nothing which the last one had watched.
     async fn read_first(&mut self) -> Result<()> {
-        let after = format!("json_build_array({}, {}, pg_is_in_recovery())", wal::INSERTED, wal::SEGMENT_BYTES);
-        let glance = format!("json_build_array({}, {})", wal::releasable(self.source), catalog::SNAPSHOT);
-        let prepare = format!(
-            "PREPARE wal_after AS SELECT {after}; PREPARE glance AS SELECT {glance}; {}",
-            self.currency.as_deref().map(currency::hold).unwrap_or_default()
-        );
-        in_time(self.sql.execute(&prepare)).await?;
-        self.parents = ParentWatch::start(&mut self.sql).await?;
-        self.stirrings = Stirrings::start(&mut self.sql).await?;
-        self.rows = RowWatch::start(&mut self.sql).await?;
+        Watches { parents: self.parents, stirrings: self.stirrings, rows: self.rows } =
+            Watches::prepare(&mut self.sql, self.source, self.currency.as_deref()).await?;
         (self.judge, self.due_at) = (None, None);
         self.read_changes(Some(Sign::Clear)).await.map(drop)
     }
