@@ -95,7 +95,8 @@ impl Command {
 }
 
 fn run_node(role: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    block_on(role)?;
+    // As text, so that `main` does not take a broken pipe for a reader that has left, and say nothing.
+    block_on(role).map_err(|error| anyhow::anyhow!("{error:#}"))?;
     crate::node::process::exit(0)
 }
 

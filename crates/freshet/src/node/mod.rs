@@ -131,9 +131,11 @@ impl<R: Send + Sync + 'static> Node<R> {
 async fn obey<R>(mut signals: StopSignals, running: Arc<RwLock<Option<R>>>, ask_to_stop: oneshot::Sender<()>) {
     signals.received().await;
     if running.read().is_none() {
+        info!("the node ends before it has started, because a signal has asked it to stop");
         process::exit(0);
     }
     let _ = ask_to_stop.send(());
     signals.received().await;
+    warn!("the node ends at once, because a second signal has asked it to stop");
     process::exit(1);
 }

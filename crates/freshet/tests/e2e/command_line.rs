@@ -148,6 +148,22 @@ async fn sigterm_keeps_commits_and_drops_open_transactions() {
     assert_eq!(sql(&primary.connect().await, "SELECT id FROM orders").await, ["0"]);
 }
 
+/// It waits for a directory that another has, and says so if that lasts too long.
+#[tokio::test]
+async fn a_node_that_is_stopped_while_it_starts_does_not_end_in_silence() {
+    let (holder, mut second) = (Node::primary(&[]).await, Node::new(Role::Primary, &[]));
+    second.data = holder.data.clone();
+    second.start();
+    wait_for("it to catch SIGTERM", async || {
+        let status = fs::read_to_string(format!("/proc/{}/status", second.pid().as_raw_nonzero())).unwrap();
+        let caught = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigCgt:\t")?, 16).ok())?;
+        (caught >> (Signal::TERM.as_raw() - 1) & 1 == 1 || second.has_ended()).then_some(())
+    })
+    .await;
+    let why = if second.terminate().await.success() { "a signal has asked it to stop" } else { "error" };
+    assert_mentions(&second.log(), &[why]);
+}
+
 #[tokio::test]
 async fn nodes_wait_for_their_upstream_and_say_so() {
     let mut primary = Node::new(Role::Primary, &["--init"]);
