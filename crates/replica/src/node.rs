@@ -21,7 +21,7 @@ use crate::directory::DataDirectory;
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
-use crate::source_history::{SourceHistory, has_source_rows};
+use crate::source_history::{SourceHistory, has_source_rows, may_answer_for_a_table};
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -175,7 +175,7 @@ impl Node {
     /// Call this before the store gives up rows that PostgreSQL may have lost.
     pub fn keep_copy_of(&self, store: &Store) {
         let database = *self.database.lock();
-        if let Some(database) = database.filter(|_| has_source_rows(store)) {
+        if let Some(database) = database.filter(|_| has_source_rows(store) && may_answer_for_a_table(store)) {
             self.kept_copies.keep(store, database);
         }
     }

@@ -17,7 +17,7 @@ use freshet_net::peer::{Broken, ProgressReport};
 use freshet_store::Store;
 use freshet_stream::Stream;
 use freshet_types::database::View;
-use freshet_types::{Comparison, Lsn, SourcePosition, Tip};
+use freshet_types::{Comparison, KeyRange, Lsn, SourcePosition, SqlResult, Table, TableId, TableState, Tip};
 use tokio::sync::watch;
 
 const REMEMBERED_MAX: usize = 64;
@@ -64,6 +64,22 @@ pub(crate) fn timeline_of(store: &Store) -> Option<u32> {
 /// Whether the store has rows of PostgreSQL's: a whole copy, which has not been disowned since.
 pub(crate) fn has_source_rows(store: &Store) -> bool {
     matches!(SourcePosition::passed_in(&store.snapshot()), Ok(Some(passed)) if passed > Lsn::ZERO)
+}
+
+/// Whether any rows of the store can be read. None can from a loss until the fresh copy after it has ended. A parent
+/// streams even then, and answers only if its children do.
+pub(crate) fn may_answer_for_a_table(store: &Store) -> bool {
+    let search = || -> SqlResult<bool> {
+        let mut catalog = store.snapshot().scan(TableId::CATALOG, &KeyRange::default())?;
+        while let Some((_, row)) = catalog.next()? {
+            let table = Table::from_catalog_row(row)?;
+            if table.children.is_empty() && matches!(table.state, TableState::Streaming | TableState::Altering) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    search().unwrap_or(true)
 }
 
 /// Whether the report is of a later session than `tip`, and does not show that the source has kept all up to there.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use freshet_net::status::Role;
 
@@ -59,6 +60,30 @@ async fn so_they_can_if_the_decoder_has_lost_its_disk_too() {
     trio.run(LOST).await;
     trio.restore(&backup).await;
     trio.decoder.wipe();
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    let [copy] = kept_by(&trio.replica).await.try_into().unwrap();
+    assert_eq!(salvage(copy, "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn a_second_loss_before_the_fresh_copy_has_ended_leaves_no_copy_that_cannot_be_read() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let second = backup.with_extension("second");
+    output_of(Command::new("cp").arg("-a").args([&backup, &second]));
+    trio.run(LOST).await;
+    trio.restore(&backup).await;
+    let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
+    trio.decoder.start();
+    let copying = trio.decoder.wait_until("copies", |status| status.base_backup.is_some()).await;
+    trio.replica.wait_until("has followed", |status| status.position > copying.position).await;
+    trio.decoder.kill();
+    drop(writer);
+    trio.postgres.crash();
+    fs::remove_dir_all(&trio.postgres.data).unwrap();
+    fs::rename(second, &trio.postgres.data).unwrap();
+    trio.postgres.restart().await;
     trio.decoder.restart().await;
     trio.assert_returns("orders").await;
     let [copy] = kept_by(&trio.replica).await.try_into().unwrap();
