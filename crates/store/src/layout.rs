@@ -12,7 +12,7 @@ use std::ops::Range;
 use freshet_segments::Head;
 pub use freshet_segments::Origin;
 use freshet_types::wire::Cursor;
-use freshet_types::{Change, KeyRange, Lsn, Malformed, Op, TableId, Xid};
+use freshet_types::{Change, KeyRange, Lsn, Malformed, Op, TableId, Xid, copy};
 
 pub const TABLE_BYTES: usize = 8;
 pub const POSITION_BYTES: usize = 8;
@@ -28,13 +28,14 @@ pub const FIRST_TABLE: TableId = TableId(16);
 /// none of which comes before the table's id.
 ///
 /// Two ranges of a copy may bring one key, and the one that aborts must not have overwritten the other. So each
-/// transaction has a position of its own. Behind PostgreSQL an id is at least 2^32, so two share one only if they
-/// began an exact multiple of that many bytes apart.
+/// transaction has a position of its own. Behind PostgreSQL a table's id is at least 2^32, and so above every rank.
 #[inline]
 pub fn stored_position(position: Lsn, origin: Origin, change: &Change) -> Lsn {
     match (change.op, origin) {
         (Op::Copied, Origin::Committed(_)) => Lsn(1),
-        (Op::Copied, Origin::Staged(xid)) => Lsn(2 + xid.0.0 % (change.table.0.max(Lsn::FIRST.0) - 2)),
+        (Op::Copied, Origin::Staged(xid)) => {
+            Lsn(2 + copy::range_rank(change.table, xid) % (change.table.0.max(Lsn::FIRST.0) - 2))
+        }
         _ => position,
     }
 }

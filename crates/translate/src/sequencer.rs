@@ -434,6 +434,11 @@ impl Sequencer {
         }
     }
 
+    /// Leaves so many positions unused.
+    pub(crate) fn skip(&mut self, positions: u64) {
+        self.next = self.next + positions;
+    }
+
     pub fn new_table_id(&mut self) -> TableId {
         self.next = self.next + 1;
         TableId(self.next.0)

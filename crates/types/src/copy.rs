@@ -17,6 +17,8 @@ use crate::{Change, KeyRange, Lsn, Malformed, Op, TableId, Xid};
 
 /// Begins the key of a range's row. No table's id begins with this byte, so no key is a prefix of another.
 const RANGE: u8 = 0xFF;
+/// The other six bits of a [rank](range_rank) are enough for the exponent of any distance.
+const RANK_FRACTION_BITS: u32 = 26;
 
 /// What a row of [`TableId::COPIES`] says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,21 @@ pub fn range_begun_by(changes: &[u8]) -> Option<Xid> {
     let first =
         Change::decode(&mut Cursor(changes)).ok().filter(|it| it.table == TableId::COPIES && it.op == Op::Insert)?;
     if let Ok(Copying::Range { by, .. }) = decode(first.key, first.row) { Some(by) } else { None }
+}
+
+/// A number below 2^32 - 2 for the range that transaction `xid` brings. It is how far that began after the table got
+/// its id, as a floating-point number. So it grows from one range to the next, if they keep their [`range_spacing`].
+#[inline]
+pub fn range_rank(table: TableId, xid: Xid) -> u64 {
+    let (distance, exponent) = (xid.0.0.saturating_sub(table.0), range_spacing(table, xid.0).ilog2());
+    (u64::from(exponent) << RANK_FRACTION_BITS) + (distance >> exponent)
+}
+
+/// By how many positions a range of the table must begin after any that began before `position`. It is 1 for the
+/// first 128 MB of a copy, and 128 kB after 10 TB.
+#[inline]
+pub fn range_spacing(table: TableId, position: Lsn) -> u64 {
+    1 << (position.0.saturating_sub(table.0) >> RANK_FRACTION_BITS).max(1).ilog2()
 }
 
 /// The keys of the rows that [`begin`] writes. Each is its table's id.

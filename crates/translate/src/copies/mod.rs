@@ -44,6 +44,8 @@ impl CopiedRows {
     /// Sends rows for replicas to stage.
     pub fn add(&mut self, log: &mut Sequencer, run: Run) {
         let xid = self.xid.unwrap_or_else(|| {
+            let spacings = self.tables.iter().map(|&table| copy::range_spacing(table, log.position()));
+            log.skip(spacings.max().map_or(0, |spacing| spacing - 1));
             let xid = log.begin();
             log.commit_small(self.for_each_table(copy::begin_range, xid));
             xid

@@ -8,6 +8,7 @@
 //! `EXAMPLES=30` picks each counterexample as the shortest of so many.
 
 mod decoder;
+mod ranks;
 mod replica;
 mod rules;
 mod script;
