@@ -102,6 +102,13 @@ impl Store {
         self.0.shared.engine.compact(&(system::span().start..layout::versions_span().end))
     }
 
+    /// Has the next vacuum fold all of the table's segments, however little that gains.
+    pub fn make_folds_due(&self, table: TableId) {
+        for piece in self.0.shared.engine.manifest.set().of(table).iter() {
+            piece.wasted_steps.fetch_max(u32::MAX.into(), std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
     /// How many versions the table has, garbage included. It reads them all.
     pub fn count_versions(&self, table: TableId) -> Result<u64, Fault> {
         let span = layout::table_span(table);

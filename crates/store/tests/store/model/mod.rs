@@ -504,7 +504,7 @@ async fn follow_and_read(rig: &Rig, seed: u64, source: Source, reading: Reading<
         assert_eq!(markers.filter(|(_, version)| version.op == Op::Delete).count(), 0);
     }
     if source == Source::Postgres {
-        postgres::check_settled(&store, &last.state.rows(None));
+        postgres::check_settled(&store, &last.state.rows(None)).await;
     }
     follower.tally.add_work(&store);
     follower.tally

@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use freshet_store::{Store, Version};
-use freshet_types::database::View;
 use freshet_types::partial::PartialRow;
-use freshet_types::{Change, KeyRange, Lsn, Op, TableId, Value, Xid, copy, row};
+use freshet_types::{Change, Lsn, Op, TableId, Value, Xid, copy, row};
 use rand::prelude::*;
 
 use super::{Event, KEYS, Rows, State, Step, TABLES};
@@ -255,13 +254,16 @@ pub fn draw_log(random: &mut StdRng, length: usize) -> Vec<Step> {
 }
 
 /// With no reader left, no decrement remains, and a note has its newest version and at most one for each column.
-pub fn check_settled(store: &Store, rows: &Rows) {
+pub async fn check_settled(store: &Store, rows: &Rows) {
     let count = |wanted| rows.keys().filter(|(table, _)| *table == wanted).count() as u64;
     store.flush().unwrap();
     store.compact().unwrap();
     assert!(store.count_versions(NOTES).unwrap() <= count(NOTES) * (COLUMNS as u64 + 1));
     // A visit that is in a segment stays there, beneath its total, until a fold is worth its cost.
-    let is_folded = !store.snapshot().column_ranges(VISITS, &KeyRange::default(), 1).is_empty();
-    let versions_max = count(VISITS) + if is_folded { 2 * KINDS_OF_VISIT } else { 0 };
-    assert!(store.count_versions(VISITS).unwrap() <= versions_max);
+    store.make_folds_due(VISITS);
+    store.vacuum().await.unwrap();
+    store.flush().unwrap();
+    store.vacuum().await.unwrap();
+    store.compact().unwrap();
+    assert!(store.count_versions(VISITS).unwrap() <= count(VISITS));
 }
