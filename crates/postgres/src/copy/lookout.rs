@@ -20,14 +20,14 @@ const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 /// The processes that wait for a transaction of ours.
-const WAITERS: &str = "
+pub(super) const WAITERS: &str = "
     WITH locks AS MATERIALIZED (SELECT pid, virtualxid, granted FROM pg_lock_status() WHERE virtualxid <> '' OR NOT granted),
     waiters AS (
         SELECT wanted.pid
         FROM locks AS wanted JOIN locks AS held USING (virtualxid), pg_stat_get_activity(held.pid) AS holder
         WHERE held.granted AND NOT wanted.granted AND holder.application_name = 'freshet'
     )";
-const IS_AWAITED: &str = "SELECT FROM waiters";
+pub(super) const IS_AWAITED: &str = "SELECT FROM waiters";
 const HOLDS_UP_ANOTHER: &str =
     "SELECT FROM waiters, locks WHERE NOT granted AND waiters.pid = ANY (pg_blocking_pids(locks.pid))";
 

@@ -12,6 +12,7 @@ mod lookout;
 pub(crate) mod new_slot;
 pub(crate) mod planned_code;
 mod reader;
+mod rewrites;
 pub(crate) mod writers;
 
 use std::collections::VecDeque;
@@ -30,6 +31,7 @@ use freshet_translate::{CopySnapshot, SourceSnapshot};
 use freshet_types::{Lsn, Run, TableId};
 use parking_lot::Mutex;
 use reader::Reader;
+use rewrites::SnapshotKeeper;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::connection::{Connection, wal};
@@ -94,6 +96,19 @@ pub(crate) struct Site {
     pub share_bytes: usize,
     /// If the rows are for a session's stream, the server's process that holds its slot.
     pub session: Option<u32>,
+    keeper: Arc<SnapshotKeeper>,
+}
+
+impl Site {
+    /// A site that keeps no snapshot yet.
+    pub fn new(env: Env, source: Source, share_bytes: usize, session: Option<u32>) -> Site {
+        Site { env, source, share_bytes, session, keeper: Arc::default() }
+    }
+
+    /// Ends the transaction that [`export_snapshot`] has begun.
+    pub async fn end_exported_snapshot(&self, holder: &mut Connection) -> Result<()> {
+        self.keeper.end(&self.env, &self.source, holder, false).await
+    }
 }
 
 /// What the readers of one copier share.
@@ -241,6 +256,14 @@ async fn copy(work: &Arc<Work>, reader: &mut Reader<'_>, targets: Vec<Target>, r
 }
 
 impl Work {
+    /// Ends a reader's transaction. A snapshot that readers share outlasts that.
+    async fn end_transaction(&self, sql: &mut Connection) -> Result<()> {
+        match self.snapshot {
+            Some(_) => sql.execute("ROLLBACK").await.map(drop),
+            None => self.site.keeper.end(&self.site.env, &self.site.source, sql, true).await,
+        }
+    }
+
     async fn read_stretches(&self, reader: &mut Reader<'_>) -> Result<()> {
         let next_stretch = || self.stretches.lock().pop_front();
         while let Some(stretch) = next_stretch() {

@@ -152,7 +152,7 @@ impl<'a> Reader<'a> {
     /// Gives up the snapshot, and leaves a mark if the rows are for a session.
     pub async fn finish(&mut self) -> Result<Option<Mark>> {
         (self.is_in_transaction, self.lookout, self.wide_turn) = (false, None, None);
-        self.sql.execute("ROLLBACK").await?;
+        self.work.end_transaction(&mut self.sql).await?;
         let Some(session) = self.work.site.session else { return Ok(None) };
         let mark =
             Mark { landmark: landmark::leave(&mut self.sql).await?, inserted: wal::inserted(&mut self.sql).await? };
@@ -281,7 +281,7 @@ impl<'a> Reader<'a> {
     async fn borrow_rights<'t>(&mut self, target: &'t Target) -> Result<Option<&'t Owner>> {
         let Some(owner) = &target.owner else { return Ok(None) };
         if !self.lenders.contains_key(&owner.0) {
-            self.sql.execute("ROLLBACK").await?;
+            self.work.end_transaction(&mut self.sql).await?;
             if self.lenders.len() == LENDERS_MAX {
                 self.sql.execute("DISCARD TEMP").await?;
                 self.lenders.clear();
@@ -295,7 +295,7 @@ impl<'a> Reader<'a> {
     /// What keeps us from querying the table with our own rights.
     async fn planned_code(&mut self, table: Oid) -> Result<Option<Obstacle>> {
         if !self.planned_code.as_ref().is_some_and(PlannedCode::is_recent) {
-            self.sql.execute("ROLLBACK").await?;
+            self.work.end_transaction(&mut self.sql).await?;
             self.planned_code = Some(PlannedCode::find(&mut self.sql).await?);
             begin(&mut self.sql, self.work).await?;
         }

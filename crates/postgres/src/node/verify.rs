@@ -74,7 +74,7 @@ impl Node {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
         let targets = with_rows.clone().map(|it| Target::new(it.id, it.schema.clone(), Extent::Table)).collect();
         let share_bytes = self.status.budget.share_bytes;
-        let site = Site { env: self.shell.env.clone(), source: source.clone(), share_bytes, session: None };
+        let site = Site::new(self.shell.env.clone(), source.clone(), share_bytes, None);
         let mut copier = Copier::at(&site, snapshot, targets, READERS);
         let (mut summed, mut scratch) = Default::default();
         loop {

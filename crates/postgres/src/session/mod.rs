@@ -418,7 +418,7 @@ impl Session {
         let failures = &self.status.sender_failures;
         let mut translator = Translator::within(self.status.budget.clone(), log);
         let (env, source, share_bytes) = (self.env.clone(), self.source.clone(), self.status.budget.share_bytes);
-        let copies = TableCopies::new(Site { env, source, share_bytes, session: Some(slot.holder) }, &mailbox);
+        let copies = TableCopies::new(Site::new(env, source, share_bytes, Some(slot.holder)), &mailbox);
         let (connection, reader) = if self.source.reads_wal() {
             let (connection, feed) =
                 WalFeed::start(self, slot, &mut outlet.sql, &mut translator, confirmed, &currency).await?;

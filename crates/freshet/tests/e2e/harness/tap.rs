@@ -31,6 +31,11 @@ impl Tap {
         self.allowance.add_permits(bytes);
     }
 
+    /// Takes back all that has been allowed and has not passed yet.
+    pub fn shut(&self) {
+        self.allowance.forget_permits(usize::MAX);
+    }
+
     /// Allows so much that this many bytes may pass from now on, unless more may already.
     pub fn top_up(&self, bytes: usize) {
         self.allow(bytes.saturating_sub(self.allowance.available_permits()));

@@ -3,9 +3,9 @@
 use freshet_net::status::Role;
 use tokio_postgres::error::SqlState;
 
-use super::promises::{PGOUTPUT, WAL};
+use super::promises::{PGOUTPUT, WAL, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Tap, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Tap, assert_mentions, freshet, sql, wait_for};
 
 /// Five megabytes in full pages. The rows from 9001 to 9050 have a TOASTed value.
 const PAPERS: &str = "
@@ -49,6 +49,24 @@ impl Slowed {
         .await
     }
 
+    /// Lets all pass during the story, while the copy of `papers` waits for a writer.
+    async fn without_copying(&self, story: impl Future<Output = ()>) {
+        let writer = self.trio.begin("LOCK papers IN ROW EXCLUSIVE MODE").await;
+        self.tap.allow(1 << 30);
+        story.await;
+        self.tap.shut();
+        sql(&writer, "COMMIT").await;
+    }
+
+    /// Runs the statements when part of the table has been kept. Returns the decoder's log.
+    async fn interrupt_with(&self, statements: &[&str]) -> String {
+        self.copy_to(20).await;
+        for statement in statements {
+            self.trio.run(statement).await;
+        }
+        self.finish().await
+    }
+
     /// Returns the decoder's log.
     async fn finish(&self) -> String {
         self.tap.allow(1 << 30);
@@ -58,14 +76,8 @@ impl Slowed {
     }
 }
 
-/// Runs the statements when part of the table has been kept. Returns the decoder's log.
 async fn interrupt_with(more_schema: &str, flags: &[&str], statements: &[&str]) -> String {
-    let slowed = Slowed::start(more_schema, flags).await;
-    slowed.copy_to(20).await;
-    for statement in statements {
-        slowed.trio.run(statement).await;
-    }
-    slowed.finish().await
+    Slowed::start(more_schema, flags).await.interrupt_with(statements).await
 }
 
 #[tokio::test]
@@ -108,6 +120,56 @@ async fn a_rewrite_voids_the_ranges_and_a_new_column_or_label_does_not() {
         let log = interrupt_with("", &read, &altered).await;
         assert!(!log.contains("will be copied"), "{log}");
     }
+}
+
+/// With the WAL, an update between two `ALTER TABLE`s may cost any table a copy, but only while the catalog is polled.
+#[tokio::test]
+async fn nor_does_a_rename_that_follows_an_update() {
+    let altered = [
+        "ALTER TABLE papers ADD pages int DEFAULT 7",
+        "ALTER TYPE kind ADD VALUE 'lost'",
+        "UPDATE papers SET pages = id, kind = 'lost' WHERE id % 25 = 0",
+        "ALTER TABLE papers RENAME title TO name",
+    ];
+    let following = Slowed::start("", &WAL).await;
+    following.without_copying(wait_for_log(&following.trio.decoder, "the catalog is taken from the WAL")).await;
+    for log in [following.interrupt_with(&altered).await, interrupt_with("", &PGOUTPUT, &altered).await] {
+        assert!(!log.contains("will be copied"), "{log}");
+    }
+    let log = interrupt_with("", &WAL, &altered).await;
+    assert_eq!(log.matches("will be copied").count(), log.matches("its replica identity may have").count(), "{log}");
+}
+
+/// The vacuum keeps deleted rows for one range's snapshot. It then waits for a lock, while that range and others end.
+#[tokio::test]
+async fn the_ends_of_ranges_fail_no_vacuum_full_of_another_table() {
+    let letters = "
+        CREATE TABLE letters (id int, body text) WITH (autovacuum_enabled = off, toast.autovacuum_enabled = off);
+        ALTER TABLE letters ALTER body SET STORAGE EXTERNAL;
+        INSERT INTO letters SELECT g, repeat(md5(g::text), 124) FROM generate_series(1, 100) g";
+    let slowed = Slowed::start(letters, &["--exclude", "letters", "--copy-range", "1MB"]).await;
+    let trio = &slowed.trio;
+    slowed.copy_to(20).await;
+    let snapshots = "FROM pg_stat_activity WHERE application_name = 'freshet' AND state LIKE 'idle in%'";
+    trio.wait_on_source(&format!(
+        "count(*) > 0 {snapshots} AND query LIKE '-- %papers%' AND state_change < now() - interval '0.2s'"
+    ))
+    .await;
+    let deleter = trio.run("DELETE FROM letters WHERE id % 2 = 0; SELECT pg_current_xact_id()").await.remove(0);
+
+    let index = trio.run("SELECT reltoastrelid::regclass || '_index' FROM pg_class WHERE relname = 'letters'").await;
+    let lock = format!("SET allow_system_table_mods = on; ALTER INDEX {} SET TABLESPACE pg_default", index[0]);
+    let migration = trio.begin(&lock).await;
+    let go_on = async {
+        trio.wait_on_source("count(*) > 0 FROM pg_stat_progress_cluster JOIN pg_locks USING (pid) WHERE NOT granted")
+            .await;
+        slowed.copy_to(60).await;
+        // Its invalidation has the vacuum take a new snapshot.
+        sql(&migration, "CREATE PUBLICATION other; COMMIT").await;
+    };
+    tokio::join!(trio.run("VACUUM FULL letters"), go_on);
+    trio.wait_on_source(&format!("count(*) = 0 {snapshots} AND age(backend_xmin) >= age('{deleter}'::xid)")).await;
+    slowed.finish().await;
 }
 
 #[tokio::test]
@@ -203,4 +265,26 @@ async fn with_the_wal_a_table_answers_while_another_waits_for_a_job_that_is_olde
         trio.assert_returns(table).await;
     }
     assert_eq!((trio.decoder.log().matches("copying from the source").count(), trio.copies_of("lines")), (1, 0));
+}
+
+/// A replica that follows may yet become fit to give a base backup, once the copy ends. Here none does.
+#[tokio::test]
+async fn ranges_that_keep_coming_do_not_put_off_the_fresh_copy_that_the_only_replica_needs() {
+    let mut slowed = Slowed::start("", &super::copies::FORGETFUL).await;
+    slowed.finish().await;
+    slowed.trio.replica.wipe();
+    super::takeover::wait_until_it_forgets(&slowed.trio).await;
+    let mut recopy = tokio::process::Command::from(freshet());
+    recopy.args(["source", "recopy", "papers", &slowed.trio.decoder.http_address]);
+    slowed.without_copying(async { assert!(recopy.output().await.unwrap().status.success()) }).await;
+    let Slowed { trio, tap } = &mut slowed;
+    trio.replica.start();
+    // At this pace the table takes half a minute at least, and a decoder waits ten seconds for a donor.
+    wait_for("the fresh copy", async || {
+        tap.top_up(2000);
+        assert_eq!(trio.copies_of("papers"), 0, "the fresh copy has waited for that table's");
+        trio.decoder.log().contains("a replica needs a base backup").then_some(())
+    })
+    .await;
+    slowed.finish().await;
 }

@@ -384,7 +384,7 @@ impl<'a> TableCopies<'a> {
     }
 
     async fn release(&mut self, mut snapshot_holder: Connection) {
-        if self.spare.is_none() && snapshot_holder.execute("ROLLBACK").await.is_ok() {
+        if self.site.end_exported_snapshot(&mut snapshot_holder).await.is_ok() && self.spare.is_none() {
             self.spare = Some(snapshot_holder);
         }
     }
