@@ -15,6 +15,7 @@ delete until then, and never let a staged copy of a key replace a kept one. The 
 
 Two ranges share a position only if they began an exact multiple of at least 2^32 - 2 bytes apart. That does harm only if they also
 have a key in common, and a crash of the source then takes back the commit that moved it. Nothing stored has changed its form.
+[Entry 371](371-what-ranges-left-open.md) has since ruled that out.
 Merges, scans and probes needed no change: they already take the highest position that shows.
 
 ## What else it took
