@@ -151,9 +151,15 @@ async fn the_ends_of_ranges_fail_no_vacuum_full_of_another_table() {
     let trio = &slowed.trio;
     slowed.copy_to(20).await;
     let snapshots = "FROM pg_stat_activity WHERE application_name = 'freshet' AND state LIKE 'idle in%'";
-    trio.wait_on_source(&format!(
-        "count(*) > 0 {snapshots} AND query LIKE '-- %papers%' AND state_change < now() - interval '0.2s'"
-    ))
+    // The copy may have stopped between two ranges, where it has no snapshot.
+    let stuck = format!("{snapshots} AND query LIKE '-- %papers%' AND state_change < now()");
+    wait_for("a reader to stand still within a range", async || {
+        let is_stuck = trio.run(&format!("SELECT pg_sleep(0.3); SELECT count(*) > 0 {stuck}")).await[1] == "t";
+        if !is_stuck {
+            slowed.tap.top_up(40_000);
+        }
+        is_stuck.then_some(())
+    })
     .await;
     let deleter = trio.run("DELETE FROM letters WHERE id % 2 = 0; SELECT pg_current_xact_id()").await.remove(0);
 
