@@ -48,6 +48,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 ## Wrong answers
 
 - Fixed: [As a fresh copy ended, a replica said that its tables did not exist](bug-fresh-copy-is-ready-before-it-shows.md)
+- Fixed: [A new sequence "did not exist" for a moment](bug-new-sequence-does-not-exist.md)
+- Fixed: [A domain's new constraint reached functions late](bug-domains-constraint-reaches-functions-late.md)
+- Fixed: [An altered built-in configuration of text search was ignored](bug-altered-text-search-is-ignored.md)
+- Fixed: [A setting in the server's files passed for unset](bug-setting-in-unread-files-passes-for-unset.md)
 - Fixed: [A literal that its arm of a `UNION` sorts by took the other arm's type](bug-sorted-literal-takes-the-other-arms-type.md)
 - Fixed: [`json_agg` of an outer query's whole row was aggregated in the subquery](bug-json-agg-of-an-outer-row.md)
 - Fixed: [The name of an excluded column silently meant another column](bug-excluded-name-means-another-column.md)
@@ -193,6 +197,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Security
 
+- Fixed: [`BYPASSRLS` that was taken and given back between two readings went unseen](bug-role-altered-and-restored-between-readings.md)
+- Fixed: [A policy's function took another column for an excluded one, and showed hidden rows](bug-function-takes-another-column-for-an-excluded-one.md)
 - Closed: [A job that enables row security sends its rows to the spools](bug-job-that-enables-row-security-spools-its-rows.md)
 - Fixed: [A decoder on an old disk could forget what had been excluded since](bug-old-decoder-disk-forgets-an-exclusion.md)
 - Fixed: [A revoked certificate passed, and a service's `sslmode` was ignored](bug-libpqs-safeguards-are-ignored.md)

@@ -85,8 +85,9 @@ impl Reference<'_> {
 
     /// If the name means one of the source's sequences, a view that reads it. Its functions check the reader's rights.
     pub fn find_sequence(&self, context: &Context) -> SqlResult<Option<Allowed>> {
-        let kind = kind_of_relation(self, context)
-            .or_else(|error| if self.may_be_sequence(context) { Err(error) } else { Ok(None) })?;
+        // Only the mirror can find a sequence, and a mistyped table must not wait for that.
+        let may_be_one = context.locale.overrides.may_have_sequence(&self.table);
+        let kind = kind_of_relation(self, context).or_else(|error| if may_be_one { Err(error) } else { Ok(None) })?;
         let found = kind.filter(|kind| kind == "S").map(|_| RELATIONS.find(self, context)).transpose()?;
         let Some((schema, oid)) = found.flatten() else { return Ok(None) };
         let name = TableName::new(schema, self.table.to_string());
@@ -98,24 +99,6 @@ impl Reference<'_> {
             readable: Readable::All,
             policy: None,
         }))
-    }
-
-    /// Only the mirror knows sequences, and a mistyped table must not wait for that. So while it is behind, a name
-    /// waits only if it was a sequence's in the last one, or looks like that of a new one.
-    fn may_be_sequence(&self, context: &Context) -> bool {
-        let was_one = || {
-            let view = context.catalog().ok()?.view();
-            let mirror = Mirror::read(view).ok()??;
-            let classes = mirror.relations.get("pg_catalog.pg_class")?;
-            let place = |name: &str| classes.columns.iter().position(|column| column.name == name);
-            let (name, kind, mut is_found) = (place("relname")?, place("relkind")?, false);
-            let scanned = classes.scan(view, |row| {
-                is_found |= row[kind] == Some("S") && row[name] == Some(&*self.table);
-                Ok(())
-            });
-            scanned.ok().map(|()| is_found)
-        };
-        self.table.contains("seq") || was_one() == Some(true)
     }
 
     /// [`Reference::undefined`], unless the source has a relation of this name that replicas lack.

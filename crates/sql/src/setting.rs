@@ -13,7 +13,7 @@ pub trait SettingValues: Send + Sync {
     /// The value of one setting, as SHOW prints it.
     fn get(&self, name: &str) -> Option<&str>;
 
-    /// Whether the source's server gives this setting a value that replicas are not told.
+    /// Whether the source's server may give this setting a value that replicas are not told.
     fn is_withheld(&self, name: &str) -> bool;
 
     /// What SHOW would print after a SET. With no value, after a RESET.

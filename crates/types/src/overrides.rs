@@ -39,6 +39,17 @@ pub struct Overrides {
     /// The database's own functions, by name.
     #[serde(default)]
     pub routines: BTreeMap<String, BTreeSet<RoutineEntry>>,
+    /// The built-in configurations of text search that have been altered, or whose dictionaries have.
+    #[serde(default)]
+    pub altered_text_search: BTreeSet<String>,
+    /// The names of sequences, but for those that [look like one](looks_like_sequence).
+    #[serde(default)]
+    pub sequence_names: BTreeSet<String>,
+}
+
+/// Whether a name is like those that PostgreSQL gives to sequences. These are not listed, or each new table would change the overrides.
+pub fn looks_like_sequence(name: &str) -> bool {
+    name.contains("seq")
 }
 
 /// A function or operator of the source's own that has the name of a built-in one.
@@ -67,6 +78,8 @@ impl Overrides {
     pub fn extend(&mut self, other: Overrides) {
         self.relations.extend(other.relations);
         self.shared_names.extend(other.shared_names);
+        self.sequence_names.extend(other.sequence_names);
+        self.altered_text_search.extend(other.altered_text_search);
         self.types.extend(other.types);
         self.overloads.extend(other.overloads);
         self.casts.extend(other.casts);

@@ -31,6 +31,9 @@ pub struct SourceRoles {
     /// Whether the roles' passwords have been read.
     #[serde(default)]
     pub has_passwords: bool,
+    /// If the server's files cannot be read: the names with a dot that have been tried, and have no value there. Any other may have one.
+    #[serde(default)]
+    pub unset_settings: Option<BTreeSet<String>>,
 }
 
 /// One row of `pg_roles`.
@@ -56,6 +59,11 @@ pub struct Password {
 }
 
 impl SourceRoles {
+    /// Whether the server's own configuration may give a value to this name, which has a dot and is in lower case.
+    pub fn server_may_set(&self, name: &str) -> bool {
+        self.server_settings.contains(name) || self.unset_settings.as_ref().is_some_and(|unset| !unset.contains(name))
+    }
+
     /// Reads the list. It is missing from an earlier release's store, until the decoder has connected.
     pub fn read(view: &dyn View) -> SqlResult<Option<SourceRoles>> {
         let decode = |row: Vec<u8>| Format::NEW.decode(&row).ok_or(Malformed("the source's roles do not decode"));

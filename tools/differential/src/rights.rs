@@ -1,6 +1,7 @@
 //! Random roles, memberships, grants and policies, which change between queries.
 //!
-//! Most tables stay readable by most roles, since a denied query tries nothing else.
+//! Most tables stay readable by most roles, since a denied query tries nothing else. Most keep a policy that lets most rows
+//! through for everybody, too, since a join with an emptied table tries little.
 
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -11,6 +12,7 @@ use crate::tables::{TABLES, Table};
 
 /// A role may be a member only of a later one, so that no grant makes a circle. All are members of `readers`.
 const ROLES: [&str; 5] = ["ann", "bob", "eve", "clerks", "staff"];
+/// Beside `main`.
 const POLICIES_MAX: u32 = 4;
 const CHANGES_AT_ONCE: usize = 12;
 
@@ -25,16 +27,15 @@ pub struct Rights<'a> {
 }
 
 impl Rights<'_> {
-    /// Gives most tables row security, and a policy that lets some rows through.
+    /// Gives every table its main policy, and most of them row security.
     pub fn first(&self, dice: &mut StdRng) -> String {
         let mut statements = String::new();
+        for table in TABLES.iter().chain(self.migrated.iter().copied()) {
+            statements += &(self.main_policy(table, dice) + ";\n");
+        }
         for table in TABLES.choose_multiple(dice, TABLES.len() * 2 / 3).chain(self.migrated.iter().copied()) {
-            let (name, condition) = (&table.name, self.condition(table, dice));
-            statements += &format!(
-                "ALTER TABLE {name} ENABLE ROW LEVEL SECURITY; DROP POLICY IF EXISTS p0 ON {name};
-                 CREATE POLICY p0 ON {name} USING ({condition}); {};\n",
-                self.of_table(table, dice)
-            );
+            statements +=
+                &format!("ALTER TABLE {} ENABLE ROW LEVEL SECURITY; {};\n", table.name, self.of_table(table, dice));
         }
         statements
     }
@@ -56,13 +57,15 @@ impl Rights<'_> {
         let (name, view, role) = (&table.name, table.view(), pick(&ROLES, dice));
         let policy = format!("p{} ON {name}", dice.random_range(0..POLICIES_MAX));
         match dice.random_range(0..if self.has_views { 20 } else { 16 }) {
-            0..6 => format!(
+            0..5 => format!(
                 "DROP POLICY IF EXISTS {policy}; CREATE POLICY {policy} AS {} FOR {} TO {} USING ({})",
                 pick(&["PERMISSIVE", "PERMISSIVE", "RESTRICTIVE"], dice),
                 pick(&["ALL", "SELECT", "SELECT", "DELETE"], dice),
                 pick(&["PUBLIC", role], dice),
                 self.condition(table, dice)
             ),
+            5 if dice.random_ratio(1, 6) => format!("DROP POLICY IF EXISTS main ON {name}"),
+            5 => self.main_policy(table, dice),
             6 => format!("DROP POLICY IF EXISTS {policy}"),
             7..10 => {
                 let action = pick(&["ENABLE", "DISABLE", "FORCE", "NO FORCE"], dice);
@@ -79,6 +82,11 @@ impl Rights<'_> {
             16 | 17 => format!("ALTER VIEW {view} OWNER TO {role}"),
             _ => format!("ALTER VIEW {view} SET (security_invoker = {})", dice.random_ratio(3, 4)),
         }
+    }
+
+    fn main_policy(&self, table: &Table, dice: &mut StdRng) -> String {
+        let (name, condition) = (&table.name, self.condition(table, dice));
+        format!("DROP POLICY IF EXISTS main ON {name}; CREATE POLICY main ON {name} USING ({condition})")
     }
 
     /// A policy's condition, which cannot fail.

@@ -9,9 +9,10 @@
 //!
 //! A default that neither shows stays hidden, and replicas refuse what depends on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use freshet_net::sql_client::Server;
+use freshet_types::roles::SourceRoles;
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tracing::debug;
 
@@ -65,13 +66,32 @@ async fn read_files(names: &[&str], sql: &mut Connection) -> Result<Values> {
     Ok(read.unwrap_or_default())
 }
 
-/// The names with a dot that the server's configuration sets. Replicas lack their values, and must not take them for unset.
-pub(super) async fn custom_names(sql: &mut Connection) -> Result<BTreeSet<String>> {
-    const FILED: &str = r"UNION SELECT name FROM pg_file_settings
+/// Adds what is known of the names with a dot that the server's configuration sets. Replicas lack their values, and must
+/// not take them for unset.
+pub(super) async fn add_custom_names(roles: &mut SourceRoles, sql: &mut Connection) -> Result<()> {
+    const FILED: &str = r"SELECT name FROM pg_file_settings
         UNION SELECT (regexp_matches(pg_read_file('postmaster.opts'), '(\w+[.][\w.]+)=', 'g'))[1]";
-    let filed = if sql.ask(MAY_READ_FILES).await? { FILED } else { "" };
-    let query = super::without_comments(include_str!("server-settings.sql")).replace("$FILED", filed);
-    // It fails if a function asks for an extension's setting that only a superuser may see.
-    let (_, read): ([u8; 1], Result<_, _>) = sql.ask_each_and_try("SELECT 1", &query).await?;
-    Ok(read.unwrap_or_default())
+    let may_read_files: bool = sql.ask(MAY_READ_FILES).await?;
+    let query = super::without_comments(include_str!("server-settings.sql"))
+        .replace("$FILED", if may_read_files { FILED } else { "SELECT ''::text" });
+    let all_at_once = query.replace("$IS_SET", "current_setting(name, true) IS NOT NULL");
+    let (_, read): ([u8; 1], Result<BTreeMap<String, Option<bool>>, _>) =
+        sql.ask_each_and_try("SELECT 1", &all_at_once).await?;
+    let names = match read {
+        Ok(names) => names,
+        // A function asks for an extension's setting that only a superuser may see.
+        Err(_) => {
+            let mut names: BTreeMap<String, Option<bool>> = sql.ask(&query.replace("$IS_SET", "false")).await?;
+            for (name, is_set) in names.iter_mut().filter(|(_, is_set)| **is_set == Some(false)) {
+                let query = format!("SELECT to_json(current_setting({}, true) IS NOT NULL)", escape_literal(name));
+                let (_, read): ([u8; 1], Result<bool, _>) = sql.ask_each_and_try("SELECT 1", &query).await?;
+                *is_set = Some(read.unwrap_or(true));
+            }
+            names
+        }
+    };
+    let those = |wanted| names.iter().filter(|(_, is_set)| **is_set == Some(wanted)).map(|it| it.0.clone()).collect();
+    roles.server_settings = those(true);
+    roles.unset_settings = (!may_read_files).then(|| those(false));
+    Ok(())
 }

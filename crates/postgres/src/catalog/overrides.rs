@@ -89,9 +89,15 @@ pub(crate) async fn read_printed(sql: &mut Connection) -> Result<Overrides> {
 }
 
 async fn read_overloads(sql: &mut Connection, overrides: &mut Overrides) -> Result<()> {
-    let parts = [include_str!("overloads.sql"), include_str!("casts.sql"), include_str!("own-collations.sql")];
+    let parts = [
+        include_str!("overloads.sql"),
+        include_str!("casts.sql"),
+        include_str!("own-collations.sql"),
+        include_str!("altered-text-search.sql"),
+    ];
     let query = format!("SELECT json_build_array(({}))", parts.join("), ("));
-    (overrides.overloads, overrides.casts, overrides.collations) = sql.ask_names(&query).await?;
+    (overrides.overloads, overrides.casts, overrides.collations, overrides.altered_text_search) =
+        sql.ask_names(&query).await?;
     Ok(())
 }
 

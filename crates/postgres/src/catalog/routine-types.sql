@@ -28,7 +28,10 @@ SELECT array_agg(it.oid) || array_agg(typrelid) AS oids, jsonb_object_agg(it.oid
         SELECT jsonb_build_object('name', attname, 'type_oid', atttypid::int8, 'modifier', atttypmod)
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped AND has_fields ORDER BY attnum
     )
-)) AS described
+)) AS described,
+    sum(CASE typtype WHEN 'd' THEN hashtextextended(
+        concat(typnotnull, ARRAY(SELECT oid FROM pg_constraint WHERE contypid = it.oid ORDER BY oid::int8)), it.oid::int8
+    ) END) AS checks
 FROM named, LATERAL (
     SELECT *, (SELECT nspname FROM pg_namespace WHERE pg_namespace.oid = typnamespace) AS schema,
         (SELECT relkind IN ('c', 'v') FROM pg_class WHERE pg_class.oid = typrelid) AS has_fields

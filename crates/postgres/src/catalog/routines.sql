@@ -2,7 +2,8 @@
 -- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
 SELECT routine.oid, nspname AS schema, proname AS name,
     EXISTS (SELECT FROM pg_proc WHERE proname = routine.proname AND oid < 16384 OFFSET 0) AS has_built_in_namesake,
-    1 | hashtextextended(concat_ws(' ', routine.xmin, nspname, types.described, printed.names), routine.oid::int8) AS digest,
+    1 | hashtextextended(concat_ws(' ', routine.xmin, nspname, types.described, types.checks, printed.names), routine.oid::int8)
+        AS digest,
     ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= 16384) AS uses
 FROM pg_proc AS routine
 JOIN pg_namespace ON pg_namespace.oid = pronamespace

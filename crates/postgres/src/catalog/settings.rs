@@ -34,6 +34,7 @@ const FINGERPRINTS: &str = "
             UNION ALL SELECT xmin::text::int8 FROM pg_auth_members
             UNION ALL SELECT xmin::text::int8 FROM pg_policy
             UNION ALL SELECT xmin::text::int8 FROM pg_proc WHERE oid >= 16384
+            UNION ALL SELECT xmin::text::int8 FROM pg_rewrite WHERE oid >= 16384
             UNION ALL SELECT xmin::text::int8 FROM pg_database WHERE datname = current_database()
             UNION ALL SELECT hashtextextended(concat(rolname, rolsuper, rolinherit, rolcanlogin), oid::int8) FROM pg_roles
          ) AS versions (version)),
@@ -108,7 +109,7 @@ impl SettingsWatch {
         }
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
         let Defaults { defaults, mut roles, is_worth_retrying } = read_defaults(&mut own, source).await?;
-        roles.server_settings = hidden_defaults::custom_names(sql).await?;
+        hidden_defaults::add_custom_names(&mut roles, sql).await?;
         if let Some(key) = &source.verifier_key {
             passwords::add(&mut roles, key, sql, source).await?;
         }

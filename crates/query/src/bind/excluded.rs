@@ -5,8 +5,12 @@
 //! answer would silently differ from the source's. So wherever SQL looks further for a name that it
 //! has not found, the query is refused if any table so far has excluded that name. A name with its
 //! table before it is never in doubt.
+//!
+//! The columns after an excluded one also stand in other places than on the source. A client's `*`
+//! means the columns that a replica has, but the source's functions were written for all of them.
 
 use freshet_types::{SqlError, SqlResult, SqlState};
+use sqlparser::ast::{self, SelectItem};
 
 use super::relation::Attribute;
 use super::{Binder, refuse};
@@ -23,6 +27,21 @@ impl Binder<'_> {
         refuse(may_guard && !self.excluded_columns.is_empty(), "a whole row here, beside an excluded column,")
     }
 
+    /// Fails if a `*` among `items` is a function's, and may stand for an excluded column on the source.
+    pub fn check_star(&self, items: &[SelectItem]) -> SqlResult<()> {
+        let is_read = self.unread_outputs != Some(items.as_ptr().addr());
+        let may_be_partial = self.context.frame.depth > 0 && !self.excluded_columns.is_empty();
+        refuse(is_read && may_be_partial, "* or a table's row type in a function, beside an excluded column,")
+    }
+
+    /// Takes the subquery of an EXISTS, whose `*` stands for nothing unless another clause uses it.
+    pub fn note_tested(&mut self, query: &ast::Query) {
+        let is_ungrouped =
+            |by: &ast::GroupByExpr| matches!(by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        let plain = query.body.as_select().filter(|it| it.distinct.is_none() && is_ungrouped(&it.group_by));
+        self.unread_outputs = plain.map(|select| select.projection.as_ptr().addr());
+    }
+
     /// Fails if, on the source, a NATURAL JOIN whose sides have these columns may compare an excluded one too.
     pub fn check_natural_join(&self, columns: &[Attribute]) -> SqlResult<()> {
         let is_shared = |&(index, name): &(usize, &String)| {
@@ -36,4 +55,10 @@ impl Binder<'_> {
 pub fn refusal(name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_COLUMN, format!("\"{name}\" may mean a column that is kept off this replica"))
         .with_hint("If you mean another column, put its table before it. In place of NATURAL, write USING.")
+}
+
+/// Fails if `alias` names columns by their places, among some that `lack_a_column`.
+pub fn check_alias(alias: Option<&ast::TableAlias>, lack_a_column: bool) -> SqlResult<()> {
+    let names_columns = alias.is_some_and(|alias| !alias.columns.is_empty());
+    refuse(names_columns && lack_a_column, "a list of column aliases, beside an excluded column,")
 }

@@ -16,6 +16,7 @@ use freshet_value::typing::{element_type, is_integer};
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::Binder;
+use super::excluded::check_alias;
 use super::relation::{Relation, Typed};
 use super::scope::Clause;
 use super::set_functions::TableCall;
@@ -83,9 +84,11 @@ impl Binder<'_> {
                     _ => {
                         let Allowed { found, readable, policy } = self.find(&table)?;
                         match found {
-                            Found::Stored(table) => self
-                                .stored(table.clone(), is_only(name), policy)?
-                                .held_to(&readable, table.column_numbers()),
+                            Found::Stored(table) => {
+                                check_alias(alias.as_ref(), !table.excluded_columns.is_empty())?;
+                                self.stored(table.clone(), is_only(name), policy)?
+                                    .held_to(&readable, table.column_numbers())
+                            }
                             Found::System(table) => self.system_table(table)?.held_to(&readable, 1..),
                             Found::View(name, query) => self.expand_view(&name, query)?.held_to(&readable, 1..),
                         }
@@ -98,7 +101,9 @@ impl Binder<'_> {
                 self.renumber(relation)?.aliased(alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
+                let excluded_before = self.excluded_columns.len();
                 let mut joined = self.joined(table_with_joins)?;
+                check_alias(alias.as_ref(), self.excluded_columns.len() > excluded_before)?;
                 joined.attributes.retain(|column| alias.is_none() || !column.is_later);
                 joined.aliased(alias.as_ref())
             }

@@ -98,6 +98,8 @@ struct Binder<'a> {
     unlisted_tables: usize,
     /// The [excluded] columns of the tables so far, once for each time that its table is named.
     excluded_columns: Vec<String>,
+    /// The address of the last EXISTS's select list in its syntax tree, if nothing reads that list.
+    unread_outputs: Option<usize>,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
     /// Whether some table is read under row security.
@@ -164,6 +166,7 @@ impl<'a> Binder<'a> {
             depth,
             unlisted_tables: 0,
             excluded_columns: Vec::new(),
+            unread_outputs: None,
             has_outer_join,
             has_policy: false,
             copying: Copying::Allowed,

@@ -160,12 +160,14 @@ impl Binder<'_> {
                 SelectItem::UnnamedExpr(expr) => (None, expr),
                 SelectItem::ExprWithAlias { expr, alias } => (Some(alias_name(alias)?), expr),
                 SelectItem::Wildcard(options) if plain(options) => {
+                    self.check_star(items)?;
                     values.extend(self.expand(None)?);
                     continue;
                 }
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if plain(options) =>
                 {
+                    self.check_star(items)?;
                     values.extend(self.expand(Some(&Reference::of(table)?))?);
                     continue;
                 }

@@ -28,7 +28,10 @@ impl Binder<'_> {
             ast::Expr::InSubquery { expr, subquery, negated } if let Some(row) = row_fields(expr) => {
                 (self.row_in_query(&row, subquery)?, *negated)
             }
-            ast::Expr::Exists { subquery, negated } => (exists(Arc::new(self.query(subquery)?.plan)), *negated),
+            ast::Expr::Exists { subquery, negated } => {
+                self.note_tested(subquery);
+                (exists(Arc::new(self.query(subquery)?.plan)), *negated)
+            }
             ast::Expr::InSubquery { expr, subquery, negated } => (self.any(expr, Operator::Eq, subquery)?, *negated),
             ast::Expr::AnyOp { left, compare_op, right, .. } if let ast::Expr::Subquery(query) = &**right => {
                 (self.any(left, comparison(compare_op)?.0, query)?, false)

@@ -133,6 +133,10 @@ impl Types<'_> {
         let name = TableName::new(&*of.name.schema, &*of.name.name);
         let table = self.view.map(|view| view.table(&name.spelled())).transpose()?.flatten();
         let table = table.ok_or_else(|| self.refusal(&format!("the row of {name}, a table that is not replicated")))?;
+        // PL/pgSQL fills a row by the places of its fields, however many values there are.
+        if self.routine.language != "sql" && !table.excluded_columns.is_empty() {
+            return Err(self.refusal(&format!("the row of {name}, a table with an excluded column")));
+        }
         Ok(table.columns.iter().map(|column| (column.name.clone(), column.ty)).collect())
     }
 

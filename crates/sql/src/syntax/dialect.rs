@@ -140,12 +140,13 @@ pub fn respell(tokens: &mut Vec<TokenWithSpan>) -> SqlResult<()> {
     Ok(())
 }
 
-fn keyword_of(it: &TokenWithSpan) -> Keyword {
+/// The keyword that a token is, if any.
+pub(super) fn keyword_of(it: &TokenWithSpan) -> Keyword {
     if let Token::Word(word) = &it.token { word.keyword } else { Keyword::NoKeyword }
 }
 
 /// The places of the tokens from `start` on, but for spaces and comments.
-fn visible(tokens: &[TokenWithSpan], start: usize) -> impl Iterator<Item = usize> {
+pub(super) fn visible(tokens: &[TokenWithSpan], start: usize) -> impl Iterator<Item = usize> {
     (start..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)))
 }
 

@@ -19,6 +19,9 @@ const GLOBAL_TABLESPACE: Oid = 1664;
 const PG_OPERATOR: Oid = 2617;
 const PG_REWRITE: Oid = 2618;
 const PG_POLICY: Oid = 3256;
+const PG_TS_DICT: Oid = 3600;
+const PG_TS_CONFIG: Oid = 3602;
+const PG_TS_CONFIG_MAP: Oid = 3603;
 const PG_LARGEOBJECT_METADATA: Oid = 2995;
 
 /// What must be known of a server to follow its catalogs. [`CatalogLayout::query`] answers with one.
@@ -53,7 +56,8 @@ impl CatalogLayout {
     /// SQL for one value of JSON. It must run in a transaction of its own.
     pub fn query() -> String {
         let followed = SystemTable::ALL.iter().map(|table| table.oid());
-        let oids = Vec::from_iter(followed.chain([PG_OPERATOR, PG_REWRITE, PG_POLICY, PG_LARGEOBJECT_METADATA]));
+        let definitions = [PG_OPERATOR, PG_REWRITE, PG_POLICY, PG_TS_DICT, PG_TS_CONFIG, PG_TS_CONFIG_MAP];
+        let oids = Vec::from_iter(followed.chain(definitions).chain([PG_LARGEOBJECT_METADATA]));
         include_str!("layout.sql").replace("$CATALOGS", &format!("ARRAY{oids:?}::oid[]"))
     }
 

@@ -58,11 +58,13 @@ impl Meanings {
             (Some(Row::PgType(old)), Some(Row::PgType(new))) => {
                 // A function is described by its arguments' types, which no view need use itself.
                 let may_be_described = is_used(&new.oid) || new.typrelid == 0 && !new.is_array();
-                (&old.typname, old.typnamespace) != (&new.typname, new.typnamespace) && may_be_described
+                let is_renamed = (&old.typname, old.typnamespace) != (&new.typname, new.typnamespace);
+                // A domain's constraints are in the digests of functions.
+                new.typtype == b'd' || is_renamed && may_be_described
             }
             _ => old.into_iter().chain(new).any(|row| match row {
                 Row::PgAttribute(it) => is_used(&it.attrelid),
-                Row::PgConstraint(it) => is_used(&it.oid),
+                Row::PgConstraint(it) => it.conrelid == 0 || is_used(&it.oid),
                 Row::PgEnum(_) => has_views,
                 Row::PgDepend(it) => it.deptype == b'e',
                 Row::PgProc(_) | Row::PgCast(_) | Row::PgCollation(_) | Row::PgExtension(_) => true,

@@ -3,7 +3,7 @@
 //! arguments, whether or not the source would prefer it.
 
 use freshet_types::database::View;
-use freshet_types::overrides::{Cast, Overload, Overrides};
+use freshet_types::overrides::{Cast, Overload, Overrides, looks_like_sequence};
 use freshet_types::routine::RoutineEntry;
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{SqlError, SqlResult, Type};
@@ -52,6 +52,16 @@ impl SourceOverrides {
     /// Whether `public` and another schema both have a relation of this name.
     pub fn is_shared_name(&self, name: &str) -> bool {
         self.listed.shared_names.contains(name)
+    }
+
+    /// Whether some schema may have a sequence of this name.
+    pub fn may_have_sequence(&self, name: &str) -> bool {
+        looks_like_sequence(name) || self.listed.sequence_names.contains(name)
+    }
+
+    /// Whether the built-in configuration of text search with this name has been altered.
+    pub fn have_altered_text_search(&self, name: &str) -> bool {
+        self.listed.altered_text_search.contains(name)
     }
 
     /// The digests of the view's definition: one, or several while it is changing.

@@ -56,9 +56,7 @@ async fn ask_random_queries(options: &Options) -> Tally {
     println!("{}seeds {:?}: {tally}", tally.reasons(), options.seeds);
     assert!(tally.passes());
     assert!(tally.refused_percent() < REFUSED_PERCENT_MAX);
-    // An answer that a policy has emptied tries something too.
-    let with_rows_min = tally.same / if options.draws_rights { 3 } else { 2 };
-    assert!(tally.invalid < tally.valid() / 5 && tally.same_with_rows > with_rows_min, "the queries ask too little");
+    assert!(tally.invalid < tally.valid() / 5 && tally.same_with_rows > tally.same / 2, "the queries ask too little");
     tally
 }
 

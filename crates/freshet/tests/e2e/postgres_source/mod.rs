@@ -81,6 +81,7 @@ mod takeover;
 mod tools;
 mod types;
 mod unjudged;
+mod unseen;
 mod upheaval;
 mod users_code;
 mod verdicts;

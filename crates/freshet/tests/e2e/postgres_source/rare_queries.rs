@@ -889,3 +889,20 @@ async fn an_outer_querys_whole_row_is_not_aggregated_in_the_subquery() {
     assert_right_or_refused(&answers);
     assert_right(&answers[..1]);
 }
+
+#[tokio::test]
+async fn forms_that_the_parser_lacks_are_answered() {
+    let queries = [
+        "SELECT id FROM shares WHERE id BETWEEN SYMMETRIC 3 + 2 AND 2 AND units BETWEEN ASYMMETRIC 3 AND 9 ORDER BY id",
+        "SELECT a, b, 2 BETWEEN SYMMETRIC a AND b, 2 NOT BETWEEN SYMMETRIC (a) * 1 AND b
+            FROM unnest('{1,3,NULL}'::int[]) a, unnest('{1,3,NULL}'::int[]) b ORDER BY 1, 2",
+        "SELECT 2 BETWEEN SYMMETRIC CASE WHEN true AND 1 BETWEEN SYMMETRIC 2 AND 0 THEN 3 END AND 1",
+        "SELECT 'b' BETWEEN SYMMETRIC (SELECT max(note) FROM shares) AND 'a'",
+        "SELECT id FROM shares WHERE id IN ((SELECT 4), 7) OR id IN (((SELECT 8) + 1) * 2) ORDER BY id",
+        "SELECT 4 NOT IN (((SELECT id FROM nothing)), 7), 4 IN ((SELECT id FROM shares)), 4 IN ((SELECT 3) UNION (SELECT 4))",
+        "SELECT",
+        "SELECT count(*), EXISTS (SELECT), EXISTS (SELECT LIMIT 0), 1 AS select FROM (SELECT) AS one",
+        "SELECT id FROM shares WHERE EXISTS (SELECT WHERE units = 3) ORDER BY id",
+    ];
+    assert_right(&answers(SHARES, &queries).await);
+}

@@ -320,7 +320,12 @@ async fn a_setting_of_the_servers_own_is_not_taken_for_unset() {
         let replica = Node::replica(&[&decoder], &[]).await;
         let ann = log_in(&replica.sql_address, "ann", "postgres").await.unwrap();
         assert_mentions(&answer(&ann, query).await.unwrap_err(), &["0A000", "the source's configuration"]);
-        assert_eq!(answer(&ann, "SELECT current_setting('app.other', true)").await.unwrap(), ["NULL"]);
+        // Only a decoder that reads the server's files knows that they do not set it.
+        let other = answer(&ann, "SELECT current_setting('app.other', true)").await;
+        match user {
+            "reader" => assert_mentions(&other.unwrap_err(), &["0A000", "the source's configuration"]),
+            _ => assert_eq!(other.unwrap(), ["NULL"]),
+        }
     }
 }
 

@@ -78,6 +78,19 @@ async fn a_cast_that_lives_for_a_moment_is_not_passed_by() {
 }
 
 #[tokio::test]
+async fn a_role_that_loses_bypassrls_for_a_moment_is_bound_meanwhile() {
+    let _turn = take_turn().await;
+    let schema = format!(
+        "{SCHEMA} CREATE ROLE ann BYPASSRLS IN ROLE pg_read_all_data; ALTER TABLE rates ENABLE ROW LEVEL SECURITY;
+         CREATE VIEW anns AS TABLE rates; ALTER VIEW anns OWNER TO ann"
+    );
+    let life = ["ALTER ROLE ann NOBYPASSRLS", "ALTER ROLE ann BYPASSRLS", "(SELECT 2 - count(*) FROM anns)"];
+    let seen = answers_of(&Trio::start_with(&schema, &["--read", "pgoutput"]).await, life).await;
+    assert_real(&seen);
+    assert!(!seen.is_empty(), "nothing was answered");
+}
+
+#[tokio::test]
 async fn a_cast_whose_transaction_was_open_during_a_reading_is_not_passed_by() {
     let make = format!("{}; SELECT pg_sleep(0.04)", CAST[0]);
     assert_real(&answers_beside(&[], [&make, CAST[1], CAST[2]]).await);

@@ -33,7 +33,7 @@ pub(crate) struct Fingerprint {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) enum Shared {
     Schemas,
-    /// Functions, operators, casts, extensions and configurations of text search.
+    /// Functions, operators, casts, extensions, domains' constraints, and what text search goes by.
     Routines,
     /// Collations and operator classes.
     Orders,

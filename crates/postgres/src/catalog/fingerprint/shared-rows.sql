@@ -8,7 +8,11 @@ SELECT json_object_agg(kind, digest) FROM (
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_operator WHERE oid >= $FIRST_SCANNED
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_extension
-        UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_config WHERE oid >= 16384
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_config
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_dict WHERE oid < 16384
+        UNION ALL SELECT 'Routines', maptokentype::oid, xmin FROM pg_ts_config_map
+            WHERE mapcfg = ANY (ARRAY(SELECT oid FROM pg_ts_config WHERE cfgname IN ('english', 'simple')))
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_constraint WHERE contypid >= 16384
         UNION ALL SELECT 'Orders', oid, xmin FROM pg_collation WHERE oid >= 16384
         UNION ALL SELECT 'Orders', oid, xmin FROM pg_opclass WHERE oid >= 16384
         UNION ALL SELECT 'Publications', oid, xmin FROM pg_publication

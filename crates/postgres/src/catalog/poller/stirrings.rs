@@ -4,6 +4,7 @@
 //! - A session remembers a relation, a function or an operator that it has looked for in vain, and forgets that whenever
 //!   it is told of a change to any of that kind. So we look for three that do not exist, and count whether that took a
 //!   search. As with [parents](crate::catalog::poller::parents), word of a change may have reached the reading before, so it counts for two.
+//!   Likewise it forgets a role that has been altered, even if that is now as it was. `pg_roles` shows no `xmin` to tell that by.
 //! - A cast or a collation leaves an entry in an index, until a scan has found it dead. A logical slot puts that off until
 //!   we have read again. So it is a sign whenever a scan meets more entries than rows.
 //! - So does a schema, or anything in one that is not temporary, but dead ones are common. So we count the entries, and again once
@@ -35,6 +36,10 @@ pub(crate) const SEARCH: &str = "EXECUTE searches";
 const OF_RELATIONS: &str = "pg_stat_get_xact_numscans('pg_class_tblspc_relfilenode_index'::regclass)";
 const OF_ROUTINES: &str = "pg_stat_get_xact_numscans('pg_proc_proname_args_nsp_index'::regclass)
     + pg_stat_get_xact_numscans('pg_operator_oprname_l_r_n_index'::regclass)";
+const OF_ROLES: &str = "pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass)";
+/// Looks up each role that has an attribute whose loss would take rights from it.
+const FIND_ROLES: &str =
+    "(SELECT count(pg_get_userbyid(oid)) FROM pg_roles WHERE rolsuper OR rolbypassrls OR rolinherit)";
 
 const RARE_INDEXES: [&str; 2] = ["pg_cast_oid_index", "pg_collation_oid_index"];
 const RARE_SCAN: &str =
@@ -64,7 +69,7 @@ const TYPES: [&str; 4] = [
 const RELATIONS: [&str; 4] =
     ["pg_class", "relname", "relnamespace", "relkind IN ('r', 'p', 'v', 'm') AND relpersistence <> 't'"];
 
-/// Whether there was one for the relation, and one for the function or the operator.
+/// Whether there was one for the relation, and one for the function, the operator or a role.
 pub(crate) type Searches = (bool, bool);
 /// Whether a cast, a collation or a type's namesake has one and no row, and whether a relation's namesake has. Of the others, how
 /// many the first scan met, how many the second, and how many have rows. Then the id of the next transaction, and on a standby that
@@ -95,9 +100,9 @@ impl Stirrings {
              PREPARE searches AS SELECT json_build_array(
                  counts[1] <> counts[4], counts[2] <> counts[5] OR NOT current_setting('track_counts')::bool
              ) FROM (SELECT ARRAY[
-                 {OF_RELATIONS}, {OF_ROUTINES},
-                 num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none')),
-                 {OF_RELATIONS}, {OF_ROUTINES}
+                 {OF_RELATIONS}, {OF_ROUTINES} + {OF_ROLES},
+                 num_nulls(pg_filenode_relation(0, 1), to_regproc('\"no such function\"'), to_regoper('none'), {FIND_ROLES}),
+                 {OF_RELATIONS}, {OF_ROUTINES} + {OF_ROLES}
              ] AS counts OFFSET 0) AS looked"
         );
         sql.execute(&prepare).await?;

@@ -445,7 +445,7 @@ impl SettingValues for Values {
 
     fn is_withheld(&self, name: &str) -> bool {
         let roles = self.source.as_ref().and_then(|source| source.roles.as_ref());
-        roles.is_some_and(|roles| roles.server_settings.contains(&name.to_ascii_lowercase()))
+        roles.is_some_and(|roles| roles.server_may_set(&name.to_ascii_lowercase()))
     }
 
     fn checked(&self, name: &str, value: Option<&str>) -> SqlResult<String> {

@@ -116,6 +116,11 @@ impl QueryBinder<'_> {
         self.reads.iter().filter_map(|(read, _)| read.table()).any(|table| table.has_excluded(name))
     }
 
+    /// Whether any table so far has an excluded column.
+    fn lacks_a_column(&self) -> bool {
+        self.reads.iter().filter_map(|(read, _)| read.table()).any(|table| !table.excluded_columns.is_empty())
+    }
+
     /// Whether a bare name may mean a column of the innermost query.
     pub(super) fn may_be_own_column(&mut self, name: &str) -> bool {
         self.may_mean_excluded(name) || self.level().names.columns_of(None).any(|column| column.item.name == name)
@@ -132,7 +137,9 @@ impl QueryBinder<'_> {
         let names = &self.levels.last().expect("a star is within a query").names;
         let relation = qualifier.map(|it| names.relation(it).ok_or_else(|| it.not_in_from())).transpose()?;
         let items: Vec<_> = names.columns_of(relation).map(|it| it.used(&mut self.slots)).collect::<SqlResult<_>>()?;
-        refuse(&[(items.is_empty(), "this star here")]).map(|()| items)
+        // The query engine decides whether a function could rest on the columns that it lacks.
+        let may_be_partial = self.context.frame.depth > 0 && self.lacks_a_column();
+        refuse(&[(items.is_empty() || may_be_partial, "this star here")]).map(|()| items)
     }
 
     /// The columns of a table's whole row.
@@ -140,8 +147,7 @@ impl QueryBinder<'_> {
         let found = self.levels.iter().rev().find_map(|level| Some((&level.names, level.names.relation(table)?)));
         let (names, relation) = found.ok_or_else(|| table.not_in_from())?;
         // The query engine decides whether a policy could rest on a row that lacks an excluded column.
-        let may_be_partial = (self.within.is_some() || self.context.frame.depth > 0)
-            && self.reads.iter().filter_map(|(read, _)| read.table()).any(|table| !table.excluded_columns.is_empty());
+        let may_be_partial = (self.within.is_some() || self.context.frame.depth > 0) && self.lacks_a_column();
         refuse(&[(may_be_partial || !names.relations[relation].has_plain_row, "this whole row here")])?;
         names.columns_of(Some(relation)).map(|column| column.used(&mut self.slots)).collect()
     }

@@ -96,6 +96,8 @@ impl QueryBinder<'_> {
             }
         }
         self.check_no_later_columns(&table.name, table.columns.len())?;
+        let names_columns = alias.is_some_and(|alias| !alias.columns.is_empty());
+        refuse(&[(names_columns && !table.excluded_columns.is_empty(), "these aliases beside an excluded column")])?;
         let (mut source, meaning) = if is_only || table.children.is_empty() {
             (Source::Table(table.clone()), Meaning::Table(table.clone()))
         } else {

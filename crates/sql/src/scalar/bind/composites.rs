@@ -58,7 +58,11 @@ impl Binder<'_> {
     pub(super) fn whole_row(&mut self, alias: &Ident, ty: Type, view: &dyn View) -> Option<Typed> {
         let name = source_name(ty).filter(|_| fields_of(ty).is_some())?;
         let table = view.table(&TableName::new(&*name.schema, &*name.name).spelled()).ok()??;
-
+        // A policy could rest on what the source's own text makes of a row that lacks an excluded column.
+        let is_sources_text = self.caller.is_some_and(|it| it.is_printed || it.context.frame.depth > 0);
+        if is_sources_text && !table.excluded_columns.is_empty() {
+            return None;
+        }
         let mut fields = Vec::new();
         for column in &table.columns {
             let path = [

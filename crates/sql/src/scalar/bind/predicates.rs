@@ -15,6 +15,7 @@ use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
 use super::{Binder, Typed, condition, number, row_fields, unsupported};
 use crate::scalar::{Expr, StoredLiterals};
+use crate::syntax::symmetric_bound;
 
 impl Binder<'_> {
     pub(super) fn predicate(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
@@ -75,13 +76,17 @@ impl Binder<'_> {
                 let distinct = Expr::IsDistinct(self.comparable_pair(Purpose::Equality, left, right)?);
                 Ok(condition(distinct, matches!(expr, IsNotDistinctFrom(..))))
             }
+            Between { expr, negated, low, high } if let Some(low) = symmetric_bound(low) => {
+                let (before, value, low, high) = (self.nodes, self.bind(expr)?, self.bind(low)?, self.bind(high)?);
+                self.allow_copies(self.nodes - before, 3)?;
+                let forward = self.between(value.clone(), low.clone(), high.clone())?;
+                Ok(condition(Expr::Or(vec![forward, self.between(value, high, low)?]), *negated))
+            }
             Between { expr, negated, low, high } => {
                 let (before, value) = (self.nodes, self.bind(expr)?);
                 self.allow_copies(self.nodes - before, 1)?;
                 let (low, high) = (self.bind(low)?, self.bind(high)?);
-                let above = self.compare(value.clone(), Comparison::GreaterOrEqual, low)?;
-                let below = self.compare(value, Comparison::LessOrEqual, high)?;
-                Ok(condition(Expr::And(vec![above, below]), *negated))
+                Ok(condition(self.between(value, low, high)?, *negated))
             }
             Like { negated, any: false, expr, pattern, escape_char } => {
                 self.like("~~", expr, pattern, escape_char.as_deref(), *negated)
@@ -91,6 +96,11 @@ impl Binder<'_> {
             }
             _ => Err(unsupported(expr)),
         }
+    }
+
+    fn between(&mut self, value: Typed, low: Typed, high: Typed) -> SqlResult<Expr> {
+        let above = self.compare(value.clone(), Comparison::GreaterOrEqual, low)?;
+        Ok(Expr::And(vec![above, self.compare(value, Comparison::LessOrEqual, high)?]))
     }
 
     fn is(&mut self, value: &ast::Expr, truth: Option<bool>, negated: bool) -> SqlResult<Typed> {

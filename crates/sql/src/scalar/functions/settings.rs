@@ -5,6 +5,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Body, Function, Volatility, text};
 use crate::setting::SettingChange;
+use crate::statement::Context;
 
 const CHANGES_MAX: usize = 1024;
 
@@ -23,17 +24,26 @@ const fn function(
     Function { name, arguments, returns: Text, volatility, body: Some(body) }
 }
 
+/// The session's value of a setting. Fails if it has none here, and may have one on the source.
+pub(super) fn value_of<'a>(name: &str, context: &'a Context) -> SqlResult<Option<&'a str>> {
+    let value = context.setting(name);
+    if value.is_some() || !context.settings.as_ref().is_some_and(|settings| settings.is_withheld(name)) {
+        return Ok(value);
+    }
+    Err(SqlError::unsupported(format_args!("reading {name} from the source's configuration"))
+        .with_detail(
+            "The server's files set it, or the decoder may not read them and no function, view or policy names it.",
+        )
+        .with_hint("Give it a value with SET, or with ALTER DATABASE on the source."))
+}
+
 fn current(a: Arguments<'_>) -> SqlResult<Value> {
     let name = a.text(0)?;
     if a.context.setting_changes.lock().iter().any(|change| change.name.eq_ignore_ascii_case(name)) {
         return Err(SqlError::unsupported("reading a setting in the statement that changes it"));
     }
-    match a.context.setting(name) {
+    match value_of(name, a.context)? {
         Some(value) => text(value),
-        None if a.context.settings.as_ref().is_some_and(|settings| settings.is_withheld(name)) => {
-            Err(SqlError::unsupported(format_args!("reading {name} from the source's configuration"))
-                .with_hint("Give it a value with SET, or with ALTER DATABASE on the source."))
-        }
         // The source has many settings that we lack. A name with a dot is none of those.
         None if a.values.get(1) == Some(&Value::Bool(true)) && (name.contains('.') || !a.context.has_source()) => {
             Ok(Value::Null)

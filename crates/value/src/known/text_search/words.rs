@@ -31,6 +31,9 @@ impl<'a> Configuration<'a> {
     /// The built-in one of this name.
     pub fn named(name: &str, locale: &'a Locale) -> SqlResult<Configuration<'a>> {
         match &*name.strip_prefix("pg_catalog.").unwrap_or(name).to_ascii_lowercase() {
+            known if locale.overrides.have_altered_text_search(known) => Err(SqlError::unsupported(format_args!(
+                "the text search configuration \"{name}\", which the source has altered,"
+            ))),
             known @ ("simple" | "english") => Ok(Configuration { is_english: known == "english", locale }),
             _ => Err(SqlError::unsupported(format_args!("the text search configuration \"{name}\""))),
         }
