@@ -32,6 +32,7 @@ mod pool;
 mod scan;
 #[cfg(test)]
 mod tests;
+mod third_plan;
 
 use std::ops::Range;
 use std::path::Path;
@@ -45,23 +46,25 @@ use freshet_sql::plan::Explain;
 use freshet_sql::routines::{CallsGuard, Frame};
 use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature, TakeRows};
 use freshet_types::database::View;
-use freshet_types::{Fault, SqlResult, Type, Value};
+use freshet_types::{Fault, SqlError, SqlResult, Type, Value};
 use sqlparser::ast;
 
 use self::columns::Reader;
 use self::engine::{Batches, Engine};
+use self::error::blames_data;
+use self::third_plan::ThirdPlan;
 
 /// Rows handed over at a time.
 const ROWS_MAX: usize = 1024;
 
 pub struct Reports {
-    engine: Engine,
+    engine: Arc<Engine>,
 }
 
 impl Reports {
     /// `memory_bytes` is for all queries together. `spill_dir` is emptied.
     pub fn new(memory_bytes: u64, threads: usize, spill_dir: &Path) -> Result<Reports, Fault> {
-        Ok(Reports { engine: Engine::new(memory_bytes, threads, spill_dir)? })
+        Ok(Reports { engine: Engine::new(memory_bytes, threads, spill_dir)?.into() })
     }
 
     /// For memory that is held outside any query, and that queries are to do without.
@@ -90,13 +93,27 @@ impl QueryEngine for Reports {
         row_reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>> {
         let (frame, calls) = Frame::of_report(view.clone());
-        let report = bind::bind(statement, parameters, view, &Context { frame, ..context.clone() })?;
+        let framed = Context { frame, ..context.clone() };
+        let report = bind::bind(statement, parameters, view.clone(), &framed, None)?;
+        let third_plan = (report.has_third_plan && !row_reservation.is_for_a_write()).then(|| {
+            Box::new(ThirdPlan {
+                engine: self.engine.clone(),
+                statement: statement.clone(),
+                parameters: parameters.to_vec(),
+                view,
+                context: framed,
+                row_reservation: row_reservation.clone(),
+                interrupt: calls.interrupt(),
+            })
+        });
         let batches = Some(self.engine.start(report.plan, row_reservation, context));
         Ok(Box::new(Rows {
             columns: report.columns,
             explain: report.explain,
             batches,
             unread: None,
+            third_plan,
+            first_error: None,
             _calls: Some(calls),
         }))
     }
@@ -110,11 +127,12 @@ impl QueryEngine for Reports {
         take: TakeRows<'_>,
     ) -> SqlResult<Vec<OutputColumn>> {
         engine::on_own_thread(&context.interrupt, async || {
-            let bind::Report { plan, columns, explain } = bind::bind(statement, parameters, view, context)?;
+            let bind::Report { plan, columns, explain, .. } = bind::bind(statement, parameters, view, context, None)?;
             // The caller may hold memory for wide rows itself, so this must not wait for that for ever.
             let batches =
                 Some(self.engine.start_nested(plan, RowReservation::new(context.memory.clone(), true), context));
-            let mut rows = Rows { columns, explain, batches, unread: None, _calls: None };
+            let mut rows =
+                Rows { columns, explain, batches, unread: None, third_plan: None, first_error: None, _calls: None };
             while let Some(next) = rows.next().await?
                 && take(next)?
             {}
@@ -144,7 +162,28 @@ struct Rows {
     explain: Option<Explain>,
     batches: Option<Batches>,
     unread: Option<(RecordBatch, Range<usize>)>,
+    /// Kept until the first batch comes.
+    third_plan: Option<Box<ThirdPlan>>,
+    /// The error for which the third plan was started.
+    first_error: Option<SqlError>,
     _calls: Option<CallsGuard>,
+}
+
+impl Rows {
+    async fn next_batch(&mut self) -> SqlResult<Option<RecordBatch>> {
+        let Some(batches) = &mut self.batches else { return Ok(None) };
+        loop {
+            match (batches.next().await, self.third_plan.take()) {
+                (Err(error), Some(third_plan)) if blames_data(&error) => {
+                    let Ok(again) = third_plan.start() else { return Err(error) };
+                    batches.replace_with(again);
+                    self.first_error = Some(error);
+                }
+                (Err(error), _) if !blames_data(&error) => return Err(self.first_error.take().unwrap_or(error)),
+                (outcome, _) => return outcome,
+            }
+        }
+    }
 }
 
 #[async_trait]
@@ -171,10 +210,12 @@ impl QueryRows for Rows {
                 }));
             }
             self.unread = None;
-            let Some(batches) = &mut self.batches else { return Ok(None) };
-            match batches.next().await? {
+            match self.next_batch().await? {
                 Some(batch) => self.unread = Some((batch.clone(), 0..batch.num_rows())),
-                None => self.batches = None,
+                None => {
+                    self.batches = None;
+                    return Ok(None);
+                }
             }
         }
     }

@@ -51,7 +51,7 @@ pub fn may_fail_late(plan: &LogicalPlan) -> bool {
 }
 
 /// Whether a second run of it would find what the first has done.
-fn has_effects(plan: &LogicalPlan) -> bool {
+pub fn has_effects(plan: &LogicalPlan) -> bool {
     let acts = |expr: &Expr| {
         Ok(matches!(expr, Expr::ScalarFunction(call)
             if matches!(call.name(), "pg_cancel_backend" | "pg_terminate_backend" | "set_config")))

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use super::shared::{count_nodes, kept_scan};
 use crate::functions::deferred::is_deferred;
 use crate::functions::operation::Operation;
+use crate::functions::per_row::PER_ROW;
 
 /// A subquery has a copy of all that it has been moved above, and of the subqueries that guard it. A query that is refused after that
 /// is bound again without those copies.
@@ -77,7 +78,7 @@ pub fn can_fail(expr: &Expr) -> bool {
         Ok(match node {
             Expr::ScalarFunction(call) => match call.func.inner().downcast_ref::<Operation>() {
                 Some(operation) => operation.can_fail(&call.args),
-                None => is_deferred(node) || matches!(call.name(), "only" | "alike" | "raised"),
+                None => is_deferred(node) || matches!(call.name(), "only" | "alike" | "raised" | PER_ROW),
             },
             Expr::ScalarSubquery(subquery) => value_can_fail(&subquery.subquery),
             Expr::Exists(test) => rows_can_fail(&test.subquery.subquery),

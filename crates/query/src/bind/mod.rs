@@ -69,11 +69,14 @@ use self::scope::Scope;
 pub use self::shared::ROWS_MAX;
 pub use self::window::row_number;
 use super::error::Explained;
+use crate::functions::per_row::Runner;
 
 pub struct Report {
     pub plan: LogicalPlan,
     pub columns: Vec<OutputColumn>,
     pub explain: Option<Explain>,
+    /// Whether a [third plan](crate::third_plan) would differ, and may be run after this one.
+    pub has_third_plan: bool,
 }
 
 struct Binder<'a> {
@@ -104,6 +107,10 @@ struct Binder<'a> {
     has_outer_join: bool,
     /// Whether some table is read under row security.
     has_policy: bool,
+    /// Given for a [third plan](crate::third_plan), whose subqueries it runs.
+    runner: Option<Runner>,
+    /// Whether a join has been made of a subquery that a third plan would run for each row.
+    has_joined_subquery: bool,
     copying: Copying,
     /// Whether the query has been found too large without that.
     keeps_rows: bool,
@@ -129,14 +136,17 @@ pub fn describe(
     Ok(Signature { parameters: binder.parameter_types.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns })
 }
 
+/// The plan of a statement. With a `runner` it is the [third plan](crate::third_plan).
 pub fn bind(
     statement: &ast::Statement,
     parameters: &[(Type, Value)],
     view: Arc<dyn View>,
     context: &Context,
+    runner: Option<Runner>,
 ) -> SqlResult<Report> {
     let context = &context.with_catalog(view.clone());
     let mut binder = Binder::new(view, context, parameters, parameters.iter().map(|(ty, _)| Some(*ty)).collect());
+    binder.runner = runner;
     let report = binder.statement(statement)?;
     match binder.parameter_types.len() {
         last if last > parameters.len() => Err(no_parameter(format_args!("${last}"))),
@@ -169,6 +179,8 @@ impl<'a> Binder<'a> {
             unread_outputs: None,
             has_outer_join,
             has_policy: false,
+            runner: None,
+            has_joined_subquery: false,
             copying: Copying::Allowed,
             keeps_rows: false,
             has_doubtful_using: false,
@@ -201,7 +213,7 @@ impl<'a> Binder<'a> {
                     _ => return report,
                 };
                 let fresh = Binder::new(self.view.clone(), self.context, self.parameters, declared.clone());
-                *self = Binder { copying, keeps_rows, equates_using, ..fresh };
+                *self = Binder { copying, keeps_rows, equates_using, runner: self.runner.take(), ..fresh };
             },
         )
     }
@@ -214,11 +226,13 @@ impl<'a> Binder<'a> {
                 true => self.withheld_plan(options)?,
                 false => build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?,
             };
-            return Ok(Report { plan, columns: options.columns(), explain });
+            return Ok(Report { plan, columns: options.columns(), explain, has_third_plan: false });
         }
         let relation = self.with_oids_as_names(relation)?;
         let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
-        Ok(Report { plan: self.finish(relation.plan)?, columns: columns.collect(), explain })
+        let plan = self.finish(relation.plan)?;
+        let has_third_plan = self.has_joined_subquery && !failures::has_effects(&plan);
+        Ok(Report { plan, columns: columns.collect(), explain, has_third_plan })
     }
 
     /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a

@@ -26,7 +26,8 @@ use super::guards::{Copying, Guards, can_fail, first_known, rows_can_fail, value
 use super::lower::{is_repeatable, is_small};
 use super::places::is_shuffled;
 use super::relation::{build, extend, filtered};
-use super::shared::{count_nodes, is_volatile, share, varies_anywhere};
+use super::scope::columns_used;
+use super::shared::{count_nodes, is_volatile, reads_work_table, share, varies_anywhere};
 use super::{Binder, refuse};
 use crate::dependencies::erase_dependencies;
 use crate::error::{Explained, external};
@@ -34,6 +35,7 @@ use crate::functions::any_value::any_value;
 use crate::functions::deferred::{Failure, is_deferred};
 use crate::functions::only::only;
 use crate::functions::operation::Operation;
+use crate::functions::per_row::{Runner, per_row, with_placeholders};
 
 /// A subquery that is guarded by another copies that one's plan, and so a chain of them would double at each step.
 const COPIED_TABLES_MAX: usize = 24;
@@ -132,9 +134,12 @@ impl Binder<'_> {
                 Expr::Not(test) => (&**test, false),
                 test => (test, true),
             };
+            let uses_row = !columns_used(test).is_empty();
+            self.has_joined_subquery |= uses_row;
+            let is_join = !uses_row || self.runner.is_none();
             let matches = match test {
-                Expr::Exists(test) => (*test.subquery.subquery).clone(),
-                Expr::SetComparison(any) => match self.spell_out(any, &mut outer, &Guards::default())? {
+                Expr::Exists(test) if is_join => (*test.subquery.subquery).clone(),
+                Expr::SetComparison(any) if is_join => match self.spell_out(any, &mut outer, &Guards::default())? {
                     Spelling::Parts { matches, unknown } => {
                         if !wanted {
                             rest.push(!self.replace(unknown, Some(&mut outer), &Guards::default())?);
@@ -270,7 +275,24 @@ impl Binder<'_> {
         }
         let inner = erase_dependencies(inner).explained()?.data;
         let (rows, value) = self.only_value(inner)?;
+        if let Some((runner, outer)) = self.runner.clone().zip(outer.as_deref()).filter(|_| stands_apart(&rows)) {
+            return self.per_row(rows, value, outer, runner);
+        }
+        self.has_joined_subquery = true;
         self.left_join(outer, rows, guards).map(|()| value)
+    }
+
+    /// The `value` of the one row that `rows` may have, as a function of the outer columns that they use.
+    fn per_row(&mut self, rows: LogicalPlan, value: Expr, outer: &Outer, runner: Runner) -> SqlResult<Expr> {
+        let value = self.attribute("value", Type::Bool).defined_as(value);
+        let (plan, references) = with_placeholders(build(rows, |plan| plan.project([value]))?)?;
+        // The rows that are kept so far belong to the query around it.
+        let kept = std::mem::take(&mut self.kept);
+        let plan = self.finish(plan)?;
+        self.kept = kept;
+        let own = |id: &Column| outer.joined.schema().has_column(id).then(|| id.clone().into());
+        let operands = references.into_iter().map(|reference| localize(reference, own)).collect::<SqlResult<_>>()?;
+        Ok(per_row(plan, operands, runner))
     }
 
     /// At most one row, and how to get a scalar subquery's value from it.
@@ -294,7 +316,7 @@ impl Binder<'_> {
 
     fn has_rows(&mut self, inner: LogicalPlan, outer: Option<&mut Outer>, guards: &Guards) -> SqlResult<Expr> {
         let mut inner = self.unnest(inner)?;
-        if !is_correlated(&inner) {
+        if !is_correlated(&inner) || self.runner.is_some() {
             inner = build(inner, |plan| plan.limit(0, Some(1)))?;
         }
         let rows = self.attribute("rows", Type::Int8).defined_as(count(lit(1)));
@@ -368,6 +390,12 @@ impl Binder<'_> {
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, JoinType::Left, on))?;
         Ok(())
     }
+}
+
+/// Whether `plan` may run as a query of its own: it shares no rows with the one around it, and equal values give equal results.
+fn stands_apart(plan: &LogicalPlan) -> bool {
+    let shares_rows = count_nodes(plan, |node| matches!(node, LogicalPlan::MaterializedCte(_))) > 0;
+    !shares_rows && !reads_work_table(plan) && !is_volatile(plan)
 }
 
 pub fn is_guarding_coalesce(call: &ScalarFunction) -> bool {

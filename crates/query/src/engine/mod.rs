@@ -68,6 +68,7 @@ use datafusion::execution::{SendableRecordBatchStream, SessionState, SessionStat
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
+use freshet_sql::interrupt::Interrupt;
 use freshet_sql::memory::{Claim, RowReservation};
 use freshet_sql::statement::{Ahead, Context};
 use freshet_sql::threads::Background;
@@ -105,6 +106,7 @@ use self::window_memory::charge_windows;
 use self::windows::stream_windows;
 use crate::bind::{carry_failures, may_fail_late};
 use crate::error::{Explained, blames_data, panicked};
+use crate::functions::per_row::Runner;
 use crate::joins::Samples;
 use crate::patience::while_wanted;
 use crate::pool::{Pool, SPILLS_LATE};
@@ -230,6 +232,12 @@ impl Batches {
         Ok(Some(batch))
     }
 
+    /// Goes on with another run of the same statement, after this one has failed.
+    pub fn replace_with(&mut self, mut again: Batches) {
+        again.keeps_place = self.keeps_place;
+        *self = again;
+    }
+
     pub fn ahead(&self) -> Ahead {
         self.ahead
     }
@@ -282,16 +290,35 @@ impl Engine {
     }
 
     pub fn start(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, context: &Context) -> Batches {
-        self.start_on(&self.planners, plan, row_reservation, context, 0)
+        self.shared.start_on(&self.planners, plan, row_reservation, context, 0)
     }
 
     /// Starts a function's query in the runtime of [`on_own_thread`].
     pub fn start_nested(&self, plan: LogicalPlan, row_reservation: Arc<RowReservation>, context: &Context) -> Batches {
-        self.start_on(&Handle::current(), plan, row_reservation, context, context.frame.depth)
+        self.shared.start_on(&Handle::current(), plan, row_reservation, context, context.frame.depth)
     }
 
+    /// Runs subqueries from within a query's expressions, each as a function's query would be run.
+    pub fn runner(&self, context: &Context, interrupt: Interrupt) -> Runner {
+        let (shared, context) = (self.shared.clone(), context.clone());
+        Arc::new(move |plan| {
+            on_own_thread(&interrupt, async || {
+                let row_reservation = RowReservation::new(context.memory.clone(), true);
+                let mut batches = shared.start_on(&Handle::current(), plan, row_reservation, &context, 1);
+                while let Some(batch) = batches.next().await? {
+                    if batch.num_rows() > 0 {
+                        return Ok(Some(batch));
+                    }
+                }
+                Ok(None)
+            })
+        })
+    }
+}
+
+impl Shared {
     fn start_on(
-        &self,
+        self: &Arc<Self>,
         runtime: &Handle,
         plan: LogicalPlan,
         row_reservation: Arc<RowReservation>,
@@ -299,7 +326,7 @@ impl Engine {
         call_depth: u32,
     ) -> Batches {
         let (sender, batches) = mpsc::channel(BATCHES_AHEAD_MAX);
-        let (shared, cancellation) = (self.shared.clone(), Cancellation::default());
+        let (shared, cancellation) = (self.clone(), Cancellation::default());
         let (out, has_given_rows) = (sender.clone(), false.into());
         let query = Arc::new(Query {
             shared,

@@ -42,6 +42,7 @@ pub mod only;
 pub mod operation;
 pub mod ordinal;
 pub mod pairs;
+pub mod per_row;
 pub mod percentile;
 pub mod pinned;
 pub mod rows_of;

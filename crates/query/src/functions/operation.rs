@@ -24,6 +24,7 @@ use freshet_types::{Numeric, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic::{Divide, Modulo};
 use freshet_value::typing::is_integer;
 
+use super::per_row::PER_ROW;
 use crate::collator::Collator;
 use crate::columns::{self, Builder, Reader, data_type};
 use crate::error::{external, out_of_memory};
@@ -225,9 +226,9 @@ impl ScalarUDFImpl for Operation {
 /// queries for such a row, or never end.
 pub fn may_be_tried(value: &Arc<dyn PhysicalExpr>) -> bool {
     let is_routine = |node: &Arc<dyn PhysicalExpr>| {
-        let operation =
-            node.downcast_ref::<ScalarFunctionExpr>().and_then(|call| call.fun().inner().downcast_ref::<Operation>());
-        operation.is_some_and(|operation| matches!(operation.node, scalar::Expr::Routine(..)))
+        let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() else { return false };
+        let operation = call.fun().inner().downcast_ref::<Operation>();
+        call.name() == PER_ROW || operation.is_some_and(|operation| matches!(operation.node, scalar::Expr::Routine(..)))
     };
     matches!(value.exists(|node| Ok(node.is_volatile_node() || is_routine(node))), Ok(false))
 }

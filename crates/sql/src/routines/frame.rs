@@ -56,6 +56,13 @@ struct Results {
 /// Ends a report's calls when it is dropped. They run on other threads, which cannot be aborted.
 pub struct CallsGuard(Interrupt);
 
+impl CallsGuard {
+    /// The interrupt that dropping the guard raises.
+    pub fn interrupt(&self) -> Interrupt {
+        self.0.clone()
+    }
+}
+
 impl Drop for CallsGuard {
     fn drop(&mut self) {
         self.0.raise();

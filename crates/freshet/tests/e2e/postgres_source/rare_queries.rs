@@ -645,10 +645,38 @@ async fn a_column_of_a_long_answer_is_not_computed_for_a_dropped_row() {
 
 #[tokio::test]
 async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row() {
-    let queries = [
+    let query =
         "WITH found AS (SELECT id, (SELECT id FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1) AS other FROM shares)
-            SELECT other FROM found WHERE id = 1",
+            SELECT other FROM found WHERE id = 1";
+    let subqueries = [
+        "(SELECT id FROM wanted ORDER BY id / units DESC, id LIMIT 1)",
+        "(SELECT count(*) FROM wanted GROUP BY id * 0 / units)",
+        "(SELECT max(r) FROM (SELECT rank() OVER (ORDER BY id / units) AS r FROM wanted) AS ranked)",
+        "(SELECT count(*) FROM wanted a JOIN wanted b ON a.id / units = b.id)",
+        "ARRAY(SELECT id FROM wanted WHERE id = 3 * note::int ORDER BY 1 LIMIT 5)",
+        "EXISTS (SELECT FROM wanted WHERE id = note::int LIMIT 3)",
+        "21 IN (SELECT id FROM wanted WHERE id = 3 * note::int GROUP BY id)",
+        "(SELECT sum((SELECT b.id FROM wanted b WHERE b.id = a.id / units LIMIT 1)) FROM wanted a)",
     ];
+    let (trio, mut answers) = (Trio::start(&format!("{SHARES}; {PARTS}")).await, Vec::new());
+    answers.push(Answers::to(&trio, &[query]).await);
+    for subquery in subqueries {
+        let found = format!("SELECT other FROM (SELECT id, {subquery} AS other FROM shares) AS found");
+        for rest in ["WHERE id = 1", "JOIN wanted USING (id) ORDER BY id"] {
+            answers.push(Answers::to(&trio, &[&format!("{found} {rest}")]).await);
+        }
+        // A row that is read still fails.
+        let failing = ask(&trio.replica.url(), &[&format!("{found} WHERE id = 10")]).await.unwrap();
+        assert!(failing.as_ref().is_err_and(|error| error.starts_with("22")), "{subquery}: {failing:?}");
+    }
+    assert_right(&answers);
+}
+
+#[tokio::test]
+async fn a_key_of_a_lateral_subquery_is_not_computed_for_a_dropped_row() {
+    let queries = ["SELECT other FROM (SELECT id, other FROM shares LEFT JOIN LATERAL (
+            SELECT id AS other FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1
+        ) AS first ON true) AS found WHERE id = 1"];
     let answers = answers(&format!("{SHARES}; {PARTS}"), &queries).await;
     expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Always, async {
         assert_right_or_refused(&answers)
