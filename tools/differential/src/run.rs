@@ -63,7 +63,8 @@ pub async fn run(options: &Options) -> Result<Tally> {
     for seed in options.seeds.clone().take_while(|_| began.elapsed() < options.time_max) {
         let dice = &mut StdRng::seed_from_u64(seed);
         let values = Values::draw(&writer.source, dice).await?;
-        writer.write(&values.refill(dice)).await?;
+        // Policies thin the tables out, and empty some.
+        writer.write(&values.refill(options.draws_rights, dice)).await?;
         let long_table = (options.schedule != Schedule::Plain).then(|| pick(&LONG_TABLES, dice));
         let mut migrated: Vec<&Table> = Vec::new();
         if let Some(long) = long_table {

@@ -42,12 +42,12 @@ impl Values {
         pick::<String>(&self.0[&(&*family.ty, &*family.name)], dice)
     }
 
-    /// Empties every table, and fills most of them again.
-    pub fn refill(&self, dice: &mut StdRng) -> String {
+    /// Empties every table, and fills most of them again, or all of them if `is_full`.
+    pub fn refill(&self, is_full: bool, dice: &mut StdRng) -> String {
         let mut statements = String::new();
         for table in TABLES.iter() {
             statements += &format!("DELETE FROM {};\n", table.name);
-            for id in 0..dice.random_range(0..=2 * IDS).min(IDS) {
+            for id in 0..if is_full { IDS } else { dice.random_range(0..=2 * IDS).min(IDS) } {
                 statements += &self.insert(table, id, dice);
             }
         }
