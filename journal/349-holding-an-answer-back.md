@@ -21,4 +21,4 @@ If the second plan is then refused or runs out of memory, the first runs again u
 A value that is a key of a sort, a group or a join still fails at once. The rule that would mend it is not another case in the second plan, but a third
 plan: run the correlated subquery as PostgreSQL does, once for each outer row that reads it, as a nested statement like a call of
 [a source's function](338-the-sources-functions.md). It is exact by construction. It costs a statement for each row, so a large query that really fails at its last row would
-run for hours, unless the third plan has a budget of rows after which the first error stands. That is the next thing to try.
+run for hours, unless the third plan has a budget of rows after which the first error stands. That has [since been built](420-a-third-plan.md).

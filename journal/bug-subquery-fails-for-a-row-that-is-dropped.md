@@ -13,7 +13,8 @@
   Of 857 random queries with such keys, 200 were answered, where 2 of 462 had been. Each answer was PostgreSQL's, whichever of five values stood in there for a failure.
   A [short query](283-from-as-a-tree.md) runs a subquery only for the rows that reach it, so only reports still have the bug.
   A long answer is [held back, or begins again on the second plan](349-holding-an-answer-back.md), before any row is sent.
-- **What is left:** The second plan too
+  If that fails too, [a third plan](420-a-third-plan.md) runs each correlated subquery of an expression once for each outer row.
+- **What is left:** There is no third plan for `LATERAL`, in a function or a write, past 1,000 runs, or for a subquery that is volatile or shares rows with the query around it. There the second plan
   fails at once in any other join's key, as under a subquery's `LIMIT` or `GROUP BY`, in a key of a sort, a group or a window, the subquery of an `EXISTS` or `IN` in `WHERE`, and a
   value that a further subquery uses. So does the condition of a subquery with a `LIMIT` in a fenced view. A write's query holds no rows back. A query that [acts](bug-second-plan-acts-twice.md) has no second plan.
 - **What a fix needs:** To carry failures in the first plan would compute every expression twice, and hide it from the planner.
@@ -21,5 +22,6 @@
   Beyond that the join would have to try each pair, so a large query that really fails would run for hours instead.
 - **Test:** `a_key_that_a_subquery_looks_up_fails_only_where_its_result_is_read`, `a_subquery_is_not_computed_for_rows_that_a_later_step_removes` and `a_subquery_is_not_computed_for_rows_that_an_outer_join_or_the_reader_of_a_with_query_removes`
   in `crates/freshet/tests/e2e/postgres_source/rare_queries.rs` show what is mended.
-  So does `a_column_of_a_long_answer_is_not_computed_for_a_dropped_row`. `a_key_of_a_subquery_is_not_computed_for_a_dropped_row` is marked as expected to fail. Its subquery now has a `LIMIT`, since it is answered without one.
+  So does `a_column_of_a_long_answer_is_not_computed_for_a_dropped_row`. `a_key_of_a_subquery_is_not_computed_for_a_dropped_row` has the third plan.
+  `a_key_of_a_lateral_subquery_is_not_computed_for_a_dropped_row` is marked as expected to fail.
 - **Cost:** The joins and conditions that a subquery is moved above are computed once more for it, and the rows of a limit are kept. Not measured.
