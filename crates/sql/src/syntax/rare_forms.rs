@@ -67,8 +67,8 @@ fn enclose_bound(tokens: &mut [TokenWithSpan], between: usize, added: &mut Addit
     }
     is_word(&tokens[word], "symmetric").then_some(())?;
     let mut depth = 0_usize;
-    for at in word + 1..tokens.len() {
-        match (&tokens[at].token, keyword_of(&tokens[at])) {
+    for (at, it) in tokens.iter().enumerate().skip(word + 1) {
+        match (&it.token, keyword_of(it)) {
             (Token::LParen | Token::LBracket, _) | (_, CASE) => depth += 1,
             (Token::RParen | Token::RBracket, _) | (_, END) => depth = depth.checked_sub(1)?,
             (_, BETWEEN) if depth == 0 => break,
