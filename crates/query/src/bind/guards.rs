@@ -11,8 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::shared::{count_nodes, kept_scan};
 use crate::functions::deferred::is_deferred;
-use crate::functions::operation::Operation;
-use crate::functions::per_row::PER_ROW;
+use crate::functions::operation::{Operation, PER_ROW};
 
 /// A subquery has a copy of all that it has been moved above, and of the subqueries that guard it. A query that is refused after that
 /// is bound again without those copies.

@@ -24,13 +24,15 @@ use freshet_types::{Numeric, SqlResult, Type, Value};
 use freshet_value::arithmetic::Arithmetic::{Divide, Modulo};
 use freshet_value::typing::is_integer;
 
-use super::per_row::PER_ROW;
 use crate::collator::Collator;
 use crate::columns::{self, Builder, Reader, data_type};
 use crate::error::{external, out_of_memory};
 use crate::kernels;
 use crate::kernels::days::Days;
 use crate::kernels::repeats::Repeats;
+
+/// The name in a plan of a [subquery that runs for each row](super::per_row).
+pub const PER_ROW: &str = "subquery per row";
 
 /// A literal is copied for each row of a batch where no bound sees it, so long ones are not made.
 const FOLDED_BYTES_MAX: usize = 4096;

@@ -20,11 +20,9 @@ use freshet_types::SqlResult;
 use freshet_types::change::ROW_BYTES_MAX;
 use parking_lot::Mutex;
 
-use super::operation::check_typed;
+use super::operation::{PER_ROW, check_typed};
 use crate::error::{Explained, external, out_of_memory};
 
-/// The function's name in a plan.
-pub const PER_ROW: &str = "subquery per row";
 /// For one run's values and result together. The runner bounds the number of runs.
 const REMEMBERED_BYTES_MAX: usize = 1024;
 
