@@ -47,6 +47,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 
 ## Wrong answers
 
+- Fixed: [A function's body in the standard's form took its arguments' collation](bug-standard-body-takes-its-arguments-collation.md)
 - Fixed: [As a fresh copy ended, a replica said that its tables did not exist](bug-fresh-copy-is-ready-before-it-shows.md)
 - Fixed: [A new sequence "did not exist" for a moment](bug-new-sequence-does-not-exist.md)
 - Fixed: [A domain's new constraint reached functions late](bug-domains-constraint-reaches-functions-late.md)

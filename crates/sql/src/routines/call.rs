@@ -47,6 +47,13 @@ pub struct RoutineCall {
 }
 
 impl RoutineCall {
+    /// The collation of the function's parameters. A body in the standard's form, `RETURN …` or `BEGIN ATOMIC …`, was
+    /// analysed when it was made, and so takes none from the arguments.
+    pub(crate) fn collation_in_body(&self) -> Derivation {
+        let is_standard = ["RETURN", "BEGIN ATOMIC"].iter().any(|start| self.routine.body.starts_with(start));
+        if is_standard && self.routine.language == "sql" { Derivation::Default } else { self.collation.clone() }
+    }
+
     pub(crate) fn new(
         routine: Arc<Routine>,
         types: Vec<Type>,
@@ -134,7 +141,7 @@ impl RoutineCall {
             context.interrupt = calls.interrupt.clone();
         }
         context.frame.depth += 1;
-        (context.frame.collation, context.frame.types) = (self.collation.clone(), Some(self.named_types.clone()));
+        (context.frame.collation, context.frame.types) = (self.collation_in_body(), Some(self.named_types.clone()));
         context
     }
 }

@@ -934,3 +934,18 @@ async fn forms_that_the_parser_lacks_are_answered() {
     ];
     assert_right(&answers(SHARES, &queries).await);
 }
+
+#[tokio::test]
+async fn a_body_in_the_standards_form_takes_no_collation_from_its_arguments() {
+    let schema = r#"CREATE TABLE words (id int PRIMARY KEY, plain text COLLATE "C", english text COLLATE "en-x-icu");
+        INSERT INTO words VALUES (1, 'a', 'a');
+        CREATE FUNCTION returned(w text) RETURNS bool RETURN w < 'B';
+        CREATE FUNCTION in_block(w text) RETURNS bool BEGIN ATOMIC SELECT w < 'B' WHERE true; END;
+        CREATE FUNCTION quoted(w text) RETURNS bool LANGUAGE sql AS $$SELECT w < 'B'$$"#;
+    let queries = [
+        "SELECT returned(plain), returned(english) FROM words",
+        "SELECT in_block(plain), in_block(english) FROM words",
+        "SELECT quoted(plain), quoted(english) FROM words",
+    ];
+    assert_right(&answers(schema, &queries).await);
+}

@@ -54,7 +54,7 @@ impl Binder<'_> {
             oid: routine.oid,
             arguments: arguments.to_vec(),
             uses,
-            collation: call.collation.weakened(),
+            collation: call.collation_in_body().weakened(),
         });
         let before = (self.sets.len(), self.routine_uses.len(), self.undescribed.take());
         let expr = self.apart(false, &call.named_types, |binder| {
