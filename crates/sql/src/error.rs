@@ -12,6 +12,14 @@ pub fn ambiguous_column(name: &str) -> SqlError {
     SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous"))
 }
 
+/// The error for a column called `name` that no table in scope has. `written` is how the message shows it.
+pub fn undefined_column(name: &str, written: impl Display) -> SqlError {
+    if ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
+        return SqlError::unsupported(format_args!("the system column {name}"));
+    }
+    SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {written} does not exist"))
+}
+
 pub fn no_parameter(placeholder: impl Display) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {placeholder}"))
 }

@@ -6,7 +6,7 @@ use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr_fn::out_ref_col;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
-use freshet_sql::error::ambiguous_column;
+use freshet_sql::error::{ambiguous_column, undefined_column};
 use freshet_sql::namespace::Reference;
 use freshet_sql::routines::is_variable;
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -117,8 +117,7 @@ impl Binder<'_> {
                 }
                 (Some(found), None) => return Ok(seen_from(depth, found.if_granted()?)),
                 _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
-                    let message = format!("column {}.{name} does not exist", table.table);
-                    return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+                    return Err(undefined_column(&name, format_args!("{}.{name}", table.table)));
                 }
                 _ => {}
             }
@@ -137,7 +136,7 @@ impl Binder<'_> {
         Err(match table {
             Some(table) => table.not_in_from(),
             None if self.scopes.iter().any(is_table) => SqlError::unsupported("using a whole row as a value"),
-            None => SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),
+            None => undefined_column(&name, format_args!("\"{name}\"")),
         })
     }
 }

@@ -11,6 +11,7 @@ mod cursors;
 mod depth;
 mod dialect;
 mod expansions;
+mod lacking;
 mod lists;
 mod print;
 mod rare_forms;
@@ -149,7 +150,8 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let has_set_config = set_config::is_named(&tokens);
     let mut words = Words::new(tokens);
     let mut data = |words: &mut Words| {
-        let mut tree = words.statement().map_err(|error| dialect::other_ddl(statement).unwrap_or(error))?;
+        let refusal = || dialect::other_ddl(statement).or_else(|| lacking::refusal(statement));
+        let mut tree = words.statement().map_err(|error| refusal().unwrap_or(error))?;
         words.end()?;
         if maybe_deep {
             depth::check_tree(&tree)?;

@@ -5,6 +5,7 @@
 //! | `x BETWEEN SYMMETRIC a AND b` | `x BETWEEN SYMMETRIC (a) AND b`, which is [taken for a call](symmetric_bound) |
 //! | `x IN ((SELECT 4), 7)` | `x IN (COALESCE((SELECT 4)), 7)` |
 //! | `SELECT WHERE c` | `SELECT FROM (SELECT 1) AS "no table" WHERE c` |
+//! | `'1 day'::interval PRECEDING` | `('1 day'::interval) PRECEDING` |
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ pub fn spell_out(tokens: &mut Vec<TokenWithSpan>) {
             BETWEEN => _ = enclose_bound(tokens, at, &mut added),
             IN => _ = enclose_first_member(tokens, at, &mut added),
             SELECT => add_table(tokens, at, &mut added),
+            PRECEDING | FOLLOWING => _ = enclose_frame_offset(tokens, at, &mut added),
             _ => {}
         }
         is_name = keyword == AS || tokens[at].token == Token::Period;
@@ -107,6 +109,19 @@ fn enclose_first_member(tokens: &[TokenWithSpan], keyword: usize, added: &mut Ad
         }
     }
     None
+}
+
+/// The parser allows no cast after a string that begins a frame's offset, though PostgreSQL prints views so.
+fn enclose_frame_offset(tokens: &[TokenWithSpan], keyword: usize, added: &mut Additions) -> Option<()> {
+    let mut before = (0..keyword).rev().filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)));
+    let (cast, string, clause) = (before.nth(1)?, before.next()?, before.next()?);
+    let is_offset = tokens[cast].token == Token::DoubleColon
+        && matches!(tokens[string].token, Token::SingleQuotedString(_))
+        && matches!(keyword_of(&tokens[clause]), ROWS | RANGE | GROUPS | BETWEEN | AND);
+    is_offset.then(|| {
+        added.entry(string).or_default().push('(');
+        added.entry(keyword).or_default().push(')');
+    })
 }
 
 /// The parser takes an empty select list only before FROM.

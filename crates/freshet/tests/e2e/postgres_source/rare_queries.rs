@@ -949,3 +949,33 @@ async fn a_body_in_the_standards_form_takes_no_collation_from_its_arguments() {
     ];
     assert_right(&answers(schema, &queries).await);
 }
+
+#[tokio::test]
+async fn a_view_may_have_a_frame_of_some_days() {
+    let schema = "CREATE TABLE sales (day date PRIMARY KEY, units int);
+        INSERT INTO sales SELECT date '2027-01-01' + n * n, n FROM generate_series(1, 6) n;
+        CREATE VIEW weekly AS SELECT day,
+            sum(units) OVER (ORDER BY day RANGE BETWEEN INTERVAL '7 days' PRECEDING AND '3 days' FOLLOWING) FROM sales";
+    let queries = [
+        "SELECT * FROM weekly ORDER BY day",
+        "SELECT sum(units) OVER (ORDER BY day RANGE '1 week'::interval PRECEDING) FROM sales ORDER BY day",
+    ];
+    assert_right(&answers(schema, &queries).await);
+}
+
+#[tokio::test]
+async fn what_only_postgres_has_is_refused_and_not_called_a_mistake() {
+    let queries = [
+        "SELECT lcm((-2147483648)::int, 0)",
+        "SELECT tableoid::regclass FROM shares",
+        "SELECT s.ctid, count(*) FROM shares s GROUP BY 1",
+        "SELECT xmin FROM shares WHERE id = 1",
+        "SELECT sum(units) OVER (ORDER BY id ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM shares",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) CYCLE n SET again USING path SELECT n FROM r",
+        "SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3))",
+        "SELECT (ROW(1, 2)).*",
+    ];
+    let answers = answers(SHARES, &queries).await;
+    assert_right_or_refused(&answers);
+    assert_right(&answers[..1]);
+}

@@ -215,7 +215,10 @@ fn common_divisor(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn common_multiple(a: Arguments<'_>) -> SqlResult<Value> {
-    let Value::Int(divisor @ 1..) = common_divisor(a)? else { return Ok(Value::Int(0)) };
+    if a.integer(0)? == 0 || a.integer(1)? == 0 {
+        return Ok(Value::Int(0));
+    }
+    let Value::Int(divisor) = common_divisor(a)? else { unreachable!("a divisor of integers is one") };
     fit_integer((a.integer(0)? / divisor).checked_mul(a.integer(1)?).and_then(i64::checked_abs), a.returns)
         .map(Value::Int)
 }
