@@ -10,6 +10,8 @@ use futures::FutureExt;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Shows {
+    /// Always, in a panic whose message has this text. The test fails on any other panic, and on none.
+    Saying(&'static str),
     /// However busy the machine is. The test fails once the bug does not show.
     Always,
     /// It is a race, so the test never fails.
@@ -22,7 +24,15 @@ pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output
     if std::env::var("OPEN_BUGS").is_ok_and(|wanted| wanted == "fail") {
         return promise.await;
     }
-    let is_kept = AssertUnwindSafe(promise).catch_unwind().await.is_ok();
+    let outcome = AssertUnwindSafe(promise).catch_unwind().await;
+    if let (Err(panic), Shows::Saying(text)) = (&outcome, shows) {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        assert!(
+            message.is_some_and(|it| it.contains(text)),
+            "{bug} says {text:?}, but the test failed with {message:?}"
+        );
+    }
+    let is_kept = outcome.is_ok();
     assert!(
         !is_kept || shows == Shows::Sometimes,
         "{bug} did not show. If it is mended, take this marker off, and the bug out of docs/known-issues.md"
