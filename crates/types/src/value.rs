@@ -29,11 +29,17 @@ pub enum Value {
 ///
 /// The infinities and NaN have digits that no number has, chosen so that they sort
 /// as in PostgreSQL, where NaN is the greatest and equals itself. So only arithmetic need know of them.
+///
+/// A `Numeric` is aligned to 8 bytes, and so is every [`Value`]. At an `i128`'s own 16, Rust 1.95
+/// can copy a `Result<Value, _>` to a less aligned stack slot with an instruction that faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C, packed(8))]
 pub struct Numeric {
     pub digits: i128,
     pub scale: u8,
 }
+
+const _: () = assert!(align_of::<Value>() == 8);
 
 impl Numeric {
     pub const PRECISION_MAX: u8 = 38;

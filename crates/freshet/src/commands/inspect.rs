@@ -231,7 +231,7 @@ fn describe_value(value: &Value) -> String {
         Value::Int(value) => value.to_string(),
         Value::Float(value) => value.to_string(),
         Value::Numeric(number) if let Some(special) = number.to_special() => special.to_string(),
-        Value::Numeric(number) => format!("{}e-{}", number.digits, number.scale),
+        Value::Numeric(number) => format!("{}e-{}", { number.digits }, number.scale),
         Value::Text(text) => format!("'{}'", shortened(text.escape_debug())),
         Value::Bytes(bytes) => hex(bytes),
         Value::Date(days) => timestamp(i64::from(*days).saturating_mul(MICROS_PER_DAY)),

@@ -227,9 +227,9 @@ fn common_multiple(a: Arguments<'_>) -> SqlResult<Value> {
 pub fn frame_place(number: &Value) -> SqlResult<i64> {
     let millionths = Arithmetic::Multiply.apply(number, &numeric::from_integer(1_000_000), NUMERIC)?;
     match numeric::round((&millionths).into(), 0, Rounding::Nearest)? {
-        whole @ Value::Numeric(Numeric { digits, .. })
+        whole @ Value::Numeric(number)
             if compare((&whole).into(), (&millionths).into()).is_eq()
-                && let Ok(place) = digits.try_into() =>
+                && let Ok(place) = { number.digits }.try_into() =>
         {
             Ok(place)
         }
