@@ -1,0 +1,1 @@
+//! Migrations and maintenance on the source while a table is being copied.

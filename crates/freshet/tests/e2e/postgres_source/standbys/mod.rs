@@ -1,0 +1,1 @@
+//! A primary and its standbys in one URL: which is followed, what is left on each, and how fresh replicas then are.
