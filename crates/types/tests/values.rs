@@ -52,7 +52,7 @@ fn order((ty, a, b): &(Type, Value, Value)) -> Ordering {
         (Value::Int(a), Value::Int(b)) | (Value::Timestamp(a), Value::Timestamp(b)) => a.cmp(b),
         (Value::Date(a), Value::Date(b)) => a.cmp(b),
         (Value::Float(a), Value::Float(b)) => a.partial_cmp(b).unwrap_or(a.is_nan().cmp(&b.is_nan())),
-        (Value::Numeric(a), Value::Numeric(b)) => a.digits.cmp(&b.digits),
+        (Value::Numeric(a), Value::Numeric(b)) => i128::cmp(&{ a.digits }, &{ b.digits }),
         (Value::Bytes(a), Value::Bytes(b)) => a.cmp(b),
         (Value::Uuid(a), Value::Uuid(b)) => a.cmp(b),
         (Value::Text(a), Value::Text(b)) if *ty == Type::Text => a.cmp(b),
