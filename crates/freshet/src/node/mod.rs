@@ -6,6 +6,7 @@
 mod args;
 mod code_pages;
 pub mod directory;
+mod fatal_signals;
 mod limits;
 pub mod process;
 mod sql;
@@ -53,6 +54,7 @@ impl<R: Send + Sync + 'static> Node<R> {
         status: fn(&R) -> NodeStatus,
     ) -> anyhow::Result<Node<R>> {
         process::abort_on_panic();
+        fatal_signals::log_faults()?;
         let (running, (ask_to_stop, asked_to_stop)) = (Arc::new(RwLock::new(None)), oneshot::channel());
         tokio::spawn(obey(StopSignals::catch()?, running.clone(), ask_to_stop));
         let credentials = args.credentials.dir.as_deref().map(Credentials::read).transpose()?;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::os::fd::AsRawFd;
+use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 
 use freshet_net::status::Role;
@@ -146,6 +147,16 @@ async fn sigterm_keeps_commits_and_drops_open_transactions() {
 
     primary.restart().await;
     assert_eq!(sql(&primary.connect().await, "SELECT id FROM orders").await, ["0"]);
+}
+
+#[tokio::test]
+async fn a_node_that_dies_of_a_fault_says_so() {
+    for (signal, name) in [(Signal::SEGV, "SIGSEGV"), (Signal::BUS, "SIGBUS"), (Signal::ILL, "SIGILL")] {
+        let mut primary = Node::primary(&[]).await;
+        rustix::process::kill_process(primary.pid(), signal).unwrap();
+        assert_eq!(primary.exit().await.signal(), Some(signal.as_raw()));
+        assert_mentions(&primary.log(), &[name]);
+    }
 }
 
 /// It waits for a directory that another has, and says so if that lasts too long.
