@@ -5,6 +5,7 @@
 
 mod budget;
 mod chain;
+mod front_end;
 mod group;
 pub mod link;
 pub mod lockstep;
@@ -22,6 +23,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 pub use chain::{Budgets, Chain};
+pub use front_end::{only_pgoutput, reads_wal};
 pub use group::{FINDING_THE_LEADER, Group, write_url};
 pub use machine::{Machine, Setting};
 pub use node::Node;
@@ -55,8 +57,10 @@ pub fn freshet_at(program: &std::path::Path) -> Command {
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
         command.env_remove(name);
     }
-    // A test that names no front end tests this one, whatever the default is.
-    command.env("FRESHET_READ", "pgoutput").stdin(Stdio::null());
+    if !reads_wal() {
+        command.env("FRESHET_READ", "pgoutput");
+    }
+    command.stdin(Stdio::null());
     command
 }
 

@@ -5,7 +5,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, many_orders};
-use crate::harness::{assert_mentions, freshet, output_of, sql};
+use crate::harness::{assert_mentions, freshet, only_pgoutput, output_of, sql};
 
 const SHIPS: &str = "CREATE TYPE rig AS ENUM ('sloop', 'ketch', 'junk');
     CREATE TABLE ships (id int PRIMARY KEY, rig rig); INSERT INTO ships VALUES (1, 'sloop'), (2, 'ketch');";
@@ -78,6 +78,7 @@ async fn a_key_of_all_columns_may_have_been_doubled_while_it_was_dropped() {
 
 #[tokio::test]
 async fn a_row_keeps_its_label_through_a_chain_of_renames() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(SHIPS).await;
     let launch = |id: u32, rig: &str| format!("INSERT INTO ships VALUES ({id}, '{rig}')");
     let add = |rig: &str| format!("ALTER TYPE rig ADD VALUE '{rig}';");
@@ -135,6 +136,7 @@ async fn labels_that_have_been_renumbered_may_have_been_renamed_before() {
 /// Its copy does not wait for that writer.
 #[tokio::test]
 async fn a_new_partition_may_have_an_open_writer_from_before_a_swap_of_labels() {
+    let _front_end = only_pgoutput();
     let trio =
         Trio::start(&format!("{SHIPS} CREATE TABLE fleet (LIKE ships INCLUDING ALL) PARTITION BY RANGE (id)")).await;
     trio.assert_returns("fleet").await;
@@ -150,6 +152,7 @@ async fn a_new_partition_may_have_an_open_writer_from_before_a_swap_of_labels() 
 
 #[tokio::test]
 async fn an_array_keeps_its_labels_when_the_stream_lags_behind_the_readings() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(&format!("{SHIPS} CREATE TABLE yards (id int PRIMARY KEY, rigs rig[])")).await;
     trio.assert_returns("yards").await;
     let sender = Stopped::new(&trio, "pid IN (SELECT active_pid FROM pg_replication_slots)").await;
@@ -165,6 +168,7 @@ async fn an_array_keeps_its_labels_when_the_stream_lags_behind_the_readings() {
 /// The source prints a label under its present name, whatever the query's snapshot.
 #[tokio::test]
 async fn a_copy_may_have_read_its_rows_while_two_labels_had_each_others_names() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(SHIPS).await;
     trio.assert_returns("ships").await;
     let obstacle = trio.begin("ALTER INDEX ships_pkey SET TABLESPACE pg_default").await;
@@ -255,6 +259,7 @@ async fn a_table_whose_rows_are_known_by_a_regclass_is_set_aside() {
 /// Its commit is in the WAL, and the replica is past that, long before any reading can see it.
 #[tokio::test]
 async fn a_client_reads_its_own_migration_although_that_was_slow_to_show() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(ORDERS).await;
     let replica = trio.catch_up(&trio.replica).await;
     trio.run("ALTER SYSTEM SET synchronous_standby_names = 'absent'").await;
@@ -298,6 +303,7 @@ async fn waiting_cannot_move_a_snapshot_that_is_held() {
 
 #[tokio::test]
 async fn a_table_that_came_and_went_unseen_is_not_said_to_have_been_missing() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(&format!("{ORDERS} CREATE TABLE clock (tick int PRIMARY KEY)")).await;
     trio.assert_returns("clock").await;
     trio.decoder.pause();

@@ -7,7 +7,7 @@ use tokio_postgres::error::SqlState;
 
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Tap, assert_mentions, connect, error_of, output_of, sql, wait_for};
+use crate::harness::{Node, Tap, assert_mentions, connect, error_of, only_pgoutput, output_of, sql, wait_for};
 
 /// So little that the stream soon no longer goes back to the copy.
 pub(super) const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", "20kB"];
@@ -74,6 +74,7 @@ async fn a_new_replica_takes_a_base_backup_from_another_and_only_if_there_is_non
 
 #[tokio::test]
 async fn a_decoder_with_an_old_or_empty_disk_never_gives_out_a_position_twice() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     let saved = trio.decoder.data.with_extension("saved");
     trio.decoder.kill();

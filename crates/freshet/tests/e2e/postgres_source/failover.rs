@@ -9,7 +9,7 @@ use super::promises::{WAL, wait_for_row};
 use super::right_or_refused::ask;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, only_pgoutput, output_of, sql, wait_for};
 
 /// A primary, and its standby.
 pub(super) async fn servers(version: u32) -> (Postgres, Postgres) {
@@ -160,6 +160,7 @@ async fn an_old_primary_that_goes_on_is_left_and_never_returned_to() {
 
 #[tokio::test]
 async fn a_standby_is_followed_while_its_primary_is_idle_or_busy_and_once_it_is_promoted() {
+    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(16).await;
     assert_mentions(&error_of(freshet().args(["source", "check", "--source", &other.url()])), &["--publication"]);
     let both = format!("{},{}", primary.address, other.address);

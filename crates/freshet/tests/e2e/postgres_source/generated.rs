@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Node, Postgres, Relay, assert_mentions, sql};
+use crate::harness::{Node, Postgres, Relay, assert_mentions, only_pgoutput, sql};
 
 const SHARES: &str = "
     CREATE TABLE shares (id int PRIMARY KEY, note text, third int GENERATED ALWAYS AS (id / 3.0) STORED);
@@ -45,6 +45,7 @@ async fn a_stored_column_that_was_given_another_type_is_right_or_refused() {
 
 #[tokio::test]
 async fn so_is_one_that_was_given_it_before_the_first_copy() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(&format!("{SHARES} {RETYPE}")).await;
     assert_refused_until_computed_afresh(&trio).await;
 }

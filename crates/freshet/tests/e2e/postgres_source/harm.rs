@@ -4,7 +4,7 @@ use freshet_types::Lsn;
 
 use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Tap, assert_mentions, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Tap, assert_mentions, freshet, only_pgoutput, output_of, sql, wait_for};
 
 /// The copy is held up in the middle of the table until the migration is over.
 #[tokio::test]
@@ -73,6 +73,7 @@ async fn a_slot_that_holds_too_much_wal_is_given_up() {
 /// The copy needs the index only to plan its query. If it waited for that with the table locked, this would deadlock.
 #[tokio::test]
 async fn a_copy_that_meets_a_locked_index_lets_go_of_the_table() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(&format!("{ORDERS} {}", many_orders(0))).await;
     trio.decoder.pause();
     trio.run("ALTER TABLE orders ALTER id TYPE bigint").await;

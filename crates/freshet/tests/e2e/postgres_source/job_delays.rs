@@ -8,7 +8,9 @@ use super::failover::follow;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, Shows, expect_failure, freshet, output_of, sql, take_turn, wait_for, within};
+use crate::harness::{
+    Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, sql, take_turn, wait_for, within,
+};
 
 /// The wait grows with the job. So it is held against the time that the job took, and the job can be small.
 #[tokio::test]
@@ -79,6 +81,7 @@ async fn let_the_slot_move_on(trio: &Trio) {
 
 #[tokio::test]
 async fn a_job_on_a_table_with_a_long_default_is_staged_if_that_was_analyzed_long_before() {
+    let _front_end = only_pgoutput();
     let trio = analyze_a_table_with_a_long_default().await;
     let_the_slot_move_on(&trio).await;
     let job = trio.begin("INSERT INTO t SELECT g, 'x' FROM generate_series(1, 30000) g").await;
@@ -91,6 +94,7 @@ async fn a_job_on_a_table_with_a_long_default_is_staged_if_that_was_analyzed_lon
 /// A sender that had loaded the table as it is now would misread the first row.
 #[tokio::test]
 async fn such_a_table_is_decoded_as_it_was_when_its_rows_were_written() {
+    let _front_end = only_pgoutput();
     let mut trio = analyze_a_table_with_a_long_default().await;
     let_the_slot_move_on(&trio).await;
     trio.decoder.kill();
@@ -123,6 +127,7 @@ async fn nor_does_the_sender_see_any_other_table_as_it_is_by_now() {
 
 #[tokio::test]
 async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
+    let _front_end = only_pgoutput();
     let trio = analyze_a_table_with_a_long_default().await;
     let _job = trio.begin("INSERT INTO t SELECT g, 'x' FROM generate_series(1, 30000) g").await;
     trio.catch_up(&trio.replica).await;

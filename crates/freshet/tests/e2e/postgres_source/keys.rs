@@ -3,7 +3,7 @@
 use futures::SinkExt;
 
 use super::{ORDERS, Trio, decoder_at, many_orders};
-use crate::harness::{Node, Postgres, assert_mentions, sql};
+use crate::harness::{Node, Postgres, assert_mentions, only_pgoutput, sql};
 
 /// 320 kB that do not compress, and so are stored apart from their row.
 const TOASTED: &str = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 10000) g)";
@@ -113,6 +113,7 @@ async fn a_delete_does_not_overtake_an_insert_that_was_rolled_back() {
 
 #[tokio::test]
 async fn an_index_is_no_key_while_its_columns_not_null_is_not_valid() {
+    let _front_end = only_pgoutput();
     let postgres = Postgres::start_at_least(18, &["wal_level=logical"]).await;
     let table = |name| {
         format!(

@@ -19,7 +19,8 @@ use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::Link;
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, take_turn, wait_for, within,
+    Node, Postgres, Shows, assert_mentions, connect, expect_failure, only_pgoutput, output_of, sql, take_turn,
+    wait_for, within,
 };
 
 pub(super) const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
@@ -640,6 +641,7 @@ pub(super) async fn keep_writing(source: &Client) {
 /// or any later commit there would be proof.
 #[tokio::test]
 async fn a_standby_that_has_recycled_the_last_commit_is_trusted_only_for_a_landmark_of_its_primarys() {
+    let _front_end = only_pgoutput();
     for knows_primary in [true, false] {
         let (trio, mut standby) = follow_a_standby(knows_primary).await;
         trio.run(HIDE_THE_WAL).await;
@@ -778,6 +780,7 @@ async fn a_restart_of_a_standby_costs_no_copy_though_its_primary_is_out_of_reach
 
 #[tokio::test]
 async fn not_even_if_its_wal_cannot_be_read() {
+    let _front_end = only_pgoutput();
     let (trio, mut standby) = follow_a_standby(false).await;
     trio.run(HIDE_THE_WAL).await;
     trio.catch_up(&trio.replica).await;

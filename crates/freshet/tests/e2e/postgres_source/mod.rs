@@ -100,7 +100,7 @@ use freshet_types::Lsn;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{Node, Postgres, connect, sql, wait_for};
+use crate::harness::{Node, Postgres, connect, reads_wal, sql, wait_for};
 
 const ORDERS: &str = "CREATE TABLE orders (id int PRIMARY KEY, note text);";
 
@@ -129,14 +129,8 @@ fn decoder_at(address: &str, flags: &[&str]) -> Node {
 
 fn decoder_as(user: &str, address: &str, flags: &[&str]) -> Node {
     let url = format!("postgres://{user}@{address}/postgres?options=-clogical_decoding_work_mem%3D64kB");
-    let read: &[&str] = if reads_wal() && !flags.contains(&"--read") { &["--read", "wal"] } else { &[] };
     let ranges: &[&str] = if flags.contains(&"--copy-range") { &[] } else { &["--copy-range", "20kB"] };
-    Node::new(Role::Decoder, &[&["--source", &url], read, ranges, flags].concat())
-}
-
-/// With `READ=wal`, decoders read the source's physical WAL.
-fn reads_wal() -> bool {
-    std::env::var("READ").is_ok_and(|read| read == "wal")
+    Node::new(Role::Decoder, &[&["--source", &url], ranges, flags].concat())
 }
 
 impl Trio {

@@ -4,7 +4,7 @@ use freshet_net::status::Role;
 use tokio_postgres::Client;
 
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, sql, wait_for};
+use crate::harness::{Node, Postgres, only_pgoutput, sql, wait_for};
 
 const OTHERS: &str = "CREATE TABLE others (id serial PRIMARY KEY);";
 const WRITE: &str = "INSERT INTO others DEFAULT VALUES";
@@ -56,6 +56,7 @@ const ORDER: &str = "INSERT INTO orders VALUES (1, 'while the slot was made')";
 
 #[tokio::test]
 async fn a_table_that_is_published_while_the_slot_is_made_gets_its_later_rows() {
+    let _front_end = only_pgoutput();
     let mut trio = not_started(source_with(&format!("{ORDERS} {OTHERS}")).await);
     let vacuum = trio.begin("LOCK orders IN SHARE UPDATE EXCLUSIVE MODE").await;
     let publish = async |trio: &Trio| {
@@ -68,6 +69,7 @@ async fn a_table_that_is_published_while_the_slot_is_made_gets_its_later_rows() 
 
 #[tokio::test]
 async fn a_column_that_is_replaced_while_the_slot_is_made_gets_its_values() {
+    let _front_end = only_pgoutput();
     let mut trio = not_started(source_with(&format!("{ORDERS} {OTHERS}")).await);
     let replace = async |trio: &Trio| drop(trio.run("ALTER TABLE orders DROP note, ADD note text").await);
     trio.make_slot_around(replace, ORDER).await;
@@ -76,6 +78,7 @@ async fn a_column_that_is_replaced_while_the_slot_is_made_gets_its_values() {
 
 #[tokio::test]
 async fn a_table_that_is_made_while_the_slot_is_costs_no_second_copy() {
+    let _front_end = only_pgoutput();
     let mut trio = not_started(source_with(OTHERS).await);
     trio.make_slot_around(async |trio: &Trio| drop(trio.run(ORDERS).await), ORDER).await;
     trio.assert_orders_flow_after_one_copy().await;
@@ -118,6 +121,7 @@ async fn copy_under_migrations(slots: u32) {
 
 #[tokio::test]
 async fn the_first_copy_finishes_once_under_migrations_that_never_pause() {
+    let _front_end = only_pgoutput();
     copy_under_migrations(2).await;
 }
 

@@ -8,7 +8,7 @@ use super::promises::{PGOUTPUT, allow_for, drop_slots, wait_for_log, wait_for_ro
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::{Link, State};
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, expect_failure, freshet, output_of, sql, wait_for, within,
+    Node, Postgres, Shows, assert_mentions, expect_failure, freshet, only_pgoutput, output_of, sql, wait_for, within,
 };
 
 #[tokio::test]
@@ -390,6 +390,7 @@ async fn wait_for_an_update(trio: &Trio) {
 
 #[tokio::test]
 async fn a_decoder_that_is_no_superuser_withdraws_such_a_table_too() {
+    let _front_end = only_pgoutput();
     let trap = "SET ROLE app; CREATE FUNCTION lower(varchar) RETURNS text RETURN 'trapped'; RESET ROLE;";
     let trio = lose_a_key_beside(&format!("{trap} {LOG_DDL}")).await;
     wait_for_an_update(&trio).await;
@@ -400,6 +401,7 @@ async fn a_decoder_that_is_no_superuser_withdraws_such_a_table_too() {
 /// Its owner could have given it a trigger.
 #[tokio::test]
 async fn but_writes_no_log_that_is_another_roles() {
+    let _front_end = only_pgoutput();
     let log = "DROP TABLE ddl_log; SET ROLE app; CREATE TABLE ddl_log (tag text); GRANT SELECT, INSERT ON ddl_log TO ann; RESET ROLE;";
     let trio = lose_a_key_beside(&format!("{log} {LOG_DDL}")).await;
     wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
@@ -408,6 +410,7 @@ async fn but_writes_no_log_that_is_another_roles() {
 
 #[tokio::test]
 async fn a_table_that_has_lost_its_key_is_withdrawn_beside_a_trigger_that_runs_at_a_commands_start() {
+    let _front_end = only_pgoutput();
     let trio = lose_a_key_beside(&LOG_DDL.replace("ddl_command_end", "ddl_command_start")).await;
     wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
     let update = within(3, "an update", wait_for_an_update(&trio));

@@ -3,7 +3,7 @@
 use tokio_postgres::error::SqlState;
 
 use super::{ORDERS, Trio, many_orders, reads_wal};
-use crate::harness::{Node, assert_mentions, connect, freshet, output_of, sql};
+use crate::harness::{Node, assert_mentions, connect, freshet, only_pgoutput, output_of, sql};
 
 const VOYAGES: &str = "
     CREATE TABLE voyages (id int, day int, miles int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
@@ -66,6 +66,7 @@ async fn a_partition_that_was_changed_while_it_was_out_of_the_publication_is_cop
 
 #[tokio::test]
 async fn a_parent_includes_its_children_or_is_refused() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(
         "CREATE TABLE vessels (id int PRIMARY KEY); INSERT INTO vessels VALUES (1);
          CREATE TABLE tugs (pull int, PRIMARY KEY (id)) INHERITS (vessels); INSERT INTO tugs VALUES (2, 9)",

@@ -32,7 +32,10 @@ async fn a_table_can_be_updated_while_the_index_of_its_next_key_is_built() {
     // The decoder is given a moment to withdraw the table.
     let _ = timeout(Duration::from_secs(3), wait_for("an update", async || update().await.ok())).await;
     let outcome = update().await;
-    expect_failure("updates-fail-while-index-is-built", Shows::Always, async { outcome.unwrap() }).await;
+    expect_failure("updates-fail-while-index-is-built", Shows::Saying("does not have a replica identity"), async {
+        outcome.unwrap()
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -40,7 +43,10 @@ async fn a_followed_table_can_be_made_unlogged() {
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.assert_returns("orders").await;
     let outcome = trio.postgres.connect().await.batch_execute("ALTER TABLE orders SET UNLOGGED").await;
-    expect_failure("documented-set-unlogged-fails", Shows::Always, async { outcome.unwrap() }).await;
+    expect_failure("documented-set-unlogged-fails", Shows::Saying("is part of a publication"), async {
+        outcome.unwrap()
+    })
+    .await;
 }
 
 /// The decoder is down, and the tables' owner is no superuser. Another trigger needs the usual search path.

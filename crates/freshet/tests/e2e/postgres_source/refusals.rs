@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use tempfile::TempDir;
 
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, only_pgoutput, output_of, wait_for};
 
 fn check(url: &str, flags: &[&str]) -> Command {
     let mut command = freshet();
@@ -86,6 +86,7 @@ async fn so_is_one_that_its_owner_takes_over_under_a_running_decoder() {
 
 #[tokio::test]
 async fn a_remedy_makes_no_superuser_and_warns_of_other_subscribers() {
+    let _front_end = only_pgoutput();
     let postgres = source_with(&format!(
         "{ORDERS} {INVOICES} CREATE TABLE notes (id int PRIMARY KEY);
          CREATE ROLE ann LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO ann; GRANT SELECT ON orders, invoices, notes TO ann;

@@ -9,7 +9,7 @@ use crate::harness::{Node, connect, wait_for};
 /// An error is its SQLSTATE, and then its words.
 pub type Answer = Result<Vec<String>, String>;
 
-/// For what an `Always` test would take for a fix, pgoutput is named even under `READ=wal`.
+/// The flags of a decoder whose test is about `pgoutput`.
 pub const PGOUTPUT: [&str; 2] = ["--read", "pgoutput"];
 
 /// The rows are as [`sql`] gives them.

@@ -5,10 +5,11 @@ use std::os::unix::fs::PermissionsExt;
 
 use super::{ORDERS, Trio, source_with};
 use crate::cluster::Site;
-use crate::harness::{Postgres, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{Postgres, assert_mentions, connect, error_of, freshet, only_pgoutput, output_of, sql, wait_for};
 
 #[tokio::test]
 async fn the_check_lists_all_that_must_change_and_changes_nothing() {
+    let _front_end = only_pgoutput();
     let postgres = Postgres::start_with(&["wal_level=minimal", "max_wal_senders=0"]).await;
     let source = postgres.connect().await;
     let tables = "
@@ -75,6 +76,7 @@ async fn a_table_passes_the_check_only_if_publishing_it_leaves_it_writable() {
 
 #[tokio::test]
 async fn a_cluster_follows_over_tls_with_a_password_that_it_shows_nobody() {
+    let _front_end = only_pgoutput();
     const PASSWORD: &str = "tide-table-77";
     let user =
         format!("CREATE ROLE ann LOGIN REPLICATION PASSWORD '{PASSWORD}'; GRANT CREATE ON DATABASE postgres TO ann;");

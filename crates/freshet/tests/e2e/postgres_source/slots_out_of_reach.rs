@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 use super::promises::{PGOUTPUT, allow_for, drop_slots, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, output_of, sql, wait_for, within};
+use crate::harness::{Node, only_pgoutput, output_of, sql, wait_for, within};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
@@ -72,6 +72,7 @@ async fn carry_the_slot(source: &Client) {
 
 #[tokio::test]
 async fn so_does_a_carried_slot_beside_a_given_publication_unless_it_is_a_strangers_or_has_been_read() {
+    let _front_end = only_pgoutput();
     let schema = format!("{ORDERS} CREATE PUBLICATION reports FOR ALL TABLES");
     let (mut old, stranger) = (source_with(&schema).await, source_with(&schema).await);
     let address = Link::to(&old.address).await;

@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 use super::between_readings::{POLLER, Stopped};
 use super::promises::{allow_for, log_in, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Postgres, Relay, Tap, sql, wait_for};
+use crate::harness::{Node, Postgres, Relay, Tap, only_pgoutput, sql, wait_for};
 
 const OTHER: &str = "CREATE TABLE other (id int PRIMARY KEY, n int);";
 /// It waits for every older snapshot.
@@ -31,11 +31,13 @@ async fn migrate_beside_a_blocked_copy(lock: &str) {
 
 #[tokio::test]
 async fn a_copy_that_waits_for_its_table_gives_up_a_snapshot_that_another_waits_for() {
+    let _front_end = only_pgoutput();
     migrate_beside_a_blocked_copy("ALTER TABLE orders ADD paid bool").await;
 }
 
 #[tokio::test]
 async fn so_does_one_that_waits_for_an_index() {
+    let _front_end = only_pgoutput();
     migrate_beside_a_blocked_copy("SELECT").await;
 }
 
@@ -95,6 +97,7 @@ async fn a_migration_that_waits_for_that_index_meets_no_deadlock() {
 /// are more than the mirror keeps in memory.
 #[tokio::test]
 async fn the_mirror_holds_nothing_on_the_source_while_it_waits_for_the_stream() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(ORDERS).await;
     trio.read("SELECT count(*) FROM pg_proc").await;
     let source = trio.postgres.connect().await;
@@ -123,6 +126,7 @@ async fn the_mirror_holds_nothing_on_the_source_while_it_waits_for_the_stream() 
 
 #[tokio::test]
 async fn a_decoder_that_comes_to_be_named_as_a_synchronous_standby_is_passed_over_and_hangs_up() {
+    let _front_end = only_pgoutput();
     let trio = Trio::start(ORDERS).await;
     trio.catch_up(&trio.replica).await;
     let set_standbys = async |names: &str| {
