@@ -75,8 +75,10 @@ pub(super) async fn log_in(server: &Server, replication: &str, kept: &[&str]) ->
     // The queries get a transaction of their own, which has the pinned isolation level.
     connection.execute(&format!("BEGIN; {sets}COMMIT; {PREFERENCES}; {currency}")).await?;
     let start = if server.pin().is_some() { SERVER_START } else { "NULL" };
-    let [start, encoding] =
-        read_back(&mut connection, &pinned, [start, "pg_catalog.current_setting('server_encoding')"]).await?;
+    let besides =
+        [start, "pg_catalog.current_setting('server_encoding')", "pg_catalog.current_setting('in_hot_standby', true)"];
+    let [start, encoding, in_hot_standby] = read_back(&mut connection, &pinned, besides).await?;
+    connection.is_to_primary = in_hot_standby == "off";
     check_pin(server, &start)?;
     connection.encoding = (encoding == "UTF8").then_some(Encoding::Utf8);
     Ok(connection)
@@ -124,7 +126,7 @@ fn without_settings(options: &str, names: &[&str]) -> String {
 /// Fails unless a later message finds the `pinned` settings as they were set. It will not if a pooler
 /// resets the session between transactions, or gives the message to another. To spare round trips, it also
 /// returns the values of the expressions in `besides`.
-async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)], besides: [&str; 2]) -> Result<[String; 2]> {
+async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)], besides: [&str; 3]) -> Result<[String; 3]> {
     // The settings of TCP read as 0 on a Unix socket.
     let pinned: Vec<_> = pinned.iter().filter(|(name, _)| !name.starts_with("tcp_")).collect();
     let readings: Vec<_> = pinned.iter().map(|(name, _)| format!("pg_catalog.current_setting('{name}')")).collect();
@@ -140,7 +142,7 @@ async fn read_back(connection: &mut Connection, pinned: &[(&str, &str)], besides
             )));
         }
     }
-    Ok([0, 1].map(|index| found.get(pinned.len() + index).cloned().unwrap_or_default()))
+    Ok([0, 1, 2].map(|index| found.get(pinned.len() + index).cloned().unwrap_or_default()))
 }
 
 #[cfg(test)]

@@ -57,6 +57,8 @@ pub(crate) struct Connection {
     encoding: Option<Encoding>,
     /// Each message ends by rolling back to [`SAVEPOINT`], which frees its locks and keeps the snapshot.
     pub frees_locks: bool,
+    /// The server was a primary at the login, and so is one for as long as this connection lasts.
+    pub is_to_primary: bool,
     /// When the server was last ready for a query.
     is_in_transaction: bool,
     /// If its queries are [repeated](Connection::repeat_if_lost).
@@ -110,6 +112,7 @@ impl Connection {
             transcoder: None,
             encoding: None,
             frees_locks: false,
+            is_to_primary: false,
             is_in_transaction: false,
             reopener: None,
         }

@@ -1,6 +1,5 @@
-//! Reads tables. A [`Copier`] either has several connections that share one snapshot, and take turns at a list of
-//! stretches of pages, or one connection that reads range after range, each under a snapshot of its own. Each waits for
-//! its rows to be taken, which bounds the memory.
+//! Reads tables. A [`Copier`] has one or several connections, depending on its [`Snapshots`], which take turns at a list
+//! of stretches of pages. Each waits for its rows to be taken, which bounds the memory.
 //!
 //! A table that cannot be read fails by itself, and the others go on.
 
@@ -13,6 +12,7 @@ pub(crate) mod new_slot;
 pub(crate) mod planned_code;
 mod reader;
 mod rewrites;
+pub(crate) mod snapshot;
 pub(crate) mod writers;
 
 use std::collections::VecDeque;
@@ -27,22 +27,19 @@ use freshet_translate::copies::{Extent, Measure};
 use freshet_translate::lineage::Landmark;
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::schema::{Obstacle, TableSchema};
-use freshet_translate::{CopySnapshot, SourceSnapshot};
 use freshet_types::{Lsn, Run, TableId};
 use parking_lot::Mutex;
 use reader::Reader;
 use rewrites::SnapshotKeeper;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::connection::{Connection, wal};
-use crate::{Interruption, Result, Source, catalog};
+use crate::connection::Connection;
+use crate::{Interruption, Result, Source};
 
 const STRETCH_PAGES: u64 = 1024;
 const RUNS_QUEUED_MAX: usize = 2;
 /// A reader holds a wide row several times over, so those of all copies take turns.
 static WIDE_TURN: Semaphore = Semaphore::const_new(1);
-/// So many are taken in the hope of one during which a standby replays nothing.
-const SNAPSHOTS_MAX: u32 = 4;
 
 pub(crate) enum Copied {
     /// Comes before any rows, with the bytes of the pages that will be read. The measure is that of an [`Extent::Measure`].
@@ -105,17 +102,27 @@ impl Site {
         Site { env, source, share_bytes, session, keeper: Arc::default() }
     }
 
-    /// Ends the transaction that [`export_snapshot`] has begun.
-    pub async fn end_exported_snapshot(&self, holder: &mut Connection) -> Result<()> {
+    /// Ends the transaction of a [`snapshot::HeldSnapshot`].
+    pub async fn end_held_snapshot(&self, holder: &mut Connection) -> Result<()> {
         self.keeper.end(&self.env, &self.source, holder, false).await
     }
+}
+
+/// Where a copier's readers get their snapshots.
+#[derive(PartialEq)]
+enum Snapshots {
+    /// Any number of readers import the one that has this name.
+    Shared(String),
+    /// The only reader takes a new one for each range.
+    OneForEachRange,
+    /// The only reader has been given the connection that holds it. The copy fails if that transaction ends.
+    Held,
 }
 
 /// What the readers of one copier share.
 struct Work {
     site: Site,
-    /// `None` if each transaction takes its own.
-    snapshot: Option<String>,
+    snapshots: Snapshots,
     /// Once a table of the present reading has stayed locked, no other is waited for.
     has_lost_patience: AtomicBool,
     stretches: Mutex<VecDeque<Stretch>>,
@@ -135,45 +142,24 @@ impl Target {
     }
 }
 
-/// Begins a transaction, and returns its snapshot and a name by which others can share that while it lasts.
-pub(crate) async fn export_snapshot(sql: &mut Connection) -> Result<(CopySnapshot, String)> {
-    // In one message, so that a standby replays as little as can be between the two places.
-    let begin = format!(
-        "BEGIN; SELECT to_json({0}); COMMIT;
-         BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT to_json({0});
-         SELECT json_build_array(
-             pg_export_snapshot(), {1}, pg_snapshot_xmin(pg_current_snapshot())::text::int8, pg_is_in_recovery()
-         )",
-        wal::FLUSHED,
-        catalog::SNAPSHOT
-    );
-    let mut tries = 0;
-    loop {
-        tries += 1;
-        let (before, after, (name, snapshot, oldest, is_standby)): (String, String, (_, SourceSnapshot, u64, bool)) =
-            sql.ask_each(&begin).await?;
-        if !is_standby {
-            return Ok((CopySnapshot::OnPrimary(snapshot), name));
-        }
-        if before == after || oldest == snapshot.next || tries == SNAPSHOTS_MAX {
-            let (before, after, oldest, next) = (before.parse()?, after.parse()?, oldest as _, snapshot.next as _);
-            return Ok((CopySnapshot::OnStandby { before, after, oldest, next }, name));
-        }
-        sql.execute("ROLLBACK").await?;
-    }
-}
-
 impl Copier {
     /// Reads the targets under the snapshot that has this name.
     pub fn at(site: &Site, snapshot: &str, targets: Vec<Target>, readers_max: usize) -> Copier {
-        let copier = Copier::start(site, Some(snapshot.into()), readers_max);
+        let copier = Copier::start(site, Snapshots::Shared(snapshot.into()), None, readers_max);
+        let _ = copier.readings.try_send(targets);
+        copier
+    }
+
+    /// Reads the targets on `holder` alone, under the snapshot of its open transaction.
+    pub fn on(site: &Site, holder: Connection, targets: Vec<Target>) -> Copier {
+        let copier = Copier::start(site, Snapshots::Held, Some(holder), 1);
         let _ = copier.readings.try_send(targets);
         copier
     }
 
     /// One reader, which waits to be [given a range](Copier::read_range).
     pub fn of_ranges(site: &Site) -> Copier {
-        Copier::start(site, None, 1)
+        Copier::start(site, Snapshots::OneForEachRange, None, 1)
     }
 
     /// The last range must be done. A reader that has failed meanwhile says so in place of the rows.
@@ -181,13 +167,16 @@ impl Copier {
         let _ = self.readings.try_send(vec![target]);
     }
 
-    fn start(site: &Site, snapshot: Option<String>, readers_max: usize) -> Copier {
+    fn start(site: &Site, snapshots: Snapshots, holder: Option<Connection>, readers_max: usize) -> Copier {
         let ((sender, copied), (readings, mut to_read)) = (mpsc::channel(RUNS_QUEUED_MAX), mpsc::channel(1));
         let (has_lost_patience, stretches) = Default::default();
-        let work = Arc::new(Work { site: site.clone(), snapshot, has_lost_patience, stretches, copied: sender });
+        let work = Arc::new(Work { site: site.clone(), snapshots, has_lost_patience, stretches, copied: sender });
         let _task = site.env.spawn("copy", Priority::Bulk, async move {
             let reading = async {
-                let mut reader = Reader::connect(&work).await?;
+                let mut reader = match holder {
+                    Some(holder) => Reader::on_holder(&work, holder).await?,
+                    None => Reader::connect(&work).await?,
+                };
                 while let Some(targets) = to_read.recv().await {
                     copy(&work, &mut reader, targets, readers_max).await?;
                     work.send(Copied::Done(reader.finish().await?)).await;
@@ -258,9 +247,11 @@ async fn copy(work: &Arc<Work>, reader: &mut Reader<'_>, targets: Vec<Target>, r
 impl Work {
     /// Ends a reader's transaction. A snapshot that readers share outlasts that.
     async fn end_transaction(&self, sql: &mut Connection) -> Result<()> {
-        match self.snapshot {
-            Some(_) => sql.execute("ROLLBACK").await.map(drop),
-            None => self.site.keeper.end(&self.site.env, &self.site.source, sql, true).await,
+        match self.snapshots {
+            Snapshots::Shared(_) => sql.execute("ROLLBACK").await.map(drop),
+            Snapshots::OneForEachRange | Snapshots::Held => {
+                self.site.keeper.end(&self.site.env, &self.site.source, sql, true).await
+            }
         }
     }
 

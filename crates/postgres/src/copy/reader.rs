@@ -9,7 +9,8 @@
 //! Between two queries anything may happen to the table. A snapshot sees no rows in one that has been rewritten,
 //! and names are looked up as they are now. So each query has a [guard], and checks the columns that it got.
 //!
-//! A reader waits long for a lock only beside a [`Lookout`].
+//! A reader waits long for a lock only beside a [`Lookout`]. One that [holds its copy's snapshot](Snapshots::Held)
+//! cannot connect again, and so keeps trying in place of queueing.
 //!
 //! It must not stop reading to wait for memory. So it drops a wide row as that arrives, unless it has the
 //! [turn](WIDE_TURN) for those or finds it free, and asks again once it has. It waits for no lock with the turn.
@@ -31,7 +32,9 @@ use tokio::time::Instant;
 use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
 use super::planned_code::PlannedCode;
-use super::{Copied, Failure, Mark, RUNS_QUEUED_MAX, Stretch, Target, WIDE_TURN, Work, columns, generated, guard};
+use super::{
+    Copied, Failure, Mark, RUNS_QUEUED_MAX, Snapshots, Stretch, Target, WIDE_TURN, Work, columns, generated, guard,
+};
 use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
 use crate::connection::pipeline::Pipeline;
 use crate::connection::{Connection, Refusal, wal};
@@ -70,6 +73,8 @@ pub(super) struct Reader<'a> {
     /// For each owner that has been met, whether that connection can read with its rights.
     lenders: BTreeMap<Oid, bool>,
     planned_code: Option<PlannedCode>,
+    /// For looks at the latest catalog, if the reader's own transaction must not end.
+    beside: Option<Connection>,
     /// The table that was read last, and how many of its rows to ask for.
     limit: (u32, usize),
     scratch: Scratch,
@@ -119,7 +124,19 @@ struct Answer {
 
 impl<'a> Reader<'a> {
     pub async fn connect(work: &'a Work) -> Result<Reader<'a>> {
-        let mut sql = Connection::for_sql(&work.site.source.server).await?;
+        if work.snapshots == Snapshots::Held {
+            return Err(Interruption::Reconnect("the connection that held the snapshot has ended".into()));
+        }
+        Reader::over(work, Connection::for_sql(&work.site.source.server).await?).await
+    }
+
+    /// The only reader of a copy whose snapshot `holder` has.
+    pub async fn on_holder(work: &'a Work, holder: Connection) -> Result<Reader<'a>> {
+        assert!(work.snapshots == Snapshots::Held, "any other reader would begin a transaction of its own");
+        Reader::over(work, holder).await
+    }
+
+    async fn over(work: &'a Work, mut sql: Connection) -> Result<Reader<'a>> {
         let transcoder = sql.euc_characters().await?.map(Transcoder::new);
         let begun = begin(&mut sql, work).await?;
         Ok(Reader {
@@ -129,6 +146,7 @@ impl<'a> Reader<'a> {
             is_in_transaction: true,
             lenders: BTreeMap::new(),
             planned_code: None,
+            beside: None,
             limit: (0, 0),
             scratch: Scratch::default(),
             transcoder,
@@ -187,7 +205,7 @@ impl<'a> Reader<'a> {
             let (after, timeout) = (escape_literal(&last), if limit > 1 { STATEMENT_TIMEOUT } else { "" });
             let query = (timeout, &*format!("{select} WHERE ctid > {after} AND {rest} LIMIT {limit}"));
             let mut answer = self.ask(target, query).await;
-            if let Err(Interruption::Reconnect(_)) = answer {
+            if matches!(answer, Err(Interruption::Reconnect(_))) && self.work.snapshots != Snapshots::Held {
                 let wide_turn = self.wide_turn.take();
                 *self = Reader { wide_turn, ..Reader::connect(self.work).await? };
                 answer = self.ask(target, query).await;
@@ -250,7 +268,7 @@ impl<'a> Reader<'a> {
         let Some(mut lookout) = lookout else { return Ok(Err(in_the_way())) };
         let deadline = target.patience.map(|patience| Instant::now() + patience);
         while let Ok(Answer { has_met_lock: true, file_bytes, .. }) = answer {
-            if file_bytes.is_none() && !lookout.is_snapshot_awaited().await {
+            if file_bytes.is_none() && self.work.snapshots != Snapshots::Held && !lookout.is_snapshot_awaited().await {
                 let process = self.begun.process;
                 tokio::select! {
                     waited = self.try_once(target, "", query) => {
@@ -281,6 +299,9 @@ impl<'a> Reader<'a> {
     async fn borrow_rights<'t>(&mut self, target: &'t Target) -> Result<Option<&'t Owner>> {
         let Some(owner) = &target.owner else { return Ok(None) };
         if !self.lenders.contains_key(&owner.0) {
+            if self.work.snapshots == Snapshots::Held {
+                return Err(Interruption::Reconnect("it has been promoted".into()));
+            }
             self.work.end_transaction(&mut self.sql).await?;
             if self.lenders.len() == LENDERS_MAX {
                 self.sql.execute("DISCARD TEMP").await?;
@@ -295,9 +316,17 @@ impl<'a> Reader<'a> {
     /// What keeps us from querying the table with our own rights.
     async fn planned_code(&mut self, table: Oid) -> Result<Option<Obstacle>> {
         if !self.planned_code.as_ref().is_some_and(PlannedCode::is_recent) {
-            self.work.end_transaction(&mut self.sql).await?;
-            self.planned_code = Some(PlannedCode::find(&mut self.sql).await?);
-            begin(&mut self.sql, self.work).await?;
+            if self.work.snapshots == Snapshots::Held {
+                let beside = match &mut self.beside {
+                    Some(beside) => beside,
+                    none => none.insert(Connection::for_sql(&self.work.site.source.server).await?),
+                };
+                self.planned_code = Some(PlannedCode::find(beside).await?);
+            } else {
+                self.work.end_transaction(&mut self.sql).await?;
+                self.planned_code = Some(PlannedCode::find(&mut self.sql).await?);
+                begin(&mut self.sql, self.work).await?;
+            }
         }
         Ok(self.planned_code.as_ref().and_then(|it| it.obstacles.get(&table).cloned()))
     }
@@ -343,9 +372,12 @@ impl<'a> Reader<'a> {
         };
         let refusal = self.sql.attempt_pipeline(pipeline, &mut answer, wants, take).await;
         let refusal = match refusal {
-            // The row is too large to be read at all, and so the connection is of no more use.
+            // The row is too large to be read at all. A new connection is cheaper than letting it arrive.
             Err(Interruption::Recopy(reason)) => {
-                *self = Reader::connect(self.work).await?;
+                match self.work.snapshots {
+                    Snapshots::Held => self.sql.drop_answer().await?,
+                    _ => *self = Reader::connect(self.work).await?,
+                }
                 return Ok(Err(unfit(reason)));
             }
             refusal => refusal?,
@@ -378,15 +410,19 @@ impl<'a> Reader<'a> {
 }
 
 async fn begin(sql: &mut Connection, work: &Work) -> Result<Begun> {
-    let shared = work.snapshot.as_ref().map(|name| format!("SET TRANSACTION SNAPSHOT {}", escape_literal(name)));
+    let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+    let begin = match &work.snapshots {
+        Snapshots::Shared(name) => format!("{begin}; SET TRANSACTION SNAPSHOT {}", escape_literal(name)),
+        Snapshots::OneForEachRange => begin.into(),
+        Snapshots::Held => String::new(),
+    };
     let start = format!(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {}; {HANG_UP_IF_SILENT};
+        "{begin}; {HANG_UP_IF_SILENT};
          SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
          SET idle_in_transaction_session_timeout = 0;
          SAVEPOINT unlocked;
          SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int,
              pg_snapshot_xmin(now)::text::int8, pg_snapshot_xmax(now)::text::int8) FROM pg_current_snapshot() AS now",
-        shared.unwrap_or_default(),
         guard::NO_VIEWS
     );
     sql.ask(&start).await

@@ -47,6 +47,10 @@ struct Kept {
 impl SnapshotKeeper {
     /// Rolls back the transaction of `sql`. It has no savepoint, or with `has_savepoint` only [`SAVEPOINT`].
     pub async fn end(&self, env: &Env, source: &Source, sql: &mut Connection, has_savepoint: bool) -> Result<()> {
+        // A standby runs no rewrite, and its snapshots must not be exported.
+        if !sql.is_to_primary {
+            return sql.execute("ROLLBACK").await.map(drop);
+        }
         // In one message, so that no rewrite begins between the look and the end. The error skips the rollback.
         let savepoint = if has_savepoint { "" } else { SAVEPOINT };
         let ending = format!("{savepoint}; {LOOK_AFRESH}; SELECT 1 / (NOT {IS_RELIED_ON})::int; ROLLBACK");

@@ -30,7 +30,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::Result;
 use crate::catalog::poller::Mailbox;
 use crate::connection::Connection;
-use crate::copy::{Copied, Copier, Failure, Site, Target, export_snapshot};
+use crate::copy::snapshot::HeldSnapshot;
+use crate::copy::{Copied, Copier, Failure, Site, Target};
 
 /// Small tables share a snapshot and a transaction, up to so many bytes and so many tables.
 const BATCH_BYTES_MAX: u64 = 32 << 20;
@@ -129,6 +130,7 @@ impl<'a> TableCopies<'a> {
                 (piece.kept_at, self.has_news) = (Some(mark.inserted), true);
                 match piece.reading.take().expect("it was being read") {
                     Reading { snapshot_holder: Some(holder), .. } => self.release(holder).await,
+                    _ if piece.has_one_snapshot() => {}
                     Reading { copier, .. } => self.idle.push(copier),
                 }
             }
@@ -145,8 +147,7 @@ impl<'a> TableCopies<'a> {
         let Some(member) = piece.members.remove(&oid).filter(|it| tables.is_copying(log, oid, it.id)) else { return };
         // A table is not made to wait for the others of its batch, and a range loses little.
         let share = (member.bytes as f64 + 1.0) / (piece.bytes() + member.bytes + 1) as f64;
-        let is_costly = !matches!(failure, Failure::Altered(_))
-            && piece.reading.as_ref().is_some_and(|it| it.snapshot_holder.is_some());
+        let is_costly = !matches!(failure, Failure::Altered(_)) && piece.reading.is_some() && piece.has_one_snapshot();
         let pause = if is_costly { piece.began.elapsed().mul_f64(share) * RETRY_FACTOR } else { Duration::ZERO };
         self.queue.put_off(oid, pause.max(RETRY_PAUSE_MIN));
         if let Failure::Passing(_) = failure {
@@ -312,7 +313,7 @@ impl<'a> TableCopies<'a> {
             let reading = if let Extent::Sweep { .. } = extent {
                 let readers = pace.readers - self.large_readers();
                 match self.take_snapshot().await {
-                    Ok((holder, _, name)) => self.read_at(holder, &name, vec![target], Some(readers)),
+                    Ok((held, _)) => self.read_at(held, vec![target], Some(readers)),
                     Err(why) => {
                         self.queue.put_off(oid, RETRY_PAUSE_MIN);
                         let Translator { log, tables, .. } = translator;
@@ -333,7 +334,7 @@ impl<'a> TableCopies<'a> {
     /// so that the translator can tell whether it sees all that has gone by. Whatever goes wrong here
     /// is the tables' trouble, and not the stream's.
     async fn start_tables(&mut self, tables: &[(Oid, u64)], large_readers: Option<usize>, translator: &mut Translator) {
-        let (holder, snapshot, name) = match self.take_snapshot().await {
+        let (held, snapshot) = match self.take_snapshot().await {
             Ok(taken) => taken,
             Err(why) => {
                 for &(oid, _) in tables {
@@ -356,35 +357,37 @@ impl<'a> TableCopies<'a> {
             targets.push(target);
         }
         if members.is_empty() {
-            return self.release(holder).await;
+            return self.release(held.holder).await;
         }
-        let reading = self.read_at(holder, &name, targets, large_readers);
+        let reading = self.read_at(held, targets, large_readers);
         self.pieces.push_back(Piece::of_tables(members, reading));
     }
 
     fn read_at(
         &mut self,
-        holder: Connection,
-        snapshot: &str,
+        HeldSnapshot { holder, name }: HeldSnapshot,
         targets: Vec<Target>,
         large_readers: Option<usize>,
     ) -> Reading {
         self.idle.truncate(self.idle.len().saturating_sub(large_readers.unwrap_or(0)));
-        let copier = Copier::at(&self.site, snapshot, targets, large_readers.unwrap_or(BATCH_READERS));
+        let Some(name) = name else {
+            let copier = Copier::on(&self.site, holder, targets);
+            return Reading { copier, snapshot_holder: None, large_readers: large_readers.map(|_| 1) };
+        };
+        let copier = Copier::at(&self.site, &name, targets, large_readers.unwrap_or(BATCH_READERS));
         Reading { copier, snapshot_holder: Some(holder), large_readers }
     }
 
-    async fn take_snapshot(&mut self) -> Result<(Connection, freshet_translate::CopySnapshot, String)> {
-        let mut holder = match self.spare.take() {
+    async fn take_snapshot(&mut self) -> Result<(HeldSnapshot, freshet_translate::CopySnapshot)> {
+        let holder = match self.spare.take() {
             Some(spare) => spare,
             None => Connection::for_sql(&self.site.source.server).await?,
         };
-        let (snapshot, name) = export_snapshot(&mut holder).await?;
-        Ok((holder, snapshot, name))
+        HeldSnapshot::take(holder).await
     }
 
     async fn release(&mut self, mut snapshot_holder: Connection) {
-        if self.site.end_exported_snapshot(&mut snapshot_holder).await.is_ok() && self.spare.is_none() {
+        if self.site.end_held_snapshot(&mut snapshot_holder).await.is_ok() && self.spare.is_none() {
             self.spare = Some(snapshot_holder);
         }
     }

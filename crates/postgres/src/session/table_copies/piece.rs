@@ -77,6 +77,11 @@ impl Piece {
         Piece { extent, schema: Some(schema), share, ..Piece::of_tables(members, reading) }
     }
 
+    /// Whether all its rows are read under one snapshot, which it has from its start.
+    pub fn has_one_snapshot(&self) -> bool {
+        matches!(self.extent, Extent::Table | Extent::Sweep { .. })
+    }
+
     /// Of its whole tables.
     pub fn bytes(&self) -> u64 {
         self.members.values().map(|member| member.bytes).sum()

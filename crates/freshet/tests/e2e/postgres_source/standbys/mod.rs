@@ -1,1 +1,35 @@
 //! A primary and its standbys in one URL: which is followed, what is left on each, and how fresh replicas then are.
+
+mod copies;
+
+use freshet_net::status::Role;
+
+use super::{ORDERS, Trio, reads_wal};
+use crate::harness::{Node, Postgres, sql};
+
+const ON_A_STANDBY: &str = "?target_session_attrs=standby";
+
+/// A primary and its standby. A decoder on a standby needs a given publication for `pgoutput`.
+async fn servers(settings: &[&str]) -> (Postgres, Postgres) {
+    let mut primary = Postgres::start_at_least(16, &[&["wal_level=logical"], settings].concat()).await;
+    let ticks = "CREATE TABLE ticks (id serial PRIMARY KEY); CREATE PUBLICATION reports FOR TABLE orders, ticks";
+    sql(&primary.connect().await, &format!("{ORDERS} INSERT INTO orders VALUES (0); {ticks}")).await;
+    let standby = primary.standby().await;
+    standby.wait_until_streamed_from(&primary).await;
+    (primary, standby)
+}
+
+/// The flags of a decoder whose URL has these hosts, and ends with `parameters`.
+fn flags_for(hosts: &[&Postgres], parameters: &str) -> Vec<String> {
+    let hosts = Vec::from_iter(hosts.iter().map(|host| host.address.as_str())).join(",");
+    let url = format!("postgres://freshet@{hosts}/postgres{parameters}");
+    let read: &[&str] = if reads_wal() { &["--read", "wal"] } else { &["--publication", "reports"] };
+    ["--source", &url].iter().chain(read).map(|flag| flag.to_string()).collect()
+}
+
+async fn follow(flags: Vec<String>, postgres: Postgres) -> Trio {
+    let mut decoder = Node::new(Role::Decoder, &[]);
+    decoder.flags = flags;
+    decoder.restart().await;
+    Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
+}

@@ -1,0 +1,28 @@
+//! Copies from a standby, which must leave its own rows as they are.
+
+use super::{ON_A_STANDBY, flags_for, follow, servers};
+use crate::harness::{freshet, output_of, sql, wait_for};
+
+/// Only some versions lose the rows, such as 16.10 and 17.6. What sets that off shows in the log of any.
+#[tokio::test]
+async fn a_copy_beside_a_savepoint_shares_no_snapshot_and_the_standby_keeps_its_rows() {
+    let (primary, standby) = servers(&["log_statement=all"]).await;
+    let trio = follow(flags_for(&[&primary, &standby], ON_A_STANDBY), primary).await;
+    let looks_for_writers = || standby.log().matches("'on_standby'").count();
+
+    // The copy waits for the earlier transaction, and the job begins meanwhile.
+    let earlier = trio.begin("INSERT INTO ticks DEFAULT VALUES").await;
+    trio.catch_up(&trio.replica).await;
+    let looks = looks_for_writers();
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    wait_for("the copy to await writers", async || (looks_for_writers() > looks + 1).then_some(())).await;
+    let job = trio.begin("SAVEPOINT first; INSERT INTO orders SELECT generate_series(1, 100)").await;
+    trio.run("INSERT INTO ticks DEFAULT VALUES").await;
+    sql(&earlier, "COMMIT").await;
+    wait_for("the copy", async || (trio.copies_of("orders") > 0).then_some(())).await;
+    sql(&job, "COMMIT").await;
+
+    trio.assert_returns("orders").await;
+    assert_eq!(sql(&standby.connect().await, "SELECT count(*) FROM orders").await, ["101"]);
+    assert!(!standby.log().contains("SET TRANSACTION SNAPSHOT"), "a reader imported a snapshot");
+}
