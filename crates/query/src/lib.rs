@@ -44,6 +44,7 @@ use datafusion::execution::memory_pool::MemoryReservation;
 use freshet_sql::memory::{Reservation, RowReservation};
 use freshet_sql::plan::Explain;
 use freshet_sql::routines::{CallsGuard, Frame};
+use freshet_sql::setting_watch::settings_of_report;
 use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature, TakeRows};
 use freshet_types::database::View;
 use freshet_types::{Fault, SqlError, SqlResult, Type, Value};
@@ -93,7 +94,7 @@ impl QueryEngine for Reports {
         row_reservation: Arc<RowReservation>,
     ) -> SqlResult<Box<dyn QueryRows>> {
         let (frame, calls) = Frame::of_report(view.clone());
-        let framed = Context { frame, ..context.clone() };
+        let framed = Context { frame, settings: settings_of_report(statement, parameters, context), ..context.clone() };
         let report = bind::bind(statement, parameters, view.clone(), &framed, None)?;
         let third_plan = (report.has_third_plan && !row_reservation.is_for_a_write()).then(|| {
             Box::new(ThirdPlan {

@@ -29,6 +29,7 @@ pub mod rights;
 pub mod routines;
 pub mod scalar;
 pub mod setting;
+pub mod setting_watch;
 pub mod statement;
 pub mod syntax;
 pub mod system;

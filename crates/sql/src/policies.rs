@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::rights::{POLICIES_SCHEMA, Policy, RoleId, Roles};
+use freshet_types::routine::BoundCalls;
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 use freshet_value::locale::SourceOverrides;
 
@@ -42,15 +43,17 @@ impl Guarded<'_> {
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }
         let policies = self.policies(&context.locale.overrides, view)?;
+        let binding = Vec::from_iter(policies.iter().filter(|it| roles.is_among(reader, &it.roles)));
         let conditions = |is_permissive| {
-            let binding =
-                policies.iter().filter(|it| it.is_permissive == is_permissive && roles.is_among(reader, &it.roles));
-            Vec::from_iter(binding.map(|policy| format!("({})", policy.condition)))
+            let of_kind = binding.iter().filter(|it| it.is_permissive == is_permissive);
+            Vec::from_iter(of_kind.map(|policy| format!("({})", policy.condition)))
         };
+        let oids: Option<Vec<_>> = binding.iter().map(|policy| policy.calls.as_deref()).collect();
+        let calls = BoundCalls { oids: oids.map(|oids| oids.concat().into()), executor: None };
         let (permissive, mut all) = (conditions(true), conditions(false));
         all.push(format!("({})", permissive.join(" OR ")));
         let sql = if permissive.is_empty() { "false".to_owned() } else { all.join(" AND ") };
-        Ok(ViewQuery { sql, source_oid: Some(self.oid), reader: Some(reader), ..ViewQuery::default() })
+        Ok(ViewQuery { sql, source_oid: Some(self.oid), reader: Some(reader), calls, ..ViewQuery::default() })
     }
 
     /// Fails if a `later` view than the statement's has other policies for the table.

@@ -21,7 +21,7 @@ const TABLE_OID_PREFIX: &[u8] = &[9];
 
 /// The schema of the relations that hold a function's answers. Each has the columns `arguments` and `answer`.
 pub const ANSWERS: &str = "answers";
-/// Every view, with the columns `schema`, `name`, `digest`, `options`, `query` and `oid`.
+/// Every view, with the columns `schema`, `name`, `digest`, `options`, `query`, `oid` and `calls`.
 pub const VIEWS: &str = "views";
 /// The database's own [functions](crate::routine), with the columns `digest` and `definition`, which is JSON.
 pub const ROUTINES: &str = "routines";

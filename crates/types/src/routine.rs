@@ -5,6 +5,7 @@
 //! with the digest that the statement's snapshot has.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,16 @@ pub struct RoutineEntry {
 impl RoutineEntry {
     /// The digest of an entry that keeps a name from being used while its functions change.
     pub const CHANGING: i64 = 0;
+}
+
+/// What the calls in a text mean, if the source printed it from a stored tree.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BoundCalls {
+    /// The source's own functions that the tree depends on. A call means no other, whatever has its
+    /// name. `None` if the source has not said, as for an index.
+    pub oids: Option<Arc<[u32]>>,
+    /// The role that needs `EXECUTE` on them, if that is not the current one.
+    pub executor: Option<u32>,
 }
 
 /// A function's definition: its row of `pg_proc`, and the types that it names.
@@ -57,6 +68,9 @@ pub struct Routine {
     pub domain_checks: BTreeMap<u32, Vec<String>>,
     /// By oid: the types of its parameters and result, and those within them.
     pub types: BTreeMap<u32, RoutineType>,
+    /// The [functions](BoundCalls::oids) in its defaults, its domains' constraints, an aggregate's
+    /// steps, and a body in the standard's form.
+    pub calls: Option<Arc<[u32]>>,
 }
 
 /// One parameter of a function, or one column of its result.
@@ -109,6 +123,11 @@ pub struct RoutineField {
 }
 
 impl Routine {
+    /// Whether the body is `RETURN …` or `BEGIN ATOMIC …`, which the source bound when it was made.
+    pub fn has_standard_body(&self) -> bool {
+        self.language == "sql" && ["RETURN", "BEGIN ATOMIC"].iter().any(|start| self.body.starts_with(start))
+    }
+
     /// The parameters that a call gives values for.
     pub fn inputs(&self) -> impl Iterator<Item = &Parameter> {
         self.parameters.iter().filter(|it| it.is_input())

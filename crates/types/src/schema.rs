@@ -117,6 +117,9 @@ pub struct ViewQuery {
     /// Set if this is no view, but the condition that a table's policies put on this role. Its rights count within that.
     #[serde(skip)]
     pub reader: Option<u32>,
+    /// What its calls mean, if a source printed it.
+    #[serde(skip)]
+    pub calls: crate::routine::BoundCalls,
 }
 
 impl Table {

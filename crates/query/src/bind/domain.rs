@@ -22,7 +22,7 @@ use super::shared::{ROWS_MAX, as_mark, count_nodes, is_volatile, mark};
 use super::window::row_number;
 use super::{Binder, refuse};
 use crate::error::Explained;
-use crate::functions::fence::{fenced, is_fence};
+use crate::functions::fence::{fenced, is_bare_fence};
 use crate::functions::ordinal::{from_ordinal, to_ordinal};
 use crate::functions::same::same;
 
@@ -211,7 +211,7 @@ impl Binder<'_> {
                 return project(domain, self.push_limit(domain, limit, &projection.input)?, &projection.expr);
             }
             // The limit gets a fence of its own.
-            _ if is_fence(input) => return self.push_limit(domain, limit, input.inputs()[0]),
+            _ if is_bare_fence(input) => return self.push_limit(domain, limit, input.inputs()[0]),
             LogicalPlan::Sort(sort) => (input.clone(), sort.expr.clone()),
             _ => (input.clone(), Vec::new()),
         };

@@ -192,6 +192,7 @@ impl Binder<'_> {
         binder.labels = context.labels.as_deref();
         binder.stored_literals = context.stored_literals.as_deref();
         binder.caller = Some(caller(context, !self.views.is_empty())?);
+        binder.bound_calls = self.views.last().map(|view| view.calls.clone()).unwrap_or_default();
         // The source prints a view with the schema of every type that is not built in.
         binder.search_path = Some(if self.views.is_empty() { &context.search_path } else { &NO_SCHEMAS });
         binder.source_types = Some(Box::new(|reference| {
@@ -212,7 +213,7 @@ impl Binder<'_> {
         }));
         binder.resolver = Some(Box::new(|expr, depth, parameters| {
             std::mem::swap(parameters, &mut self.parameter_types);
-            let resolved = self.deeper(depth, |binder| binder.resolve(expr));
+            let resolved = self.deeper(depth, |binder| binder.as_tables(false, |binder| binder.resolve(expr)));
             std::mem::swap(parameters, &mut self.parameter_types);
             let Some(value) = resolved? else { return Ok(None) };
             let column = operand_of(columns.len(), &value);
@@ -221,7 +222,9 @@ impl Binder<'_> {
         }));
         let bound = bind(&mut binder)?;
         let (inferred, sets) = (std::mem::take(&mut binder.parameters), std::mem::take(&mut binder.sets));
+        let uses = std::mem::take(&mut binder.routine_uses);
         drop(binder);
+        self.calls.add(&uses);
         self.parameter_types = inferred;
         let Binder { parameters, parameter_types, context, conditions, .. } = self;
         let lowering = Lowering {
@@ -238,7 +241,6 @@ impl Binder<'_> {
 
     fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         match expr {
-            ast::Expr::Identifier(name) if scalar::is_current_schema(name) => Ok(None),
             ast::Expr::Identifier(name) if self.is_only_variable(std::slice::from_ref(name)) => Ok(None),
             ast::Expr::CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             ast::Expr::Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),

@@ -24,6 +24,7 @@ use datafusion::logical_expr::{
 use freshet_types::SqlResult;
 
 use super::domain::is_key;
+use super::effects::acts;
 use super::growth::bound_growth;
 use super::guards::{Guards, can_fail, first_known};
 use super::refuse;
@@ -52,11 +53,7 @@ pub fn may_fail_late(plan: &LogicalPlan) -> bool {
 
 /// Whether a second run of it would find what the first has done.
 pub fn has_effects(plan: &LogicalPlan) -> bool {
-    let acts = |expr: &Expr| {
-        Ok(matches!(expr, Expr::ScalarFunction(call)
-            if matches!(call.name(), "pg_cancel_backend" | "pg_terminate_backend" | "set_config")))
-    };
-    count_nodes(plan, |node| node.expressions().iter().any(|expr| matches!(expr.exists(acts), Ok(true)))) > 0
+    count_nodes(plan, |node| node.expressions().iter().any(acts)) > 0
 }
 
 #[derive(Default)]

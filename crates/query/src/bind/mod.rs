@@ -9,6 +9,7 @@ mod collations;
 mod collected;
 mod domain;
 mod drawn;
+mod effects;
 mod excluded;
 mod expr;
 mod failures;
@@ -58,6 +59,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value, ViewQuery};
 use sqlparser::ast;
 
+use self::effects::CallCounts;
 pub use self::failures::{carry_failures, may_fail_late};
 use self::guards::Copying;
 pub use self::guards::can_fail;
@@ -103,6 +105,9 @@ struct Binder<'a> {
     excluded_columns: Vec<String>,
     /// The address of the last EXISTS's select list in its syntax tree, if nothing reads that list.
     unread_outputs: Option<usize>,
+    /// Whether the query that is being bound stands in FROM or WITH, so that its outputs may go unread.
+    is_table: bool,
+    calls: CallCounts,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
     /// Whether some table is read under row security.
@@ -161,7 +166,7 @@ impl<'a> Binder<'a> {
         parameters: &'a [(Type, Value)],
         parameter_types: Vec<Option<Type>>,
     ) -> Binder<'a> {
-        let (scopes, common_tables, views, ids, relations, conditions, depth, has_outer_join) = Default::default();
+        let (scopes, common_tables, ids, relations, conditions, depth, has_outer_join) = Default::default();
         Binder {
             view,
             context,
@@ -169,7 +174,7 @@ impl<'a> Binder<'a> {
             parameter_types,
             scopes,
             common_tables,
-            views,
+            views: context.frame.origin.within().into_iter().cloned().collect(),
             ids,
             relations,
             conditions,
@@ -177,6 +182,8 @@ impl<'a> Binder<'a> {
             unlisted_tables: 0,
             excluded_columns: Vec::new(),
             unread_outputs: None,
+            is_table: false,
+            calls: CallCounts::default(),
             has_outer_join,
             has_policy: false,
             runner: None,
@@ -233,6 +240,14 @@ impl<'a> Binder<'a> {
         let plan = self.finish(relation.plan)?;
         let has_third_plan = self.has_joined_subquery && !failures::has_effects(&plan);
         Ok(Report { plan, columns: columns.collect(), explain, has_third_plan })
+    }
+
+    /// Binds the queries that stand in FROM or WITH, or else those that stand in an expression.
+    fn as_tables<T>(&mut self, are_tables: bool, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.is_table, are_tables);
+        let bound = bind(self);
+        self.is_table = outer;
+        bound
     }
 
     /// DataFusion moves a filter that uses no column below an aggregate, even one that then makes a

@@ -15,6 +15,7 @@ use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
 use super::domain::is_correlated;
+use super::effects::{cut, hold};
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
@@ -59,7 +60,7 @@ impl Binder<'_> {
         self.count_relations(1)?;
         let outer_tables = self.common_tables.len();
         if let Some(with) = with {
-            self.with(with, query)?;
+            self.as_tables(true, |binder| binder.with(with, query))?;
         }
         let relation = match &**body {
             SetExpr::Select(select) => self.select(select, order)?,
@@ -118,6 +119,7 @@ impl Binder<'_> {
                 let message = format!("WITH query name \"{name}\" specified more than once");
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
+            let before = self.calls;
             let recursive = if with.recursive { self.recursive(cte)? } else { None };
             let is_recursive = recursive.is_some();
             let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
@@ -127,6 +129,11 @@ impl Binder<'_> {
                 Some(ast::CteAsMaterialized::NotMaterialized) => is_volatile(&relation.plan),
                 None => mentions.get(&name).is_some_and(|&count| count > 1) || is_volatile(&relation.plan),
             };
+            // PostgreSQL computes all the columns of a materialized query.
+            let may_guard =
+                self.calls.all > before.all || cte.query.body.as_select().is_some_and(|it| it.from.is_empty());
+            let held = if is_materialized && may_guard { relation.attributes.len() } else { 0 };
+            let relation = hold(relation, 0..held)?;
             // No condition moves into a recursion anyway.
             let relation = if is_materialized && !is_recursive { relation.fenced()? } else { relation };
             self.common_tables.push(CommonTable { name, relation, uses: 0 });
@@ -266,7 +273,7 @@ impl Binder<'_> {
         // Once its own subqueries are joins, a correlated query may be shared, and can then gain no column.
         let uses_outer_rows = is_correlated(&relation.plan) || !outer_columns_within(&relation.plan).is_empty();
         let rows = if uses_outer_rows { self.in_own_order(relation.plan)? } else { relation.plan };
-        Ok(Relation { plan: build(rows, |plan| plan.limit(skip.unwrap_or(0), take))?, ..relation })
+        Ok(Relation { plan: cut(rows, skip.unwrap_or(0), take)?, ..relation })
     }
 
     /// The first rows, and those that its ORDER BY cannot tell from the last of them.

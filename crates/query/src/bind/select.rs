@@ -12,6 +12,7 @@ use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::drawn::with_drawn;
+use super::effects::{acts, hold};
 use super::keys::GroupKeys;
 use super::lateral_guards::guard_laterals;
 use super::order::{bad_reference, named_output};
@@ -29,6 +30,8 @@ struct Outputs {
     values: Vec<(String, Typed)>,
     shown: usize,
     untyped: Vec<Option<Arc<ast::Expr>>>,
+    /// The places of the values that are computed even if nothing reads them.
+    held: Vec<usize>,
 }
 
 impl Outputs {
@@ -48,7 +51,7 @@ impl Binder<'_> {
     pub fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
         check_clauses(select)?;
         self.count_relations(select.named_window.len())?;
-        let Relation { plan, attributes } = self.from(&select.from)?;
+        let Relation { plan, attributes } = self.as_tables(true, |binder| binder.from(&select.from))?;
         let (mut plan, mut input_order) = self.with_sort_keys(plan)?;
         if input_order.is_empty() && collects(select) {
             (plan, input_order) = self.with_places(plan)?;
@@ -124,7 +127,7 @@ impl Binder<'_> {
             outputs
                 .values
                 .extend(ties.iter().map(|tie| ("sort".to_owned(), Typed::new(tie.expr.clone(), Type::Bytea))));
-            let mut relation = binder.project(plan, outputs.values)?;
+            let mut relation = hold(binder.project(plan, outputs.values)?, outputs.held)?;
             let sorts =
                 sorted.iter().zip(order).map(|(&index, item)| binder.sort(relation.attributes[index].typed(), item));
             let mut sorts = sorts.collect::<SqlResult<Vec<_>>>()?;
@@ -151,7 +154,7 @@ impl Binder<'_> {
     }
 
     fn outputs(&mut self, items: &[SelectItem]) -> SqlResult<Outputs> {
-        let (mut values, mut untyped) = (Vec::new(), Vec::new());
+        let (mut values, mut untyped, mut held) = (Vec::new(), Vec::new(), Vec::new());
         for item in items {
             check_width(values.len())?;
             let plain =
@@ -175,12 +178,15 @@ impl Binder<'_> {
             };
             untyped.resize(values.len(), None);
             untyped.push(self.is_untyped(expr).then(|| Arc::new(expr.clone())));
-            let value = self.expr(expr)?;
+            let (before, value) = (self.calls, self.expr(expr)?);
+            if self.is_table && (self.calls.volatile > before.volatile || acts(&value.expr)) {
+                held.push(values.len());
+            }
             let bound_name = |query: &ast::Query| self.subquery_names.get(&std::ptr::from_ref(query).addr()).cloned();
             values.push((alias.unwrap_or_else(|| output_name_given(expr, &bound_name)), value));
         }
         check_width(values.len())?;
-        Ok(Outputs { shown: values.len(), values, untyped })
+        Ok(Outputs { shown: values.len(), values, untyped, held })
     }
 
     fn expand(&mut self, table: Option<&Reference<'_>>) -> SqlResult<Vec<(String, Typed)>> {

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 
 use crate::barrier::{behind_barrier, beneath_barrier, is_leakproof};
 use crate::bind::can_fail;
-use crate::functions::fence::{fenced, is_fence};
+use crate::functions::fence::{held_by, holding, is_fence};
 
 /// Whether `plan` is a fence, or a run of filters that ends in one.
 pub fn ends_in_fence(plan: &LogicalPlan) -> bool {
@@ -26,15 +26,20 @@ pub fn pass_fence(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         conditions.splice(..0, split_conjunction(&filter.predicate).into_iter().cloned());
         fence = &filter.input;
     }
-    let rows = fence.inputs()[0];
+    let (rows, columns) = (fence.inputs()[0], held_by(fence).unwrap_or_default());
     let is_harmless = |condition: &Expr| {
-        !condition.is_volatile() && !can_fail(condition) && !any_can_fail(&columns_of([condition]), rows)
+        let named = columns_of([condition]);
+        match columns {
+            _ if condition.is_volatile() => false,
+            [] => !can_fail(condition) && !any_can_fail(&named, rows),
+            _ => named.is_disjoint(&columns_of(columns)),
+        }
     };
     let (passing, held): (Vec<_>, Vec<_>) = conditions.into_iter().partition(is_harmless);
     if passing.is_empty() {
         return Ok(Transformed::no(plan));
     }
-    filtered(fenced(filtered(rows.clone(), passing)?)?, held).map(Transformed::yes)
+    filtered(holding(filtered(rows.clone(), passing)?, columns.to_vec())?, held).map(Transformed::yes)
 }
 
 /// Moves the plain comparisons of a filter beneath the [barrier](crate::barrier) that it stands on. `None` if there are none.

@@ -10,6 +10,9 @@
 //!
 //! Here the cast stays above the join, while `id < 100` still narrows the scans. Fences are taken out once the joins have been
 //! ordered, so they cost nothing when the query runs.
+//!
+//! A *hold* is a fence that reads some columns, so that they are computed although nothing else reads them. It stays in the plan,
+//! and lets any condition on other columns pass.
 
 use std::sync::Arc;
 
@@ -22,20 +25,35 @@ use datafusion::logical_expr::{
 
 /// Puts a fence above `rows`.
 pub fn fenced(rows: LogicalPlan) -> Result<LogicalPlan> {
-    let passes = ScalarUDF::from(Fence(Signature::any(1, Volatility::Immutable))).call(vec![lit(true)]);
-    Filter::try_new(passes, Arc::new(rows)).map(LogicalPlan::Filter)
+    holding(rows, Vec::new())
+}
+
+/// Puts a hold on `columns` above `rows`.
+pub fn holding(rows: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+    let fence = ScalarUDF::from(Fence(Signature::variadic_any(Volatility::Immutable)));
+    Filter::try_new(fence.call([vec![lit(true)], columns].concat()), Arc::new(rows)).map(LogicalPlan::Filter)
+}
+
+/// The columns that the top node of `plan` holds, if it is a fence.
+pub fn held_by(plan: &LogicalPlan) -> Option<&[Expr]> {
+    let LogicalPlan::Filter(Filter { predicate: Expr::ScalarFunction(call), .. }) = plan else { return None };
+    call.func.inner().downcast_ref::<Fence>().map(|_| &call.args[1..])
 }
 
 /// Whether the top node of `plan` is a fence.
 pub fn is_fence(plan: &LogicalPlan) -> bool {
-    matches!(plan, LogicalPlan::Filter(Filter { predicate: Expr::ScalarFunction(call), .. })
-        if call.func.inner().downcast_ref::<Fence>().is_some())
+    held_by(plan).is_some()
+}
+
+/// Whether the top node of `plan` is a fence that holds no column, and so may be taken out.
+pub fn is_bare_fence(plan: &LogicalPlan) -> bool {
+    held_by(plan).is_some_and(<[_]>::is_empty)
 }
 
 /// Takes the fences out of a plan in which no condition will move again.
 pub fn without_fences(plan: LogicalPlan) -> Result<LogicalPlan> {
     let bare = plan.transform_up_with_subqueries(|node| {
-        Ok(if is_fence(&node) { Transformed::yes(node.inputs()[0].clone()) } else { Transformed::no(node) })
+        Ok(if is_bare_fence(&node) { Transformed::yes(node.inputs()[0].clone()) } else { Transformed::no(node) })
     });
     Ok(bare?.data)
 }

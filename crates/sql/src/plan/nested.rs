@@ -80,6 +80,7 @@ impl NestedPlan {
         let mut binder = Binder::new(declared, &[], &context.locale);
         binder.caller = context.frame.view().map(|view| Caller { context, view, is_printed: false });
         binder.search_path = Some(&context.search_path);
+        binder.read_as(&context.frame.origin);
         let (value, ty) = binder.bind(expr).and_then(|value| binder.settle(value))?;
         refuse(&[(named_kind(ty).is_some() || binder.parameters != declared, "this expression here")])?;
         let name = match query.body.as_select().map(|select| &select.projection[..]) {

@@ -69,6 +69,8 @@ pub struct Query {
     /// The subqueries that `outputs` and `order` use.
     pub output_subqueries: Vec<usize>,
     pub outputs: Vec<Expr>,
+    /// The places of the outputs that are computed even if nothing reads them.
+    pub held_outputs: Vec<usize>,
     pub order: Vec<SortKey>,
     /// The keys of DISTINCT or DISTINCT ON, in the form in which they are compared. Of the rows
     /// that share them, the first in `order` is kept.

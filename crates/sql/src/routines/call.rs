@@ -13,6 +13,7 @@ use super::domains::{check_of, declared_outputs};
 use super::entering::enter;
 use super::fragment::too_deep;
 use super::frame::Frame;
+use super::origin::Origin;
 use super::output::{Check, Output, Returned, Shape, charge};
 use super::program::Programs;
 use crate::memory::{Tally, footprint};
@@ -50,8 +51,7 @@ impl RoutineCall {
     /// The collation of the function's parameters. A body in the standard's form, `RETURN …` or `BEGIN ATOMIC …`, was
     /// analysed when it was made, and so takes none from the arguments.
     pub(crate) fn collation_in_body(&self) -> Derivation {
-        let is_standard = ["RETURN", "BEGIN ATOMIC"].iter().any(|start| self.routine.body.starts_with(start));
-        if is_standard && self.routine.language == "sql" { Derivation::Default } else { self.collation.clone() }
+        if self.routine.has_standard_body() { Derivation::Default } else { self.collation.clone() }
     }
 
     pub(crate) fn new(
@@ -141,6 +141,7 @@ impl RoutineCall {
             context.interrupt = calls.interrupt.clone();
         }
         context.frame.depth += 1;
+        context.frame.origin = Origin::Written;
         (context.frame.collation, context.frame.types) = (self.collation_in_body(), Some(self.named_types.clone()));
         context
     }

@@ -30,6 +30,8 @@ pub struct Caller<'a> {
 pub struct RoutineUse {
     pub(crate) name: Reference<'static>,
     pub(crate) is_printed: bool,
+    /// The role that needs `EXECUTE`, if that is not the current one.
+    pub(crate) executor: Option<u32>,
     /// The digests of all the functions that the name could mean.
     pub(crate) candidates: Vec<i64>,
     pub(crate) chosen: Arc<Routine>,
@@ -100,7 +102,17 @@ impl RoutineUse {
 
     /// Fails unless the session's role has `EXECUTE` on the function, and `USAGE` on its schema.
     pub(crate) fn check_rights(&self, context: &Context, view: &dyn View) -> SqlResult<()> {
-        check_execute(&self.chosen, !self.is_printed, context, view)
+        let Some(executor) = self.executor.filter(|_| context.user.current_role().is_some()) else {
+            return check_execute(&self.chosen, !self.is_printed, context, view);
+        };
+        let context = Context { user: context.user.as_definer(executor, view)?, ..context.clone() };
+        check_execute(&self.chosen, false, &context, view)
+    }
+
+    /// Whether PostgreSQL makes the call even in a subquery's column that nothing reads, as
+    /// `remove_unused_subquery_outputs` has it. Views rely on that for functions that guard them.
+    pub fn must_run(&self) -> bool {
+        self.chosen.volatility == 'v'
     }
 }
 

@@ -4,6 +4,7 @@ use freshet_types::routine::Routine;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 
 use super::fragment::Fragment;
+use super::origin::Origin;
 use super::output::Check;
 use super::sql_body::parse_read;
 use super::variables::{Meaning, Precedence, mark};
@@ -31,7 +32,7 @@ pub fn check_of(routine: &Routine, types: impl Iterator<Item = (u32, Type)>) -> 
                 tests.push((
                     at,
                     ty,
-                    Fragment::new(query),
+                    Fragment::new(query, Origin::printed(routine)),
                     SqlError::new(state, format!("value for domain {domain} violates its constraint")),
                 ));
             }

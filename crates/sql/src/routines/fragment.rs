@@ -6,6 +6,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use parking_lot::RwLock;
 use sqlparser::ast;
 
+use super::origin::Origin;
 use super::output::charge;
 use super::sql_body::expression_of;
 use crate::memory::{Tally, footprint};
@@ -23,6 +24,7 @@ const RETRY_DEPTH_MAX: u32 = 3;
 /// A query whose parameters are a function's variables.
 pub struct Fragment {
     statement: ast::Statement,
+    origin: Origin,
     plans: RwLock<Vec<Arc<NestedPlan>>>,
 }
 
@@ -35,8 +37,8 @@ pub struct Rows {
 
 impl Fragment {
     /// With no plan yet.
-    pub fn new(query: ast::Query) -> Fragment {
-        Fragment { statement: ast::Statement::Query(Box::new(query)), plans: RwLock::default() }
+    pub fn new(query: ast::Query, origin: Origin) -> Fragment {
+        Fragment { statement: ast::Statement::Query(Box::new(query)), origin, plans: RwLock::default() }
     }
 
     /// The columns of a fragment that has no parameters. It is not run.
@@ -46,6 +48,7 @@ impl Fragment {
 
     /// Gives at most `rows_max` rows, for parameters of these types and values.
     pub fn run(&self, types: &[Type], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
+        let context = &*self.origin.context(context);
         let (plan, mut tally) = (self.plan(types, context)?, Tally::default());
         let bytes = |rows: &[Vec<Value>]| size_of_val(rows) + rows.iter().flatten().map(footprint).sum::<usize>();
         match plan.run(values, context) {

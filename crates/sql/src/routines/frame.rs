@@ -10,6 +10,7 @@ use freshet_value::locale::Derivation;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::origin::Origin;
 use super::program::Programs;
 use crate::interrupt::Interrupt;
 use crate::memory::footprint;
@@ -29,6 +30,8 @@ pub struct Frame {
     pub(crate) reports: u32,
     /// Whether an enclosing function has changed the user or a setting.
     pub(super) is_altered: bool,
+    /// That of the statement that is being bound or run.
+    pub origin: Origin,
     /// Those of the outermost call.
     pub(super) programs: Option<Arc<Programs>>,
     /// That of the innermost call's arguments, which all its text variables have.

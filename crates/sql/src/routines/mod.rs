@@ -10,7 +10,8 @@
 //! calling thread, in the snapshot of the outermost statement. Each is planned as a client's would
 //! be, and so is held to the same rights.
 //!
-//! Nothing here writes. So a call may be made twice, or given up, and nobody can tell.
+//! Nothing here writes, so a call may be made twice. But it may raise an error, and so it is left out
+//! only where PostgreSQL may leave it out: see [`RoutineUse::must_run`].
 
 mod call;
 mod definitions;
@@ -18,6 +19,7 @@ mod domains;
 mod entering;
 mod fragment;
 mod frame;
+mod origin;
 mod output;
 mod plpgsql;
 mod program;
@@ -30,8 +32,9 @@ pub use self::call::RoutineCall;
 pub use self::definitions::{Caller, RoutineUse};
 pub(crate) use self::definitions::{candidates, may_reach_further, names_built_in};
 pub use self::frame::{Calls, CallsGuard, Frame};
+pub use self::origin::Origin;
 pub(crate) use self::output::{Returned, Shape};
-pub(crate) use self::resolve::{Argument, Choice, choose, choose_beside_built_in};
+pub(crate) use self::resolve::{Argument, Choice, choose, choose_beside_built_in, is_printed_alike};
 pub(crate) use self::sql_body::{only_expression, parse_expression};
 pub(crate) use self::types::Types;
 pub use self::variables::is_variable;

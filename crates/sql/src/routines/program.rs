@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use super::fragment::Fragment;
+use super::origin::Origin;
 use super::output::{Output, convert};
 use super::types::VOID;
 use super::{plpgsql, sql_body};
@@ -55,7 +56,7 @@ fn lacking(routine: &Routine, error: SqlError) -> SqlError {
 }
 
 fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Arc<Program>> {
-    let fragment = |text: String| sql_body::parse_read(&text).map(Fragment::new);
+    let fragment = |text: String| sql_body::parse_read(&text).map(|it| Fragment::new(it, Origin::of_steps(routine)));
     Ok(if let Some(steps) = &routine.aggregate {
         let transition = fragment(format!("SELECT {}($1, $2)", steps.transition))?;
         let finish = fragment(format!("SELECT {}($1)", steps.finish.as_deref().unwrap_or_default()))?;
@@ -66,7 +67,8 @@ fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Arc<Program>>
             output.push(result.rows.remove(0), result.types())
         })
     } else if routine.language == "sql" {
-        let queries = Vec::from_iter(sql_body::queries(routine, conventions)?.into_iter().map(Fragment::new));
+        let queries = sql_body::queries(routine, conventions)?.into_iter();
+        let queries = Vec::from_iter(queries.map(|query| Fragment::new(query, Origin::of_body(routine))));
         Arc::new(move |routine, types, values, output, context| {
             run_sql(&queries, routine, types, values, output, context)
         })

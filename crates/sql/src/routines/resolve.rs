@@ -71,6 +71,15 @@ pub fn choose(name: &str, candidates: &[Arc<Routine>], arguments: &[Argument]) -
     }
 }
 
+/// Whether a call that the source has printed could mean more than one of `candidates`. It prints
+/// the casts of the arguments, but a polymorphic function needs none.
+pub fn is_printed_alike(candidates: &[Arc<Routine>], arguments: &[Argument]) -> bool {
+    let types = Vec::from_iter(arguments.iter().map(|argument| argument.ty));
+    let mut choices = distinct(candidates.iter().filter_map(|routine| Choice::of(routine, arguments)));
+    choices.retain(|choice| choice.takes(&types));
+    choices.len() > 1 && choices.iter().flat_map(|choice| &choice.wanted).any(|&oid| is_polymorphic(oid))
+}
+
 /// Chooses among the source's `own` functions and the built-in ones of their name. The inner `None` is
 /// one of the latter, and the outer means that we cannot tell.
 pub fn choose_beside_built_in(

@@ -41,7 +41,15 @@ pub fn queries(routine: &Routine, conventions: Conventions) -> SqlResult<Vec<ast
             Some(value) => parse_read(&format!("SELECT {value}"))?,
             None => parse_read(text)?,
         };
-        mark(&mut query, Precedence::Column, |path| parameter(routine, path));
+        if routine.has_standard_body() {
+            // PostgreSQL's `get_parameter` prints `function.parameter`, even beside a table of that
+            // name. It prints the bare name only where no table is in sight.
+            let whole = |path: &[String]| parameter(routine, path).filter(|it| it.parts == path.len());
+            mark(&mut query, Precedence::Unknown, whole);
+            mark(&mut query, Precedence::Column, |path| whole(path).filter(|it| it.parts == 1));
+        } else {
+            mark(&mut query, Precedence::Column, |path| parameter(routine, path));
+        }
         Ok(query)
     };
     syntax::statements(body).map(|text| parse(text?)).collect()

@@ -23,6 +23,8 @@ pub enum Precedence {
     Column,
     Variable,
     Error,
+    /// The source knows which, but has printed both alike.
+    Unknown,
 }
 
 /// A marked name.
@@ -61,7 +63,8 @@ impl Variable<'_> {
         };
         let at = path.iter().position(|part| part.span.start.line == MARKED_LINE)?;
         let Span { start, end } = path[at].span;
-        let precedence = [Precedence::Column, Precedence::Variable, Precedence::Error][end.column as usize];
+        let precedence =
+            [Precedence::Column, Precedence::Variable, Precedence::Error, Precedence::Unknown][end.column as usize];
         Some(Variable { parameter: start.column as usize, precedence, fields: &path[at + 1..] })
     }
 }

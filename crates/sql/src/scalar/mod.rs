@@ -17,8 +17,7 @@ mod stored_literals;
 mod types;
 
 pub use self::names::{
-    IDENTIFIER_BYTES_MAX, identifier, is_bare_call, is_current_schema, name_in_schema, refuse_negated_position,
-    truncated, unparenthesized,
+    IDENTIFIER_BYTES_MAX, identifier, is_bare_call, name_in_schema, refuse_negated_position, truncated, unparenthesized,
 };
 pub use bind::{
     Binder, Purpose, Relation, SetSource, Subquery, SubqueryUse, TableFunction, Typed, check_literal_of,

@@ -34,14 +34,10 @@ pub fn name_in_schema<'a>(name: &'a ObjectName, schema: &str) -> Option<Cow<'a, 
     }
 }
 
-/// The parser takes this function, which needs no parentheses, for a column.
-pub fn is_current_schema(ident: &Ident) -> bool {
-    ident.quote_style.is_none() && ident.value.eq_ignore_ascii_case("current_schema")
-}
-
 /// Whether this is a call that needs no parentheses and that the parser takes for a name. It never means an output column.
 pub fn is_bare_call(ident: &Ident) -> bool {
-    is_current_schema(ident) || ident.quote_style.is_none() && ident.value.eq_ignore_ascii_case("current_role")
+    ident.quote_style.is_none()
+        && ["current_schema", "current_role"].iter().any(|it| ident.value.eq_ignore_ascii_case(it))
 }
 
 pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {

@@ -15,7 +15,7 @@ mod lacking;
 mod lists;
 mod print;
 mod rare_forms;
-mod set_config;
+pub(crate) mod set_config;
 mod source_reading;
 mod split;
 mod template;

@@ -1,6 +1,7 @@
 //! `set_config` takes effect when its statement ends. So it is accepted only where that cannot show, and where no planner can
 //! leave it out: in the outermost select list, or in a write's own expressions. A setting that bears on how values are computed
-//! or printed may be changed only by a statement that does little else.
+//! or printed may be changed only by a statement that does little else. What the text does not show is
+//! [watched](crate::setting_watch) while the statement runs.
 
 use std::ops::ControlFlow;
 
@@ -32,6 +33,41 @@ pub fn check(statement: &ast::Statement) -> SqlResult<()> {
         _ => all.changes == all.outer_changes && !all.bears_on_values && all.reads == 0,
     };
     if is_sound { Ok(()) } else { Err(misplaced()) }
+}
+
+/// How a query's calls of `set_config` stand to the rest of it.
+pub struct Placement<'a> {
+    /// Whether the query has no FROM, so that PostgreSQL computes it once, from left to right.
+    pub is_one_row: bool,
+    /// The name and the value of each call that PostgreSQL makes before anything else.
+    pub leading: Vec<[&'a Expr; 2]>,
+}
+
+impl Placement<'_> {
+    /// `None` if nothing in the statement is computed after a call of `set_config`.
+    pub fn of(statement: &ast::Statement) -> Option<Placement<'_>> {
+        let ast::Statement::Query(query) = statement else { return None };
+        let select = query.body.as_select()?;
+        let (changes, is_one_row) = (Calls::in_part(&select.projection).changes, select.from.is_empty());
+        if changes == 0 || changes == 1 && is_one_row && select.projection.last().and_then(assignment).is_some() {
+            return None;
+        }
+        let is_cut = query.limit_clause.is_some() || query.fetch.is_some();
+        let is_bare = is_one_row && select.selection.is_none() && select.having.is_none() && !is_cut;
+        let leading = select.projection.iter().filter(|_| is_bare).map_while(assignment).collect();
+        Some(Placement { is_one_row, leading })
+    }
+}
+
+/// The name and the value, if `item` is a call of `set_config`.
+fn assignment(item: &SelectItem) -> Option<[&Expr; 2]> {
+    let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { return None };
+    match call_of(expr, SET)? {
+        [FunctionArg::Unnamed(FunctionArgExpr::Expr(name)), FunctionArg::Unnamed(FunctionArgExpr::Expr(value)), _] => {
+            Some([name, value])
+        }
+        _ => None,
+    }
 }
 
 /// A view's query is never the outermost.
@@ -86,7 +122,12 @@ fn call_of<'e>(expr: &'e Expr, name: &str) -> Option<&'e [FunctionArg]> {
     (name_in_schema(called, PG_CATALOG)? == name).then_some(&list.args)
 }
 
-/// The outer ones are in no query that the visited part holds.
+/// The members of a list are computed before the statement's first row.
+fn is_computed_ahead(expr: &Expr) -> bool {
+    matches!(expr, Expr::InList { list, .. } if !list.iter().all(|member| matches!(member, Expr::Value(_))))
+}
+
+/// The outer ones are in no query that the visited part holds, and are not [computed ahead](is_computed_ahead).
 #[derive(Default)]
 struct Calls {
     changes: usize,
@@ -119,7 +160,13 @@ impl Visitor for Calls {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.depth -= usize::from(is_computed_ahead(expr));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        self.depth += usize::from(is_computed_ahead(expr));
         let outer = usize::from(self.depth == 0);
         if let Some(arguments) = call_of(expr, SET) {
             let name = match arguments.first() {

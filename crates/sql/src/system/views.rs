@@ -5,6 +5,7 @@
 
 use freshet_types::database::View;
 use freshet_types::mirror::{Mirror, VIEWS};
+use freshet_types::routine::BoundCalls;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 use freshet_value::locale::SourceOverrides;
 
@@ -32,7 +33,7 @@ pub fn find(
 ) -> SqlResult<Option<ViewQuery>> {
     let (Some(views), mut found) = (mirror.relations.get(VIEWS), None) else { return Ok(None) };
     views.scan(view, |row| {
-        if let &[Some(schema), Some(table), listed, Some(options), Some(query), ref oid @ ..] = row
+        if let &[Some(schema), Some(table), listed, Some(options), Some(query), ref later @ ..] = row
             && (schema, table, listed) == (&name.schema, &name.table, digest)
         {
             found = Some(ViewQuery {
@@ -40,7 +41,8 @@ pub fn find(
                 is_security_invoker: is_on(options, "security_invoker"),
                 is_security_barrier: is_on(options, "security_barrier"),
                 // An earlier release's mirror has no oids.
-                source_oid: oid.first().and_then(|&oid| oid?.parse().ok()),
+                source_oid: later.first().and_then(|&oid| oid?.parse().ok()),
+                calls: BoundCalls { oids: later.get(1).and_then(|&it| serde_json::from_str(it?).ok()), executor: None },
                 ..ViewQuery::default()
             });
         }

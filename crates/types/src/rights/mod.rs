@@ -67,6 +67,8 @@ pub struct Policy {
     pub is_permissive: bool,
     /// Its `USING`, as the source prints it.
     pub condition: String,
+    /// The [functions](crate::routine::BoundCalls::oids) that it calls.
+    pub calls: Option<Vec<u32>>,
 }
 
 /// The objects whose rights may be from a later commit than the snapshot's.

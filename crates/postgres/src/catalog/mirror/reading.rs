@@ -71,7 +71,7 @@ pub(super) async fn run(
         }
     }
     in_time(sql.execute("COMMIT")).await?;
-    pages.declare(VIEWS, &["schema", "name", "digest", "options", "query", "oid"]);
+    pages.declare(VIEWS, &["schema", "name", "digest", "options", "query", "oid", "calls"]);
     for content in Vec::from_iter(shards.contents().filter(|content| !content.unchecked_views.is_empty())) {
         add_views(sql, content, pages).await?;
     }
@@ -87,9 +87,10 @@ pub(super) async fn run(
 async fn add_views(sql: &mut Connection, content: &mut Content, pages: &mut Pages) -> Result<()> {
     let oids = array(content.unchecked_views.iter().map(|view| &view.row[0]));
     let after: ViewDigests = sql.ask(&view_digests(&format!("= ANY ({oids})"))).await?;
-    for PrintedView { digests, row: [oid, schema, name, options, query] } in &take(&mut content.unchecked_views) {
+    for PrintedView { digests, row: [oid, schema, name, options, query, calls] } in &take(&mut content.unchecked_views)
+    {
         let digest = digests.as_ref().map(|(digest, _)| digest.to_string());
-        let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query), Some(oid)];
+        let row = [Some(&**schema), Some(name), digest.as_deref(), Some(options), Some(query), Some(oid), Some(calls)];
         let is_steady = digests.as_ref() == after.get(oid);
         if !(is_steady && pages.add(VIEWS, &row)) {
             let why = if is_steady { TOO_LARGE } else { ALTERED };
@@ -233,8 +234,8 @@ impl ShardReading<'_> {
         Ok(())
     }
 
-    /// Returns why some are left out, as when a relation is locked. Each view is added as its oid, schema, name, options and query.
-    async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 5]>) -> Result<Option<String>> {
+    /// Returns why some are left out, as when a relation is locked. Each view is added as its row of `view-texts.sql`.
+    async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 6]>) -> Result<Option<String>> {
         (self.offer)(self.pages)?;
         let relations = format!("{}::oid[]", array(relations));
         let queries =
@@ -247,7 +248,7 @@ impl ShardReading<'_> {
             return Ok(Some(refusal.message));
         }
         for row in rows {
-            match <[_; 5]>::try_from(row) {
+            match <[_; 6]>::try_from(row) {
                 Ok(view) => views.push(view.map(Option::unwrap_or_default)),
                 Err(row) if add_answer(self.pages, &row.iter().map(Option::as_deref).collect::<Vec<_>>()) => {}
                 Err(row) => {

@@ -39,6 +39,15 @@ SELECT routine.oid, nspname, proname, jsonb_build_object(
             ) AS checks (oid, condition) GROUP BY oid
         ) AS domains
     ),
+    'calls', ARRAY(
+        SELECT refobjid::int8 FROM pg_depend
+        WHERE classid = 'pg_proc'::regclass AND objid = routine.oid AND refclassid = 'pg_proc'::regclass
+        UNION
+        SELECT refobjid::int8 FROM pg_depend
+        WHERE classid = 'pg_constraint'::regclass AND refclassid = 'pg_proc'::regclass
+            AND objid = ANY (ARRAY(SELECT oid FROM pg_constraint WHERE contypid = ANY (array_remove(types.oids, 0))))
+        ORDER BY 1
+    ),
     'types', types.described
 )
 FROM pg_proc AS routine

@@ -66,7 +66,7 @@ pub(super) struct Content {
 pub(super) struct PrintedView {
     pub digests: Option<(i64, String)>,
     /// Its oid, schema, name, options and query.
-    pub row: [String; 5],
+    pub row: [String; 6],
 }
 
 /// A function's definition, with what `view-names.sql` said of it beforehand.

@@ -18,7 +18,7 @@ use crate::plan::order::SortKey;
 use crate::plan::refuse;
 use crate::plan::tree::{Aggregate, Fold, Slot};
 use crate::plan::walk::is_same;
-use crate::scalar::{Expr, Purpose, Typed, check_overloads, identifier, is_current_schema, name_in_schema};
+use crate::scalar::{Expr, Purpose, Typed, check_overloads, identifier, is_bare_call, name_in_schema};
 
 pub(super) const COLLECTING: [&str; 6] =
     ["array_agg", "string_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"];
@@ -176,7 +176,7 @@ impl QueryBinder<'_> {
                 table.0[0].as_ident()
             }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(ast::Expr::Identifier(name))) => {
-                (!is_current_schema(name) && !self.may_be_column(&identifier(name))).then_some(name)
+                (!is_bare_call(name) && !self.may_be_column(&identifier(name))).then_some(name)
             }
             _ => None,
         }

@@ -27,6 +27,8 @@ pub(super) struct CommonTable {
     /// While its own second arm is bound, the columns of the one row that it stands for there.
     last_row: Option<Vec<Item>>,
     admits: Admits,
+    /// Whether its columns are computed even if nothing reads them, since one may guard the query.
+    holds_outputs: bool,
     /// How many queries enclose its WITH.
     levels: usize,
     /// As it was bound where it stands, until its first mention takes that.
@@ -50,14 +52,17 @@ impl QueryBinder<'_> {
             };
             let is_recursive = with.recursive && mentions(&definition.query, &name) > 0;
             let definition = Arc::new(definition.clone());
-            let first = Some(self.definition(&definition, is_recursive)?);
+            let reads = self.reads.len();
+            let first = self.definition(&definition, is_recursive)?;
+            let may_guard = first.query.tables.is_empty() || self.calls_since(reads).next().is_some();
             self.common_tables.push(CommonTable {
                 definition,
                 is_recursive,
                 last_row: None,
                 admits: if is_materialized { Admits::Nothing } else { Admits::Any },
+                holds_outputs: is_materialized && may_guard,
                 levels: self.levels.len(),
-                first,
+                first: Some(first),
             });
         }
         Ok(())
@@ -68,11 +73,11 @@ impl QueryBinder<'_> {
         let Some(index) = self.common_tables.iter().rposition(|table| table.is_named(name)) else { return Ok(None) };
         let table = &mut self.common_tables[index];
         let (definition, admits, levels) = (table.definition.clone(), table.admits, table.levels);
-        let is_recursive = table.is_recursive;
+        let (is_recursive, holds_outputs) = (table.is_recursive, table.holds_outputs);
         if let Some(items) = table.last_row.clone() {
             return Ok(Some((Source::Values(vec![items.iter().map(|item| item.value.expr.clone()).collect()]), items)));
         }
-        let Block { query, mut items } = match table.first.take() {
+        let Block { mut query, mut items } = match table.first.take() {
             Some(block) => block,
             None => {
                 // It sees only the names that were in sight where it stands.
@@ -84,6 +89,9 @@ impl QueryBinder<'_> {
             }
         };
         super::names::rename(&mut items, &definition.alias)?;
+        if holds_outputs {
+            query.held_outputs = (0..items.len()).collect();
+        }
         Ok(Some((Source::Queries { arms: vec![query], admits }, items)))
     }
 
@@ -113,6 +121,7 @@ impl QueryBinder<'_> {
             is_recursive: true,
             last_row: Some(items.clone()),
             admits: Admits::Nothing,
+            holds_outputs: false,
             levels: self.levels.len(),
             first: None,
         });

@@ -10,12 +10,12 @@ use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, SelectItem};
 
 use super::{Block, QueryBinder};
-use crate::plan::reads::TableRead;
+use crate::plan::reads::{Meaning, TableRead};
 use crate::plan::refuse;
 use crate::plan::tree::{Condition, Slot, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
 use crate::routines::{Caller, RoutineUse};
-use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, comparison_type, is_current_schema};
+use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, comparison_type};
 
 /// How deep a subquery or an aggregate may lie. Binding recurses, and the scalar binder counts
 /// only the nodes of one expression.
@@ -61,6 +61,7 @@ impl<'a> QueryBinder<'a> {
         each_part(&value.expr, &mut |part| {
             self.nodes += 1;
             self.is_volatile |= part.is_volatile_call();
+            self.changes_settings |= matches!(part, Expr::Call(function, _) if function.name == "set_config");
             self.runs_routines |= matches!(part, Expr::Routine(..));
         });
         Ok(value)
@@ -81,10 +82,19 @@ impl<'a> QueryBinder<'a> {
         self.reads.extend(uses.into_iter().map(|used| (TableRead::of_routine(used), 0..0)));
     }
 
+    /// The calls of the source's functions since the statement had so many `reads`.
+    pub(super) fn calls_since(&self, reads: usize) -> impl Iterator<Item = &RoutineUse> {
+        self.reads[reads..].iter().filter_map(|(read, _)| match &read.meaning {
+            Meaning::Routine(used) => Some(used),
+            _ => None,
+        })
+    }
+
     pub(super) fn scalar_binder(&self) -> Binder<'a> {
         let mut scalar = Binder::new(&[], &[], &self.context.locale);
         scalar.labels = self.context.labels.as_deref();
         scalar.caller = Some(Caller { context: self.context, view: self.view, is_printed: self.within.is_some() });
+        scalar.bound_calls = self.within.as_ref().map(|view| view.calls.clone()).unwrap_or_default();
         // A function's plans are kept for one search path each.
         scalar.search_path =
             (self.context.frame.depth > 0 && self.within.is_none()).then_some(&*self.context.search_path);
@@ -120,7 +130,6 @@ impl<'a> QueryBinder<'a> {
     fn resolve(&mut self, node: &ast::Expr, depth: usize) -> SqlResult<Option<Typed>> {
         use ast::Expr::*;
         match node {
-            Identifier(name) if is_current_schema(name) => Ok(None),
             Identifier(name) if self.is_only_variable(std::slice::from_ref(name)) => Ok(None),
             CompoundIdentifier(path) if self.is_only_variable(path) => Ok(None),
             Identifier(name) => self.column(std::slice::from_ref(name)).map(Some),
@@ -205,6 +214,8 @@ impl<'a> QueryBinder<'a> {
 
     /// Returns the expression that stands for the subquery's result.
     fn add_subquery(&mut self, Block { mut query, .. }: Block, usage: Usage) -> Expr {
+        // Only the outputs of a subquery in FROM can go unread.
+        query.held_outputs.clear();
         let outer_slots = query.find_needs(&self.slots, &self.subqueries);
         let slot = self.new_slot(Slot::Subquery(self.subqueries.len()));
         self.subqueries.push(Subquery { query, usage, slot, outer_slots, uses: 1 });

@@ -66,6 +66,7 @@ struct QueryBinder<'a> {
     /// How many nodes of other expressions enclose the one that is being bound.
     depth: usize,
     is_volatile: bool,
+    changes_settings: bool,
     runs_routines: bool,
     nodes: usize,
 }
@@ -109,14 +110,20 @@ pub fn bind(
         enums: Vec::new(),
         sources: 0,
         common_tables: Vec::new(),
-        within: None,
+        within: context.frame.origin.within().cloned(),
         levels: Vec::new(),
         depth: 0,
         is_volatile: false,
+        changes_settings: false,
         runs_routines: false,
         nodes: 0,
     };
     let Block { query, items } = binder.settled_query(query)?;
+    // Only a report watches which settings a function reads.
+    refuse(&[(
+        binder.changes_settings && binder.calls_since(0).next().is_some(),
+        "set_config beside a function here",
+    )])?;
     let column = |Item { name, value }| OutputColumn { name, ty: value.ty.expect("it is settled") };
     let columns = items.into_iter().map(column).collect();
     let QueryBinder { parameters, sets, slots, subqueries, reads, is_volatile, runs_routines, nodes, .. } = binder;

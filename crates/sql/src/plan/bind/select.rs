@@ -15,6 +15,7 @@ use crate::plan::simple_query::Clauses;
 use crate::plan::source::{is_named, plain_call};
 use crate::plan::tree::{Joined, NODES_MAX, Query, Source};
 use crate::plan::walk::is_same;
+use crate::routines::RoutineUse;
 use crate::scalar::{Expr, Purpose, Typed, alias_name, output_name};
 use crate::statement::check_width;
 
@@ -26,7 +27,9 @@ impl QueryBinder<'_> {
         self.tables(clauses.from)?;
         let unnested = self.unnested_item(clauses)?;
         let has_set = unnested.is_some();
-        let items = unnested.map_or_else(|| self.with_aggregates(|binder| binder.items(clauses.items)), Ok)?;
+        let mut held_outputs = Vec::new();
+        let items =
+            unnested.map_or_else(|| self.with_aggregates(|it| it.items(clauses.items, &mut held_outputs)), Ok)?;
         let conditions = self.conditions(clauses.filter)?;
         let having = self.with_aggregates(|binder| binder.conditions(clauses.having))?;
         let sorted = self.outputs_or_exprs(clauses.order.iter().map(|key| &key.expr), &items)?;
@@ -45,7 +48,7 @@ impl QueryBinder<'_> {
             (has_set && (grouping.is_some() || !windows.is_empty()), "unnest after groups or windows here"),
         ])?;
         filter.extend(conditions);
-        let query = Query { tables, filter, grouping, windows, distinct, ..Query::default() };
+        let query = Query { tables, filter, grouping, windows, held_outputs, distinct, ..Query::default() };
         let block = Block { query: self.ordered_and_cut(query, clauses, sorted)?, items };
         // DISTINCT has compared each literal as text.
         if clauses.is_distinct { self.settle(block) } else { Ok(block) }
@@ -97,10 +100,12 @@ impl QueryBinder<'_> {
         Ok(Some(vec![Item { name: alias.map_or(name, Into::into), value }]))
     }
 
-    fn items(&mut self, items: &[SelectItem]) -> SqlResult<Vec<Item>> {
+    /// Binds a select list, and adds to `held` the place of each item that has a call which must run.
+    fn items(&mut self, items: &[SelectItem], held: &mut Vec<usize>) -> SqlResult<Vec<Item>> {
         let is_plain = |options: &WildcardAdditionalOptions| *options == WildcardAdditionalOptions::default();
         let mut bound = Vec::with_capacity(items.len());
         for item in items {
+            let (place, reads) = (bound.len(), self.reads.len());
             match item {
                 SelectItem::UnnamedExpr(expr) => bound.push(Item { name: output_name(expr), value: self.expr(expr)? }),
                 SelectItem::ExprWithAlias { expr, alias } => {
@@ -114,6 +119,7 @@ impl QueryBinder<'_> {
                 }
                 other => return Err(SqlError::unsupported(other)),
             }
+            held.extend(self.calls_since(reads).any(RoutineUse::must_run).then_some(place));
             check_width(bound.len())?;
         }
         Ok(bound)

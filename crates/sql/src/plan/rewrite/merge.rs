@@ -85,6 +85,7 @@ fn can_merge(joined: &Joined) -> bool {
         })
     };
     arm.is_plain()
+        && arm.held_outputs.is_empty()
         && arm.outputs.iter().all(|output| size(output) <= OUTPUT_NODES_MAX)
         && (!joined.is_left_joined || can_be_optional())
 }

@@ -1,6 +1,6 @@
 //! Rewrites of the [typed tree](super::tree) that keep its meaning, and give the planner more choice.
 //!
-//! - Outputs that nothing reads are [dropped](unused), and so cannot fail.
+//! - Outputs that nothing reads are [dropped](unused), and so cannot fail, unless they must run.
 //! - A subquery in FROM that only joins and filters is [merged](merge) into its parent.
 //! - So is a security barrier that has [nothing to hold back](barriers).
 //! - Into any other, the planner may [move conditions](pushdown).

@@ -37,8 +37,9 @@ impl Uses<'_> {
                 self.slots[joined.slots.clone()].fill(Slot::Column { is_used: true });
             }
             for arm in joined.source.arms_mut() {
-                for (output, slot) in arm.outputs.iter_mut().zip(joined.slots.clone()) {
-                    if matches!(self.slots[slot], Slot::Column { is_used: false }) {
+                for (place, (output, slot)) in arm.outputs.iter_mut().zip(joined.slots.clone()).enumerate() {
+                    if matches!(self.slots[slot], Slot::Column { is_used: false }) && !arm.held_outputs.contains(&place)
+                    {
                         *output = Expr::Constant(Value::Null);
                     }
                 }

@@ -15,6 +15,7 @@ use super::tree::{
 };
 use crate::error::syntax_error;
 use crate::routines::fragment::{Fragment, Rows};
+use crate::routines::origin::Origin;
 use crate::routines::output::Output;
 use crate::routines::sql_body::parse_read;
 use crate::routines::types::{VOID, void};
@@ -418,7 +419,7 @@ impl Call<'_, '_> {
         };
         let parameters = using.iter().map(|value| self.variables.as_value(self.evaluate(value)?, None));
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
-        Fragment::new(parse_read(text)?).run(&types, &values, rows_max, self.context)
+        Fragment::new(parse_read(text)?, Origin::Written).run(&types, &values, rows_max, self.context)
     }
 
     fn evaluate(&self, query: &Query) -> SqlResult<Datum> {

@@ -4,6 +4,7 @@ use sqlparser::ast::{self, SelectItem, SetExpr};
 
 use super::tree::{Place, Query};
 use crate::routines::fragment::Fragment;
+use crate::routines::origin::Origin;
 use crate::routines::sql_body::{expression_of, parse_read};
 use crate::routines::variables::{Meaning, Precedence, Variable, mark};
 use crate::scalar::{row_fields, unparenthesized};
@@ -92,7 +93,7 @@ impl Scopes {
                     (select.projection, is_row) = (fields, true);
                 }
             }
-            Box::new(Fragment::new(query))
+            Box::new(Fragment::new(query, Origin::Written))
         });
         Query { fragment, parameters, only_variable, is_row }
     }

@@ -16,7 +16,7 @@ use super::{
     Binder, Purpose, Typed, check_overloads, comparison_type, refuse_nondeterministic, text_of_key, unsupported,
 };
 use crate::scalar::names::trim_function;
-use crate::scalar::{Expr, Function, PolymorphicCall, name_in_schema};
+use crate::scalar::{Expr, Function, PolymorphicCall, Volatility, name_in_schema};
 use crate::system::{INFORMATION_SCHEMA, PG_CATALOG};
 
 /// The casts that may be written as calls, such as `date(placed)`.
@@ -72,9 +72,6 @@ impl Binder<'_> {
                 Ok(Typed { declared, ..value })
             }
             ("nullif", 2) => self.null_if(arguments),
-            ("set_config", 3) if arguments.iter().any(|it| matches!(it.expr, Expr::Constant(Value::Null))) => {
-                Err(refuse())
-            }
             (_, 1) if let Some(ty) = CALLED_CASTS.into_iter().find(|ty| catalog_name(*ty) == name) => {
                 Ok(Typed::new(self.coerce(arguments.remove(0), ty, Coercion::Explicit)?, ty))
             }
@@ -142,7 +139,7 @@ impl Binder<'_> {
         if self.source_types.is_none() && function.reads_catalog() {
             return Err(SqlError::unsupported(format_args!("{name} outside a query")));
         }
-        self.draws += usize::from(matches!(name, "random" | "gen_random_uuid"));
+        self.draws += usize::from(function.volatility == Volatility::Volatile);
         self.derive_collation_of_name(name);
         let collations: Vec<_> = arguments.iter().map(|argument| argument.collation.clone()).collect();
         let pairs = arguments.into_iter().zip(function.arguments);

@@ -3,7 +3,7 @@
 //!
 //! With `twice(n int)` as `SELECT 2 * n`, the condition `id = twice($1)` becomes `id = 2 * $1`.
 
-use std::mem::{replace, take};
+use std::mem::take;
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
@@ -14,8 +14,11 @@ use sqlparser::ast;
 
 use super::{Binder, Typed};
 use crate::error::ambiguous_column;
+use crate::namespace::SearchPath;
 use crate::plan::walk::{each_part, size};
-use crate::routines::{Caller, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression};
+use crate::routines::{
+    Caller, Origin, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression,
+};
 use crate::scalar::{Expr, identifier};
 
 /// Nothing is inlined so deep, or into an expression that has grown so large.
@@ -23,6 +26,8 @@ const DEPTH_MAX: usize = 8;
 const NODES_MAX: usize = 1000;
 /// An argument that the body uses twice is copied, if it has no more nodes than this.
 const COPIED_NODES_MAX: usize = 16;
+
+static NO_SCHEMAS: SearchPath = SearchPath::EMPTY;
 
 /// A function whose body is being bound.
 pub(super) struct Inlined {
@@ -42,6 +47,7 @@ impl Binder<'_> {
         if !is_plain
             || !routine.domain_checks.is_empty()
             || !has_room
+            || arguments.iter().any(|argument| is_volatile(&argument.expr))
             || self.inlined.iter().any(|outer| outer.oid == routine.oid)
         {
             return None;
@@ -57,15 +63,18 @@ impl Binder<'_> {
             collation: call.collation_in_body().weakened(),
         });
         let before = (self.sets.len(), self.routine_uses.len(), self.undescribed.take());
-        let expr = self.apart(false, &call.named_types, |binder| {
+        let copied_before = self.copied_nodes;
+        let expr = self.apart(&Origin::of_body(routine), &call.named_types, |binder| {
             let (expr, ty) = binder.bind(&body).and_then(|value| binder.settle(value))?;
             binder.coerce(Typed::new(expr, ty), call.returned.ty, Coercion::Assignment)
         });
         let Inlined { uses, .. } = self.inlined.pop().expect("it was pushed above");
         self.undescribed = before.2;
+        // BETWEEN and IN copy an operand that has been named once.
+        let uses_max = usize::from(self.copied_nodes == copied_before);
         let can_be_copied = |argument: &Typed| is_cheap(&argument.expr) && !has_subquery(written);
         let Some(expr) =
-            expr.ok().filter(|_| arguments.iter().zip(uses).all(|(it, uses)| uses <= 1 || can_be_copied(it)))
+            expr.ok().filter(|_| arguments.iter().zip(uses).all(|(it, uses)| uses <= uses_max || can_be_copied(it)))
         else {
             self.sets.truncate(before.0);
             self.routine_uses.truncate(before.1);
@@ -81,25 +90,37 @@ impl Binder<'_> {
     /// Binds a part of a function's definition, which sees none of the query around it, and may cast to `types`.
     pub(super) fn apart<T>(
         &mut self,
-        is_printed: bool,
+        origin: &Origin,
         types: &[Type],
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
-        let caller = self.caller.map(|caller| Caller { is_printed, ..caller });
-        let path = caller.map(|caller| &*caller.context.search_path);
         let names = (self.resolver.take(), take(&mut self.relations), take(&mut self.operand_collations));
-        let place = (replace(&mut self.caller, caller), replace(&mut self.search_path, path), self.labels.take());
+        let place = (self.caller, self.search_path, take(&mut self.bound_calls), self.labels.take());
+        self.read_as(origin);
         self.column_types.extend(types);
         let bound = bind(self);
         (self.resolver, self.relations, self.operand_collations) = names;
-        (self.caller, self.search_path, self.labels) = place;
+        (self.caller, self.search_path, self.bound_calls, self.labels) = place;
         bound
+    }
+
+    /// Has names mean what they do in a text of this origin.
+    pub(crate) fn read_as(&mut self, origin: &Origin) {
+        let is_printed = origin.within().is_some();
+        self.bound_calls = origin.within().map(|view| view.calls.clone()).unwrap_or_default();
+        self.caller = self.caller.map(|caller| Caller { is_printed, ..caller });
+        self.search_path = match self.caller {
+            _ if is_printed => Some(&NO_SCHEMAS),
+            Some(caller) => Some(&caller.context.search_path),
+            None => self.search_path,
+        };
     }
 
     /// Asks the query's binder about a node, unless that has no say in it.
     pub(super) fn resolved(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         let variable = Variable::of(expr).filter(|it| !self.is_absent(it)).map(|it| it.precedence);
         if variable == Some(Precedence::Variable)
+            || matches!(expr, ast::Expr::Identifier(name) if self.is_keyword_call(name))
             || matches!(expr, ast::Expr::Function(call) if self.calls_source(&call.name))
         {
             return Ok(None);
@@ -110,6 +131,10 @@ impl Binder<'_> {
         {
             Some(_) if variable == Some(Precedence::Error) => Err(ambiguous_column(&expr.to_string())
                 .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
+            Some(_) if variable == Some(Precedence::Unknown) => {
+                Err(SqlError::unsupported(format_args!("a body in which {expr} is both a parameter and a column"))
+                    .with_hint("The source prints the two alike. Give the table an alias there."))
+            }
             resolved => Ok(resolved),
         }
     }
@@ -162,9 +187,15 @@ impl Binder<'_> {
     }
 }
 
+fn is_volatile(expr: &Expr) -> bool {
+    let mut is_volatile = false;
+    each_part(expr, &mut |part| is_volatile |= part.is_volatile_call());
+    is_volatile
+}
+
 fn is_cheap(expr: &Expr) -> bool {
     let mut is_cheap = size(expr) <= COPIED_NODES_MAX;
-    each_part(expr, &mut |part| is_cheap &= !part.is_volatile_call() && !matches!(part, Expr::Routine(..)));
+    each_part(expr, &mut |part| is_cheap &= !matches!(part, Expr::Routine(..)));
     is_cheap
 }
 

@@ -27,6 +27,7 @@ use std::borrow::Cow;
 
 pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 pub use domains::check_literal_of;
+use freshet_types::routine::BoundCalls;
 use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::composite::fields_of;
@@ -42,7 +43,7 @@ pub use rows::row_fields;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
 use sqlparser::ast::{self, CastKind, Ident};
 
-use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_current_schema};
+use super::{Expr, LiteralLabels, StoredLiterals, identifier, is_bare_call};
 use crate::error::{ambiguous_column, check_replicated, expression_too_deep, no_parameter};
 use crate::namespace::{Reference, SearchPath};
 use crate::routines::{Caller, RoutineUse, Variable};
@@ -134,6 +135,8 @@ pub struct Binder<'a> {
     pub labels: Option<&'a LiteralLabels>,
     /// Without one, the source's own functions are refused.
     pub caller: Option<Caller<'a>>,
+    /// What their names mean, if the source printed the text.
+    pub bound_calls: BoundCalls,
     /// What a plan that is kept assumes of those.
     pub routine_uses: Vec<RoutineUse>,
     /// The functions whose bodies are being bound, innermost last.
@@ -164,6 +167,7 @@ impl<'a> Binder<'a> {
             stored_literals: None,
             labels: None,
             caller: None,
+            bound_calls: BoundCalls::default(),
             routine_uses: Vec::new(),
             inlined: Vec::new(),
             subqueries_met: 0,
@@ -233,6 +237,7 @@ impl<'a> Binder<'a> {
                 Ok(value)
             }
             _ if let Some((value, name)) = as_collate(expr) => self.collate(value, name),
+            Identifier(name) if self.is_keyword_call(name) => self.call(&identifier(name), Vec::new()),
             _ if let Some(variable) = Variable::of(expr) => self.variable(variable, expr),
             Identifier(name) => self.column(None, name),
             CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
@@ -323,6 +328,12 @@ impl<'a> Binder<'a> {
         }
     }
 
+    /// Whether the word is a call that needs no parentheses, and so never a column or a variable.
+    fn is_keyword_call(&self, word: &Ident) -> bool {
+        let is_system_user = word.quote_style.is_none() && word.value.eq_ignore_ascii_case("system_user");
+        is_bare_call(word) || is_system_user && self.locale.conventions.major_version >= 16
+    }
+
     fn column(&mut self, qualifier: Option<Reference<'_>>, ident: &Ident) -> SqlResult<Typed> {
         let name = identifier(ident);
         let (mut found, mut offset) = (None, 0);
@@ -348,7 +359,6 @@ impl<'a> Binder<'a> {
                 Err(undefined(format!("{}.{name}", qualifier.table)))
             }
             (None, Some(qualifier)) => Err(qualifier.not_in_from()),
-            (None, None) if is_current_schema(ident) => self.call(&name, Vec::new()),
             (None, None) if is_relation(&name) => Err(SqlError::unsupported("a whole row as a value")),
             (None, None) => Err(undefined(format!("\"{name}\""))),
         }

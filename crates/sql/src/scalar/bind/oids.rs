@@ -16,11 +16,12 @@ use crate::scalar::{Expr, name_in_schema, unparenthesized};
 use crate::system::INFORMATION_SCHEMA;
 
 const VECTOR_AS_ARRAY: &str = "vector as array";
-const GIVE_NAMES: [&str; 10] = [
+const GIVE_NAMES: [&str; 11] = [
     "name",
     "name of oid",
     "user",
     "current_user",
+    "current_role",
     "session_user",
     "current_database",
     "current_catalog",

@@ -17,8 +17,8 @@ use super::{Binder, Typed};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
-    Argument, Caller, Choice, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose,
-    choose_beside_built_in, may_reach_further, names_built_in, parse_expression,
+    Argument, Caller, Choice, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose,
+    choose_beside_built_in, is_printed_alike, may_reach_further, names_built_in, parse_expression,
 };
 use crate::scalar::{Expr, Volatility, identifier};
 use crate::statement::OutputColumn;
@@ -86,14 +86,24 @@ impl<'a> Binder<'a> {
         arguments: &[Typed],
         refusal: SqlError,
     ) -> SqlResult<Option<Typed>> {
+        // The source prints a function of its own behind its schema, unless that is `pg_catalog`.
+        if let Some(caller) = self.caller.filter(|caller| caller.is_printed)
+            && caller.entries(&reference(&call.name, caller)?).is_empty()
+        {
+            return Ok(None);
+        }
         // Text may be a `name` on the source, if it has the collation of those.
         let may_be_name = |it: &Typed| it.ty == Some(Type::Text) && it.collation != Derivation::Default;
         let Some(caller) = self.caller.filter(|_| !arguments.iter().any(may_be_name)) else { return Err(refusal) };
         let name = reference(&call.name, caller)?;
         let (all, described) =
             (candidates(&name, caller)?, Vec::from_iter(arguments.iter().map(|it| described(None, false, it))));
+        let own = self.among_bound(&all);
+        if own.is_empty() && !all.is_empty() {
+            return Ok(None);
+        }
         let knows_all_casts = !self.locale.overrides.have_implicit_casts();
-        let Some(choice) = choose_beside_built_in(&all, &described, knows_all_casts).ok_or(refusal)? else {
+        let Some(choice) = choose_beside_built_in(&own, &described, knows_all_casts).ok_or(refusal)? else {
             return Ok(None);
         };
         self.note_use(name, &all, &choice, caller)?;
@@ -161,6 +171,7 @@ impl<'a> Binder<'a> {
         let caller = self.caller(written)?;
         let name = reference(written, caller)?;
         let all = candidates(&name, caller)?;
+        let meant = self.among_bound(&all);
         let (mut arguments, mut descriptions) = (Vec::new(), Vec::<Argument>::new());
         for argument in given {
             let (parameter, value) = split_argument(argument)?;
@@ -169,11 +180,15 @@ impl<'a> Binder<'a> {
             if parameter.is_none() && descriptions.iter().any(|it| it.name.is_some()) {
                 return Err(syntax_error("positional argument cannot follow named argument"));
             }
-            let value = self.routine_argument(value, &all, caller)?;
+            let value = self.routine_argument(value, &meant, caller)?;
             descriptions.push(described(parameter, is_spread, &value));
             arguments.push(value);
         }
-        let choice = choose(&name.to_string(), &all, &descriptions).map_err(|error| {
+        if caller.is_printed && is_printed_alike(&meant, &descriptions) {
+            return Err(SqlError::unsupported(format_args!("a definition that uses several forms of {name}"))
+                .with_hint("The source prints their calls alike. Give the polymorphic one a name of its own."));
+        }
+        let choice = choose(&name.to_string(), &meant, &descriptions).map_err(|error| {
             // The source may know a cast that we do not.
             let has_opaque = descriptions.iter().any(|it| matches!(it.ty, Some(Type::Opaque(_))));
             let may_be_cast = has_opaque || self.locale.overrides.have_implicit_casts();
@@ -181,6 +196,12 @@ impl<'a> Binder<'a> {
         })?;
         self.note_use(name, &all, &choice, caller)?;
         Ok(Chosen { choice, arguments })
+    }
+
+    /// Those of `candidates` that the text may have been bound to.
+    fn among_bound(&self, candidates: &[Arc<Routine>]) -> Vec<Arc<Routine>> {
+        let is_bound = |it: &&Arc<Routine>| self.bound_calls.oids.as_ref().is_none_or(|oids| oids.contains(&it.oid));
+        candidates.iter().filter(is_bound).cloned().collect()
     }
 
     /// Checks that the chosen function can be run, by this session too, and notes it for a plan that is kept.
@@ -192,7 +213,8 @@ impl<'a> Binder<'a> {
         caller: Caller<'_>,
     ) -> SqlResult<()> {
         let (candidates, chosen) = (all.iter().map(|routine| routine.digest).collect(), choice.routine.clone());
-        let used = RoutineUse { name: name.into_owned(), is_printed: caller.is_printed, candidates, chosen };
+        let (is_printed, executor) = (caller.is_printed, self.bound_calls.executor);
+        let used = RoutineUse { name: name.into_owned(), is_printed, executor, candidates, chosen };
         used.check_rights(caller.context, caller.view)?;
         let Routine { name, language, aggregate, .. } = &*used.chosen;
         if !matches!(language.as_str(), "sql" | "plpgsql") && aggregate.is_none() && stand_in(&used.chosen).is_none() {
@@ -252,7 +274,8 @@ impl<'a> Binder<'a> {
         let mut defaults = Vec::new();
         for (place, parameter) in routine.inputs().enumerate().filter(|(place, _)| !choice.places.contains(place)) {
             let default = parse_expression(parameter.default.as_deref().unwrap_or_default())?;
-            defaults.push((place, parameter.type_oid, self.apart(true, &named, |binder| binder.bind(&default))?));
+            let value = self.apart(&Origin::printed(routine), &named, |binder| binder.bind(&default))?;
+            defaults.push((place, parameter.type_oid, value));
         }
         let polymorphism = choice.polymorphism(&open, defaults.iter().map(|(_, oid, value)| (*oid, value.ty)));
         types.polymorphism = polymorphism
@@ -280,11 +303,24 @@ impl<'a> Binder<'a> {
         let (input_types, returned) =
             (inputs.iter().filter_map(|it| it.ty).collect(), self.returned(&types, definitions)?);
         let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named)?;
-        // Most functions are `VOLATILE` only because nobody has said otherwise, and here each sees one snapshot.
-        call.is_volatile = call.is_volatile && may_reach_further(routine, self.locale)
-            || names_built_in(routine, Volatility::Volatile);
+        call.is_volatile = self.may_differ(routine);
         self.draws += usize::from(call.is_volatile);
         Ok((call, inputs))
+    }
+
+    /// Whether two calls with the same arguments may give different results within a statement.
+    fn may_differ(&self, routine: &Routine) -> bool {
+        // Most functions are `VOLATILE` only because nobody has said otherwise, and here each sees one snapshot.
+        routine.volatility == 'v' && may_reach_further(routine, self.locale)
+            || names_built_in(routine, Volatility::Volatile)
+    }
+
+    /// [`Binder::may_differ`], for the step of an aggregate that has this name.
+    fn step_may_differ(&self, step: &str) -> SqlResult<bool> {
+        let ast::Expr::Function(call) = parse_expression(&format!("{step}($1)"))? else { return Ok(false) };
+        let caller = self.caller(&call.name)?;
+        let all = candidates(&reference(&call.name, caller)?, caller)?;
+        Ok(self.among_bound(&all).iter().any(|routine| self.may_differ(routine)))
     }
 
     /// Converts an argument to the type with this oid.
@@ -350,7 +386,8 @@ impl<'a> Binder<'a> {
         };
         let polymorphism = choice.polymorphism(&[Some(*given)], []).ok_or_else(refusal)?;
         let types = Types { routine, view: None, given: &[*given], polymorphism };
-        let state = types.of(routine.aggregate.as_ref().ok_or_else(refusal)?.state_type)?;
+        let steps = routine.aggregate.as_ref().ok_or_else(refusal)?;
+        let state = types.of(steps.state_type)?;
         let array = array_type(*given).and(types.of(choice.wanted[0])).and_then(array_type)?;
         let group = self.bind(&ast::Expr::Function(called(&[PG_CATALOG, "array_agg"], call, None)))?;
         let inputs = vec![
@@ -358,7 +395,7 @@ impl<'a> Binder<'a> {
             Typed::constant(Value::Null, state),
         ];
         let (returned, named) = (self.returned(&types, &[])?, types.named().into());
-        let bound = RoutineCall::new(
+        let mut bound = RoutineCall::new(
             choice.routine.clone(),
             vec![array, state],
             returned,
@@ -366,6 +403,11 @@ impl<'a> Binder<'a> {
             collation.clone(),
             named,
         )?;
+        // PostgreSQL marks every aggregate as immutable, whatever its steps are.
+        for step in steps.finish.iter().chain([&steps.transition]) {
+            bound.is_volatile |= self.apart(&Origin::of_steps(routine), &[], |binder| binder.step_may_differ(step))?;
+        }
+        self.draws += usize::from(bound.is_volatile);
         Ok(node(bound, inputs))
     }
 }

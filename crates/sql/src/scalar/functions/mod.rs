@@ -228,7 +228,8 @@ impl Function {
     /// The values must have the types in `arguments`. If any is NULL, so is the result.
     pub fn call(&self, values: &[Value], context: &Context) -> SqlResult<Value> {
         match self.body {
-            _ if values.iter().any(Value::is_null) => Ok(Value::Null),
+            // For `set_config`, NULL stands for the default.
+            _ if values.iter().any(Value::is_null) && self.name != "set_config" => Ok(Value::Null),
             Some(body) => {
                 let (name, types, returns) = (self.name, self.arguments, self.returns);
                 let result = encoded::call(body, Arguments { name, values, types, returns, collated: None, context })?;

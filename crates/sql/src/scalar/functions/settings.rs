@@ -39,10 +39,13 @@ pub(super) fn value_of<'a>(name: &str, context: &'a Context) -> SqlResult<Option
 
 fn current(a: Arguments<'_>) -> SqlResult<Value> {
     let name = a.text(0)?;
-    if a.context.setting_changes.lock().iter().any(|change| change.name.eq_ignore_ascii_case(name)) {
+    // A change on another thread either sees that the value has been read, or is seen here.
+    let value = value_of(name, a.context)?;
+    let outdates = |it: &SettingChange| it.value.is_none() || it.value.as_deref() != value;
+    if a.context.setting_changes.lock().iter().any(|it| it.name.eq_ignore_ascii_case(name) && outdates(it)) {
         return Err(SqlError::unsupported("reading a setting in the statement that changes it"));
     }
-    match value_of(name, a.context)? {
+    match value {
         Some(value) => text(value),
         // The source has many settings that we lack. A name with a dot is none of those.
         None if a.values.get(1) == Some(&Value::Bool(true)) && (name.contains('.') || !a.context.has_source()) => {
@@ -56,10 +59,13 @@ fn current(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn change(a: Arguments<'_>) -> SqlResult<Value> {
-    let (name, value) = (a.text(0)?.to_ascii_lowercase(), a.text(1)?);
+    if a.values[0].is_null() {
+        return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
+    }
+    let (name, value) = (a.text(0)?.to_ascii_lowercase(), (!a.values[1].is_null()).then(|| a.text(1)).transpose()?);
     let mut changes = a.context.setting_changes.lock();
     let settings = a.context.settings.as_ref().filter(|_| changes.len() < CHANGES_MAX);
-    let shown = settings.ok_or_else(|| SqlError::unsupported("set_config here"))?.checked(&name, Some(value))?;
-    changes.push(SettingChange { name, value: Some(value.to_owned()), is_local: a.values[2] == Value::Bool(true) });
+    let shown = settings.ok_or_else(|| SqlError::unsupported("set_config here"))?.checked(&name, value)?;
+    changes.push(SettingChange { name, value: value.map(str::to_owned), is_local: a.values[2] == Value::Bool(true) });
     text(shown)
 }

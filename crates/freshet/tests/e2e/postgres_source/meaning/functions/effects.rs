@@ -1,0 +1,159 @@
+//! A call is dropped, copied or moved only where PostgreSQL may do so.
+
+use super::Login;
+use crate::harness::{connect, sql, wait_for};
+use crate::postgres_source::Trio;
+
+const TENANTS: &str = "
+    CREATE ROLE app LOGIN; CREATE TABLE tenants (id int PRIMARY KEY, name text, is_default bool);
+    INSERT INTO tenants VALUES (1, 'acme', false), (2, 'bolt', true), (3, 'core', false);
+    CREATE TABLE docs (id int PRIMARY KEY, tenant int, body text); INSERT INTO docs SELECT id, id, name FROM tenants;
+    ALTER TABLE docs ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own ON docs USING (tenant = nullif(current_setting('app.tenant', true), '')::int);
+    CREATE FUNCTION tenant() RETURNS text LANGUAGE sql STABLE AS $$SELECT current_setting('app.tenant')$$;
+    CREATE FUNCTION bodies() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT min(body) FROM docs); END';
+    CREATE FUNCTION id_of(text) RETURNS text LANGUAGE sql AS 'SELECT id::text FROM tenants WHERE name = $1';
+    CREATE FUNCTION login(text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.tenant', $1, false)$$;
+    CREATE VIEW me AS SELECT current_setting('app.tenant'); GRANT SELECT ON tenants, docs, me TO app;
+    ALTER ROLE app SET app.tenant = 1";
+
+#[tokio::test]
+async fn set_config_to_null_resets_the_tenant() {
+    let trio = Trio::start(&format!("{TENANTS}; ALTER ROLE app RESET ALL")).await;
+    let scripts = [
+        "SET app.tenant = 2;; SELECT set_config('app.tenant', NULL, false) IS NULL",
+        "SET app.tenant = 2;; SELECT set_config('app.tenant', NULL, false);; SELECT body FROM docs",
+        "SET app.tenant = 2;; SELECT set_config('app.tenant', id_of('nobody'), false);; SELECT body FROM docs",
+        "SET app.tenant = 2;; SELECT set_config('app.tenant', '3', NULL);; SELECT body FROM docs",
+        "SELECT set_config(NULL, '3', false)",
+    ];
+    Login { trio: &trio, user: "app" }.assert_alike(&scripts, &[]).await;
+    let session = connect(&format!("postgres://app@{}/postgres", trio.replica.sql_address)).await.unwrap();
+    for (tenant, bodies) in [(Some("1"), &["acme"][..]), (None, &[])] {
+        session.execute("SELECT set_config('app.tenant', $1, false)", &[&tenant]).await.unwrap();
+        assert_eq!(sql(&session, "SELECT body FROM docs").await, bodies);
+    }
+}
+
+#[tokio::test]
+async fn nothing_after_set_config_sees_the_last_tenant() {
+    let trio = Trio::start(TENANTS).await;
+    let everyday = [
+        "SELECT set_config('app.tenant', '2', false), (SELECT string_agg(body, ', ') FROM docs)",
+        "SELECT set_config('app.user', 'x', true), set_config('app.tenant', '2', true), (SELECT body FROM docs)",
+        "PREPARE q AS SELECT set_config('app.tenant', $1, true), (SELECT body FROM docs);; EXECUTE q('3')",
+        "SELECT set_config('app.tenant', '2', false), bodies(), (SELECT * FROM me)",
+        "SELECT set_config('app.tenant', '2', false), tenant()",
+        "SELECT set_config('app.tenant', id_of('core'), false);; SELECT body FROM docs",
+        "SELECT set_config('app.tenant', (SELECT (id + 1)::text FROM docs), false);; SELECT body FROM docs",
+        "SELECT set_config('app.other', body, false) FROM docs;; SHOW app.other",
+    ];
+    let rare = [
+        "SELECT set_config('app.tenant', id_of('core'), false), (SELECT body FROM docs)",
+        "SELECT set_config('app.tenant', id_of('core'), false), tenant()",
+        "SELECT set_config('app.tenant', lower('2'), false), '2' IN (tenant(), '7', '8')",
+        "SELECT (SELECT body FROM docs), set_config('app.tenant', '2', false), (SELECT min(body) FROM docs)",
+        "SELECT set_config('app.tenant', id::text, false), (SELECT body FROM docs) FROM tenants WHERE id = 2",
+        "SELECT set_config('app.tenant', id::text, false), tenant() FROM tenants WHERE id = 2",
+    ];
+    Login { trio: &trio, user: "app" }.assert_alike(&everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn set_config_takes_no_row_that_a_limit_drops() {
+    let trio = Trio::start(TENANTS).await;
+    let script = |rest| format!("SELECT set_config('app.tenant', id::text, false) FROM tenants {rest};; TABLE docs");
+    let everyday = [
+        "ORDER BY name = 'bolt' DESC, is_default DESC LIMIT 1",
+        "ORDER BY name = 'bolt' DESC FETCH FIRST ROW ONLY",
+        "WHERE name = 'bolt' LIMIT 1",
+        "ORDER BY id DESC LIMIT 1",
+    ];
+    let rare = ["ORDER BY name = 'bolt'", "ORDER BY lower(name) OFFSET 1 LIMIT 1"];
+    let (everyday, rare) = (everyday.map(script), rare.map(script));
+    let (everyday, rare) = (everyday.each_ref().map(String::as_str), rare.each_ref().map(String::as_str));
+    Login { trio: &trio, user: "app" }.assert_alike(&everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn a_guard_is_called_although_nothing_reads_its_result() {
+    let trio = Trio::start(&format!(
+        "{TENANTS}; CREATE FUNCTION guard(n int DEFAULT 2) RETURNS bool LANGUAGE plpgsql AS $$
+             BEGIN IF current_user = 'app' AND n = 2 THEN RAISE insufficient_privilege; END IF; RETURN true; END $$;
+         CREATE FUNCTION stable_guard() RETURNS bool LANGUAGE plpgsql STABLE AS $$
+             BEGIN IF current_user = 'app' THEN RAISE insufficient_privilege; END IF; RETURN true; END $$;
+         CREATE FUNCTION inlined_guard() RETURNS int RETURN 1 / (current_user <> 'app')::int;
+         CREATE VIEW guarded WITH (security_barrier) AS WITH ok AS (SELECT guard()) SELECT tenants.* FROM ok, tenants;
+         CREATE FUNCTION counted() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM (SELECT guard()) ok, tenants';
+         GRANT SELECT ON guarded TO app"
+    ))
+    .await;
+    let everyday = [
+        "SELECT name FROM guarded ORDER BY id",
+        "SELECT name FROM guarded WHERE id = 1",
+        "SELECT counted()",
+        "SELECT count(*) FROM (SELECT inlined_guard()) ok, tenants",
+        "SELECT count(*) FROM (VALUES (guard())) ok, tenants",
+        "SELECT count(*) FROM (SELECT (SELECT guard())) ok, tenants",
+        "SELECT count(*) FROM guard(), tenants",
+        "SELECT count(*) FROM tenants LEFT JOIN (SELECT guard()) ok ON true",
+        "SELECT count(*) FROM tenants, LATERAL (SELECT guard(id)) ok",
+        "SELECT count(*) FROM tenants t, LATERAL (SELECT guard(id) FROM tenants WHERE id = t.id LIMIT 1) ok",
+        "SELECT count(*) FROM (SELECT true UNION ALL SELECT guard()) ok, tenants",
+        "SELECT count(*) FROM (SELECT bool_and(guard(id)) FROM tenants) ok",
+        "SELECT id FROM (SELECT id, guard(id) FROM tenants) ok ORDER BY id",
+        "SELECT id FROM (SELECT id, guard(id) FROM tenants ORDER BY id DESC) ok",
+        "SELECT id FROM (SELECT *, guard(id) FROM tenants) ok WHERE lower(name) = 'core'",
+        "SELECT id FROM (SELECT *, guard(id) FROM tenants WHERE lower(name) = 'core') ok",
+        "WITH ok AS MATERIALIZED (SELECT stable_guard()) SELECT count(*) FROM ok, tenants",
+        "WITH ok AS (SELECT stable_guard()) SELECT count(*) FROM ok, ok again, tenants",
+        // The source makes none of these calls.
+        "WITH ok AS (SELECT stable_guard()) SELECT count(*) FROM ok, tenants",
+        "WITH ok AS (SELECT guard()) SELECT count(*) FROM tenants",
+        "SELECT count(*) FROM (SELECT FROM tenants WHERE EXISTS (SELECT guard())) ok",
+    ];
+    for user in ["app", "freshet"] {
+        let rare = ["SELECT count(*) FROM (SELECT login('2')) s;; SELECT body FROM docs ORDER BY id"];
+        Login { trio: &trio, user }.assert_alike(&everyday, &rare).await;
+    }
+}
+
+#[tokio::test]
+async fn a_query_ends_the_sessions_that_it_counts() {
+    let trio = Trio::start(TENANTS).await;
+    let operator = trio.catch_up(&trio.replica).await;
+    let mut sessions = Vec::new();
+    for _ in 0..3 {
+        sessions.push(trio.replica.connect().await);
+        sql(sessions.last().unwrap(), "SET application_name = dashboard").await;
+    }
+    let theirs = "FROM pg_stat_activity WHERE application_name = 'dashboard'";
+    for (cut, ended, left) in [("ORDER BY pid + 0 LIMIT 1", "1", "2"), ("", "2", "0")] {
+        let query =
+            format!("WITH ended AS (SELECT pg_terminate_backend(pid) {theirs} {cut}) SELECT count(*) FROM ended");
+        assert_eq!(sql(&operator, &query).await, [ended]);
+        let count = format!("SELECT count(*) {theirs}");
+        wait_for("the sessions to end", async || (sql(&operator, &count).await == [left]).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_random_value_is_drawn_as_often_as_on_the_source() {
+    let trio = Trio::start(
+        "CREATE TABLE offers (person int, choice int, PRIMARY KEY (person, choice));
+         INSERT INTO offers SELECT * FROM generate_series(1, 300) person, generate_series(1, 3) choice;
+         CREATE FUNCTION is_within(x float8, low float8, high float8) RETURNS bool LANGUAGE sql IMMUTABLE
+             AS 'SELECT x BETWEEN low AND high';
+         CREATE FUNCTION pick(int[]) RETURNS int LANGUAGE sql AS 'SELECT $1[1 + floor(random() * 3)::int]';
+         CREATE FUNCTION gather(int[], int) RETURNS int[] LANGUAGE sql AS 'SELECT $1 || $2';
+         CREATE AGGREGATE any_of(int) (sfunc = gather, stype = int[], finalfunc = pick);
+         CREATE AGGREGATE all_of(int) (sfunc = gather, stype = int[])",
+    )
+    .await;
+    let queries = [
+        "SELECT count(*) FROM offers WHERE is_within(random(), 0.6, 0.4)",
+        "SELECT count(DISTINCT it) FROM (SELECT any_of(choice ORDER BY choice) AS it FROM offers GROUP BY person) picks",
+        "SELECT (SELECT all_of(choice ORDER BY choice) FROM offers WHERE person = n) FROM generate_series(1, 2) n",
+    ];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&queries, &[]).await;
+}
