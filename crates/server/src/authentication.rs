@@ -72,7 +72,8 @@ pub async fn authenticate(
     let access = access.ok_or_else(|| wrong_password(user))?;
     client.replies.send(Authentication::SASLFinal(signature.into()));
     let (may_write, tables) = (access == Access::ReadWrite, users.tables_of(user).map(Into::into));
-    Ok(User { name: user.into(), may_write, tables, has_sources_password, ..User::default() })
+    let needs_no_role = users.needs_no_role(user);
+    Ok(User { name: user.into(), may_write, tables, has_sources_password, needs_no_role, ..User::default() })
 }
 
 /// The client is not told why a role's password cannot be used, since that would show which roles there are.

@@ -6,34 +6,50 @@ use std::time::Duration;
 use freshet_sql::namespace::DATABASE;
 use freshet_sql::rights::BoundRole;
 use freshet_sql::scalar::truncated;
-use freshet_types::database::Database;
-use freshet_types::roles::{Password, SourceRole};
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_sql::statement::User;
+use freshet_types::database::{Database, Isolation};
+use freshet_types::rights::SourceRights;
+use freshet_types::roles::{Password, SourceRole, SourceRoles};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 
 use crate::Server;
 use crate::source_defaults::{SourceDefaults, SourceDefaultsCache};
 
-/// How long a login waits for the roles, which a store that an earlier release filled lacks at first.
+/// How long a login waits for the roles, while they are missing or known to be out of date.
 const ROLES_WAIT_MAX: Duration = Duration::from_secs(15);
 const ROLES_PAUSE: Duration = Duration::from_millis(50);
 
-/// The source's defaults as they are now, with its roles. `None` if the database has no source.
+/// The source's defaults, once their roles can be trusted for a login of this `name`. `None` if the database has no source.
 pub async fn await_source(
+    name: &str,
     cache: &SourceDefaultsCache,
     database: &dyn Database,
 ) -> SqlResult<Option<Arc<SourceDefaults>>> {
     let waiting = async {
         loop {
-            match cache.get(database, Duration::ZERO).await {
-                Ok(Some(source)) if source.roles.is_none() => tokio::time::sleep(ROLES_PAUSE).await,
-                known => return known,
+            let Some(source) = cache.get(database, Duration::ZERO).await? else { return Ok(None) };
+            if source.roles.is_some() && (!cache.follows_source() || is_current(&source, name, database).await?) {
+                return Ok(Some(source));
             }
+            tokio::time::sleep(ROLES_PAUSE).await;
         }
     };
     tokio::time::timeout(ROLES_WAIT_MAX, waiting).await.unwrap_or_else(|_| {
         Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this replica does not know the source's roles yet")
             .with_hint("Try again shortly. `freshet status` shows whether its decoder has reached the source."))
     })
+}
+
+/// Whether the stream bears out what `source` says of this name. Logins are polled beside the stream, so a commit can
+/// arrive before they have the role that it makes or renames.
+async fn is_current(source: &SourceDefaults, name: &str, database: &dyn Database) -> SqlResult<bool> {
+    let view = database.begin(Isolation::default())?.view(Lsn::ZERO).await?;
+    if SourceRoles::are_overdue(&*view)? {
+        return Ok(false);
+    }
+    let Some(rights) = SourceRights::read(&*view)? else { return Ok(true) };
+    let polled = source.role(name).map(|role| role.oid).filter(|&oid| rights.roles.get(oid).is_some());
+    Ok(polled == rights.roles.named(truncated(name)))
 }
 
 /// The source's role of this name, if its password is known and has not expired. Fails while the node cannot tell.
@@ -58,21 +74,22 @@ pub fn check_database(asked: &str, source: &SourceDefaults) -> SqlResult<()> {
         .with_hint(format!("It follows only \"{followed}\". Connect to that.")))
 }
 
-/// The role that a login of this name is bound to, or `None` if no role has ever had the name. Fails if the source would
-/// refuse the login.
-pub async fn bind(
-    name: &str,
+/// The role that the user is bound to. `None` if the user needs none, and no role has ever had the name. Fails if the
+/// source would refuse the login.
+pub fn bind(
+    user: &User,
     source: &SourceDefaults,
     server: &Server,
     database: &Arc<dyn Database>,
 ) -> SqlResult<Option<Arc<BoundRole>>> {
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
+    let name = &*user.name;
     match source.role(name) {
-        None if server.source_defaults.has_been_a_role(name) || is_listed_as_bound(name, server)? => {
-            Err(refused(format!("role \"{name}\" does not exist"))
-                .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name."))
-        }
-        None => Ok(None),
+        None if server.source_defaults.has_been_a_role(name) => Err(refused(format!("role \"{name}\" does not exist"))
+            .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name.")),
+        None if user.needs_no_role => Ok(None),
+        None => Err(refused(format!("role \"{name}\" does not exist"))
+            .with_hint("Make it on the source, or let this user read without one: `freshet user set --without-role`.")),
         Some(SourceRole { can_login: false, .. }) => {
             Err(refused(format!("role \"{name}\" is not permitted to log in"))
                 .with_hint("This login has the name of a role of the source. Give that LOGIN, or use another name."))
@@ -89,13 +106,4 @@ pub async fn bind(
             database: database.clone(),
         }))),
     }
-}
-
-/// Whether the credentials list the user as a role's. Fails if they cannot tell.
-fn is_listed_as_bound(name: &str, server: &Server) -> SqlResult<bool> {
-    let Some(logins) = &server.logins else { return Ok(false) };
-    logins.bound_users().map(|bound| bound.contains(name)).map_err(|why| {
-        tracing::warn!("a login was refused: {why:#}");
-        SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node cannot read its roles.txt; its log says why")
-    })
 }

@@ -57,10 +57,10 @@ impl Login {
         server: &'a Server,
         peer: &str,
     ) -> SqlResult<(Settings, Slot<'a>)> {
-        let source = binding::await_source(&server.source_defaults, &*self.database).await?;
+        let source = binding::await_source(&self.user.name, &server.source_defaults, &*self.database).await?;
         if let Some(source) = &source {
             binding::check_database(&self.database_name, source)?;
-            self.user.role = binding::bind(&self.user.name, source, server, &self.database).await?;
+            self.user.role = binding::bind(&self.user, source, server, &self.database)?;
             self.user.bypasses_row_security = server.source_defaults.binds_nobody();
         }
         let requested = [server.limits.settings(), self.settings.clone()].concat();
@@ -119,7 +119,7 @@ async fn authenticate(client: &mut Client, server: &Server, startup: &Startup, i
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
     let name = startup.parameters.get("user").ok_or_else(|| refused("no user name specified in startup packet"))?;
     let Some(logins) = &server.logins else {
-        return Ok(User { name: name.as_str().into(), may_write: true, ..User::default() });
+        return Ok(User { name: name.as_str().into(), may_write: true, needs_no_role: true, ..User::default() });
     };
     if !is_encrypted {
         return Err(refused("this node takes only encrypted connections")
@@ -156,16 +156,29 @@ fn take_leader_only(settings: &mut Vec<(String, String)>) -> SqlResult<bool> {
     }
 }
 
-/// Reads `-c name=value --name=value`, in which a backslash protects a space.
+/// Splits `options` at white space, as `pg_split_opts` does. A backslash takes the next character into the word.
+fn words_of(options: &str) -> Vec<String> {
+    let (mut words, mut word, mut characters) = (Vec::new(), String::new(), options.chars());
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_ascii_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.into_iter().chain([word]).filter(|word| !word.is_empty()).collect()
+}
+
+/// Reads `-c name=value --name=value`.
 fn command_line(options: &str) -> SqlResult<Vec<(String, String)>> {
-    let options = options.replace("\\ ", "\0");
-    let assignments = options.split_ascii_whitespace().filter(|&word| word != "-c");
+    let words = words_of(options);
+    let assignments = words.iter().map(String::as_str).filter(|&word| word != "-c");
     let setting = |word: &str| {
         let assignment = word.strip_prefix("-c").or(word.strip_prefix("--")).unwrap_or(word);
         let (name, value) = assignment
             .split_once('=')
             .ok_or_else(|| syntax_error(format!("invalid command-line argument for server process: {word}")))?;
-        Ok((name.replace('-', "_"), value.replace('\0', " ")))
+        Ok((name.replace('-', "_"), value.to_owned()))
     };
     assignments.map(setting).collect()
 }

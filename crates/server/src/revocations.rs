@@ -2,7 +2,7 @@
 //!
 //! A task of its own ends the sessions of a user
 //! who has been removed from `users.toml` or has less there now, and of a login whose name no longer means the same role.
-//! It also notes among the credentials which users are roles, for when every data directory has been lost.
+//! A node that has been unable to read that file for some seconds ends every session.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,7 +29,7 @@ pub struct Revocations {
 impl Revocations {
     /// Runs until it is dropped.
     pub async fn run(self) -> Result<(), Fault> {
-        let (mut may_have_source, mut last_trouble) = (true, None);
+        let (mut may_have_source, mut last_lockout) = (true, None);
         loop {
             tokio::time::sleep(PAUSE).await;
             // Sessions are listed first, so that none is held against a state from before its login.
@@ -37,37 +37,28 @@ impl Revocations {
             // Even with no session, the names of roles must be noted before a new copy replaces the store.
             let source = if may_have_source { self.read_source().await } else { Ok(None) };
             may_have_source = !matches!(source, Ok(None));
-            if open.is_empty() && !may_have_source {
+            if self.logins.is_none() && !may_have_source {
                 continue;
             }
-            // A file that is being copied into place removes nobody. Each login logs why it cannot be read.
             let users = self.logins.as_ref().and_then(|logins| logins.users().ok());
             // A node that can take no snapshot answers no query either.
             let source = source.unwrap_or_default().filter(|source| source.roles.is_some());
-            if let Some(users) = users.as_ref().filter(|_| source.is_some()) {
-                let trouble = self.note_bound_users(users).err();
-                if let Some(why) = trouble.as_ref().filter(|_| trouble != last_trouble) {
-                    tracing::warn!(
-                        "{why}; list them there, so that they stay bound to their roles if all data is lost"
-                    );
-                }
-                last_trouble = trouble;
+            let lockout = self.logins.as_ref().and_then(|logins| logins.lockout());
+            if let Some(why) = lockout.as_ref().filter(|_| lockout != last_lockout) {
+                tracing::warn!("{why}");
             }
+            last_lockout = lockout;
             for (user, session) in open {
-                let why = users.as_ref().and_then(|users| change_of_user(&user, users));
+                let why = match &users {
+                    Some(users) => change_of_user(&user, users),
+                    None => last_lockout.as_ref().map(|_| "the node cannot read its users"),
+                };
                 if let Some(why) = why.or_else(|| follow_role(&user, source.as_deref()?, &self.source_defaults)) {
                     tracing::info!(user = &*user.name, peer = session.peer, "a session is ended, because {why}");
                     session.end();
                 }
             }
         }
-    }
-
-    /// Lists among the credentials each of the `users` whose name a role has had.
-    fn note_bound_users(&self, users: &Users) -> Result<(), String> {
-        let bound = users.list().map(|(name, _)| name).filter(|name| self.source_defaults.has_been_a_role(name));
-        let noted = self.logins.as_ref().map_or(Ok(()), |logins| logins.bound_users()?.append(bound));
-        noted.map_err(|why| format!("{why:#}"))
     }
 
     /// The source's roles, if there is a source.
@@ -85,7 +76,9 @@ fn change_of_user(user: &User, users: &Users) -> Option<&'static str> {
     let has_lost_tables = users
         .tables_of(&user.name)
         .is_some_and(|now| user.tables.as_ref().is_none_or(|before| before.iter().any(|table| !now.contains(table))));
-    (has_lost_tables || user.may_write && access == Access::ReadOnly).then_some("its user has lost rights")
+    let needs_a_role_now = user.role.is_none() && user.needs_no_role && !users.needs_no_role(&user.name);
+    (has_lost_tables || needs_a_role_now || user.may_write && access == Access::ReadOnly)
+        .then_some("its user has lost rights")
 }
 
 /// Notes whether the user's role is a superuser now. Returns why the session must end, if it must.

@@ -15,6 +15,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 use crate::namespace::{SearchPath, is_reserved};
 use crate::policies;
 use crate::rights::{BoundRole, Privileges, rights_are_changing};
+use crate::scalar::truncated;
 use crate::statement::Context;
 use crate::system::current_mirror;
 
@@ -101,6 +102,7 @@ impl Request<'_> {
             }
             return Ok(Permit::default());
         };
+        note_use_in_function(context);
         let in_force = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?;
         let reader = match self.within {
             Some(ViewQuery { reader: Some(reader), .. }) => *reader,
@@ -116,6 +118,9 @@ impl Request<'_> {
         // The names in a view or a policy were resolved when it was made.
         if self.within.is_none() {
             check_schema(&self.name.schema, reader, rights)?;
+        }
+        if only_describes(context) {
+            return Ok(Permit::default());
         }
         let (oid, reads_all_data) = (oid()?, roles.is_among(reader, &[READ_ALL_DATA]));
         if is_reserved(&self.name.schema) {
@@ -188,7 +193,7 @@ pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Opt
     let (Some(RightsInForce { rights, .. }), Some(login), Some(role)) =
         (RightsInForce::of(context, view)?, &user.role, user.current_role())
     else {
-        return Ok(None);
+        return check_is_no_role(context, view).map(|()| None);
     };
     if let Some(assumed) = user.assumed_role.as_ref().filter(|it| !it.is_definer) {
         let hint = "The source has withdrawn it from this login since. Run SET ROLE NONE.";
@@ -205,12 +210,41 @@ pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Opt
 /// is no role is held to no grant.
 pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context, view: &dyn View) -> SqlResult<()> {
     let Some(role) = context.user.current_role() else { return Ok(()) };
+    note_use_in_function(context);
     let rights = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?.rights;
     check_settled(role, &rights)?;
     if is_named {
         check_schema(&routine.schema, role, &rights)?;
     }
-    if rights.roles.is_among(role, &routine.executors) { Ok(()) } else { Err(denied("function", &routine.name)) }
+    if only_describes(context) || rights.roles.is_among(role, &routine.executors) {
+        Ok(())
+    } else {
+        Err(denied("function", &routine.name))
+    }
+}
+
+/// Fails if a login that was no role has the name of one by now. Its session ends soon, and must read nothing until then.
+fn check_is_no_role(context: &Context, view: &dyn View) -> SqlResult<()> {
+    let (user, name) = (&context.user, truncated(&context.user.name));
+    if user.bypasses_row_security || SourceRights::read(view)?.is_none_or(|rights| rights.roles.named(name).is_none()) {
+        return Ok(());
+    }
+    let message = format!("the source has made a role \"{name}\" since this session began");
+    Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message).with_hint("Connect again."))
+}
+
+/// Whether the name stands in a statement that is [only described](crate::statement::User::only_describes). One in a
+/// function's body does not, since that is bound when it runs.
+fn only_describes(context: &Context) -> bool {
+    context.user.only_describes && context.frame.depth == 0
+}
+
+/// Tells a cursor that a function's body is being bound. That goes by the role and the search path of the moment.
+fn note_use_in_function(context: &Context) {
+    if context.frame.depth > 0 && context.user.fetcher.is_some() {
+        context.user.note_reading_role();
+        context.setting("search_path");
+    }
 }
 
 /// Fails if the role is changing, or not known. A login hears of a new role by another way, which may be the quicker.
@@ -231,6 +265,8 @@ fn check_schema(schema: &str, role: RoleId, rights: &SourceRights) -> SqlResult<
 pub(crate) struct RoleStamp {
     role: RoleId,
     roles_digest: Option<u64>,
+    /// Nothing was checked, so the plan holds for no execution.
+    only_describes: bool,
 }
 
 impl RoleStamp {
@@ -238,7 +274,11 @@ impl RoleStamp {
     pub fn of(context: &Context, view: Option<&dyn View>) -> Option<RoleStamp> {
         let role = context.user.current_role()?;
         let in_force = view.and_then(|view| RightsInForce::of(context, view).ok()?);
-        Some(RoleStamp { role, roles_digest: in_force.map(|it| it.rights.roles_digest) })
+        Some(RoleStamp {
+            role,
+            roles_digest: in_force.map(|it| it.rights.roles_digest),
+            only_describes: context.user.only_describes,
+        })
     }
 }
 

@@ -1,7 +1,7 @@
 //! What each session is doing, so that another can find a runaway statement and end it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use freshet_types::Timestamp;
 use parking_lot::Mutex;
@@ -28,6 +28,16 @@ pub struct Activity {
     pub doing: Mutex<Doing>,
     /// Those that it holds, each with how many times it has taken it.
     pub advisory_locks: Mutex<BTreeMap<AdvisoryLock, u64>>,
+    /// Its named portals. Each is open for as long as its entry lives.
+    pub cursors: Mutex<Vec<Weak<OpenCursor>>>,
+}
+
+/// A row of `pg_cursors`.
+pub struct OpenCursor {
+    pub name: String,
+    pub statement: String,
+    pub is_held: bool,
+    pub created: Timestamp,
 }
 
 /// An advisory lock, in one of its two modes.
@@ -79,6 +89,14 @@ impl Activity {
         doing.query.push_str(shown(query));
         (doing.state, doing.query_start) = (State::Active, Some(now));
         doing.transaction_start.get_or_insert(now);
+    }
+
+    /// Lists a cursor until the result is dropped.
+    pub fn list_cursor(&self, cursor: OpenCursor) -> Arc<OpenCursor> {
+        let (cursor, mut cursors) = (Arc::new(cursor), self.cursors.lock());
+        cursors.retain(|listed| listed.strong_count() > 0);
+        cursors.push(Arc::downgrade(&cursor));
+        cursor
     }
 
     /// A statement that is computing sees only its interrupt.

@@ -1,5 +1,7 @@
 //! What a session hands to a running statement, and what it gets back.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -63,8 +65,25 @@ pub struct User {
     pub assumed_role: Option<Arc<AssumedRole>>,
     /// Whether they have logged in with their role's password, and are not in `users.toml`.
     pub has_sources_password: bool,
+    /// Whether they may log in behind PostgreSQL although no role has their name.
+    pub needs_no_role: bool,
     /// Whether they see every row although they are no role, as the operator of a kept copy does.
     pub bypasses_row_security: bool,
+    /// Only a cursor's query has one.
+    pub fetcher: Option<Arc<Fetcher>>,
+    /// Whether the statement is bound only to learn its signature, for which PostgreSQL asks no grant but on schemas.
+    pub only_describes: bool,
+}
+
+/// The role that fetches a cursor's rows, and what the query has asked about it. The grants and policies of the query's
+/// own tables are those of the role that declared it.
+#[derive(Default)]
+pub struct Fetcher {
+    /// `current_user` at the first fetch, when the query begins.
+    pub name: OnceLock<String>,
+    pub has_read_name: AtomicBool,
+    /// Whether rows have been computed by the declaring role's rights, where PostgreSQL would go by the fetcher's.
+    pub has_read_rights: AtomicBool,
 }
 
 impl User {
@@ -75,13 +94,26 @@ impl User {
 
     /// `current_user`.
     pub fn current_name(&self) -> &str {
+        if let Some((fetcher, name)) = self.fetcher.as_ref().and_then(|fetcher| Some((fetcher, fetcher.name.get()?))) {
+            fetcher.has_read_name.store(true, Relaxed);
+            return name;
+        }
         self.assumed_role.as_ref().map_or(&self.name, |role| &role.name)
+    }
+
+    /// Notes that rows are being computed which depend on the current role's rights.
+    pub(crate) fn note_reading_role(&self) {
+        self.fetcher.iter().for_each(|fetcher| fetcher.has_read_rights.store(true, Relaxed));
     }
 
     /// The same user within a `SECURITY DEFINER` function of `owner`'s. A login that is no role gains only the name.
     pub fn as_definer(&self, owner: RoleId, view: &dyn View) -> SqlResult<User> {
         let rights = SourceRights::read(view)?.ok_or_else(rights_are_changing)?;
-        Ok(User { assumed_role: Some(Arc::new(AssumedRole::new(owner, true, &rights)?)), ..self.clone() })
+        Ok(User {
+            assumed_role: Some(Arc::new(AssumedRole::new(owner, true, &rights)?)),
+            fetcher: None,
+            ..self.clone()
+        })
     }
 
     pub fn may_read(&self, name: &TableName<'_>) -> bool {

@@ -17,6 +17,7 @@ use crate::{Format, KeyRange, Malformed, SqlResult, TableId, Timestamp};
 /// The reserved table of the settings, which holds the roles too.
 pub(crate) const SETTINGS_TABLE: TableId = TableId::SETTINGS;
 pub(crate) const LIST_KEY: &[u8] = &[9];
+pub(crate) const OVERDUE_KEY: &[u8] = &[11];
 pub(crate) const NAME_PREFIX: &[u8] = &[10];
 
 /// The roles that the source has now.
@@ -68,6 +69,12 @@ impl SourceRoles {
     pub fn read(view: &dyn View) -> SqlResult<Option<SourceRoles>> {
         let decode = |row: Vec<u8>| Format::NEW.decode(&row).ok_or(Malformed("the source's roles do not decode"));
         Ok(view.get(SETTINGS_TABLE, LIST_KEY)?.map(decode).transpose()?)
+    }
+
+    /// Whether the decoder has said that it streams on while it cannot read the roles. The list then lets nobody in.
+    pub fn are_overdue(view: &dyn View) -> SqlResult<bool> {
+        let decode = |row: Vec<u8>| Format::NEW.decode(&row).ok_or(Malformed("the source's roles do not decode"));
+        Ok(view.get(SETTINGS_TABLE, OVERDUE_KEY)?.map_or(Ok(false), decode)?)
     }
 
     /// Every name that a role has had, as far as this store knows.

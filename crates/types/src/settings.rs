@@ -33,6 +33,9 @@ pub struct DatabaseSettings {
     /// Names of roles, past or present, that replicas may not have a row for yet.
     #[serde(skip)]
     pub new_role_names: Vec<String>,
+    /// If set, all else is unknown, and replicas are told only that their [roles are overdue](SourceRoles::are_overdue).
+    #[serde(skip)]
+    pub are_roles_overdue: bool,
 }
 
 /// What a replica calls itself. Tools choose their queries of the catalog by the version.
@@ -130,8 +133,12 @@ impl DatabaseSettings {
             Change { op: Op::Update, table: DatabaseSettings::TABLE, key, row }.encode(&mut change);
             change
         };
+        let overdue = change(roles::OVERDUE_KEY, &Format::NEW.encode(&self.are_roles_overdue));
+        if self.are_roles_overdue {
+            return vec![overdue];
+        }
         let zones = self.zones.iter().map(|(name, history)| change(name.as_bytes(), &Format::ZONE.encode(history)));
-        let mut changes: Vec<_> = zones.collect();
+        let mut changes: Vec<_> = zones.chain([overdue]).collect();
         changes.push(change(roles::LIST_KEY, &Format::NEW.encode(&self.roles)));
         changes.extend(self.new_role_names.iter().map(|name| change(&roles::name_key(name), &[])));
         changes.push(change(DatabaseSettings::KEY, &Format::SETTINGS.encode(&(self, crc32c(&[&changes.concat()])))));

@@ -58,10 +58,10 @@ impl Args {
 
 /// A URL is parsed later, since a complaint from here would repeat its password.
 fn source_address(text: &str) -> Result<String, &'static str> {
-    if !postgres::is_url(text) {
-        text.split(',').try_for_each(|address| peer_address(address).map(drop))?;
+    if postgres::is_url(text) {
+        return Ok(text.to_owned());
     }
-    Ok(text.to_owned())
+    Ok(text.split(',').map(peer_address).collect::<Result<Vec<_>, _>>()?.join(","))
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {

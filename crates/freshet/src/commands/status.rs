@@ -112,6 +112,6 @@ fn watch(args: &Args) -> anyhow::Result<()> {
 fn http_address(text: &str) -> Result<String, &'static str> {
     match text.contains(['@', '=']) {
         true => Err("give a node's --http address, as in 127.0.0.1:7600"),
-        false => Ok(text.to_owned()),
+        false => Ok(text.trim().to_owned()),
     }
 }

@@ -41,6 +41,10 @@ pub enum Command {
         #[arg(long, value_name = "TABLE,TABLE", value_delimiter = ',', value_parser = table_pattern)]
         tables: Option<Vec<String>>,
 
+        /// Behind PostgreSQL, let the user in although no role has its name. It then reads every table without row security
+        #[arg(long)]
+        without_role: bool,
+
         /// Take the password from the first line of standard input instead
         #[arg(long)]
         password_stdin: bool,
@@ -68,21 +72,24 @@ pub struct Directory {
 
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Set { name, directory, read_only, tables, password_stdin } => {
-            let mut users = Users::read_or_begin(&directory.credentials)?;
+        Command::Set { name, directory, read_only, tables, without_role, password_stdin } => {
             let password = if password_stdin { given_password()? } else { new_password() };
-            users.set(&name, if read_only { Access::ReadOnly } else { Access::ReadWrite }, &password);
-            tables.into_iter().for_each(|tables| users.hold_to_tables(&name, tables));
-            users.write(&directory.credentials)?;
+            Users::change(&directory.credentials, |users| {
+                users.set(&name, if read_only { Access::ReadOnly } else { Access::ReadWrite }, &password);
+                tables.into_iter().for_each(|tables| users.hold_to_tables(&name, tables));
+                if without_role {
+                    users.allow_without_role(&name);
+                }
+                Ok(())
+            })?;
             if !password_stdin {
                 println!("{password}");
             }
         }
-        Command::Remove { name, directory } => {
-            let mut users = Users::read(&directory.credentials)?;
+        Command::Remove { name, directory } => Users::change(&directory.credentials, |users| {
             ensure!(users.remove(&name), "there is no user {name}; see `freshet user list`");
-            users.write(&directory.credentials)?;
-        }
+            Ok(())
+        })?,
         Command::List(directory) => {
             let users = Users::read(&directory.credentials)?;
             let tables = |name| users.tables_of(name).map_or("all".to_owned(), |tables| tables.join(","));

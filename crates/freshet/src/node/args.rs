@@ -70,11 +70,13 @@ pub fn at_least<const MEGABYTES: u64>(text: &str) -> Result<ByteSize, String> {
 
 /// For clap: another node's `--peer-listen`. It is not resolved here, since that node may not exist yet.
 pub fn peer_address(text: &str) -> Result<String, &'static str> {
+    let text = text.trim();
     if text.contains("://") {
         return Err("only a decoder's --source may be a URL; give a Freshet node's --peer-listen address");
     }
     // An address is logged, so nothing that may hold a password must pass for one.
-    let is_host = |host: &str| !host.is_empty() && !host.contains(['@', '=']);
+    let is_host =
+        |host: &str| !host.is_empty() && !host.contains(['@', '=', ',', ';']) && !host.contains(char::is_whitespace);
     match text.rsplit_once(':') {
         Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(text.to_owned()),
         _ => Err("give a host and a port, as in 127.0.0.1:7500"),

@@ -75,7 +75,16 @@ impl<R: Send + Sync + 'static> Node<R> {
             let (running, room) = (running.clone(), env.room.clone());
             let cause = move || room.check().map_or_else(|full| full.to_string(), |()| "starting or stopping".into());
             let idle = move || NodeStatus { role, cause: Some(cause()), ..NodeStatus::default() };
-            move || running.read().as_ref().map_or_else(&idle, status)
+            let lockout = credentials.as_ref().map(Credentials::lockout);
+            move || {
+                let status = running.read().as_ref().map_or_else(&idle, status);
+                match lockout.as_ref().and_then(|lockout| lockout()) {
+                    Some(why) => {
+                        NodeStatus { ready: false, cause: Some(why), advice: None, is_pacing: false, ..status }
+                    }
+                    None => status,
+                }
+            }
         });
         let _watching = monitor.start();
         let node = Node { env, credentials, plain, monitor, _watching, role, loopback_only, running, asked_to_stop };

@@ -64,3 +64,14 @@ async fn cluster_down_on_a_copy_leaves_the_original_running() {
     site.freshet("cluster down --dir copy").output().unwrap();
     connect(&site.url(0)).await.expect("the original answers");
 }
+
+#[tokio::test]
+async fn a_space_after_a_comma_hides_no_address() {
+    let (primary, absent) = (Node::primary(&[]).await, Node::new(Role::Decoder, &[]));
+    let after_absent = |node: &Node| format!("{}, {}", absent.peer_address, node.peer_address);
+    let mut decoder = Node::new(Role::Decoder, &["--source", &after_absent(&primary)]);
+    let mut replica = Node::new(Role::Replica, &["--upstream", &after_absent(&decoder)]);
+    decoder.restart().await;
+    replica.restart().await;
+    assert!(replica.status().await.ready);
+}

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -30,11 +30,25 @@ pub fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
-/// A reader, or a crash, finds the old file or the new one.
+/// Makes `dir` if it is missing, and keeps other commands from changing it until the result is dropped.
+pub fn lock(dir: &Path) -> Result<File> {
+    let lock = || -> io::Result<File> {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let directory = File::open(dir)?;
+        directory.lock().map(|()| directory)
+    };
+    lock().with_context(|| format!("cannot lock {}; check that this user may write there", dir.display()))
+}
+
+/// Replaces a file in a [locked](lock) directory. A reader, or a crash, finds the old file or the new one.
 pub fn write(dir: &Path, name: &str, mode: u32, text: &str) -> Result<()> {
     let write = || -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let mut draft = NamedTempFile::new_in(dir)?;
+        // The nodes run as a user of their own, who could not read a secret of root's.
+        if rustix::process::geteuid().is_root() {
+            let owner = fs::metadata(dir.join(name)).or_else(|_| fs::metadata(dir))?;
+            fchown(draft.as_file(), Some(owner.uid()), Some(owner.gid()))?;
+        }
         draft.write_all(text.as_bytes())?;
         draft.as_file().set_permissions(Permissions::from_mode(mode))?;
         draft.as_file().sync_all()?;

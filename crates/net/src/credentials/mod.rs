@@ -6,10 +6,8 @@
 //! node.crt     names the nodes' hosts, for SQL clients
 //! node.key     whoever holds it is a node, and can read all the data and change the voters
 //! users.toml   who may log in to SQL
-//! roles.txt    the users who may log in only as the source's role of their name
 //! ```
 
-mod bound_users;
 mod certificates;
 mod files;
 mod network;
@@ -19,13 +17,15 @@ mod users;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-pub use bound_users::BoundUsers;
 pub use certificates::certify;
 use freshet_env::Env;
+use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 pub use sealing::VerifierKey;
+use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -43,7 +43,22 @@ const NODE_KEY: &str = "node.key";
 /// may be a proxy's, or change.
 const NODE_NAME: &str = "node.freshet.invalid";
 
+/// How long a node goes by the users that it last read. A file that is being copied into place removes nobody.
+const UNREADABLE_USERS_MAX: Duration = Duration::from_secs(3);
+
+/// Since when, and why, every reading of `users.toml` has failed.
+#[derive(Default)]
+struct UsersFailure(Mutex<Option<(Instant, String)>>);
+
+impl UsersFailure {
+    fn lasting(&self) -> Option<String> {
+        let (since, why) = self.0.lock().clone()?;
+        (since.elapsed() >= UNREADABLE_USERS_MAX).then(|| format!("nobody can log in: {why}"))
+    }
+}
+
 pub struct Credentials {
+    users_failure: Arc<UsersFailure>,
     dir: PathBuf,
     authority: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
@@ -56,6 +71,7 @@ pub struct Logins {
     pub tls: TlsAcceptor,
     /// Bound to the node's certificate, for clients that ask.
     pub scram: ScramServerAuth,
+    users_failure: Arc<UsersFailure>,
     dir: PathBuf,
 }
 
@@ -69,7 +85,13 @@ impl Credentials {
             let key = PrivateKeyDer::from_pem_slice(files::read_private(&dir.join(NODE_KEY))?.as_bytes());
             // The parser's own error may quote the key.
             let key = key.map_err(|_| anyhow!("{NODE_KEY} holds no key"))?;
-            anyhow::Ok(Credentials { dir: dir.to_owned(), authority: Arc::new(authority), chain, key })
+            anyhow::Ok(Credentials {
+                dir: dir.to_owned(),
+                authority: Arc::new(authority),
+                chain,
+                key,
+                users_failure: Arc::default(),
+            })
         };
         read().with_context(|| format!("cannot use {}, which should come from `freshet certify`", dir.display()))
     }
@@ -95,7 +117,18 @@ impl Credentials {
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         let mut scram = ScramServerAuth::new();
         scram.configure_certificate(files::read(&self.dir.join(NODE_CERTIFICATE))?.as_bytes())?;
-        Ok(Logins { tls: Arc::new(config).into(), scram, dir: self.dir.clone() })
+        Ok(Logins {
+            tls: Arc::new(config).into(),
+            scram,
+            dir: self.dir.clone(),
+            users_failure: self.users_failure.clone(),
+        })
+    }
+
+    /// [`Logins::lockout`], for the node's status.
+    pub fn lockout(&self) -> impl Fn() -> Option<String> + use<> {
+        let failure = self.users_failure.clone();
+        move || failure.lasting()
     }
 
     fn mismatch(&self) -> String {
@@ -106,12 +139,15 @@ impl Credentials {
 impl Logins {
     /// As the file has them now, so that a change needs no restart.
     pub fn users(&self) -> Result<Users> {
-        Users::read(&self.dir)
+        let (users, mut failure) = (Users::read(&self.dir), self.users_failure.0.lock());
+        let since = failure.as_ref().map_or_else(Instant::now, |(since, _)| *since);
+        *failure = users.as_ref().err().map(|why| (since, format!("{why:#}")));
+        users
     }
 
-    /// The users who are bound to a source's role, as the file has them now.
-    pub fn bound_users(&self) -> Result<BoundUsers> {
-        BoundUsers::read(&self.dir)
+    /// Why the node must serve nobody, if it has been unable to read its users for too long.
+    pub fn lockout(&self) -> Option<String> {
+        self.users_failure.lasting()
     }
 }
 

@@ -46,6 +46,9 @@ struct User {
     /// The only tables and views that the user may read, as SQL names them, or as `schema.*`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     tables: Option<Vec<String>>,
+    /// Whether the user may log in behind PostgreSQL although no role has its name.
+    #[serde(default, rename = "without-role", skip_serializing_if = "std::ops::Not::not")]
+    needs_no_role: bool,
     verifier: String,
 }
 
@@ -68,20 +71,40 @@ impl Users {
         Ok(users)
     }
 
-    pub fn read_or_begin(dir: &Path) -> Result<Users> {
+    /// Changes the file in `dir`, or begins one. Changes that are made at once take turns, so none is lost.
+    pub fn change(dir: &Path, change: impl FnOnce(&mut Users) -> Result<()>) -> Result<()> {
+        let _lock = files::lock(dir)?;
+        let mut users = Users::read_or_begin(dir)?;
+        change(&mut users)?;
+        users.write(dir)
+    }
+
+    fn read_or_begin(dir: &Path) -> Result<Users> {
         if dir.join(FILE).exists() {
             return Users::read(dir);
         }
         Ok(Users { decoy: BASE64_STANDARD.encode(rand::random::<[u8; KEY_BYTES]>()), users: BTreeMap::new() })
     }
 
-    pub fn write(&self, dir: &Path) -> Result<()> {
+    fn write(&self, dir: &Path) -> Result<()> {
         files::write(dir, FILE, files::PRIVATE, &toml::to_string(self)?)
     }
 
     pub fn set(&mut self, name: &str, access: Access, password: &str) {
         let verifier = postgres_protocol::password::scram_sha_256(password.as_bytes());
-        self.users.insert(name.to_owned(), User { access, tables: None, verifier });
+        self.users.insert(name.to_owned(), User { access, tables: None, needs_no_role: false, verifier });
+    }
+
+    /// Lets the user log in behind PostgreSQL although no role has its name.
+    pub fn allow_without_role(&mut self, name: &str) {
+        if let Some(user) = self.users.get_mut(name) {
+            user.needs_no_role = true;
+        }
+    }
+
+    /// Whether the user has been [allowed without a role](Users::allow_without_role).
+    pub fn needs_no_role(&self, name: &str) -> bool {
+        self.users.get(name).is_some_and(|user| user.needs_no_role)
     }
 
     /// The user then writes nothing either.

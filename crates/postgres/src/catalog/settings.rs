@@ -2,6 +2,7 @@
 //! fingerprints, and reads again the part whose fingerprint has changed.
 //!
 //! Our other connections overrule the very defaults that we want to know, so reading takes its own for a moment.
+//! A source that is full refuses that one. The roles, which decide who may log in, are then read without it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -24,6 +25,8 @@ use crate::{Interruption, Result, Source, catalog};
 const PAUSE: Duration = Duration::from_secs(1);
 /// A login that the source refuses is a line in its log, so it is not repeated at every look.
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
+/// The same for a source that has no connection to spare.
+const FULL_PAUSE: Duration = Duration::from_secs(5);
 
 /// Of the defaults with the roles and all that may ask for a setting, the collations with their schemas, and the zones. The source's machine may get new libraries
 /// and rules at any time, so those are read every day.
@@ -67,13 +70,16 @@ struct Defaults {
 }
 
 pub(crate) struct SettingsWatch {
+    /// Those of the last whole reading.
     fingerprints: [String; 3],
+    /// Those of the last reading of the roles.
+    last_seen: [String; 3],
     settings: DatabaseSettings,
     /// Every name that a role has had, for replicas that start from a later copy of all tables.
     role_names: Arc<KeptNames>,
     /// How many of those have gone into the stream.
     names_told: usize,
-    /// When to read again, if the source was too busy to show a [hidden default](hidden_defaults).
+    /// When to read again, if the source was too busy to show its defaults, or a [hidden one](hidden_defaults).
     retry_at: Option<Instant>,
 }
 
@@ -82,6 +88,7 @@ impl SettingsWatch {
     pub fn new(role_names: Arc<KeptNames>) -> SettingsWatch {
         SettingsWatch {
             fingerprints: Default::default(),
+            last_seen: Default::default(),
             settings: DatabaseSettings::default(),
             role_names,
             names_told: 0,
@@ -104,15 +111,35 @@ impl SettingsWatch {
         if source.verifier_key.is_some() {
             fingerprints[0] += &passwords::fingerprint(sql, source).await?;
         }
-        if fingerprints == self.fingerprints && self.retry_at.is_none_or(|at| Instant::now() < at) {
+        if fingerprints == self.last_seen && self.retry_at.is_none_or(|at| Instant::now() < at) {
             return Ok(false);
         }
+        let has_changed = match self.read_all(fingerprints.clone(), sql, source).await {
+            Err(Interruption::Reconnect(why)) if !self.settings.defaults.is_empty() => {
+                tracing::warn!("the source's defaults cannot be read, so only its roles are followed: {why}");
+                self.retry_at = Some(Instant::now() + FULL_PAUSE);
+                self.read_roles(sql, source).await?
+            }
+            outcome => outcome?,
+        };
+        self.last_seen = fingerprints;
+        Ok(has_changed)
+    }
+
+    /// Reads the roles on the standing connection, and returns whether they have changed.
+    async fn read_roles(&mut self, sql: &mut Connection, source: &Source) -> Result<bool> {
+        let Defaults { mut roles, .. } = sql.ask_names(&defaults_query()).await?;
+        roles.built_in_values.extend(self.settings.roles.built_in_values.clone());
+        complete(&mut roles, sql, source).await?;
+        self.role_names.add(roles.by_name.keys());
+        Ok(std::mem::replace(&mut self.settings.roles, roles) != self.settings.roles)
+    }
+
+    /// Reads the defaults, the roles and what else the `fingerprints` call for. Returns whether anything has changed.
+    async fn read_all(&mut self, fingerprints: [String; 3], sql: &mut Connection, source: &Source) -> Result<bool> {
         let (known, mut own) = (&self.settings, Connection::with_defaults(&source.server).await?);
         let Defaults { defaults, mut roles, is_worth_retrying } = read_defaults(&mut own, source).await?;
-        hidden_defaults::add_custom_names(&mut roles, sql).await?;
-        if let Some(key) = &source.verifier_key {
-            passwords::add(&mut roles, key, sql, source).await?;
-        }
+        complete(&mut roles, sql, source).await?;
         let collations = async {
             match fingerprints[1] == self.fingerprints[1] {
                 true => Ok(known.collations.clone()),
@@ -128,7 +155,7 @@ impl SettingsWatch {
         };
         let (collations, zones) = tokio::try_join!(collations, zones)?;
         let identity = sql.ask(IDENTITY).await?;
-        let settings = DatabaseSettings { defaults, zones, collations, identity, roles, new_role_names: Vec::new() };
+        let settings = DatabaseSettings { defaults, zones, collations, identity, roles, ..DatabaseSettings::default() };
         let has_changed = settings != self.settings;
         self.role_names.add(settings.roles.by_name.keys());
         (self.fingerprints, self.settings) = (fingerprints, settings);
@@ -193,14 +220,26 @@ pub async fn locale_problems(source: &Source) -> Result<Vec<String>> {
     Ok(in_use.into_iter().filter_map(described).chain(unfollowed).collect())
 }
 
-/// `sql` must have [the source's own defaults](Connection::with_defaults).
-async fn read_defaults(sql: &mut Connection, source: &Source) -> Result<Defaults> {
+/// Adds to the `roles` what `defaults.sql` does not give.
+async fn complete(roles: &mut SourceRoles, sql: &mut Connection, source: &Source) -> Result<()> {
+    hidden_defaults::add_custom_names(roles, sql).await?;
+    match &source.verifier_key {
+        Some(key) => passwords::add(roles, key, sql, source).await,
+        None => Ok(()),
+    }
+}
+
+fn defaults_query() -> String {
     let array = |names: &[&str]| format!("'{{{}}}'::text[]", names.join(","));
-    let query = include_str!("defaults.sql")
+    include_str!("defaults.sql")
         .replace("$FOLLOWED", &array(&[&DatabaseSettings::FOLLOWED[..], &[Encoding::SETTING]].concat()))
         .replace("$RESET", &array(&DatabaseSettings::SESSION_DEFAULTS))
-        .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()));
-    let mut read: Defaults = sql.ask_names(&query).await?;
+        .replace("$HARMLESS", &array(&HARMLESS.split(' ').collect::<Vec<_>>()))
+}
+
+/// `sql` must have [the source's own defaults](Connection::with_defaults).
+async fn read_defaults(sql: &mut Connection, source: &Source) -> Result<Defaults> {
+    let mut read: Defaults = sql.ask_names(&defaults_query()).await?;
     read.is_worth_retrying = hidden_defaults::uncover(&mut read.defaults, sql, &source.server).await?;
     Ok(read)
 }

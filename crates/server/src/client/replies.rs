@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use freshet_env::Connection;
+use freshet_sql::plan::is_change_of_result_type;
 use freshet_types::database::Database;
-use freshet_types::{Lsn, SqlError, SqlResult};
+use freshet_types::{Lsn, SqlError, SqlResult, SqlState};
 use parking_lot::Mutex;
 use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
@@ -127,6 +128,7 @@ impl Replies {
             (b'M', Some(error.message.as_str())),
             (b'D', error.detail.as_deref()),
             (b'H', error.hint.as_deref()),
+            (b'R', routine_of(error)),
         ];
         let fields = fields.into_iter().filter_map(|(code, text)| Some((code, abridged(text?)))).collect();
         if severity >= Severity::Error {
@@ -157,6 +159,14 @@ impl Replies {
     pub async fn close(&self) -> SqlResult<()> {
         self.flush().await?;
         poll_fn(|cx| self.outbox.poll_close(cx)).await
+    }
+}
+
+/// The function that raises this error in PostgreSQL, if drivers go by that to prepare a statement again.
+fn routine_of(error: &SqlError) -> Option<&'static str> {
+    match error.state {
+        SqlState::INVALID_SQL_STATEMENT_NAME => Some("FetchPreparedStatement"),
+        _ => is_change_of_result_type(error).then_some("RevalidateCachedQuery"),
     }
 }
 

@@ -71,7 +71,9 @@ impl Session<'_> {
                 self.settings.set("role", None, false)?;
                 self.portals.clear();
                 self.context.activity.advisory_locks.lock().clear();
-                self.deallocate(None).map(|_| Outcome::Done("DISCARD ALL"))?
+                self.deallocate(None)?;
+                // As after `PreventInTransactionBlock`, a later error in the pipeline must not undo it.
+                Box::pin(self.commit_implicit()).await.map(|()| Outcome::Done("DISCARD ALL"))?
             }
             Command::Maintenance(tag @ "VACUUM") => self.refuse_block(tag, alone).map(|()| Outcome::Done(tag))?,
             Command::Maintenance(tag) => Outcome::Done(tag),
@@ -79,7 +81,7 @@ impl Session<'_> {
     }
 
     fn refuse_block(&self, command: &str, alone: bool) -> SqlResult<()> {
-        if alone && !self.in_explicit_block() {
+        if alone && !self.is_amid_transaction() {
             return Ok(());
         }
         Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, format!("{command} cannot run inside a transaction block")))

@@ -3,12 +3,13 @@
 
 use std::sync::Arc;
 
+use freshet_sql::activity::OpenCursor;
 use freshet_sql::error::syntax_error;
-use freshet_sql::plan::Tag;
+use freshet_sql::plan::{Tag, result_type_changed};
 use freshet_sql::scalar::constant;
-use freshet_sql::statement::{OutputColumn, RowSink, Signature};
+use freshet_sql::statement::{RowSink, Signature};
 use freshet_sql::syntax::{Command, Expr, Named, Wording};
-use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Lsn, SqlError, SqlResult, Type, Value};
 
 use super::Session;
 use super::name::Name;
@@ -18,7 +19,7 @@ use super::rows::{Call, Formats, Outcome};
 
 impl Session<'_> {
     pub(super) async fn prepare_named(&mut self, Named { name, statement, wording }: &Named) -> SqlResult<()> {
-        let body = self.prepare(Some(Command::Data(statement.clone())), wording).await?;
+        let body = self.prepare_for_any_role(Some(Command::Data(statement.clone())), wording).await?;
         self.keep_statement(Name::new(name.as_bytes()), body, wording.clone(), None)
     }
 
@@ -37,7 +38,7 @@ impl Session<'_> {
         }
         let parameters = arguments.iter().zip(types).map(|(argument, ty)| constant(argument, *ty, &self.context));
         let parameters = parameters.collect::<SqlResult<_>>()?;
-        Ok(Portal::new(statement, parameters, Formats::All(Default::default()), self.last_mark, Default::default()))
+        Ok(self.new_portal(statement, parameters, Formats::All(Default::default()), Default::default()))
     }
 
     /// Lets a command's portal stop at a row limit. An EXECUTE's becomes that of its statement. A FETCH moves its cursor by
@@ -48,7 +49,7 @@ impl Session<'_> {
             return Ok(());
         };
         let mut held = Held::new(&memory);
-        let tag = match command {
+        let tag = match &**command {
             Command::Execute { name, arguments } => {
                 let named = self.bind_named(name, arguments).await?;
                 check_runnable(&named, Some(signature))?;
@@ -91,9 +92,10 @@ impl Session<'_> {
             Arc::new(self.prepared(body, wording, None, true)?),
             self.context.memory.for_portal(parameters, self.portals.len())?,
         );
-        let mut portal =
-            Portal::new(statement, parameters.to_vec(), Formats::All(Default::default()), self.last_mark, claim);
-        portal.is_held = is_held;
+        let mut portal = self.new_portal(statement, parameters.to_vec(), Formats::All(Default::default()), claim);
+        let (statement, created) = (self.context.activity.doing.lock().query.clone(), self.context.statement_time);
+        let listed = OpenCursor { name: query.name.clone(), statement, is_held, created };
+        (portal.is_held, portal.listed) = (is_held, Some(self.context.activity.list_cursor(listed)));
         self.run_for(&mut portal, Some(0), Delivery::Nowhere).await?;
         self.portals.insert(name, portal);
         Ok(())
@@ -144,11 +146,8 @@ fn check_runnable(portal: &Portal, described: Option<&Signature>) -> SqlResult<(
     if !matches!(portal.statement.body, Body::Planned(_)) {
         return Err(SqlError::unsupported("EXECUTE or FETCH of this command"));
     }
-    let types = |columns: &[OutputColumn]| columns.iter().map(|column| column.ty).collect::<Vec<_>>();
-    if let Some(signature) = described
-        && signature.columns.as_deref().map(types) != portal.statement.signature().columns.as_deref().map(types)
-    {
-        return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+    if described.is_some_and(|signature| signature.columns != portal.statement.signature().columns) {
+        return Err(result_type_changed());
     }
     Ok(())
 }

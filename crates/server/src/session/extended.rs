@@ -6,11 +6,11 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use freshet_sql::activity;
+use freshet_sql::activity::{self, OpenCursor};
 use freshet_sql::error::syntax_error;
 use freshet_sql::memory::Claim;
 use freshet_sql::plan::{Plan, PreparedTemplate, Templated};
-use freshet_sql::statement::Signature;
+use freshet_sql::statement::{OutputColumn, Signature};
 use freshet_sql::syntax::{self, Command, Wording};
 use freshet_sql::system::TypeLookup;
 use freshet_types::database::Isolation;
@@ -25,7 +25,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 use super::Session;
 use super::commands::{show_columns, wait_columns};
 use super::name::Name;
-use super::portal::{Delivery, Portal, State, no_portal};
+use super::portal::{Delivery, State, no_portal};
 use super::prepared::{Body, Prepared};
 use super::rows::{Call, Formats, description};
 use super::settings::isolation_of;
@@ -59,7 +59,7 @@ impl Session<'_> {
         };
         self.start_statement();
         self.enter(command.as_ref().is_none_or(Command::ends_failure))?;
-        let body = self.prepare(command, &wording).await?;
+        let body = self.prepare_for_any_role(command, &wording).await?;
         self.hold_replies();
         self.keep_statement(name, body, wording, lookup)?;
         self.client.replies.send(ParseComplete::new());
@@ -83,7 +83,8 @@ impl Session<'_> {
             let work = pin!(templated.prepare(Block::query(&mut self.block), &self.context));
             attend(requests, replies, &self.context.interrupt, work).await?
         };
-        let Some(PreparedTemplate { wording, plan, literals }) = prepared else { return Ok(false) };
+        let Some(PreparedTemplate { wording, plan, literals, view }) = prepared else { return Ok(false) };
+        self.parsed_in = view;
         self.hold_replies();
         let prepared = self.prepared(Body::Planned(plan), wording, None, false)?.with_literals(literals);
         self.statements.insert(Name::default(), Arc::new(Prepared { text: activity::shown(text).into(), ..prepared }));
@@ -133,11 +134,33 @@ impl Session<'_> {
         })
     }
 
+    /// Prepares a statement that may be run after a `SET ROLE`. As in PostgreSQL, its grants are checked only when it runs.
+    pub(super) async fn prepare_for_any_role(
+        &mut self,
+        command: Option<Command>,
+        wording: &Wording,
+    ) -> SqlResult<Body> {
+        let again =
+            if let Some(Command::Data(statement)) = &command { Some(Command::Data(statement.clone())) } else { None };
+        match self.prepare(command, wording).await {
+            Err(denial) if denial.state == SqlState::INSUFFICIENT_PRIVILEGE && again.is_some() => {
+                self.context.user.only_describes = true;
+                let described = Box::pin(self.prepare(again, wording)).await;
+                self.context.user.only_describes = false;
+                // Any other error might tell of what the role may not see.
+                described.map_err(|error| if error.state == SqlState::CONNECTION_FAILURE { error } else { denial })
+            }
+            prepared => prepared,
+        }
+    }
+
     pub(super) async fn prepare(&mut self, command: Option<Command>, wording: &Wording) -> SqlResult<Body> {
         if let Some(Command::Data(statement)) = command {
             let Client { requests, replies } = &mut *self.client;
             let work = pin!(Plan::prepare(wording, statement, Block::query(&mut self.block), &self.context));
-            return attend(requests, replies, &self.context.interrupt, work).await.map(Body::Planned);
+            let (plan, view) = attend(requests, replies, &self.context.interrupt, work).await?;
+            self.parsed_in = view;
+            return Ok(Body::Planned(plan));
         }
         let parameters = match &command {
             Some(Command::Declare { query, .. }) => {
@@ -150,20 +173,38 @@ impl Session<'_> {
         let columns = match &command {
             Some(Command::Show(setting)) => Some(show_columns(setting.as_deref())?),
             Some(Command::Wait(_)) => Some(wait_columns()),
-            Some(Command::Execute { name, .. }) => {
-                self.statement(&Name::new(name.as_bytes()))?.signature().columns.clone()
-            }
-            Some(Command::Fetch { cursor, sends_rows: true, .. }) => {
-                let name = Name::new(cursor.as_bytes());
-                self.portals.get(&name).ok_or_else(|| no_portal(&name))?.statement.signature().columns.clone()
-            }
-            _ => None,
+            Some(command) => self.columns_run_by(command).cloned().flatten(),
+            None => None,
         };
         let signature = Signature { parameters, columns };
         Ok(match command {
-            Some(command) => Body::Other(command, signature),
+            Some(command) => Body::Other(Arc::new(command), signature),
             None => Body::Empty(signature),
         })
+    }
+
+    /// For an EXECUTE or a FETCH, the columns of the statement or cursor that has its name now, if one has.
+    fn columns_run_by(&self, command: &Command) -> Option<&Option<Vec<OutputColumn>>> {
+        let statement = match command {
+            Command::Execute { name, .. } => self.statements.get(&Name::new(name.as_bytes()))?,
+            Command::Fetch { cursor, sends_rows: true, .. } => {
+                &self.portals.get(&Name::new(cursor.as_bytes()))?.statement
+            }
+            _ => return None,
+        };
+        Some(&statement.signature().columns)
+    }
+
+    /// The statement as a portal has it. The columns of an EXECUTE or a FETCH are fixed only by the Bind.
+    fn statement_to_bind(&self, name: &Name) -> SqlResult<Arc<Prepared>> {
+        let statement = self.statement(name)?;
+        if let Body::Other(command, signature) = &statement.body
+            && let Some(columns) = self.columns_run_by(command).filter(|&columns| *columns != signature.columns)
+        {
+            let signature = Signature { parameters: signature.parameters.clone(), columns: columns.clone() };
+            return Ok(Arc::new(statement.with_any_body(Body::Other(command.clone(), signature))));
+        }
+        Ok(statement.clone())
     }
 
     pub(super) fn binds_enum(&self, bind: &Bind) -> bool {
@@ -182,7 +223,7 @@ impl Session<'_> {
         let Some(wording) = &statement.wording else { return Ok(()) };
         let command = match &statement.body {
             Body::Planned(plan) => Some(Command::Data(plan.statement())),
-            Body::Other(Command::Declare { .. }, _) => only_command(&wording.text)?,
+            Body::Other(command, _) if matches!(**command, Command::Declare { .. }) => only_command(&wording.text)?,
             _ => return Ok(()),
         };
         self.start_statement();
@@ -205,7 +246,7 @@ impl Session<'_> {
     }
 
     pub(super) fn bind(&mut self, bind: Bind) -> SqlResult<()> {
-        let statement = self.statement(&Name::new(bind.statement))?.clone();
+        let statement = self.statement_to_bind(&Name::new(bind.statement))?;
         let Signature { parameters: types, columns } = statement.signature();
         let parameter_formats = Formats::new(bind.parameter_formats, bind.parameters.count, "parameter")?;
         if bind.parameters.count != types.len() {
@@ -238,7 +279,16 @@ impl Session<'_> {
         };
         self.unopened =
             matches!(&statement.body, Body::Planned(plan) if plan.is_query_of_tables()).then(|| name.clone());
-        self.portals.insert(name, Portal::new(statement, parameters, formats, self.last_mark, claim));
+        let mut portal = self.new_portal(statement, parameters, formats, claim);
+        portal.listed = name.is_given().then(|| {
+            self.context.activity.list_cursor(OpenCursor {
+                name: activity::shown(&String::from_utf8_lossy(bind.portal)).to_owned(),
+                statement: portal.statement.text.to_string(),
+                is_held: false,
+                created: self.context.statement_time,
+            })
+        });
+        self.portals.insert(name, portal);
         self.client.replies.send_short(BIND_COMPLETE, &[]);
         Ok(())
     }
@@ -298,6 +348,7 @@ impl Session<'_> {
             }
             Body::Empty(_) => None,
         };
+        self.note_executed();
         self.apply_set_config()?;
         self.hold_replies();
         match (outcome, &portal.statement.body) {

@@ -13,6 +13,7 @@ mod rows;
 mod settings;
 mod simple;
 mod transaction;
+mod watched;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use freshet_sql::activity::State;
 use freshet_sql::memory::Claim;
 use freshet_sql::placement::step_aside;
 use freshet_sql::statement::Context;
+use freshet_types::database::View;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use name::Name;
@@ -60,6 +62,9 @@ pub struct Session<'a> {
     unopened: Option<Name>,
     /// After an error in the extended protocol, all is ignored until the next Sync.
     skipping: bool,
+    /// The view of the last Parse, until a statement runs or the session waits for its client. Until then it is as
+    /// fresh as any that the client can expect.
+    parsed_in: Option<Arc<dyn View>>,
 }
 
 impl<'a> Session<'a> {
@@ -90,6 +95,7 @@ impl<'a> Session<'a> {
             portals: FxHashMap::default(),
             unopened: None,
             skipping: false,
+            parsed_in: None,
         }
     }
 
@@ -105,9 +111,11 @@ impl<'a> Session<'a> {
                 Some(request) => self.handle(request).await?,
                 None => {
                     self.client.requests.in_transaction = self.may_be_waited_for();
-                    match self.idle_limit() {
-                        Some((timeout, error)) => self.wait_at_most(timeout, error).await?,
-                        None => self.client.exchange().await?,
+                    self.parsed_in = None;
+                    match (self.idle_limit(), self.open_transaction_time_left()) {
+                        (None, None) => self.client.exchange().await?,
+                        (None, left) => within(left, self.client.exchange()).await?,
+                        (Some((timeout, error)), left) => within(left, self.wait_at_most(timeout, error)).await?,
                     }
                     self.context.interrupt.clear();
                 }
@@ -121,9 +129,19 @@ impl<'a> Session<'a> {
         if self.block.is_none() {
             return settings.idle_session_timeout().map(|timeout| (timeout, idle_session_timed_out as TimeoutError));
         }
-        let idle = settings.idle_in_transaction_timeout().map(|it| (it, idle_in_transaction_timed_out as TimeoutError));
-        let whole = self.transaction_time_left().map(|left| (left, transaction_timed_out as TimeoutError));
-        idle.into_iter().chain(whole).min_by_key(|(timeout, _)| *timeout)
+        // A client that has only prepared a statement, and sent no Sync, holds nothing.
+        let holds_something = self.is_amid_transaction() || self.portals.values().any(|portal| !portal.is_held);
+        let timeout = settings.idle_in_transaction_timeout().filter(|_| holds_something)?;
+        Some((timeout, idle_in_transaction_timed_out))
+    }
+
+    fn open_transaction_time_left(&self) -> Option<Duration> {
+        self.block.as_ref().and_then(|_| self.transaction_time_left())
+    }
+
+    /// Sends the replies if they are many. A client that does not read them cannot keep its transaction open by that.
+    async fn flush_if_full(&mut self) -> SqlResult<()> {
+        within(self.open_transaction_time_left(), self.client.replies.flush_if_full()).await
     }
 
     /// What `transaction_timeout` leaves to the open transaction, or to one that begins now.
@@ -155,6 +173,7 @@ impl<'a> Session<'a> {
             Request::Message(Frontend::Query(_)) | Request::Refused { kind: b'Q', .. } => true,
             _ => false,
         };
+        let ends_parse = synchronizes || matches!(request, Request::Message(Frontend::Execute(_)));
         if self.block.is_none() && self.is_refresh_due() {
             Box::pin(self.refresh_from_source()).await;
         }
@@ -179,6 +198,7 @@ impl<'a> Session<'a> {
             Request::Message(_) | Request::Refused { kind: b'd' | b'c' | b'f', .. } => Ok(()),
             Request::Refused { error, .. } => Err(error),
         };
+        self.parsed_in.take_if(|_| ends_parse);
         self.skipping = outcome.is_err() && !synchronizes;
         if let Err(error) = outcome {
             self.fail(error).await?;
@@ -187,7 +207,7 @@ impl<'a> Session<'a> {
             self.client.requests.release();
             self.ready();
         }
-        self.client.replies.flush_if_full().await
+        self.flush_if_full().await
     }
 
     fn is_refresh_due(&self) -> bool {
@@ -284,6 +304,14 @@ impl<'a> Session<'a> {
         if self.settings.now().wants(Severity::Warning) {
             self.client.replies.report(Severity::Warning, warning);
         }
+    }
+}
+
+/// Waits for the client for no longer than `transaction_timeout` has `left`.
+async fn within(left: Option<Duration>, wait: impl Future<Output = SqlResult<()>>) -> SqlResult<()> {
+    match left {
+        Some(left) => Box::pin(tokio::time::timeout(left, wait)).await.unwrap_or_else(|_| Err(transaction_timed_out())),
+        None => wait.await,
     }
 }
 

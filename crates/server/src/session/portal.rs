@@ -13,11 +13,13 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
+use freshet_sql::activity::OpenCursor;
 use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
-use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX};
+use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX, is_change_of_result_type};
 use freshet_sql::statement::{Context, RowSink, Signature};
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View};
+use freshet_types::rights::RoleId;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
@@ -27,6 +29,7 @@ use super::name::Name;
 use super::prepared::{Body, Prepared};
 use super::rows::{Call, Formats, Outcome, RowWriter};
 use super::transaction::Block;
+use super::watched::{SessionState, Watched};
 use crate::client::{Client, attend};
 
 const HELD_BYTES_MAX: usize = 64 << 20;
@@ -44,6 +47,10 @@ pub struct Portal {
     /// It is a cursor WITH HOLD.
     pub is_held: bool,
     pub parameters: Vec<Value>,
+    /// The current role when it was bound, whose rights it has.
+    role: Option<RoleId>,
+    /// Its row of `pg_cursors`, if it has a name.
+    pub listed: Option<Arc<OpenCursor>>,
     _claim: Claim,
 }
 
@@ -72,8 +79,11 @@ pub enum State {
 }
 
 impl Portal {
-    pub fn new(statement: Arc<Prepared>, parameters: Vec<Value>, formats: Formats, mark: u64, _claim: Claim) -> Portal {
-        Portal { statement, formats, mark, state: State::Bound, outset: None, is_held: false, parameters, _claim }
+    /// Notes that its transaction commits in `context`. PostgreSQL computes all of a held cursor's rows then.
+    pub fn outlast_commit(&mut self, context: &Context) {
+        if let State::Open(cursor) = &mut self.state {
+            cursor.held_in.get_or_insert_with(|| SessionState::of(context));
+        }
     }
 }
 
@@ -87,6 +97,29 @@ impl State {
 }
 
 impl Session<'_> {
+    /// A portal that is bound now.
+    pub(super) fn new_portal(
+        &self,
+        statement: Arc<Prepared>,
+        parameters: Vec<Value>,
+        formats: Formats,
+        _claim: Claim,
+    ) -> Portal {
+        let (mark, role) = (self.last_mark, self.context.user.current_role());
+        Portal {
+            statement,
+            formats,
+            mark,
+            role,
+            state: State::Bound,
+            outset: None,
+            is_held: false,
+            listed: None,
+            parameters,
+            _claim,
+        }
+    }
+
     /// Runs a planned statement. `None` if it has stopped at the limit.
     pub(super) async fn run_portal(
         &mut self,
@@ -94,7 +127,9 @@ impl Session<'_> {
         limit: Option<u64>,
         delivery: Delivery<'_>,
     ) -> SqlResult<Option<Outcome>> {
-        let Portal { statement, formats, mark, state, outset, parameters, .. } = portal;
+        let Portal { statement, formats, mark, state, outset, parameters, role, .. } = portal;
+        let mut parsed_in = self.parsed_in.take();
+        let has_other_role = *role != self.context.user.current_role();
         let Body::Planned(plan) = &statement.body else { unreachable!("the caller has checked") };
         let locale = &mut self.context.locale;
         locale.prepared_in = (statement.zone != locale.zone).then(|| statement.zone.clone());
@@ -127,11 +162,12 @@ impl Session<'_> {
                 let may_outlast_locks = self.last_mark > *mark && outset.as_ref().is_some_and(Outset::locks_rows);
                 if is_new && limit.is_some() && may_outlast_locks {
                     *state = State::Stepping;
-                } else if is_new && limit.is_some() && has_rows {
+                } else if is_new && (limit.is_some() || has_other_role) && has_rows {
                     if outset.is_none() || !plan.only_reads() {
                         *mark = self.last_mark;
                     }
-                    let open = Cursor::open(plan.clone(), parameters.clone(), outset.take(), transaction, context);
+                    let open =
+                        Cursor::open(plan.clone(), parameters.clone(), outset.take(), *role, transaction, context);
                     let mut cursor = Box::new(Box::pin(open).await?);
                     if plan.only_reads() {
                         cursor.bytes_if_stopped = STOPPED_BYTES + self.settings.bytes_beyond(None);
@@ -139,9 +175,7 @@ impl Session<'_> {
                     *state = State::Open(cursor);
                 }
                 let attempt = match state {
-                    State::Open(cursor) => {
-                        Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), sink, &context.memory)).await
-                    }
+                    State::Open(cursor) => Box::pin(cursor.fetch(limit.unwrap_or(u64::MAX), sink, context)).await,
                     State::Stepping => {
                         outset.iter_mut().for_each(|outset| outset.step_by(limit.unwrap_or(u64::MAX)));
                         let step = Box::pin(plan.execute(parameters, outset.as_ref(), transaction, context, sink));
@@ -154,6 +188,11 @@ impl Session<'_> {
                     }
                 };
                 match attempt {
+                    // A migration has come between the Parse and now. On the source it would have had to wait.
+                    Err(error) if is_new && is_change_of_result_type(&error) && plan.only_reads() => {
+                        let mut before = Frozen(parsed_in.take().ok_or(error)?);
+                        *outset = Some(Box::pin(plan.outset(&mut before, context)).await?);
+                    }
                     Err(error) if is_new => wait.after(error, transaction, context).await?,
                     attempt => break attempt?,
                 }
@@ -184,7 +223,7 @@ impl Session<'_> {
         let substitute = statement.formats_in_place_of(formats);
         let formats = substitute.as_ref().unwrap_or(formats);
         let mut writer = RowWriter::described(replies, statement.columns(), formats, false, &context.locale);
-        let work = pin!(cursor.fetch(limit.unwrap_or(u64::MAX), &mut writer, &context.memory));
+        let work = pin!(cursor.fetch(limit.unwrap_or(u64::MAX), &mut writer, context));
         Ok(attend(requests, replies, &context.interrupt, work).await?.map(Outcome::Data))
     }
 }
@@ -197,6 +236,10 @@ pub struct Cursor {
     first_rows: Arc<OnceLock<usize>>,
     /// The most that it has been taken to hold.
     bytes_if_stopped: usize,
+    /// `None` if all its rows were computed at once.
+    watched: Option<Arc<Watched>>,
+    /// The session as its transaction committed, if it has outlasted that.
+    held_in: Option<SessionState>,
     tally: Tally,
 }
 
@@ -210,6 +253,7 @@ impl Cursor {
         plan: Arc<Plan>,
         parameters: Vec<Value>,
         outset: Option<Outset>,
+        role: Option<RoleId>,
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
@@ -228,12 +272,22 @@ impl Cursor {
         context.has_cursors = true;
         let first_rows = Arc::new(OnceLock::new());
         context.first_rows = Some(first_rows.clone());
+        let watched = Some(Watched::begin(&mut context, role));
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await
         });
         let (source, rests_on) = (Source::Running { query, batches }, transaction.rests_on());
-        Ok(Cursor { rows: VecDeque::new(), rests_on, source, first_rows, bytes_if_stopped: 0, tally: Tally::default() })
+        Ok(Cursor {
+            rows: VecDeque::new(),
+            rests_on,
+            source,
+            first_rows,
+            bytes_if_stopped: 0,
+            watched,
+            held_in: None,
+            tally: Tally::default(),
+        })
     }
 
     fn count_at_least(&mut self, bytes: usize, memory: &Memory) -> SqlResult<()> {
@@ -251,9 +305,10 @@ impl Cursor {
     }
 
     /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
-    async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink, memory: &Memory) -> SqlResult<Option<Tag>> {
-        let mut sent = 0;
+    async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink, context: &Context) -> SqlResult<Option<Tag>> {
+        let (mut sent, session) = (0, self.held_in.clone().unwrap_or_else(|| SessionState::of(context)));
         while sent < limit {
+            self.watched.iter().try_for_each(|watched| watched.check(&session))?;
             self.first_rows.get_or_init(|| usize::try_from(limit).unwrap_or(usize::MAX));
             let count = self.rows.len().min(usize::try_from(limit - sent).unwrap_or(usize::MAX));
             match &mut self.source {
@@ -271,7 +326,7 @@ impl Cursor {
             }
             sent += count as u64;
         }
-        self.count_at_least(self.bytes_if_stopped, memory)?;
+        self.count_at_least(self.bytes_if_stopped, &context.memory)?;
         Ok(None)
     }
 }
@@ -314,7 +369,16 @@ impl Held<'_> {
 
     pub fn into_cursor(self, tag: Tag, rests_on: Lsn) -> Cursor {
         let Held { rows, tally, .. } = self;
-        Cursor { rows, rests_on, source: Source::Ended(tag), first_rows: Arc::default(), bytes_if_stopped: 0, tally }
+        Cursor {
+            rows,
+            rests_on,
+            source: Source::Ended(tag),
+            first_rows: Arc::default(),
+            bytes_if_stopped: 0,
+            watched: None,
+            held_in: None,
+            tally,
+        }
     }
 }
 

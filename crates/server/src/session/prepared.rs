@@ -40,7 +40,7 @@ pub struct Prepared {
 pub enum Body {
     Empty(Signature),
     Planned(Arc<Plan>),
-    Other(Command, Signature),
+    Other(Arc<Command>, Signature),
 }
 
 impl Body {
@@ -109,7 +109,12 @@ impl Prepared {
         let new_names = new.columns.iter().flatten().map(|column| &column.name);
         let looks_the_same =
             as_described(old).eq(as_described(new)) && self.columns().iter().map(|column| &column.name).eq(new_names);
-        let later = (old != new && looks_the_same).then(|| Prepared {
+        (old != new && looks_the_same).then(|| self.with_any_body(body))
+    }
+
+    /// The same statement with another body, whatever its signature.
+    pub fn with_any_body(&self, body: Body) -> Prepared {
+        let later = Prepared {
             body,
             text: self.text.clone(),
             told_signature: None,
@@ -119,8 +124,8 @@ impl Prepared {
             has_called_opaque_text: self.has_called_opaque_text.load(Relaxed).into(),
             claim: self.claim.clone(),
             literals: Vec::new(),
-        });
-        later.map(|later| later.with_literals(self.literals.clone()))
+        };
+        later.with_literals(self.literals.clone())
     }
 }
 

@@ -81,6 +81,7 @@ impl Session<'_> {
                 }
                 Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
             };
+            self.parsed_in = None;
             self.apply_set_config()?;
             self.hold_replies();
             // The last statement's tag must not say that it is done if the commit then fails.
@@ -88,7 +89,7 @@ impl Session<'_> {
                 self.commit_implicit().await?;
             }
             self.client.replies.complete(outcome);
-            self.client.replies.flush_if_full().await?;
+            self.flush_if_full().await?;
         }
         Ok(())
     }

@@ -25,6 +25,8 @@ pub struct Block {
     isolation: &'static str,
     /// A statement has read or written, so the modes are fixed.
     queried: bool,
+    /// An Execute has run in it.
+    executed: bool,
     start: Mark,
     /// Innermost last. A search passes only what it then removes, so all are linear in total.
     savepoints: Vec<NamedSavepoint>,
@@ -88,6 +90,16 @@ impl Session<'_> {
         self.block.as_ref().is_some_and(|block| block.queried)
     }
 
+    /// Notes that an Execute has run, unless that has ended its transaction.
+    pub(super) fn note_executed(&mut self) {
+        self.block.iter_mut().for_each(|block| block.executed = true);
+    }
+
+    /// Whether a BEGIN, or an earlier Execute of a pipeline, is waiting for its transaction to end.
+    pub(super) fn is_amid_transaction(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.explicit || block.executed)
+    }
+
     /// Whether the transaction will see no later commit.
     pub(super) fn holds_snapshot(&self) -> SqlResult<bool> {
         Ok(self.has_queried()
@@ -144,6 +156,7 @@ impl Session<'_> {
             transaction,
             isolation,
             queried: false,
+            executed: false,
             start,
             savepoints,
             tally: Tally::default(),
@@ -281,6 +294,7 @@ impl Session<'_> {
     async fn commit(&mut self) -> SqlResult<()> {
         self.hold_replies();
         self.portals.retain(|_, portal| portal.is_held);
+        self.portals.values_mut().for_each(|portal| portal.outlast_commit(&self.context));
         let Some(Block { transaction: Some(transaction), start, .. }) = self.block.take() else { return Ok(()) };
         let lsn = transaction.commit().await.inspect_err(|_| {
             self.portals.retain(|_, portal| portal.mark < start.number);

@@ -121,6 +121,11 @@ impl<'a> Execution<'a> {
         self.view.as_deref()
     }
 
+    /// The same, for a statement that has ended.
+    pub fn into_view(self) -> Option<Arc<dyn View>> {
+        self.view
+    }
+
     pub fn has_view(&self) -> bool {
         self.view.is_some()
     }

@@ -59,7 +59,7 @@ use std::fmt;
 use std::sync::Arc;
 
 pub use ddl::relations::{each_named_in as each_relation_named_in, named_in as relations_named_in};
-use freshet_types::database::Transaction;
+use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};
 pub use load::Loader;
 use parking_lot::Mutex;
@@ -108,13 +108,13 @@ impl Plan {
         Ok(Plan { statement, subject, signature, first, labels, latest: Mutex::default() })
     }
 
-    /// Takes no locks. `statement` is what `wording` says.
+    /// Takes no locks. `statement` is what `wording` says. Also returns the view that the plan fits, if one was taken.
     pub async fn prepare(
         wording: &Wording,
         statement: Arc<Statement>,
         txn: &mut dyn Transaction,
         context: &Context,
-    ) -> SqlResult<Arc<Plan>> {
+    ) -> SqlResult<(Arc<Plan>, Option<Arc<dyn View>>)> {
         let mut wait = TableWait::default();
         loop {
             match Plan::prepare_once(wording, statement.clone(), txn, context).await {
@@ -129,7 +129,7 @@ impl Plan {
         statement: Arc<Statement>,
         txn: &mut dyn Transaction,
         context: &Context,
-    ) -> SqlResult<Arc<Plan>> {
+    ) -> SqlResult<(Arc<Plan>, Option<Arc<dyn View>>)> {
         let mut execution = Execution::new(txn, context);
         let renewed = execution.context_of_view().await?;
         let context = renewed.as_deref().unwrap_or(context);
@@ -138,19 +138,15 @@ impl Plan {
         if let Some(plan) =
             context.plans.get(wording, context.session_key()).filter(|plan| plan.first.is_current(&table, &execution))
         {
-            return Ok(plan);
+            return Ok((plan, execution.into_view()));
         }
         let labels = Arc::default();
         let labelled = context.with_labels(&labels);
         let mut execution = execution.with_context(&labelled);
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
         let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
-        Ok(context.plans.keep(
-            wording,
-            Plan::new(statement, signature, bound, labels)?,
-            context.session_key(),
-            &context.memory,
-        ))
+        let plan = Plan::new(statement, signature, bound, labels)?;
+        Ok((context.plans.keep(wording, plan, context.session_key(), &context.memory), execution.into_view()))
     }
 
     pub fn statement(&self) -> Arc<Statement> {
@@ -355,9 +351,16 @@ impl fmt::Display for Tag {
     }
 }
 
-fn result_type_changed() -> SqlError {
-    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
-        .with_hint("Prepare the statement again.")
+const RESULT_TYPE_CHANGED: &str = "cached plan must not change result type";
+
+/// Whether this is [`result_type_changed`].
+pub fn is_change_of_result_type(error: &SqlError) -> bool {
+    error.state == SqlState::FEATURE_NOT_SUPPORTED && error.message == RESULT_TYPE_CHANGED
+}
+
+/// The error of a prepared statement whose columns are no longer those that its client was told.
+pub fn result_type_changed() -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED).with_hint("Prepare the statement again.")
 }
 
 /// Fails on the first clause that is present. The parser accepts much that we must not pass over.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_types::database::Transaction;
+use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, Table, Type, Value};
 use freshet_value::typing::element_type;
 use sqlparser::ast::Statement;
@@ -32,6 +32,8 @@ pub struct PreparedTemplate {
     pub wording: Wording,
     pub plan: Arc<Plan>,
     pub literals: Vec<Value>,
+    /// The view that the plan fits, if one was taken.
+    pub view: Option<Arc<dyn View>>,
 }
 
 enum Known {
@@ -77,7 +79,7 @@ impl<'t> Templated<'t> {
         }
         let wording = template.wording.clone();
         let literals = template.into_parameters(&plan.signature.parameters, &context.locale);
-        Ok(literals.map(|literals| PreparedTemplate { wording, plan, literals }))
+        Ok(literals.map(|literals| PreparedTemplate { wording, plan, literals, view: execution.into_view() }))
     }
 
     /// Does what [`run`](super::run) would with the text, and leaves to that whatever the template cannot do.

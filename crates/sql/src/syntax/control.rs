@@ -49,6 +49,7 @@ pub fn parse(words: &mut Words) -> SqlResult<Option<Command>> {
         "show" => |words| all_or(words, setting_name).map(Command::Show),
         "deallocate" => deallocate,
         "discard" => discard,
+        "unlisten" => unlisten,
         "wait" => super::wait::parse,
         "vacuum" => |words| Ok(maintenance(words, "VACUUM")),
         "analyze" | "analyse" => |words| Ok(maintenance(words, "ANALYZE")),
@@ -145,8 +146,16 @@ fn set(words: &mut Words) -> SqlResult<Command> {
         return Ok(Command::Set { name, value: Some(hours_of_interval(words)?), local });
     }
     let to_default = words.take("default") || (name == "timezone" && words.take("local"));
-    let item =
-        |words: &mut Words| words.value().map(|it| if name == "search_path" { quoted(&it).into_owned() } else { it });
+    let item = |words: &mut Words| {
+        let is_number = matches!(words.peek(), Token::Number(..) | Token::Minus | Token::Plus);
+        let value = words.value()?;
+        Ok(match value.parse::<i32>() {
+            // PostgreSQL's grammar reads an integer, and prints it again: `007` is `7`.
+            Ok(integer) if is_number => integer.to_string(),
+            _ if name == "search_path" => quoted(&value).into_owned(),
+            _ => value,
+        })
+    };
     let value = if to_default { None } else { Some(words.list(item)?.join(", ")) };
     Ok(Command::Set { name, value, local })
 }
@@ -202,6 +211,14 @@ fn discard(words: &mut Words) -> SqlResult<Command> {
         "all" => Ok(Command::DiscardAll),
         _ => Err(SqlError::unsupported("any DISCARD but DISCARD ALL")),
     }
+}
+
+/// No session listens, so there is nothing to undo. Pools send this to reset a connection, and a standby accepts it.
+fn unlisten(words: &mut Words) -> SqlResult<Command> {
+    if !words.take_token(Token::Mul) {
+        words.name()?;
+    }
+    Ok(Command::Maintenance("UNLISTEN"))
 }
 
 fn maintenance(words: &mut Words, tag: &'static str) -> Command {

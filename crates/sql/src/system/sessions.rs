@@ -1,13 +1,13 @@
 //! This node's own sessions, and the settings of the one that asks. As in PostgreSQL, a user who is no superuser sees only that another's exist.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use freshet_types::Value::{self, Null};
 use freshet_types::{SqlResult, Timestamp};
 
 use super::SystemTable;
-use crate::activity::{Activity, Doing, State};
+use crate::activity::{Activity, Doing, OpenCursor, State};
 use crate::setting::duration;
 use crate::statement::Context;
 
@@ -36,7 +36,19 @@ pub const TABLES: &[SystemTable] = &[
         setting: Text = setting,
         unit: Text = unit,
     }),
+    table!(pg_catalog.pg_cursors with cursors, |all| for cursor in all => {
+        name: Text = &*cursor.name,
+        statement: Text = &*cursor.statement,
+        is_holdable: Bool = cursor.is_held,
+        is_binary: Bool = false,
+        is_scrollable: Bool = false,
+        creation_time: TimestampTz = time(cursor.created),
+    }),
 ];
+
+fn cursors(context: &Context) -> SqlResult<Vec<Arc<OpenCursor>>> {
+    Ok(context.activity.cursors.lock().iter().filter_map(Weak::upgrade).collect())
+}
 
 /// SHOW gives a time or a size in the largest unit that fits, and `pg_settings` in the smallest.
 fn in_base_unit(name: &str, shown: String) -> (String, Option<&'static str>) {

@@ -79,10 +79,12 @@ pub async fn record(into: &Path) {
 
     let credentials = into.join("credentials");
     fs::create_dir(&credentials).unwrap();
-    let mut users = Users::read_or_begin(&credentials).unwrap();
-    users.set("analyst", Access::ReadOnly, PASSWORD);
-    users.set("billing", Access::ReadWrite, PASSWORD);
-    users.write(&credentials).unwrap();
+    Users::change(&credentials, |users| {
+        users.set("analyst", Access::ReadOnly, PASSWORD);
+        users.set("billing", Access::ReadWrite, PASSWORD);
+        Ok(())
+    })
+    .unwrap();
 }
 
 async fn record_cluster(into: &Path) {

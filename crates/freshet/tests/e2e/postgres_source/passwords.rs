@@ -53,7 +53,7 @@ async fn the_sources_passwords_log_in_follow_a_change_and_are_shown_only_as_ther
     let query = "SELECT rolname, rolpassword FROM pg_authid WHERE rolcanlogin ORDER BY oid";
     let superuser = secrets.writers_url(&trio.replica).parse::<freshet_net::sql_client::Server>().unwrap();
     assert_eq!(sql(&superuser.connect().await.unwrap().0, query).await, trio.run(query).await);
-    let strangers_password = secrets.run("user set stranger");
+    let strangers_password = secrets.run("user set stranger --without-role");
     let stranger = secrets.log_in(&trio.replica, "stranger", &strangers_password).await.unwrap();
     for (client, code) in [(&ann, "42501"), (&stranger, "0A000")] {
         for query in [query, "SELECT passwd FROM pg_shadow", "SELECT * FROM verifier_of('ann')"] {

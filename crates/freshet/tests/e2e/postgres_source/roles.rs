@@ -1,5 +1,8 @@
 //! A login that has the name of a source's role reads what that role may read on the source, and nothing else.
 
+mod cursors;
+mod logins;
+
 use tokio_postgres::{Client, Config, NoTls};
 
 use super::locales::{Sessions, answer};

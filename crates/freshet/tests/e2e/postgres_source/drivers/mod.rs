@@ -1,6 +1,8 @@
 //! A driver that meets a type that it does not know asks the catalog. It must read from a replica what it reads from
 //! the source.
 
+mod pools;
+
 use std::process::Command;
 
 use tokio_postgres::Client;

@@ -101,6 +101,7 @@ struct Question<'a> {
 impl<'a> Question<'a> {
     fn new(a: Arguments<'a>, first: usize) -> SqlResult<Question<'a>> {
         let (context, own) = (a.context, a.context.user.current_role());
+        context.user.note_reading_role();
         let is_own = match &a.values[0] {
             _ if first == 0 => true,
             Value::Text(name) => name == context.user.current_name(),

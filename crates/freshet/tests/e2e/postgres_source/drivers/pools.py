@@ -1,0 +1,90 @@
+"""Usage: pools.py STORY URL SOURCE_URL. Each story prints what its application would have seen."""
+
+import asyncio
+import contextlib
+import sys
+
+import asyncpg
+import psycopg
+from psycopg.rows import dict_row
+
+story, url, source = sys.argv[1:]
+
+
+def connect(**more):
+    return psycopg.connect(url, autocommit=True, **more)
+
+
+def discard_all():
+    session = connect(user="web")
+    session.execute("SET ROLE admin; SET app.tenant = 1")
+    with contextlib.suppress(psycopg.DataError), session.pipeline():
+        session.execute("DISCARD ALL")
+        session.execute("SELECT %s::int", ["no number"])
+    state = session.execute("SELECT current_user, current_setting('app.tenant')").fetchone()
+    try:
+        with session.pipeline():
+            session.execute("SELECT 1")
+            session.execute("DISCARD ALL")
+    except psycopg.Error as error:
+        print(state, error.sqlstate)
+
+
+async def pool():
+    connections = await asyncpg.create_pool(url, min_size=1, max_size=1)
+    row = first = await connections.fetchrow("SELECT * FROM entries WHERE id = $1", 1)
+    psycopg.connect(source, autocommit=True).execute(f"ALTER TABLE entries ADD COLUMN c{len(first)} int")
+    while len(row) == len(first):
+        row = await connections.fetchrow("SELECT * FROM entries WHERE id = $1", 1)
+    print("one more column")
+
+
+def prepared_fetch():
+    session = psycopg.connect(url, row_factory=dict_row)
+
+    def pages(columns):
+        with session.transaction():
+            session.execute(f"DECLARE page CURSOR FOR SELECT {columns} FROM entries")
+            while rows := session.execute("FETCH 100 FROM page").fetchall():
+                yield from rows
+
+    print([sum(row["debit"] for row in pages(it)) for it in ("debit, credit", "credit, debit", "'a' AS a, id, debit")])
+
+
+def settings():
+    session = connect(options=r"-c app.account=CORP\\ann\ b\\ -c app.other=1")
+    session.execute("SET app.tenant = 007")
+    print(*session.execute("SELECT current_setting('app.account'), current_setting('app.tenant')").fetchone())
+
+
+async def rest_after_preparing():
+    session, idle = [
+        await asyncpg.connect(url, server_settings={"idle_in_transaction_session_timeout": it}) for it in ("1s", "2s")
+    ]
+    statement = await session.prepare("SELECT debit FROM entries WHERE id = $1")
+    await idle.execute("BEGIN")
+    while not idle.is_closed():
+        await asyncio.sleep(0.02)
+    print(await statement.fetchval(1))
+
+
+def named_cursors():
+    session, listed = psycopg.connect(url), "SELECT name, is_holdable FROM pg_cursors WHERE name <> ''"
+    with session.cursor("unused"), session.cursor("used") as used:
+        used.execute("SELECT * FROM entries")
+        while_open = session.execute(listed).fetchall()
+    print(while_open, session.execute(listed).fetchall())
+
+
+def prepare_before_set_role():
+    for query in b"SELECT debit FROM entries WHERE id = $1", b"SELECT debit FROM entries WHERE id = $1 GROUP BY ROLLUP (1) ORDER BY 1":
+        session = connect(user="web")
+        session.pgconn.prepare(b"debit", query)
+        for role in "NONE", "admin", "NONE":
+            session.execute(f"SET ROLE {role}")
+            result = session.pgconn.exec_prepared(b"debit", [b"1"])
+            print((result.error_field(ord("C")) or result.get_value(0, 0)).decode(), end=" ")
+
+
+if coroutine := globals()[story]():
+    asyncio.run(asyncio.wait_for(coroutine, 120))

@@ -1,0 +1,85 @@
+//! What drivers and their pools do by themselves has the same outcome on a replica as on the source.
+
+use futures::future::join_all;
+use tokio_postgres::types::Type;
+
+use super::DIRECTORY;
+use crate::clients::python;
+use crate::harness::{output_of, sql};
+use crate::postgres_source::Trio;
+
+const SCHEMA: &str = "
+    CREATE ROLE admin; CREATE ROLE web LOGIN NOINHERIT IN ROLE admin;
+    CREATE TABLE entries (id int PRIMARY KEY, debit int, credit int);
+    INSERT INTO entries SELECT g, 5, 0 FROM generate_series(1, 1000) g;
+    GRANT SELECT ON entries TO admin";
+
+/// Runs the function of this name in `pools.py` against each server.
+async fn assert_both_print(story: &str, outcome: &str) {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("entries").await;
+    for url in [trio.postgres.url(), trio.replica.url()] {
+        let printed = output_of(python().args([&format!("{DIRECTORY}/pools.py"), story, &url, &trio.postgres.url()]));
+        assert_eq!(printed.trim(), outcome, "{url}");
+    }
+}
+
+#[tokio::test]
+async fn a_later_error_in_its_pipeline_does_not_undo_discard_all() {
+    assert_both_print("discard_all", "('web', '') 25001").await;
+}
+
+#[tokio::test]
+async fn asyncpgs_pool_resets_its_connections_and_outlasts_a_migration() {
+    assert_both_print("pool", "one more column").await;
+}
+
+#[tokio::test]
+async fn a_prepared_fetch_has_the_columns_of_the_present_cursor() {
+    assert_both_print("prepared_fetch", "[5000, 5000, 5000]").await;
+}
+
+#[tokio::test]
+async fn settings_are_read_as_postgresql_reads_them() {
+    assert_both_print("settings", r"CORP\ann b\ 7").await;
+}
+
+#[tokio::test]
+async fn a_session_that_has_only_prepared_is_not_idle_in_a_transaction() {
+    assert_both_print("rest_after_preparing", "5").await;
+}
+
+#[tokio::test]
+async fn a_named_cursor_is_listed_while_it_is_open() {
+    assert_both_print("named_cursors", "[('used', False)] []").await;
+}
+
+#[tokio::test]
+async fn a_statement_is_prepared_with_no_grant_and_runs_only_with_one() {
+    assert_both_print("prepare_before_set_role", "42501 5 42501 42501 5 42501").await;
+}
+
+#[tokio::test]
+async fn a_query_that_is_not_prepared_does_not_fail_beside_a_migration() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("entries").await;
+    let read = async |query| {
+        let replica = trio.replica.connect().await;
+        loop {
+            match replica.query_typed(query, &[(&7, Type::INT4)]).await {
+                Ok(rows) if rows[0].len() == 3 + 40 => break,
+                Ok(rows) => assert_eq!(rows[0].get::<_, i32>(0), 7),
+                Err(error) => assert_eq!(error.code().unwrap().code(), "55006", "{error:?}"),
+            }
+        }
+    };
+    let migrate = async {
+        let source = trio.postgres.connect().await;
+        for number in 0..40 {
+            sql(&source, &format!("ALTER TABLE entries ADD COLUMN c{number} int")).await;
+            trio.read("SELECT * FROM entries WHERE id = 1").await;
+        }
+    };
+    let queries = ["SELECT * FROM entries WHERE id = $1", "SELECT * FROM entries WHERE id + 0 = $1"];
+    tokio::join!(join_all(queries.map(read)), migrate);
+}

@@ -1,0 +1,59 @@
+//! A login that a replica cannot vouch for is refused.
+
+use std::fs;
+
+use freshet_net::status::Role;
+
+use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
+use crate::postgres_source::roles::log_in;
+use crate::postgres_source::{ORDERS, Trio, decoder_as, decoder_at, source_with};
+use crate::security::{Secrets, refusal};
+
+#[tokio::test]
+async fn a_new_role_reads_no_later_commit_without_a_grant() {
+    let trio = Trio::start(ORDERS).await;
+    trio.assert_returns("orders").await;
+    for number in 0..5 {
+        let name = format!("tenant{number}");
+        let earlier = trio.replica_as(&name).await;
+        trio.run(&format!("CREATE ROLE {name} LOGIN; INSERT INTO orders VALUES ({number})")).await;
+        trio.catch_up(&trio.replica).await;
+        assert!(earlier.simple_query("TABLE orders").await.is_err(), "a session from before the role reads on");
+        assert_mentions(&refusal(trio.replica_as(&name).await.simple_query("TABLE orders").await), &["42501"]);
+    }
+}
+
+#[tokio::test]
+async fn with_credentials_a_user_needs_a_role_unless_the_operator_says_otherwise() {
+    let (postgres, secrets) = (source_with(ORDERS).await, Secrets::new());
+    let (ann, eve) = (secrets.run("user set ann"), secrets.run("user set eve --without-role"));
+    // An earlier release went by this list, and misread its first name.
+    fs::write(secrets.file("roles.txt"), "\u{feff}ann\r\n").unwrap();
+    let mut decoder = decoder_at(&postgres.address, &["--credentials", secrets.dir()]);
+    let mut replica = secrets.node(Role::Replica, &["--upstream", &decoder.peer_address]);
+    decoder.restart().await;
+    replica.restart().await;
+    assert_mentions(&refusal(secrets.log_in(&replica, "ann", &ann).await), &["28000", "does not exist"]);
+    let unbound = secrets.log_in(&replica, "eve", &eve).await.unwrap();
+    assert_eq!(sql(&unbound, "SELECT count(*) FROM orders").await, ["0"]);
+    secrets.run("user set eve");
+    wait_for("the session to end", async || unbound.is_closed().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_role_is_locked_out_while_the_source_takes_no_more_connections() {
+    let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+    let roles = "CREATE ROLE reader LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO reader;
+                 ALTER TABLE orders OWNER TO reader; CREATE ROLE leaver LOGIN; CREATE ROLE first LOGIN";
+    sql(&postgres.connect().await, &format!("{ORDERS} {roles}")).await;
+    let mut decoder = decoder_as("reader", &postgres.address, &[]);
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.assert_returns("orders").await;
+    trio.run("ALTER ROLE first NOLOGIN").await;
+    trio.wait_for_refusal("first", "not permitted to log in").await;
+
+    trio.run("ALTER ROLE reader CONNECTION LIMIT 0; ALTER ROLE leaver NOLOGIN; CREATE ROLE newcomer LOGIN").await;
+    trio.wait_for_refusal("leaver", "not permitted to log in").await;
+    log_in(&trio.replica.sql_address, "newcomer", "postgres").await.unwrap();
+}
