@@ -125,7 +125,13 @@ impl User {
     pub fn may_oversee(&self, session: &Activity) -> bool {
         let is_superuser = self.role.as_ref().is_none_or(|role| role.is_superuser())
             && self.assumed_role.as_ref().is_none_or(|role| role.is_superuser);
-        self.may_write && is_superuser || self.name == session.user
+        let has_logins_rights = || {
+            self.role
+                .as_ref()
+                .zip(self.assumed_role.as_ref())
+                .is_none_or(|(login, role)| login.is_overseen_by(role.oid))
+        };
+        self.may_write && is_superuser || self.name == session.user && has_logins_rights()
     }
 }
 
@@ -245,13 +251,19 @@ impl Context {
         Context { catalog: Some(Arc::new(Catalog::new(view))), ..self.clone() }
     }
 
-    /// Each setting's name and value.
+    /// Each setting's name and value. As in PostgreSQL, those that applications make up are not listed.
     pub fn all_settings(&self) -> SqlResult<Vec<(String, String)>> {
         let current = |(name, value): (String, String)| {
             let value = self.transaction_setting(&name).map_or(value, str::to_owned);
             (name, value)
         };
-        Ok(self.settings.iter().flat_map(|settings| settings.all()).map(current).collect())
+        Ok(self
+            .settings
+            .iter()
+            .flat_map(|settings| settings.all())
+            .filter(|(name, _)| !name.contains('.'))
+            .map(current)
+            .collect())
     }
 
     /// The value of the setting that has this name, in any case.
@@ -280,6 +292,11 @@ impl Context {
     /// Where among the shared plans this session's are kept.
     pub fn session_key(&self) -> SessionKey {
         SessionKey::new(&self.search_path, self.locale.zone.name(), self.user.current_role())
+    }
+
+    /// Whether an earlier statement has taken the snapshot, so that the source's rights may have changed since.
+    pub fn may_have_old_snapshot(&self) -> bool {
+        self.has_source() && self.in_transaction && self.isolation == "repeatable read"
     }
 
     pub fn has_source(&self) -> bool {

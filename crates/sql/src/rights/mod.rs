@@ -69,6 +69,16 @@ impl BoundRole {
         let mut transaction = self.database.begin(Isolation::default())?;
         transaction.view(Lsn::ZERO).now_or_never().unwrap_or_else(|| Err(rights_are_changing()))
     }
+
+    /// Whether `role` may see and end the sessions of this login, as in `pg_signal_backend`. Not if that is in doubt.
+    pub(crate) fn is_overseen_by(&self, role: RoleId) -> bool {
+        let Ok(Some(rights)) = self.latest_view().and_then(|view| SourceRights::read(&*view)) else {
+            return false;
+        };
+        let roles = &rights.roles;
+        roles.relates(role, Relationship::Usage, self.oid)
+            && (roles.is_superuser(role) || !roles.is_superuser(self.oid))
+    }
 }
 
 impl AssumedRole {
