@@ -6,6 +6,7 @@
 use std::fs;
 use std::path::Path;
 
+use bytes::Bytes;
 use freshet_env::Env;
 use freshet_log::{control, inspect_segment};
 use freshet_net::status::Role;
@@ -24,9 +25,13 @@ use crate::harness::{Node, sql};
 
 const FRONT_ENDS: [&str; 2] = ["pgoutput", "wal"];
 
+/// The last whole version that the decoder saved, with the patches since. Format 7 has no file of those.
 fn last_catalog(decoder: &Path) -> Catalog {
     let versions = control::read::<Vec<(Lsn, Catalog)>>(&Env::system(), &decoder.join("stream/catalog"));
-    versions.unwrap().unwrap().pop().unwrap().1
+    let (whole_from, whole) = versions.unwrap().unwrap().pop().unwrap();
+    let patches = control::read::<Vec<(Lsn, Bytes)>>(&Env::system(), &decoder.join("stream/catalog-patches"));
+    let later = patches.unwrap().into_iter().flatten().filter(|&(from, _)| from > whole_from);
+    later.fold(whole, |catalog, (_, patch)| catalog_patch::patched(&catalog, &patch).unwrap())
 }
 
 async fn nodes_go_on_from(sample: &Path, front_end: &str) {

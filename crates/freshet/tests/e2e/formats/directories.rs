@@ -20,7 +20,7 @@ async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
     let (fresh, present) = (TempDir::new().unwrap(), samples("disk", DISK_VERSION));
     record(fresh.path()).await;
     if RELEASED.contains(&DISK_VERSION) {
-        if is_recording() && !present.exists() {
+        if is_recording() && !present.join("primary").exists() {
             copy_directory(fresh.path(), &present);
         }
         let unsampled = &kinds_of_file(fresh.path()) - &kinds_of_file(&present);

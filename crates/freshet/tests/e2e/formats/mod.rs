@@ -1,5 +1,6 @@
 //! What earlier builds wrote, this one must read. The samples are in `tests/samples`, in a directory for each
-//! version. `RECORD=1` writes the present versions' anew; CONTRIBUTING.md says when that is right.
+//! version. `RECORD=1` writes the present wire version's anew, and the disk samples that a release still lacks.
+//! CONTRIBUTING.md says when that is right.
 
 mod behind_postgres;
 mod commits;
@@ -12,7 +13,7 @@ mod upgrade;
 use std::path::PathBuf;
 
 /// The versions that have been released. None ever leaves this list, and their samples never change.
-const RELEASED: &[u16] = &[7];
+const RELEASED: &[u16] = &[7, 8];
 
 fn samples(kind: &str, version: u16) -> PathBuf {
     format!("{}/tests/samples/{kind}-{version}", env!("CARGO_MANIFEST_DIR")).into()

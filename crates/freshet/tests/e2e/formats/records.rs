@@ -3,10 +3,11 @@
 use std::collections::HashSet;
 use std::fs;
 use std::mem::discriminant;
+use std::path::Path;
 
 use freshet_types::{
-    Change, Checksum, Frame, FrameBuilder, Lsn, Malformed, Op, Progress, Record, Run, SourceCommit, Table, TableId,
-    Timestamp, WIRE_VERSION, Xid,
+    Change, Checksum, DISK_VERSION, Frame, FrameBuilder, Lsn, Malformed, Op, Progress, Record, Run, SourceCommit,
+    Table, TableId, Timestamp, WIRE_VERSION, Xid,
 };
 
 use super::messages::bytes_of;
@@ -80,11 +81,27 @@ fn every_kind_of_record_and_of_change_has_a_sample() {
     assert_eq!((0..=u8::MAX).filter_map(|tag| Op::try_from(tag).ok()).collect::<Vec<_>>(), OPS);
 }
 
+/// Adds the rows to a `tables.txt` that has only its line of JSON so far.
+fn record_catalog_rows(path: &Path) {
+    let mut text = fs::read_to_string(path).unwrap();
+    if text.lines().count() == 1 {
+        for table in serde_json::from_str::<Vec<Table>>(&text).unwrap() {
+            text.extend(table.to_catalog_row().iter().map(|byte| format!("{byte:02x}")));
+            text.push('\n');
+        }
+        fs::write(path, text).unwrap();
+    }
+}
+
 /// `tables.txt` has a line of JSON, and then the catalog rows of those tables, with every type and kind of value.
 #[test]
 fn every_catalog_row_reads_as_it_did() {
     for &version in RELEASED {
-        let text = fs::read_to_string(samples("disk", version).join("tables.txt")).unwrap();
+        let path = samples("disk", version).join("tables.txt");
+        if is_recording() && version == DISK_VERSION {
+            record_catalog_rows(&path);
+        }
+        let text = fs::read_to_string(path).unwrap();
         let (json, rows) = text.split_once('\n').unwrap();
         let read = rows.lines().map(|hex| Table::from_catalog_row(&bytes_of(hex)).unwrap());
         let tables: Vec<Table> = serde_json::from_str(json).unwrap();

@@ -12,6 +12,7 @@ use freshet_log::control;
 use freshet_net::status::Role;
 use freshet_translate::choices::Choices;
 use freshet_translate::protections::Protections;
+use freshet_types::DISK_VERSION;
 use serde_json::Value;
 use tokio_postgres::Client;
 
@@ -224,8 +225,8 @@ async fn upgrade_behind_postgres(front_end: &str) {
     assert!(READS_OF_ROWS.iter().any(|sign| log_before.contains(sign)), "the log would not show a copy");
 
     site.upgrade(&mut [], |decoder, replica| {
-        let sample = samples("disk", *RELEASED.last().unwrap()).join(front_end);
-        if is_recording() && old_program().is_some() && !sample.exists() {
+        let sample = samples("disk", DISK_VERSION).join(front_end);
+        if is_recording() && old_program().is_none() && RELEASED.contains(&DISK_VERSION) && !sample.exists() {
             copy_directory(&decoder.data, &sample.join("decoder"));
             copy_directory(&replica.data, &sample.join("replica"));
         }
