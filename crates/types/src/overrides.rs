@@ -39,12 +39,24 @@ pub struct Overrides {
     /// The database's own functions, by name.
     #[serde(default)]
     pub routines: BTreeMap<String, BTreeSet<RoutineEntry>>,
+    /// Format 8 lacks this. It is left out while empty, since that format's catalog patches apply to its bytes.
+    #[serde(default, skip_serializing_if = "OtherNames::is_empty")]
+    pub other_names: OtherNames,
+}
+
+/// The objects that are known only by their names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherNames {
     /// The built-in configurations of text search that have been altered, or whose dictionaries have.
-    #[serde(default)]
     pub altered_text_search: BTreeSet<String>,
-    /// The names of sequences, but for those that [look like one](looks_like_sequence).
-    #[serde(default)]
-    pub sequence_names: BTreeSet<String>,
+    /// The sequences, but for those that [look like one](looks_like_sequence).
+    pub sequences: BTreeSet<String>,
+}
+
+impl OtherNames {
+    fn is_empty(&self) -> bool {
+        *self == OtherNames::default()
+    }
 }
 
 /// Whether a name is like those that PostgreSQL gives to sequences. These are not listed, or each new table would change the overrides.
@@ -78,8 +90,8 @@ impl Overrides {
     pub fn extend(&mut self, other: Overrides) {
         self.relations.extend(other.relations);
         self.shared_names.extend(other.shared_names);
-        self.sequence_names.extend(other.sequence_names);
-        self.altered_text_search.extend(other.altered_text_search);
+        self.other_names.sequences.extend(other.other_names.sequences);
+        self.other_names.altered_text_search.extend(other.other_names.altered_text_search);
         self.types.extend(other.types);
         self.overloads.extend(other.overloads);
         self.casts.extend(other.casts);

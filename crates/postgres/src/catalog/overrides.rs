@@ -96,7 +96,7 @@ async fn read_overloads(sql: &mut Connection, overrides: &mut Overrides) -> Resu
         include_str!("altered-text-search.sql"),
     ];
     let query = format!("SELECT json_build_array(({}))", parts.join("), ("));
-    (overrides.overloads, overrides.casts, overrides.collations, overrides.altered_text_search) =
+    (overrides.overloads, overrides.casts, overrides.collations, overrides.other_names.altered_text_search) =
         sql.ask_names(&query).await?;
     Ok(())
 }

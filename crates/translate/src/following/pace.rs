@@ -117,15 +117,14 @@ impl Translator {
 
     fn apply_reading(&mut self, OverridesReading { stretch, overrides }: OverridesReading) {
         let until = self.readings.up_to_latest_whole.insert(stretch).until;
-        let Some(Overrides { relations, overloads, casts, collations, views, routines, altered_text_search, .. }) =
-            overrides
+        let Some(Overrides { relations, overloads, casts, collations, views, routines, other_names, .. }) = overrides
         else {
             return;
         };
         // The namesakes come from the WAL.
         let before = self.tables.last_overrides(&self.log);
-        let mut later =
-            Overrides { overloads, casts, collations, views, routines, altered_text_search, ..before.clone() };
+        let mut later = Overrides { overloads, casts, collations, views, routines, ..before.clone() };
+        later.other_names.altered_text_search = other_names.altered_text_search;
         later.relations.remove(&(LARGE_OBJECTS.0.into(), LARGE_OBJECTS.1.into()));
         later.relations.extend(relations);
         if later != *before {

@@ -12,7 +12,8 @@ use crate::system_catalog::{Touched, View};
 
 /// Finds the namesakes in all of the catalog. `publication` is the name of the decoder's own.
 pub fn find_all(overrides: &mut Overrides, view: View, publication: &str) {
-    (overrides.relations, overrides.shared_names, overrides.sequence_names, overrides.types) = Default::default();
+    (overrides.relations, overrides.shared_names, overrides.other_names.sequences, overrides.types) =
+        Default::default();
     let (mut relations, mut types) = (BTreeSet::new(), BTreeSet::new());
     view.for_each(|class: PgClass| _ = relations.insert(class.relname));
     view.for_each(|it: PgType| types.extend(can_be_hidden(&it).then_some(it.typname)));
@@ -34,7 +35,7 @@ pub fn update(overrides: &mut Overrides, view: View, publication: &str, touched:
     relations.extend(touched.published.iter().filter_map(|&oid| Some(view.get::<PgClass>(oid)?.relname)));
     overrides.relations.retain(|(_, name)| !relations.contains(name));
     overrides.shared_names.retain(|name| !relations.contains(name));
-    overrides.sequence_names.retain(|name| !relations.contains(name));
+    overrides.other_names.sequences.retain(|name| !relations.contains(name));
     overrides.types.retain(|(_, name)| !touched.type_names.contains(name));
     find(overrides, view, publication, &relations, &touched.type_names);
 }
@@ -60,7 +61,7 @@ fn find(
     for name in relation_names {
         let namesakes = view.relations_named(name);
         if !looks_like_sequence(name) && namesakes.iter().any(|class| class.relkind == b'S') {
-            overrides.sequence_names.insert(name.clone());
+            overrides.other_names.sequences.insert(name.clone());
         }
         if namesakes.len() < 2 {
             continue;

@@ -56,12 +56,12 @@ impl SourceOverrides {
 
     /// Whether some schema may have a sequence of this name.
     pub fn may_have_sequence(&self, name: &str) -> bool {
-        looks_like_sequence(name) || self.listed.sequence_names.contains(name)
+        looks_like_sequence(name) || self.listed.other_names.sequences.contains(name)
     }
 
     /// Whether the built-in configuration of text search with this name has been altered.
     pub fn have_altered_text_search(&self, name: &str) -> bool {
-        self.listed.altered_text_search.contains(name)
+        self.listed.other_names.altered_text_search.contains(name)
     }
 
     /// The digests of the view's definition: one, or several while it is changing.
