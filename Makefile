@@ -17,9 +17,11 @@ build:
 ## A stripped archive and a Debian package, in target/dist.
 dist: build
 	@scripts/install-dependencies dist
+	target/release/freshet-alignment target/release/freshet
 	scripts/dist target/release/freshet target/dist
 
 ## Formatting, lints and every test; and `make deny`, once that has installed its tool.
+## The tests behind PostgreSQL run twice: on the default front end, and on pgoutput.
 ## Property tests draw the same cases each time. Plain `cargo test` draws new ones.
 test: export PROPTEST_RNG_SEED ?= 1
 test:
@@ -31,6 +33,7 @@ test:
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
 	cargo test $(CARGO_FLAGS) --no-fail-fast
+	READ=pgoutput cargo test $(CARGO_FLAGS) --test e2e -- postgres_source:: --skip postgres_source::wal::
 
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
 deny:
@@ -69,12 +72,13 @@ differential: build
 	@scripts/install-dependencies test
 	QUERY_SEEDS=$(QUERY_SEEDS) cargo test $(CARGO_FLAGS) --test e2e differential::random -- --nocapture
 
-## Kills nodes of the last release with jobs open, and upgrades them. It first builds that release from git, which
-## takes as long as any first build, unless you have its binary: make upgrade OLD_FRESHET=/usr/bin/freshet
-LAST_RELEASE := 1c593c10
-upgrade: build $(or $(OLD_FRESHET),target/releases/$(LAST_RELEASE)/freshet)
+## Kills nodes of each release with jobs open, and upgrades them. It first builds each release from git, which
+## takes as long as any first build, unless you have their binaries: make upgrade OLD_FRESHET=/usr/bin/freshet
+RELEASES := 1c593c10 154e4b65
+OLD_FRESHET ?= $(RELEASES:%=target/releases/%/freshet)
+upgrade: $(OLD_FRESHET)
 	@scripts/install-dependencies test
-	OLD_FRESHET=$(abspath $(lastword $^)) cargo test $(CARGO_FLAGS) --test e2e formats::upgrade
+	for old in $(abspath $^); do OLD_FRESHET=$$old cargo test $(CARGO_FLAGS) --test e2e formats::upgrade || exit; done
 
 target/releases/%/freshet:
 	mkdir -p $(@D)/source

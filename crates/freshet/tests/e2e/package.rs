@@ -38,6 +38,11 @@ fn the_package_and_the_archive_have_a_program_that_runs_and_all_that_goes_with_i
 }
 
 #[test]
+fn the_program_has_no_instruction_that_must_fault() {
+    freshet_alignment::check(env!("CARGO_BIN_EXE_freshet")).unwrap();
+}
+
+#[test]
 fn the_allocators_settings_are_in_the_program() {
     let output = freshet().arg("--version").env("MALLOC_CONF", "confirm_conf:true").output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
