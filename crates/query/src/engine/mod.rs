@@ -506,7 +506,7 @@ impl Query {
             .and_then(free_scans_of_order)
             .and_then(pass_keys_to_scans)
             .and_then(bound_top_rows)
-            .and_then(|plan| if *has_wide_rows { Ok(plan) } else { let_joins_spill(plan) })
+            .and_then(|physical| if *has_wide_rows { Ok(physical) } else { let_joins_spill(physical, plan) })
             .and_then(|plan| if tuning.hash_joins { let_whole_sorts_spill(plan) } else { let_sorts_spill(plan) })
             .and_then(defer_failures)
             .and_then(sequence_subqueries)

@@ -15,10 +15,12 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation, UnboundedMemoryPool};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::{AggregateExec, GroupClusteringMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::joins::{HashJoinExec, PartitionMode};
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -43,16 +45,36 @@ type Batches = BoxStream<'static, Result<RecordBatch>>;
 /// A smaller left side fits in any budget, unless its rows are so long that they need the second attempt's small batches.
 const SCANNED_ROWS_MIN: usize = 20_000;
 
-/// Lets the hash joins of large tables spill.
-pub fn let_joins_spill(plan: Plan) -> Result<Plan> {
-    if runs_once(&plan)? { visit(plan, true) } else { Ok(plan) }
+/// Lets the hash joins of large tables spill. `logical` is what `plan` was made from.
+pub fn let_joins_spill(plan: Plan, logical: &LogicalPlan) -> Result<Plan> {
+    let has_sorts = logical.exists(|node| Ok(matches!(node, LogicalPlan::Sort(_))))?;
+    let reliance = Reliance { on_claim: true, for_sort: has_sorts };
+    if runs_once(&plan)? { visit(plan, reliance, has_sorts) } else { Ok(plan) }
 }
 
-/// `is_order_used` unless it is sure that nothing above relies on an order that `node` claims.
-fn visit(node: Plan, is_order_used: bool) -> Result<Plan> {
-    let is_order_used = is_order_used && node.output_ordering().is_some();
-    let is_inputs_order_used = is_order_used && !node.is::<SortExec>() || uses_order(&node)?;
-    let node = node.map_children(|child| visit(child, is_inputs_order_used).map(Transformed::yes))?.data;
+/// The ways in which what lies above a node may rely on the order of its rows.
+#[derive(Clone, Copy)]
+struct Reliance {
+    /// An operator may use an order that the node claims.
+    on_claim: bool,
+    /// The rows reach the client or a limit as they come, so their order may stand for a sort that
+    /// DataFusion has dropped. No claim need show that, since the sort's keys may have gone too.
+    for_sort: bool,
+}
+
+fn visit(node: Plan, above: Reliance, has_sorts: bool) -> Result<Plan> {
+    let is_claim_used = above.on_claim && node.output_ordering().is_some();
+    let is_order_used = is_claim_used || above.for_sort;
+    let is_limit = node.fetch().is_some() || node.is::<GlobalLimitExec>();
+    let reorders = node.is::<SortExec>() || node.is::<AggregateExec>();
+    let on_claim = is_claim_used && !node.is::<SortExec>() || uses_order(&node)?;
+    let for_sort = (above.for_sort || has_sorts && is_limit) && !reorders;
+    let hashed = node.downcast_ref::<HashJoinExec>().map(|join| join.left.clone());
+    let visit_input = |input: Plan| {
+        let for_sort = for_sort && !hashed.as_ref().is_some_and(|left| Arc::ptr_eq(left, &input));
+        visit(input, Reliance { on_claim, for_sort }, has_sorts).map(Transformed::yes)
+    };
+    let node = node.map_children(visit_input)?.data;
     let may_spill = node.downcast_ref::<HashJoinExec>().is_some_and(|join| {
         join.mode == PartitionMode::CollectLeft
             && join.left.output_partitioning().partition_count() == 1
@@ -69,6 +91,7 @@ fn uses_order(node: &Plan) -> Result<bool> {
         !sort.input().equivalence_properties().extract_common_sort_prefix(sort.expr().clone())?.0.is_empty()
     } else if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
         *aggregate.group_clustering_mode() != GroupClusteringMode::None
+            || aggregate.aggr_expr().iter().any(|call| !call.order_bys().is_empty())
     } else {
         let is_indifferent = node.is::<HashJoinExec>()
             || node.is::<CoalescePartitionsExec>()
