@@ -136,9 +136,12 @@ impl Binder<'_> {
                 return binder.window_function(&name, &positional(&list.args)?, &window).map(Some);
             }
             binder.check_overloads_of_rows(&call.name, &list.args)?;
-            let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
-            let order = order.iter().map(|item| binder.expr(&item.expr).and_then(|value| binder.sort(value, item)));
-            let feed = Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window };
+            // The arguments are bound first, as in PostgreSQL, since a parameter is typed by its first use.
+            let feed = |binder: &mut Self| -> SqlResult<Feed> {
+                let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
+                let order = order.iter().map(|item| binder.expr(&item.expr).and_then(|value| binder.sort(value, item)));
+                Ok(Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window })
+            };
             let args = match &list.args[..] {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {
                     vec![Typed::new(lit(1_i64), Type::Int8)]
@@ -147,7 +150,7 @@ impl Binder<'_> {
                     if name == "count"
                         && let Some(fields) = scalar::row_fields(row) =>
                 {
-                    return binder.count_rows(&fields, feed).map(Some);
+                    return feed(binder).and_then(|feed| binder.count_rows(&fields, feed)).map(Some);
                 }
                 [arg]
                     if name == "count"
@@ -161,8 +164,8 @@ impl Binder<'_> {
                         && let Some(row) = binder.row_as_json(arg)? =>
                 {
                     refuse(distinct, "DISTINCT of whole rows")?;
+                    let mut feed = feed(binder)?;
                     feed.check_is_own(std::slice::from_ref(&row), &binder.scope().attributes)?;
-                    let mut feed = feed;
                     let row = binder.draw_once(&[row], &mut feed)?.remove(0);
                     let feed = binder.in_input_order(feed);
                     return binder.json_array(&name, row, true, &feed).map(Some);
@@ -172,6 +175,7 @@ impl Binder<'_> {
                 }
                 args => positional(args)?.into_iter().map(|arg| binder.expr(arg)).collect::<SqlResult<_>>()?,
             };
+            let feed = feed(binder)?;
             feed.check_is_own(&args, &binder.scope().attributes)?;
             scalar::check_overloads(&call.name, args.iter().map(|arg| Some(arg.ty)), &binder.context.locale)?;
             let mut result = binder.aggregate(&name, &args, feed)?;

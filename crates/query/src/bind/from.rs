@@ -30,22 +30,24 @@ impl Binder<'_> {
         let Some((first, rest)) = items.split_first() else {
             return Ok(Relation { plan: LogicalPlanBuilder::empty(true).build().explained()?, attributes: Vec::new() });
         };
-        let mut product = self.joined(first)?;
+        let mut product = self.joined(first, 0)?;
         for item in rest {
             product = if self.is_lateral(&item.relation) && item.joins.is_empty() {
-                self.lateral(product, &item.relation, JoinType::Inner, None)?
-            } else if self.is_lateral(&item.relation) || item.joins.iter().any(|join| self.is_lateral(&join.relation)) {
-                self.for_each_left_row(product, JoinType::Inner, None, |binder| binder.joined(item))?
+                self.lateral(product, &item.relation, JoinType::Inner, None, 0)?
+            } else if self.has_lateral(item) {
+                self.for_each_left_row(product, JoinType::Inner, None, 0, |binder| binder.joined(item, 1))?
             } else {
-                let next = self.joined(item)?;
+                let next = self.joined(item, 0)?;
                 self.join(product, next, JoinType::Inner, None)?
             };
         }
         Ok(product)
     }
 
-    fn joined(&mut self, item: &ast::TableWithJoins) -> SqlResult<Relation> {
-        let mut left = self.factor(&item.relation)?;
+    /// Binds a chain of joins. The innermost `lateral_scopes` hold earlier tables of the same FROM, which only its
+    /// lateral parts see.
+    fn joined(&mut self, item: &ast::TableWithJoins, lateral_scopes: usize) -> SqlResult<Relation> {
+        let mut left = self.side(&item.relation, lateral_scopes)?;
         for join in &item.joins {
             let (kind, constraint) = match &join.join_operator {
                 JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinType::Inner, Some(on)),
@@ -57,16 +59,33 @@ impl Binder<'_> {
             };
             self.has_outer_join |= kind != JoinType::Inner;
             left = if self.is_lateral(&join.relation) {
-                self.lateral(left, &join.relation, kind, constraint)?
+                self.lateral(left, &join.relation, kind, constraint, lateral_scopes)?
             } else {
-                let right = self.factor(&join.relation)?;
-                self.join(left, right, kind, constraint)?
+                let right = self.side(&join.relation, lateral_scopes)?;
+                self.hiding(lateral_scopes, |binder| binder.join(left, right, kind, constraint))?
             };
         }
         Ok(left)
     }
 
-    pub fn factor(&mut self, factor: &TableFactor) -> SqlResult<Relation> {
+    /// Binds one side of a join, with `lateral_scopes` as in [`Binder::joined`].
+    pub fn side(&mut self, factor: &TableFactor, lateral_scopes: usize) -> SqlResult<Relation> {
+        match self.is_lateral(factor) {
+            true => self.factor(factor, lateral_scopes),
+            false => self.hiding(lateral_scopes, |binder| binder.factor(factor, 0)),
+        }
+    }
+
+    /// Binds with the columns of the innermost `scopes` out of sight.
+    pub fn hiding<T>(&mut self, scopes: usize, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let first = self.scopes.len() - scopes;
+        let hidden = Vec::from_iter(self.scopes[first..].iter_mut().map(|it| std::mem::take(&mut it.attributes)));
+        let bound = bind(self);
+        self.scopes[first..].iter_mut().zip(hidden).for_each(|(scope, attributes)| scope.attributes = attributes);
+        bound
+    }
+
+    fn factor(&mut self, factor: &TableFactor, lateral_scopes: usize) -> SqlResult<Relation> {
         match factor {
             _ if let Some(call) = self.routine_in(factor) => {
                 self.from(&[]).and_then(|nothing| self.beside_routine(nothing, &call, true))
@@ -102,7 +121,7 @@ impl Binder<'_> {
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {
                 let excluded_before = self.excluded_columns.len();
-                let mut joined = self.joined(table_with_joins)?;
+                let mut joined = self.joined(table_with_joins, lateral_scopes)?;
                 check_alias(alias.as_ref(), self.excluded_columns.len() > excluded_before)?;
                 joined.attributes.retain(|column| alias.is_none() || !column.is_later);
                 joined.aliased(alias.as_ref())
@@ -199,12 +218,17 @@ impl Binder<'_> {
         series.named(None, name).aliased(call.alias).map(Some)
     }
 
+    fn has_lateral(&self, item: &ast::TableWithJoins) -> bool {
+        self.is_lateral(&item.relation) || item.joins.iter().any(|join| self.is_lateral(&join.relation))
+    }
+
     /// A function's arguments may use the tables before it, whether or not it says LATERAL.
     fn is_lateral(&self, factor: &TableFactor) -> bool {
         if let Some(call) = self.routine_in(factor) {
             return call.may_name_a_column();
         }
         matches!(factor, TableFactor::Derived { lateral: true, .. })
+            || matches!(factor, TableFactor::NestedJoin { table_with_joins, .. } if self.has_lateral(table_with_joins))
             || matches!(TableCall::of(factor), Ok(Some(call)) if call.names_a_column())
     }
 }

@@ -179,10 +179,25 @@ impl Grouping {
             if self.ambiguous.contains(&expr) {
                 return Err(external(ambiguous_key()));
             }
+            if self.ambiguous.iter().any(|key| leading_parts(key, &expr).is_some()) {
+                return Err(external(ambiguous_key()));
+            }
             columns_used(&expr).iter().try_for_each(|id| self.check(id)).map_err(external)?;
-            Ok(Transformed::no(expr))
+            Ok(self.with_leading_key(expr))
         });
         Ok(rewritten.explained()?.data)
+    }
+
+    /// Finds a key `a || b` in `a || b || c`, which is bound as one call. The key's other parts become empty.
+    fn with_leading_key(&self, mut expr: Expr) -> Transformed<Expr> {
+        let leading = self.keys.iter().filter_map(|(key, column)| Some((leading_parts(key, &expr)?, column)));
+        let (Some((parts, column)), Expr::ScalarFunction(call)) = (leading.max_by_key(|it| it.0), &mut expr) else {
+            return Transformed::no(expr);
+        };
+        let empty = columns::scalar(&Value::Text(String::new()), Type::Text).expect("text is a scalar");
+        call.args[..parts].fill(lit(empty));
+        call.args[0] = column.expr();
+        Transformed::yes(expr)
     }
 
     fn check(&self, id: &Column) -> SqlResult<()> {
@@ -192,4 +207,10 @@ impl Grouping {
             format!("column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function");
         Err(SqlError::new(SqlState::GROUPING_ERROR, message))
     }
+}
+
+/// How many parts `key` has, if it is a concatenation with which the concatenation `expr` begins.
+fn leading_parts(key: &Expr, expr: &Expr) -> Option<usize> {
+    let (Expr::ScalarFunction(key), Expr::ScalarFunction(call)) = (key, expr) else { return None };
+    (key.name() == "||" && call.name() == "||" && call.args.starts_with(&key.args)).then_some(key.args.len())
 }

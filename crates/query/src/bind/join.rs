@@ -63,6 +63,7 @@ impl Binder<'_> {
         right: &TableFactor,
         kind: JoinType,
         constraint: Option<&JoinConstraint>,
+        lateral_scopes: usize,
     ) -> SqlResult<Relation> {
         let is_always = |on: &ast::Expr| *on == ast::Expr::value(ast::Value::Boolean(true));
         let is_beside = match (kind, constraint) {
@@ -74,7 +75,9 @@ impl Binder<'_> {
             None if is_beside && let Some(call) = TableCall::of(right)? => {
                 self.beside_rows_of(left, &call, kind == JoinType::Inner)
             }
-            _ => self.for_each_left_row(left, kind, constraint, |binder| binder.factor(right)),
+            _ => self.for_each_left_row(left, kind, constraint, lateral_scopes, |binder| {
+                binder.side(right, lateral_scopes + 1)
+            }),
         }
     }
 
@@ -84,12 +87,13 @@ impl Binder<'_> {
         left: Relation,
         kind: JoinType,
         constraint: Option<&JoinConstraint>,
+        lateral_scopes: usize,
         right: impl FnOnce(&mut Self) -> SqlResult<Relation>,
     ) -> SqlResult<Relation> {
         let right = self.in_scope(left.attributes.clone(), Clause::Rows("FROM"), right)?;
         let uses_left = outer_columns_within(&right.plan).iter().any(|id| left.plan.schema().has_column(id));
         if !uses_left && !is_correlated(&right.plan) {
-            return self.join(left, right, kind, constraint);
+            return self.hiding(lateral_scopes, |binder| binder.join(left, right, kind, constraint));
         }
         refuse(!matches!(kind, JoinType::Inner | JoinType::Left), "LATERAL in a RIGHT or FULL JOIN")?;
         let inner = self.unnest(right.plan)?;
@@ -97,7 +101,7 @@ impl Binder<'_> {
         let attributes = both(&left.attributes, &right.attributes)?;
         let on = match constraint {
             None => None,
-            Some(JoinConstraint::On(on)) => Some(self.on(on, &attributes)?),
+            Some(JoinConstraint::On(on)) => Some(self.hiding(lateral_scopes, |binder| binder.on(on, &attributes))?),
             Some(_) => return Err(SqlError::unsupported("a LATERAL join without ON")),
         };
         let guards = on.as_ref().filter(|_| rows_can_fail(&inner)).map(|on| guards_of_side(on, &outer));

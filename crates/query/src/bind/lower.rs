@@ -259,6 +259,7 @@ fn may_fail(node: &Node) -> bool {
         }
         Node::Call(function, arguments) if fails_by_option(function.name, arguments) => true,
         Node::Polymorphic(call, arguments) if fails_by_option(call.function.name, arguments) => true,
+        Node::Call(function, arguments) if function.name.ends_with("_typeof") => arguments.iter().any(may_fail),
         Node::Call(function, arguments) => {
             matches!(function.returns, Type::Float8 | Type::Numeric(_) | Type::Interval)
                 || ["json", "to_", "make_"].iter().any(|prefix| function.name.starts_with(prefix))

@@ -143,12 +143,21 @@ impl Binder<'_> {
 
     /// `None` if the query does not use itself after all.
     fn recursive(&mut self, cte: &ast::Cte) -> SqlResult<Option<Relation>> {
-        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = &*cte.query.body else {
+        let mut layers = vec![&*cte.query];
+        while let SetExpr::Query(inner) = &*layers[layers.len() - 1].body {
+            layers.push(inner);
+        }
+        let body = &*layers[layers.len() - 1].body;
+        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } = body else {
             return Ok(None);
         };
-        let ast::Query { with, order_by, limit_clause, fetch, locks, .. } = &*cte.query;
-        let plain = with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
-        refuse(!plain || !locks.is_empty(), "WITH, ORDER BY, LIMIT or FOR UPDATE around a recursive UNION")?;
+        if !uses_any(cte, std::slice::from_ref(cte)) {
+            return Ok(None);
+        }
+        for ast::Query { with, order_by, limit_clause, fetch, locks, .. } in layers {
+            let plain = with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
+            refuse(!plain || !locks.is_empty(), "WITH, ORDER BY, LIMIT or FOR UPDATE around a recursive UNION")?;
+        }
 
         let name = identifier(&cte.alias.name);
         let start = self.body(left)?.aliased(Some(&cte.alias))?;

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr};
 use freshet_sql::error::{ambiguous_column, undefined_column};
 use freshet_sql::namespace::Reference;
 use freshet_sql::routines::is_variable;
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{SqlError, SqlResult, SqlState, Type};
 use sqlparser::ast;
 
 use super::relation::{Attribute, Typed};
@@ -45,6 +45,9 @@ pub struct Scope {
     /// What is [drawn once](super::drawn) for each row, before the grouping and before the windows.
     pub drawn_for_groups: Vec<(Attribute, Expr)>,
     pub drawn_for_windows: Vec<(Attribute, Expr)>,
+    /// The types that windows' definitions give to parameters. PostgreSQL reads those definitions
+    /// last, so these count only where the rest of the query gives none.
+    pub window_parameters: Vec<(usize, Type)>,
 }
 
 impl Binder<'_> {
@@ -71,8 +74,12 @@ impl Binder<'_> {
             repeats,
             drawn_for_groups: Vec::new(),
             drawn_for_windows: Vec::new(),
+            window_parameters: Vec::new(),
         });
         let bound = bind(self);
+        for (index, ty) in std::mem::take(&mut self.scope().window_parameters) {
+            self.parameter_types[index].get_or_insert(ty);
+        }
         self.scopes.pop();
         bound
     }

@@ -177,7 +177,12 @@ impl Binder<'_> {
     /// Gives a relation's columns the ids and types of `columns`.
     pub fn convert(&mut self, relation: Relation, columns: &[Attribute]) -> SqlResult<LogicalPlan> {
         let convert = |(from, to): (&Attribute, &Attribute)| {
-            let value = match from.untyped.as_ref().filter(|_| StoredLiterals::may_vary(to.ty)) {
+            // A bare parameter was taken for text only until its arm would meet the other.
+            let parameter = from.untyped.as_deref().and_then(parameter_index);
+            if let Some(index) = parameter {
+                self.parameter_types[index] = None;
+            }
+            let value = match from.untyped.as_ref().filter(|_| parameter.is_some() || StoredLiterals::may_vary(to.ty)) {
                 Some(literal) => self.in_scope(Vec::new(), Clause::Output, |binder| binder.expr_or(literal, to.ty))?,
                 None => from.typed(),
             };
@@ -185,6 +190,16 @@ impl Binder<'_> {
         };
         let exprs = relation.attributes.iter().zip(columns).map(convert).collect::<SqlResult<Vec<_>>>()?;
         build(relation.plan, |plan| plan.project(exprs))
+    }
+}
+
+fn parameter_index(expr: &ast::Expr) -> Option<usize> {
+    match expr {
+        ast::Expr::Nested(inner) => parameter_index(inner),
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
+            name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)
+        }
+        _ => None,
     }
 }
 

@@ -121,6 +121,17 @@ pub fn reorders(call: &Expr) -> bool {
 
 impl Binder<'_> {
     pub fn window(&mut self, over: &WindowType) -> SqlResult<Window> {
+        let untyped = Vec::from_iter((0..self.parameter_types.len()).filter(|&at| self.parameter_types[at].is_none()));
+        let known = self.parameter_types.len();
+        let window = self.window_definition(over)?;
+        for index in untyped.into_iter().chain(known..self.parameter_types.len()) {
+            let ty = self.parameter_types[index].take();
+            self.scope().window_parameters.extend(ty.map(|ty| (index, ty)));
+        }
+        Ok(window)
+    }
+
+    fn window_definition(&mut self, over: &WindowType) -> SqlResult<Window> {
         self.count_relations(1)?;
         let named = self.scope().named_windows.clone();
         let spec = match over {

@@ -2,6 +2,7 @@
 
 use std::mem::discriminant;
 
+use freshet_types::row::Field;
 use freshet_value::typing::unbounded;
 
 use crate::scalar::Expr;
@@ -103,11 +104,19 @@ pub fn is_same(left: &Expr, right: &Expr) -> bool {
     }
 }
 
+/// Whether no function can tell two values apart. The floats 0 and -0 are equal, and yet not the same.
+pub fn is_same_constant(left: Field<'_>, right: Field<'_>) -> bool {
+    match (left, right) {
+        (Field::Float(left), Field::Float(right)) => left.to_bits() == right.to_bits(),
+        _ => left == right,
+    }
+}
+
 /// Whether two expressions do the same with their operands.
 pub fn is_same_node(left: &Expr, right: &Expr) -> bool {
     use Expr::*;
     match (left, right) {
-        (Constant(a), Constant(b)) => a == b,
+        (Constant(a), Constant(b)) => is_same_constant(a.into(), b.into()),
         (Parameter(a), Parameter(b)) | (Column(a), Column(b)) | (In { set: a, .. }, In { set: b, .. }) => a == b,
         // A `real` becomes a `double precision` with no node of its own, and then gives other results.
         (Cast { from: a, to: c, .. }, Cast { from: b, to: d, .. }) => unbounded(*a) == unbounded(*b) && c == d,

@@ -35,6 +35,7 @@ impl QueryBinder<'_> {
             (!replace(&mut self.level().takes_aggregates, false), "a window function here"),
         ])?;
         check_overloads(&call.name, std::iter::empty(), &self.context.locale)?;
+        let typed_before = self.parameters.iter().flatten().count();
         let key = |key| self.expr(key).and_then(|value| self.key(value, Purpose::Equality));
         let partition = partition_by.iter().map(key).collect::<SqlResult<_>>()?;
         let key = |key: &ast::OrderByExpr| {
@@ -42,6 +43,8 @@ impl QueryBinder<'_> {
             self.convert(|scalar| SortKey::new(key, value, scalar))
         };
         let order = order_by.iter().map(key).collect::<SqlResult<_>>()?;
+        // PostgreSQL reads a window's definition last, and so does a report.
+        refuse(&[(self.parameters.iter().flatten().count() > typed_before, "typing a parameter in a window here")])?;
         let slot = self.new_slot(Slot::Aggregate);
         self.level().windows.push(Window { counting, partition, order, subqueries: Vec::new(), slot });
         self.level().takes_aggregates = true;

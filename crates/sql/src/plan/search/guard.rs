@@ -6,6 +6,7 @@ use freshet_value::compare::{Comparison, compare};
 
 use super::terms::{Needle, Values};
 use crate::indexes::KeptIndex;
+use crate::plan::walk::is_same_constant;
 use crate::scalar::{Expr, Scope, elements_of};
 
 /// Something that must be true of an execution's values if it is to use an index.
@@ -27,7 +28,7 @@ impl Guard {
     /// Whether the execution that `scope` belongs to may use the index.
     pub fn holds(&self, index: &KeptIndex, scope: &Scope<'_>) -> SqlResult<bool> {
         Ok(match self {
-            Guard::Is { value, constant } => value.inspect(scope, |value| value == constant.into())?,
+            Guard::Is { value, constant } => value.inspect(scope, |value| is_same_constant(value, constant.into()))?,
             Guard::Compares { value, comparison, constant } => value.inspect(scope, |value| {
                 value != Field::Null && !constant.is_null() && comparison.holds(compare(value, constant.into()))
             })?,

@@ -28,7 +28,7 @@ impl Matcher<'_> {
         let guards = self.guards.len();
         let is_same = match (own, asked) {
             (Expr::Column(input), Expr::Column(slot)) => self.first + self.index.columns[*input] == *slot,
-            (Expr::Constant(own), Expr::Constant(asked)) => own == asked,
+            (Expr::Constant(_), Expr::Constant(_)) => is_same_node(own, asked),
             (Expr::Constant(constant), _) if asked.is_fixed() => {
                 self.guards.push(Guard::Is { value: asked.clone(), constant: constant.clone() });
                 true

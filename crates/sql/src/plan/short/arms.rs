@@ -67,7 +67,10 @@ impl Planner<'_> {
         };
         let is_all_of_parent =
             parent.query.tables.len() == 1 && !joined.is_left_joined && parent.query.distinct.is_none();
+        // Under DISTINCT ON an order would also decide which row of each group stays.
+        let are_groups_alike = |keys: &Vec<Expr>| arm.outputs.iter().all(|it| keys.iter().any(|key| is_same(key, it)));
         is_all_of_parent
+            && arm.distinct.as_ref().is_none_or(are_groups_alike)
             && parent.is_limited
             && arm.order.is_empty()
             && !arm.is_cut()
