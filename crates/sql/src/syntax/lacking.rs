@@ -6,7 +6,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 /// Each clause's name, and the runs of tokens by which it is known.
-const CLAUSES: [(&str, &[&str]); 8] = [
+const CLAUSES: [(&str, &[&str]); 9] = [
     ("EXCLUDE in a window frame", &["exclude current row", "exclude group", "exclude ties", "exclude no others"]),
     ("SEARCH in a recursive query", &[") search depth first", ") search breadth first"]),
     ("CYCLE in a recursive query", &[") cycle"]),
@@ -15,6 +15,7 @@ const CLAUSES: [(&str, &[&str]); 8] = [
     ("GROUPING SETS within GROUPING SETS", &["sets ( grouping sets"]),
     ("GROUP BY ALL", &["group by all"]),
     ("JSON_TABLE", &["json_table ("]),
+    ("this operator before ANY or ALL", &["<op> any (", "<op> all (", "<op> some ("]),
 ];
 
 /// The refusal of the first such clause in `statement`, which the parser has failed to read.
@@ -30,6 +31,12 @@ pub fn refusal(statement: &str) -> Option<SqlError> {
 
 fn is(token: &Token, text: &str) -> bool {
     match (token, text) {
+        (_, "<op>") => {
+            let symbol = token.to_string();
+            let is_parsed = ["=", "<>", "!=", "<", "<=", ">", ">=", "~", "~*", "~~", "~~*"];
+            symbol.chars().all(|it| "+-*/<>=~!@#%^&|`?".contains(it))
+                && !is_parsed.contains(&symbol.trim_start_matches('!'))
+        }
         (Token::Word(word), _) => word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text),
         (Token::LParen, "(") | (Token::RParen, ")") | (Token::Period, ".") | (Token::Mul, "*") => true,
         _ => false,

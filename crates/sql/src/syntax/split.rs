@@ -4,6 +4,8 @@
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 const TOKENS_MAX: usize = 1 << 20;
+/// The tree of a query takes as much memory as so many other tokens do.
+const TOKENS_PER_QUERY: usize = 32;
 /// A syntax error anywhere means that nothing runs. A longer text than this is therefore parsed
 /// twice, so as not to hold all of its trees at once.
 pub const PARSED_ONCE_BYTES_MAX: usize = 16 << 10;
@@ -29,7 +31,9 @@ fn counted(mut text: &str) -> impl Iterator<Item = (&str, usize)> {
                 (Lexeme::Other, None) => start = Some(at),
                 _ => {}
             }
-            tokens += usize::from(start.is_some());
+            let word = &text.as_bytes()[at..at + length];
+            let begins_query = word.eq_ignore_ascii_case(b"select") || word.eq_ignore_ascii_case(b"values");
+            tokens += if begins_query { TOKENS_PER_QUERY } else { usize::from(start.is_some()) };
             at += length;
         }
         let statement = &text[start?..at];

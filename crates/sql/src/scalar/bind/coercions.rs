@@ -1,6 +1,6 @@
 //! Giving a value the type that its place asks for. This is where an open type is settled.
 
-use freshet_types::{Column, SqlError, SqlResult, SqlState, Type, TypeName, Value};
+use freshet_types::{Column, SqlError, SqlResult, SqlState, Times, Type, TypeName, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{catalog_name, parse_text, source_name, type_name};
 use freshet_value::locale::{Derivation, Locale};
@@ -127,7 +127,8 @@ impl Binder<'_> {
         if let Some(time) = self.relative_time(text, ty)? {
             return Ok(time);
         }
-        if element_type(ty).unwrap_or(ty) == Type::TimestampTz {
+        let element = element_type(ty).unwrap_or(ty);
+        if element == Type::TimestampTz || matches!(element, Type::Opaque(it) if it.times != Times::None) {
             self.check_zone_of_literal(text, ty)?;
         }
         let value = parse_text(text, ty, self.locale)?;

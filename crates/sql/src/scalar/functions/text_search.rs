@@ -83,5 +83,14 @@ fn weights(a: Arguments<'_>) -> SqlResult<[f32; 4]> {
 /// The vector is the argument at `first`.
 fn ranked(a: Arguments<'_>, weights: [f32; 4], first: usize) -> SqlResult<Value> {
     let normalization = if a.values.len() > first + 2 { a.integer(first + 2)? } else { 0 };
-    Ok(Value::Float(rank(weights, &vector(a, first)?, &query(a, first + 1)?, normalization)?.into()))
+    Ok(Value::Float(
+        rank(
+            weights,
+            &vector(a, first)?,
+            &query(a, first + 1)?,
+            normalization,
+            a.context.locale.conventions.major_version,
+        )?
+        .into(),
+    ))
 }

@@ -11,7 +11,13 @@ pub const DEFAULT_WEIGHTS: [f32; 4] = [0.1, 0.2, 0.4, 1.0];
 const SERIES_LIMIT: f64 = 1.644_934_066_85;
 
 /// How well `vector` fits `query`. `normalization` has a bit for each way to scale that.
-pub fn rank(weights: [f32; 4], vector: &Vector, query: &Query, normalization: i64) -> SqlResult<f32> {
+pub fn rank(
+    weights: [f32; 4],
+    vector: &Vector,
+    query: &Query,
+    normalization: i64,
+    major_version: u32,
+) -> SqlResult<f32> {
     let Some(root) = query.0.as_ref().filter(|_| vector.lexemes() > 0) else { return Ok(0.0) };
     let mut words = Vec::new();
     root.words(&mut words);
@@ -21,7 +27,8 @@ pub fn rank(weights: [f32; 4], vector: &Vector, query: &Query, normalization: i6
         return Err(SqlError::unsupported("ranking by a lexeme both as a prefix and as a whole"));
     }
     let needs_all = matches!(root, Node::Both(Connective::And | Connective::Phrase(_), _)) && words.len() > 1;
-    let mut rank = if needs_all { by_distance(weights, vector, &words) } else { by_count(weights, vector, &words) };
+    let mut rank =
+        if needs_all { by_distance(weights, vector, &words) } else { by_count(weights, vector, &words, major_version) };
     let (length, lexemes) = (vector.0.values().map(|it| it.len().max(1)).sum::<usize>(), vector.lexemes());
     let by_logarithm = |rank: f32, count: usize| (f64::from(rank) / ((count as f64 + 1.0).ln() / 2_f64.ln())) as f32;
     for bit in [1, 2, 8, 16, 32].into_iter().filter(|bit| normalization & bit != 0) {
@@ -42,7 +49,7 @@ fn weighed(positions: &Positions, weights: [f32; 4]) -> impl Iterator<Item = (u3
     own.chain(positions.is_empty().then_some((POSITION_MAX, weights[0])))
 }
 
-fn by_count(weights: [f32; 4], vector: &Vector, words: &[&Word]) -> f32 {
+fn by_count(weights: [f32; 4], vector: &Vector, words: &[&Word], major_version: u32) -> f32 {
     let mut rank = 0_f32;
     for positions in words.iter().flat_map(|word| vector.find(&word.lexeme, word.is_prefix)) {
         let (mut sum, mut best, mut best_divisor) = (0_f32, -1_f32, 1_f32);
@@ -53,7 +60,10 @@ fn by_count(weights: [f32; 4], vector: &Vector, words: &[&Word]) -> f32 {
                 (best, best_divisor) = (weight, divisor);
             }
         }
-        rank = (f64::from(rank) + f64::from(best + sum - best / best_divisor) / SERIES_LIMIT) as f32;
+        // From 19 `calc_rank_or` adds in another order, and so rounds otherwise.
+        let promoted =
+            if major_version >= 19 { sum - best / best_divisor + best } else { best + sum - best / best_divisor };
+        rank = (f64::from(rank) + f64::from(promoted) / SERIES_LIMIT) as f32;
     }
     rank / words.len() as f32
 }
@@ -82,4 +92,17 @@ fn by_distance(weights: [f32; 4], vector: &Vector, words: &[&Word]) -> f32 {
         earlier.extend(vector.find(&word.lexeme, word.is_prefix).last());
     }
     rank.unwrap_or(1e-20)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ranks are those that PostgreSQL 17 and 19 give.
+    #[test]
+    fn a_rank_is_rounded_as_in_the_sources_version() {
+        let (vector, query) = (Vector::parse("cat:1A,9,10,14 dog:4").unwrap(), Query::parse("cat").unwrap());
+        let ranks = [17, 19].map(|version| rank([0.1, 0.2, 0.4, 1.0], &vector, &query, 0, version).unwrap());
+        assert_eq!(ranks, [0.6336797, 0.63367957]);
+    }
 }

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::iter::Peekable;
 use std::str::Chars;
 
+use freshet_types::settings::CollationProvider;
 use freshet_types::{SqlError, SqlResult, SqlState};
 use freshet_value::locale::{CharacterClass, Collation};
 
@@ -264,6 +265,10 @@ impl Translator<'_> {
         for letter in first..=last {
             let text = letter.to_string();
             let cases = match self.collation {
+                // Under ICU, `pg_wc_tolower` knows no locale. The collation only vouches for the version of Unicode.
+                Some(collation) if collation.definition().provider == CollationProvider::Icu => {
+                    collation.lower(&text).map(|_| [text.to_lowercase(), text.to_uppercase()])?
+                }
                 Some(collation) => [collation.lower(&text)?, collation.upper(&text)?],
                 None => [text.to_ascii_lowercase(), text.to_ascii_uppercase()],
             };
