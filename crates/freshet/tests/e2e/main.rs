@@ -18,6 +18,7 @@ mod formats;
 mod freshness;
 mod full_disk;
 mod harness;
+mod idle_memory;
 mod memory;
 mod mistakes;
 mod monitoring;

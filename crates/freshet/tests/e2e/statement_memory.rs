@@ -210,3 +210,14 @@ async fn an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transact
     let watch = primary.watch_memory().await;
     watch.during(work).await;
 }
+
+#[tokio::test]
+async fn a_statement_of_very_many_subqueries_is_refused_before_it_is_parsed() {
+    let pair = least_replica("CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1)").await;
+    for count in [1000, 5000, 12_000, 25_000] {
+        let query = format!("SELECT id FROM orders WHERE id = ANY (ARRAY[{}])", vec!["(SELECT 1)"; count].join(","));
+        assert_fits(&pair.replica, &query, "1").await;
+    }
+    let replica = Node::replica(&[&pair.decoder], &["--memory", "512MB", "--query-memory", "256MB"]).await;
+    assert_fits(&replica, &format!("SELECT 1 = ANY (ARRAY[{}])", vec!["(SELECT 1)"; 100_000].join(",")), "t").await;
+}
