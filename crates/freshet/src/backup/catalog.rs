@@ -29,7 +29,7 @@ pub struct Relation {
 
 pub struct Column {
     pub name: String,
-    type_name: String,
+    pub type_name: String,
     is_not_null: bool,
     default: Option<String>,
 }
@@ -65,7 +65,8 @@ impl Catalog {
             let Some(relation) = relations.get_mut(&oid(&row)?) else { continue };
             relation.columns.push(Column {
                 name: text(&row, 1)?,
-                type_name: text(&row, 2)?,
+                // With no length, `character` would mean `character(1)`.
+                type_name: Some(text(&row, 2)?).filter(|name| name != "character[]").unwrap_or("bpchar[]".into()),
                 is_not_null: row.get(3) == Some("t"),
                 default: row.get(4).map(str::to_owned),
             });

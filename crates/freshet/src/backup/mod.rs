@@ -2,9 +2,11 @@
 //!
 //! Everything is read in one REPEATABLE READ transaction, through SQL that every release has had,
 //! so this is also the way forward from a release whose files the present one cannot open. The
-//! script is one transaction too, so a script that was cut short loads nothing.
+//! script is one transaction too, so a script that was cut short loads nothing. But a view that the
+//! loading server refuses costs only itself, and psql's exit status.
 
 mod catalog;
+mod long_rows;
 mod views;
 
 use std::io::Write;
@@ -23,6 +25,23 @@ const PROLOGUE: &str = "\
 \\set QUIET on
 \\encoding UTF8
 BEGIN;
+";
+
+/// psql then puts a savepoint before each statement.
+const BEFORE_VIEWS: &str = "
+\\set ON_ERROR_STOP off
+\\set ON_ERROR_ROLLBACK on
+";
+
+/// The last statement fails, since psql has no other way to set its exit status.
+const EPILOGUE: &str = "
+\\set ON_ERROR_STOP on
+COMMIT;
+SELECT :'LAST_ERROR_SQLSTATE' <> '00000' AS lacks_views \\gset
+\\if :lacks_views
+\\warn 'Every table was loaded, but the views above were refused.'
+SELECT 'some views were not loaded'::int;
+\\endif
 ";
 
 /// What a backup holds.
@@ -51,6 +70,7 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
         summary.rows += save_table(client, table, out).await.with_context(|| format!("cannot save {table}"))?;
         summary.tables += 1;
     }
+    out.write_all(BEFORE_VIEWS.as_bytes())?;
     for views::Saved { view, statements } in views::in_order(client, &catalog).await? {
         match statements {
             Some(statements) => {
@@ -66,13 +86,20 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
         }
     }
     client.batch_execute("COMMIT").await?;
-    writeln!(out, "\nCOMMIT;")?;
+    out.write_all(EPILOGUE.as_bytes())?;
     out.flush()?;
     Ok(summary)
 }
 
 /// Returns the number of rows.
 async fn save_table(client: &Client, table: &Relation, out: &mut impl Write) -> Result<u64> {
+    // Earlier releases cannot COPY such a table.
+    if table.columns.is_empty() {
+        let rows: i64 = client.query_one(&format!("SELECT count(*) FROM {table}"), &[]).await?.try_get(0)?;
+        writeln!(out, "\nCREATE TABLE {table} ();")?;
+        (0..rows).try_for_each(|_| writeln!(out, "INSERT INTO {table} DEFAULT VALUES;"))?;
+        return Ok(rows.try_into()?);
+    }
     let columns = table.columns.iter().map(catalog::Column::definition);
     let parts: Vec<_> = columns.chain(table.primary_key.clone()).collect();
     writeln!(out, "\nCREATE TABLE {table} (\n    {}\n);\nCOPY {table} FROM STDIN;", parts.join(",\n    "))?;
@@ -82,7 +109,14 @@ async fn save_table(client: &Client, table: &Relation, out: &mut impl Write) -> 
     while let Some(chunk) = chunks.try_next().await? {
         // COPY escapes the newlines within values.
         rows += chunk.iter().filter(|&&byte| byte == b'\n').count() as u64;
-        out.write_all(&chunk)?;
+        // The server sends each row as a message of its own.
+        if chunk.len() <= long_rows::LINE_BYTES_MAX {
+            out.write_all(&chunk)?;
+        } else {
+            writeln!(out, "\\.")?;
+            long_rows::save(table, &chunk, out)?;
+            writeln!(out, "COPY {table} FROM STDIN;")?;
+        }
     }
     writeln!(out, "\\.")?;
     Ok(rows)

@@ -12,10 +12,12 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use freshet_sql::namespace::Reference;
 use freshet_sql::plan::relations_named_in;
+use freshet_sql::quote::quote_name;
 use freshet_sql::syntax::parse_query;
 use freshet_types::name::PUBLIC;
 use futures::TryStreamExt;
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,6 +34,8 @@ struct Reading {
     statements: String,
     /// The tables and views that it names, as indexes into [`Catalog::relations`].
     reads: Vec<usize>,
+    /// The views whose names it has in strings. Those may be mere text, so a circle of them does not keep it from being saved.
+    mentions: Vec<usize>,
 }
 
 /// The index of each relation, by its schema and name.
@@ -50,18 +54,18 @@ pub async fn in_order<'a>(client: &Client, catalog: &'a Catalog) -> Result<Vec<S
 
     // Views mostly read older ones, so this seldom takes more than two rounds.
     let mut exists: Vec<_> = relations.iter().map(|relation| relation.query.is_none()).collect();
-    let mut saved = Vec::new();
+    let (mut saved, mut is_stuck) = (Vec::new(), false);
     loop {
         let saved_before = saved.len();
         waiting.retain(|(index, reading)| {
-            let Some(reading) = reading.as_ref().filter(|it| it.reads.iter().all(|&read| exists[read])) else {
-                return true;
-            };
-            exists[*index] = true;
+            let is_due =
+                |it: &&Reading| it.reads.iter().chain(it.mentions.iter().filter(|_| !is_stuck)).all(|&it| exists[it]);
+            let Some(reading) = reading.as_ref().filter(is_due) else { return true };
+            (exists[*index], is_stuck) = (true, false);
             saved.push(Saved { view: &relations[*index], statements: Some(reading.statements.clone()) });
             false
         });
-        if saved.len() == saved_before {
+        if saved.len() == saved_before && std::mem::replace(&mut is_stuck, true) {
             break;
         }
     }
@@ -85,9 +89,16 @@ async fn find_reading(
     let columns = view.columns.iter().map(|column| quoted(&column.name)).collect::<Vec<_>>().join(", ");
     if let Some(query) = &view.exact_query {
         let find = |it: &Reference<'_>| names.get(&(it.schema.as_deref()?, &*it.table)).copied();
+        // The server has spelled each `regclass` literal with its schema. Tables are made before any view.
+        let is_named_by_literal = |other: &Relation| {
+            let name = format!("{}.{}", quote_name(&other.schema), quote_name(&other.name));
+            other.query.is_some() && query.contains(&format!("'{}'", name.replace('\'', "''")))
+        };
+        let mentions = (0..catalog.relations.len()).filter(|&it| is_named_by_literal(&catalog.relations[it])).collect();
         let reads = references.iter().filter_map(find).collect();
-        let reading = Reading { statements: format!("CREATE VIEW {view} ({columns}) AS {query};"), reads };
-        return Ok((column_types(client, query).await? == types).then_some(reading));
+        let reading = Reading { statements: format!("CREATE VIEW {view} ({columns}) AS {query};"), reads, mentions };
+        let is_sound = types.is_some() && column_types(client, query).await? == types;
+        return Ok((is_sound && !names_a_dropped_table(client, query).await?).then_some(reading));
     }
 
     let rows = digest(client, &whole_view).await?;
@@ -106,7 +117,7 @@ async fn find_reading(
                 continue;
             }
             let statements = format!("{set_path};\nCREATE VIEW {view} ({columns}) AS {form};");
-            let reading = Reading { statements, reads: reads.clone() };
+            let reading = Reading { statements, reads: reads.clone(), mentions: Vec::new() };
             if digest(client, form).await? == rows {
                 return Ok(Some(reading));
             }
@@ -149,6 +160,20 @@ fn search_paths(
         }
     }
     paths
+}
+
+/// A `regclass` literal does not keep its table from being dropped, and is looked up only when the query runs.
+async fn names_a_dropped_table(client: &Client, query: &str) -> Result<bool> {
+    let may_be_name = |text: &str| {
+        text.contains('.') && text.starts_with(|first: char| first.is_alphabetic() || "_\"".contains(first))
+    };
+    if !query.split('\'').skip(1).step_by(2).any(may_be_name) {
+        return Ok(false);
+    }
+    let first_row = format!("SELECT * FROM ({query}) AS query LIMIT 1");
+    let is_missing = |error: tokio_postgres::Error| error.code() == Some(&SqlState::UNDEFINED_TABLE);
+    let outcome = attempt(client, async { Ok(client.batch_execute(&first_row).await.is_err_and(is_missing)) }).await?;
+    Ok(outcome == Some(true))
 }
 
 /// `None` if the server refuses the query.

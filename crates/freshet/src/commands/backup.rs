@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ensure!(
         summary.unsaved_views.is_empty(),
         "these views are saved only as comments, since no query was found that gives their rows, or they read such a \
-         view: {}. A table may have gained columns since; replace each view with one that names its columns and schemas",
+         view: {}. A table may have gained columns or been dropped since; replace each view with one that names its columns and schemas",
         summary.unsaved_views.join(", ")
     );
     Ok(())

@@ -179,6 +179,82 @@ async fn a_view_that_cannot_be_made_again_is_named_and_the_rest_is_saved() {
 }
 
 #[tokio::test]
+async fn a_view_comes_after_one_that_it_names_in_a_literal() {
+    let primary = Node::primary(&[]).await;
+    let fields = "CREATE OR REPLACE VIEW fields AS SELECT attname::text FROM pg_attribute WHERE attrelid =";
+    let statements = format!(
+        "CREATE TABLE t (id int); {fields} 't'::regclass; CREATE VIEW export AS SELECT 1 AS n; {fields} 'export'::regclass;
+         CREATE VIEW label AS SELECT 'public.label' AS name"
+    );
+    sql(&primary.connect().await, &statements).await;
+    assert_round_trip(&primary, &["SELECT * FROM fields", "SELECT * FROM label"]).await;
+}
+
+#[tokio::test]
+async fn a_view_of_whole_rows_keeps_their_later_columns() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE t (id int); INSERT INTO t VALUES (1);
+        CREATE VIEW named AS SELECT to_jsonb(t) AS body FROM t; CREATE VIEW starred AS SELECT id, row_to_json(o.*) FROM t AS o;
+        ALTER TABLE t ADD COLUMN total int DEFAULT 7";
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["SELECT * FROM named", "SELECT * FROM starred"]).await;
+}
+
+#[tokio::test]
+async fn an_array_of_bpchar_keeps_its_type() {
+    let primary = Node::primary(&[]).await;
+    sql(&primary.connect().await, "CREATE TABLE t (countries bpchar[]); INSERT INTO t VALUES ('{DE,FR}')").await;
+    assert_round_trip(&primary, &["SELECT * FROM t"]).await;
+}
+
+#[tokio::test]
+async fn a_row_that_prints_longer_than_a_line_of_copy_comes_back() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE t (id int PRIMARY KEY, parts text[], empty text, absent int);
+        INSERT INTO t VALUES (1), (3); INSERT INTO t VALUES (2, ARRAY[repeat(chr(92), 9000000), repeat('é', 600000)], '')";
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["SELECT id, md5(parts[1]), md5(parts[2]), empty = '', absent FROM t ORDER BY id"])
+        .await;
+}
+
+#[tokio::test]
+async fn a_table_with_no_columns_keeps_its_rows() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE t (); INSERT INTO t DEFAULT VALUES; INSERT INTO t DEFAULT VALUES";
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["SELECT count(*) FROM t"]).await;
+}
+
+#[tokio::test]
+async fn a_view_that_is_broken_or_has_no_exact_query_is_named_and_costs_no_table() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    let statements = "CREATE TABLE t (id int); INSERT INTO t VALUES (1); CREATE TABLE staging (id int);
+        CREATE VIEW sizes AS SELECT pg_total_relation_size('staging'); DROP TABLE staging;
+        CREATE VIEW mixed AS SELECT *, to_jsonb(t) FROM t; ALTER TABLE t ADD COLUMN total int";
+    sql(&primary.connect().await, statements).await;
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    assert_mentions(&error_of(&mut backup(&primary, &file)), &[r#""public"."sizes""#, r#""public"."mixed""#]);
+    output_of(&mut load(&copy, &file));
+    assert_eq!(sql(&copy.connect().await, "SELECT id FROM t").await, ["1"]);
+}
+
+/// As a later release might refuse one.
+#[tokio::test]
+async fn a_view_that_the_loading_server_refuses_fails_psql_and_costs_nothing_else() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    let statements = "CREATE TABLE t (id int); INSERT INTO t VALUES (1);
+        CREATE VIEW refused AS SELECT abs(id) FROM t; CREATE VIEW kept AS SELECT id FROM t";
+    sql(&primary.connect().await, statements).await;
+    let script = output_of(freshet().args(["backup", "--from-url", &primary.url()]));
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    std::fs::write(&file, script.replace("abs(", "lacking(")).unwrap();
+    assert_mentions(&error_of(&mut load(&copy, &file)), &["lacking", "Every table was loaded"]);
+    assert_eq!(sql(&copy.connect().await, "SELECT id FROM kept").await, ["1"]);
+}
+
+#[tokio::test]
 async fn a_script_that_is_cut_short_loads_nothing() {
     let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
     sql(&primary.connect().await, "CREATE TABLE t (id int); INSERT INTO t SELECT generate_series(1, 1000)").await;

@@ -7,17 +7,24 @@
 //! ```text
 //! SELECT * FROM t      becomes      SELECT * FROM (SELECT "a" FROM "public"."t") AS "t"
 //! ```
+//!
+//! A table's whole row does have its later columns, as in PostgreSQL. A view that needs both that row and
+//! the hiding has no such query, and gets an empty one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult, Table, TableName, ViewQuery};
-use sqlparser::ast::{Ident, ObjectName, SetExpr, TableFactor, VisitMut, VisitorMut};
+use sqlparser::ast::{
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Select, SelectItem, SetExpr, TableFactor,
+    Visit, VisitMut, Visitor, VisitorMut,
+};
 
 use super::{Kind, SystemTable};
 use crate::namespace::{Reference, SearchPath};
 use crate::plan::each_relation_named_in;
 use crate::quote::{quote_name, quote_table};
+use crate::scalar::identifier;
 use crate::statement::Context;
 use crate::syntax::{parse_query, printed};
 
@@ -50,9 +57,64 @@ fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
             *name = ObjectName::from(parts);
         }
     });
-    match query.visit(&mut Narrowing { view, tables }) {
+    let mut uses = Uses { spans_all_columns: printed(&query).contains(" NATURAL "), ..Uses::default() };
+    let _ = Visit::visit(&query, &mut uses);
+    let mut narrowing = Narrowing { view, tables, uses, is_exact: true };
+    match VisitMut::visit(&mut query, &mut narrowing) {
+        ControlFlow::Continue(()) if !narrowing.is_exact => Ok(String::new()),
         ControlFlow::Continue(()) => Ok(printed(&query)),
         ControlFlow::Break(error) => Err(error),
+    }
+}
+
+/// How a query may come by its tables' columns.
+#[derive(Default)]
+struct Uses {
+    /// Each is a column, or a table's whole row.
+    bare_names: BTreeSet<String>,
+    /// The tables that have `.*` within an expression.
+    starred: BTreeSet<String>,
+    /// A `*` or a natural join stands for columns that it does not name.
+    spans_all_columns: bool,
+}
+
+impl Uses {
+    fn note_star(&mut self, table: &ObjectName) {
+        self.starred.extend(table.0.last().and_then(|part| part.as_ident()).map(|name| identifier(name).into_owned()));
+    }
+}
+
+impl Visitor for Uses {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+        let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+        self.spans_all_columns |= select.projection.iter().any(is_star);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        match expr {
+            Expr::Identifier(name) => drop(self.bare_names.insert(identifier(name).into_owned())),
+            Expr::QualifiedWildcard(table, _) => {
+                self.note_star(table);
+                self.spans_all_columns = true;
+            }
+            Expr::Function(function) if let FunctionArguments::List(list) = &function.args => {
+                let is_row = function.name.to_string().eq_ignore_ascii_case("row");
+                for argument in &list.args {
+                    match argument {
+                        FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)) if is_row => {
+                            self.spans_all_columns = true
+                        }
+                        FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) => self.note_star(table),
+                        _ => {}
+                    }
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
     }
 }
 
@@ -60,10 +122,13 @@ fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
 struct Narrowing<'a> {
     view: &'a ViewQuery,
     tables: &'a Tables<'a>,
+    uses: Uses,
+    /// No table has been met whose later columns must be both shown and hidden.
+    is_exact: bool,
 }
 
 impl Narrowing<'_> {
-    fn narrow(&self, factor: &mut TableFactor) -> SqlResult<()> {
+    fn narrow(&mut self, factor: &mut TableFactor) -> SqlResult<()> {
         let TableFactor::Table { name, alias: given_alias, args: None, .. } = factor else { return Ok(()) };
         // By now only a WITH query's name has no schema.
         let Reference { schema: Some(schema), table } = Reference::of(name)? else { return Ok(()) };
@@ -73,7 +138,16 @@ impl Narrowing<'_> {
         };
         let Some(table) = self.tables.get(&**read).filter(|table| table.columns.len() > *width) else { return Ok(()) };
 
-        let columns: Vec<_> = table.columns[..*width].iter().map(|column| quote_name(&column.name)).collect();
+        let Uses { bare_names, starred, spans_all_columns } = &self.uses;
+        let known_as = given_alias.as_ref().map_or(name.table.clone(), |alias| identifier(&alias.name));
+        let (earlier, later) = table.columns.split_at(*width);
+        let is_column = earlier.iter().any(|column| column.name == known_as);
+        if starred.contains(&*known_as) || bare_names.contains(&*known_as) && !is_column {
+            self.is_exact &= !spans_all_columns && !later.iter().any(|column| bare_names.contains(&column.name));
+            return Ok(());
+        }
+
+        let columns: Vec<_> = earlier.iter().map(|column| quote_name(&column.name)).collect();
         let (columns, table, alias) = (columns.join(", "), quote_table(&name), quote_name(&name.table));
         let wrapper = parse_query(&format!("SELECT 1 FROM (SELECT {columns} FROM {table}) AS {alias}"))?;
         let SetExpr::Select(mut select) = *wrapper.body else { unreachable!("the text is a plain SELECT") };
