@@ -1,7 +1,7 @@
 //! The values of a PostgreSQL source's sequences, which the decoder reads now and then.
 //!
-//! A sequence knows no transactions, and only advances. So a value that was read after some commit is
-//! safe to go on from for every snapshot up to that commit.
+//! A sequence knows no transactions, and only advances until it is restarted. So a value that was read after
+//! some commit is safe to go on from for every snapshot up to that commit in which the sequence has the same file.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,9 @@ const COVERS_KEY: &[u8] = &[31];
 pub struct SequenceState {
     pub last_value: i64,
     pub is_called: bool,
+    /// Its `relfilenode`, which changes when it is restarted.
+    #[serde(default)]
+    pub file: Option<u32>,
 }
 
 /// The sequences that the decoder could read.

@@ -18,7 +18,7 @@ WITH called (signature) AS (
         'pg_column_is_updatable(', 'pg_get_constraintdef(', 'pg_get_indexdef(', 'pg_get_partition_constraintdef(',
         'pg_get_partkeydef(', 'pg_get_ruledef(', 'pg_get_triggerdef(', 'pg_get_viewdef(', 'pg_partition_ancestors(',
         'pg_relation_is_updatable(', 'pg_get_statisticsobjdef(', 'pg_get_statisticsobjdef_columns(',
-        'pg_get_function_sqlbody(', 'pg_get_function_arg_default(', 'acldefault(', 'pg_sequence_last_value(',
+        'pg_get_function_sqlbody(', 'pg_get_function_arg_default(', 'acldefault(', 'ts_token_type(oid', 'pg_sequence_last_value(',
         'has_sequence_privilege(', 'pg_get_keywords(', 'aclexplode(', 'has_any_column_privilege(', 'has_column_privilege(', 'has_function_privilege(',
         'has_database_privilege(', 'has_schema_privilege(', 'has_table_privilege(', 'current_setting(', 'set_config('
     ] || CASE WHEN $READS_WAL THEN ARRAY['pg_copy_physical_replication_slot(', 'pg_create_physical_replication_slot(']
@@ -32,7 +32,7 @@ WITH called (signature) AS (
         'pg_publication_namespace', 'pg_publication_rel', 'pg_range', 'pg_replication_origin', 'pg_replication_slots',
         'pg_rewrite', 'pg_roles', 'pg_settings', 'pg_stat_activity', 'pg_stat_replication', 'pg_statistic_ext',
         'pg_opclass', 'pg_partitioned_table', 'pg_policy', 'pg_trigger', 'pg_ts_config', 'pg_aggregate', 'pg_sequence',
-        'pg_timezone_names', 'pg_ts_config_map', 'pg_ts_dict', 'pg_type',
+        'pg_timezone_names', 'pg_ts_config_map', 'pg_ts_dict', 'pg_ts_parser', 'pg_type',
         CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END,
         CASE WHEN pg_is_in_recovery() THEN 'pg_stat_wal_receiver' END
     ])

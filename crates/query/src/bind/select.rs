@@ -50,6 +50,9 @@ impl Outputs {
 impl Binder<'_> {
     pub fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> SqlResult<Relation> {
         check_clauses(select)?;
+        if select.from.is_empty() && select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_))) {
+            return Err(syntax_error("SELECT * with no tables specified is not valid"));
+        }
         self.count_relations(select.named_window.len())?;
         let Relation { plan, attributes } = self.as_tables(true, |binder| binder.from(&select.from))?;
         let (mut plan, mut input_order) = self.with_sort_keys(plan)?;
@@ -197,7 +200,7 @@ impl Binder<'_> {
         match (columns.collect::<SqlResult<Vec<_>>>()?, table) {
             (columns, _) if !columns.is_empty() => Ok(columns),
             (_, Some(table)) => Err(table.not_in_from()),
-            (_, None) => Err(syntax_error("SELECT * with no tables specified is not valid")),
+            (none, None) => Ok(none),
         }
     }
 

@@ -17,13 +17,14 @@ use crate::scalar::{identifier, unparenthesized};
 
 const EXPAND_ARRAY: &str = "_pg_expandarray";
 /// The first [`DOUBLING`] may write an argument out twice.
-const FUNCTIONS: [&str; 6] = [
+const FUNCTIONS: [&str; 7] = [
     EXPAND_ARRAY,
     "_pg_truetypid",
     "_pg_truetypmod",
     "pg_options_to_table",
     "pg_partition_ancestors",
     "pg_get_keywords",
+    "ts_token_type",
 ];
 const DOUBLING: usize = 3;
 
@@ -118,6 +119,8 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
         none if none.is_empty() => format!("({default})"),
         given => format!("({given})"),
     };
+    // A bare string would be a parser's name, and not its oid.
+    let is_string = |argument: &str| argument.starts_with('\'') && argument.ends_with('\'');
     let sql = match (&*name, &arguments[..], with_ordinality) {
         ("pg_get_keywords", [], false) => format!("pg_catalog.pg_get_keywords AS {table} {}", listed("")),
         ("pg_partition_ancestors", [of], _) => {
@@ -128,6 +131,12 @@ fn same_as_factor(factor: &TableFactor) -> Option<TableFactor> {
             r#"LATERAL (SELECT split_part("an option", '=', 1) AS option_name,
                    substr("an option", nullif(strpos("an option", '='), 0) + 1) AS option_value
                FROM pg_catalog.unnest({options}) AS "an option") AS {table} {}"#,
+            listed("")
+        ),
+        ("ts_token_type", [parser], false) if !is_string(parser) => format!(
+            r#"LATERAL (SELECT ("a token" ->> 'tokid')::int AS tokid, "a token" ->> 'alias' AS alias,
+                   "a token" ->> 'description' AS description
+               FROM pg_catalog.jsonb_array_elements("token types"({parser})::jsonb) AS "the tokens" ("a token")) AS {table} {}"#,
             listed("")
         ),
         (EXPAND_ARRAY, [array], false) => format!(

@@ -96,3 +96,36 @@ async fn no_commit_waits_for_a_lock_on_the_list_of_large_objects() {
     sql(&locker, "COMMIT").await;
     wait_for("there to be none", async || replica.simple_query(count).await.ok()).await;
 }
+
+/// The lines of the replica's dump must be those of the source's.
+async fn assert_dumps_agree(trio: &Trio) {
+    trio.catch_up(&trio.replica).await;
+    let mut of_source = Command::new("pg_dump");
+    of_source.args([&trio.postgres.url(), "--no-subscriptions", "--no-publications"]);
+    let [ours, theirs] = [documented_dump(trio), of_source].map(|mut dump| {
+        let is_stable = |line: &&str| !line.starts_with("--") && !line.contains("restrict ");
+        Vec::from_iter(output_of(&mut dump).lines().filter(is_stable).map(str::to_owned))
+    });
+    assert_eq!(ours, theirs);
+}
+
+#[tokio::test]
+async fn a_dump_has_the_unused_sequences_of_a_database_that_an_ordinary_role_owns() {
+    let schema = "CREATE ROLE app; ALTER DATABASE postgres OWNER TO app; SET ROLE app;
+        CREATE TABLE invoices (id serial PRIMARY KEY); CREATE SEQUENCE tickets; SELECT setval('tickets', 70, false)";
+    assert_dumps_agree(&Trio::start(schema).await).await;
+}
+
+#[tokio::test]
+async fn a_dump_has_domains_defaults_text_search_and_tables_with_no_columns() {
+    let schema = "CREATE DOMAIN quantity AS int DEFAULT 1; CREATE TEXT SEARCH CONFIGURATION products (COPY = english);
+        CREATE TABLE marker (); ALTER TABLE marker REPLICA IDENTITY FULL; INSERT INTO marker DEFAULT VALUES";
+    assert_dumps_agree(&Trio::start(schema).await).await;
+}
+
+#[tokio::test]
+async fn a_dump_has_grants_on_built_in_functions() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE backups;
+        GRANT EXECUTE ON FUNCTION pg_switch_wal, pg_sleep_for TO backups";
+    assert_dumps_agree(&Trio::start(schema).await).await;
+}

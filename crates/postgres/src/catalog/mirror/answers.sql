@@ -23,6 +23,8 @@ UNION ALL SELECT 'pg_get_function_identity_arguments', oid::text, pg_get_functio
 UNION ALL SELECT 'pg_get_function_result', oid::text, pg_get_function_result(oid) FROM pg_proc
 UNION ALL SELECT 'pg_encoding_to_char', number::text, pg_encoding_to_char(number) FROM generate_series(-1, 41) AS number
     WHERE 0::oid $IN_SHARD
+UNION ALL SELECT 'token types', oid::text, (SELECT json_agg(it) FROM ts_token_type(oid) AS it)::text
+    FROM pg_ts_parser WHERE oid $IN_SHARD
 UNION ALL SELECT 'pg_tablespace_location', oid::text, pg_tablespace_location(oid) FROM pg_tablespace WHERE oid $IN_SHARD
 UNION ALL SELECT 'acldefault', concat(kind, ' ', oid), acldefault(kind, oid)::text
     FROM pg_roles, unnest('{c,r,s,d,f,l,L,n,t,F,S,T}'::"char"[]) AS kind

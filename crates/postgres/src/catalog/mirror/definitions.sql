@@ -12,7 +12,9 @@ WITH class AS (
     UNION ALL SELECT tree, polrelid FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS _ (tree)
         WHERE polrelid = ANY ($RELATIONS)
     UNION ALL SELECT relpartbound, oid FROM class
-    UNION ALL SELECT typdefaultbin, 0 FROM pg_type WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
+    -- pg_dump asks for a domain's default with pg_type as its relation.
+    UNION ALL SELECT typdefaultbin, relation FROM pg_type, LATERAL (VALUES (0::oid), (1247)) AS _ (relation)
+        WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
     UNION ALL SELECT proargdefaults, 0 FROM pg_proc WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
 )
 SELECT 'pg_get_expr', concat_ws(' ', tree, relation, pretty), pg_get_expr(tree, relation, pretty)
@@ -50,3 +52,5 @@ UNION ALL SELECT function, oid::text, answer FROM pg_statistic_ext, LATERAL (VAL
 UNION ALL SELECT function, oid::text, answer FROM pg_proc, LATERAL (VALUES
     ('pg_get_functiondef', pg_get_functiondef(oid)), ('pg_get_function_sqlbody', pg_get_function_sqlbody(oid))
 ) AS answers (function, answer) WHERE oid >= 16384 AND prokind <> 'a' AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD
+UNION ALL SELECT 'pg_get_function_sqlbody', oid::text, pg_get_function_sqlbody(oid) FROM pg_proc
+    WHERE oid < 16384 AND prosqlbody IS NOT NULL AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD

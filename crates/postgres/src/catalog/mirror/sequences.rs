@@ -9,6 +9,7 @@ use freshet_translate::pgoutput::Oid;
 use freshet_types::Lsn;
 use freshet_types::sequences::{SequenceState, Sequences};
 use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
 use tokio::time::Instant;
 
 use super::reading::attempt;
@@ -24,8 +25,20 @@ const BEGIN: &str = "BEGIN READ ONLY; SET LOCAL lock_timeout = '2ms';
     SELECT set_config('restrict_nonsystem_relation_kind', 'view, foreign-table', true)
     WHERE current_setting('restrict_nonsystem_relation_kind', true) IS NOT NULL; SAVEPOINT clean";
 
-/// A sequence's oid, and its name if it may be queried by that.
-type Listed = (Oid, Option<String>);
+/// `RenameSchema` and `CreateSchemaCommand` write this catalog under a lock that conflicts with ours. It is held
+/// only within one message, and nothing waits meanwhile, since the sequences are locked already.
+const FREEZE_SCHEMAS: &str = "LOCK pg_namespace IN SHARE MODE NOWAIT;";
+
+/// A row of sequences.sql.
+#[derive(Deserialize)]
+struct Listed {
+    oid: Oid,
+    name: Option<String>,
+    /// Nobody who lacks our privileges can rename its schema.
+    is_name_safe: bool,
+    /// `pg_get_sequence_data`, of PostgreSQL 18, gives its state with no name.
+    has_data_function: bool,
+}
 
 /// What replicas have been told of the sequences.
 #[derive(Default)]
@@ -71,30 +84,43 @@ impl SequenceWatch {
 async fn read(sql: &mut Connection, batch: &[Listed], values: &mut Sequences) -> Result<bool> {
     let mut ask = async |statements: String, values: &mut Sequences| {
         let take = |row: &[Option<&str>]| {
-            if let &[Some(oid), Some(value), is_called] = row
+            if let &[Some(oid), Some(value), is_called, file] = row
                 && let (Ok(oid), Ok(last_value)) = (oid.parse(), value.parse())
             {
-                values.by_oid.insert(oid, SequenceState { last_value, is_called: is_called == Some("t") });
+                let file = file.and_then(|file| file.parse().ok());
+                values.by_oid.insert(oid, SequenceState { last_value, is_called: is_called == Some("t"), file });
             }
         };
         attempt(sql, &format!("{statements} ROLLBACK TO clean"), take).await.map(|refusal| refusal.is_none())
     };
-    let oids = array(batch.iter().map(|(oid, _)| oid));
-    if !ask(format!("SELECT oid, pg_sequence_last_value(oid), true FROM unnest({oids}::oid[]) AS oid;"), values).await?
+    let oids = array(batch.iter().map(|it| &it.oid));
+    if !ask(format!("SELECT oid, pg_sequence_last_value(oid), true, pg_relation_filenode(oid) FROM unnest({oids}::oid[]) AS oid;"), values).await?
     {
         return Ok(false);
     }
     // That function gives no value for a sequence that has not been called since it was set.
-    let uncalled = batch.iter().filter(|(oid, _)| !values.by_oid.contains_key(oid));
-    let by_name = String::from_iter(uncalled.filter_map(|(oid, name)| Some(by_name(*oid, name.as_ref()?))));
-    Ok(by_name.is_empty() || ask(by_name, values).await?)
+    let by_data =
+        Vec::from_iter(batch.iter().filter(|it| it.has_data_function && !values.by_oid.contains_key(&it.oid)));
+    let oids = array(by_data.iter().map(|it| &it.oid));
+    let query = format!(
+        "SELECT oid, last_value, is_called, pg_relation_filenode(oid)
+         FROM unnest({oids}::oid[]) AS oid, pg_get_sequence_data(oid);"
+    );
+    let mut is_whole = by_data.is_empty() || ask(query, values).await?;
+    for (is_name_safe, guard) in [(true, ""), (false, FREEZE_SCHEMAS)] {
+        let uncalled =
+            batch.iter().filter(|it| it.is_name_safe == is_name_safe && !values.by_oid.contains_key(&it.oid));
+        let queries = String::from_iter(uncalled.filter_map(|it| Some(by_name(it.oid, it.name.as_ref()?))));
+        is_whole &= queries.is_empty() || ask(format!("{guard} {queries}"), values).await?;
+    }
+    Ok(is_whole)
 }
 
 /// Locks a sequence, fails unless `name` still means it, and then queries it.
 fn by_name(oid: Oid, name: &str) -> String {
     format!(
         "SELECT pg_sequence_last_value({oid}); SELECT 1 / ({}::regclass = {oid})::int;
-         SELECT tableoid, last_value, is_called FROM {name};",
+         SELECT tableoid, last_value, is_called, pg_relation_filenode({oid}) FROM {name};",
         escape_literal(name)
     )
 }

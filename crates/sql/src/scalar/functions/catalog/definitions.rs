@@ -44,6 +44,8 @@ pub(super) static READERS: &[Function] = &[
     }),
     reader("pg_encoding_to_char", &[Int4], Text, required),
     reader("pg_tablespace_location", &[OID], Text, required),
+    // The rows of `ts_token_type`, as JSON.
+    reader("token types", &[OID], Text, required),
     reader("acldefault", &[Text, OID], Text, required),
     reader("information_schema._pg_char_max_length", &[OID, Int4], Int4, required),
     reader("information_schema._pg_char_octet_length", &[OID, Int4], Int4, required),
@@ -127,10 +129,14 @@ fn expression(a: Arguments<'_>, defaults: &str) -> SqlResult<Value> {
     }
 }
 
-/// Those of built-in functions are not mirrored.
+/// Of built-in functions, only the standard bodies are mirrored. pg_dump asks for that of any whose grants have changed.
 fn of_own_function(a: Arguments<'_>) -> SqlResult<Value> {
     const FIRST_USER_OID: i64 = 16_384;
+    const BODY: Index = Index::of("pg_proc", &["oid"], "prosqlbody");
+    let has_no_body =
+        || SqlResult::Ok(a.context.catalog()?.look_up(BODY, &a.integer(0)?.to_string(), a.context)? == Some(None));
     match answer(a, "")? {
+        None if a.name == "pg_get_function_sqlbody" && a.context.has_source() && has_no_body()? => Ok(Value::Null),
         None if a.integer(0)? < FIRST_USER_OID || has_gaps(a) => Err(unasked(a)),
         found => Ok(found.flatten().value()),
     }
