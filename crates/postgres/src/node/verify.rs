@@ -5,7 +5,7 @@
 //! WAL, so it makes one, and answers `VerifyAt` with the position that matches, and then the tables.
 //!
 //! And it sums each table whole, since the source does not sort keys as we do. If updates have grown one of its rows
-//! beyond what a replica reads, the answer is not a sum but that table alone, with the state that a copy would give it.
+//! beyond what a replica reads, or it has been rewritten since the snapshot, the answer is not a sum but that table alone, with the state that a copy would give it.
 
 use freshet_net::peer::{Broken, Link, Message};
 use freshet_stream::verify::{PATIENCE, add_row};
@@ -23,7 +23,7 @@ use crate::slot::SlotSnapshot;
 use crate::{Interruption, Obstacle, Result, Source};
 
 const READERS: usize = 4;
-/// At finding a moment when no table is being altered.
+/// At finding a moment when no table is being altered. The last attempt skips those that are.
 const ATTEMPTS_MAX: usize = 10;
 
 impl Node {
@@ -50,7 +50,7 @@ impl Node {
 
     /// A snapshot of the source, the position that matches it, and the tables that replicas have there.
     async fn snapshot(&self) -> Result<(SlotSnapshot, Lsn, Catalog)> {
-        for _ in 0..ATTEMPTS_MAX {
+        for attempt in 1..=ATTEMPTS_MAX {
             let snapshot = SlotSnapshot::take(&self.source).await?;
             let mut released = self.released.subscribe();
             let released = released.wait_for(|it| it.passed >= snapshot.lsn).await.expect("the node holds the sender");
@@ -58,7 +58,7 @@ impl Node {
             if released.catalog.is_hidden() {
                 return Err(Interruption::Reconnect("it is being copied afresh; try again once that has ended".into()));
             }
-            if let Some(at) = released.position_of(snapshot.lsn).filter(|_| is_settled) {
+            if let Some(at) = released.position_of(snapshot.lsn).filter(|_| is_settled || attempt == ATTEMPTS_MAX) {
                 return Ok((snapshot, at, released.catalog.clone()));
             }
         }
@@ -76,6 +76,7 @@ impl Node {
         let share_bytes = self.status.budget.share_bytes;
         let site = Site::new(self.shell.env.clone(), source.clone(), share_bytes, None);
         let mut copier = Copier::at(&site, snapshot, targets, READERS);
+        let skipped = |state| Ok(Message::Tables(vec![Table { state, ..table.clone() }]));
         let (mut summed, mut scratch) = Default::default();
         loop {
             match copier.next().await? {
@@ -84,30 +85,30 @@ impl Node {
                     change.and_then(|(_, change)| add_row(&mut summed, table, (change.key, change.row), &mut scratch))
                 })?,
                 Copied::Failed(_, Failure::Unfit(Obstacle { reason, remedy })) => {
-                    let mut table = table.clone();
-                    table.state = TableState::SetAside { reason, remedy };
-                    return Ok(Message::Tables(vec![table]));
+                    return skipped(TableState::SetAside { reason, remedy });
                 }
                 Copied::Failed(_, Failure::Altered(reason) | Failure::Passing(reason)) => {
-                    return Err(Interruption::Reconnect(format!("cannot read table {}: {reason}", table.name)));
+                    return skipped(TableState::Copying { reason });
                 }
                 Copied::Done(_) => break,
             }
         }
         for it in with_rows {
-            check_types(source, &it.schema).await?;
+            if !has_same_types(source, &it.schema).await? {
+                return skipped(TableState::Copying { reason: "one of its types is changing".into() });
+            }
         }
         Ok(Message::Summed(summed))
     }
 }
 
 /// The source prints a value by its type as that is now, whatever the snapshot.
-async fn check_types(source: &Source, then: &TableSchema) -> Result<()> {
+async fn has_same_types(source: &Source, then: &TableSchema) -> Result<bool> {
     let may_change =
         |it: &&Attribute| !it.is_left_out() && matches!(it.ty(), Type::Opaque(_)) && !it.type_parts.is_empty();
     let columns: Vec<_> = then.columns.iter().filter(may_change).collect();
     if columns.is_empty() {
-        return Ok(());
+        return Ok(true);
     }
     let schemas = schemas_over_any_link(&mut Connection::for_sql(&source.server).await?, source).await?;
     let now = schemas.iter().filter(|it| it.oid == then.oid).flat_map(|it| it.columns.iter());
@@ -115,10 +116,7 @@ async fn check_types(source: &Source, then: &TableSchema) -> Result<()> {
         now.clone()
             .any(|it| it.number == then.number && then.type_parts.iter().all(|part| it.type_parts.contains(part)))
     };
-    match columns.iter().all(is_unchanged) {
-        true => Ok(()),
-        false => Err(Interruption::Reconnect(format!("a type in table {} is changing; try again", then.name()))),
-    }
+    Ok(columns.iter().all(is_unchanged))
 }
 
 /// The source is not kept busy for an asker who has gone.

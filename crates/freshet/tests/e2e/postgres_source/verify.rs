@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use super::{ORDERS, Trio, many_orders};
+use crate::harness::link::{Link, State};
 use crate::harness::{assert_mentions, sql};
 use crate::verify::verify_nodes;
 
@@ -51,4 +52,23 @@ async fn a_change_that_the_stream_cannot_reveal_is_found() {
     let differing: Vec<_> = report.lines().filter_map(|line| line.strip_prefix("  ")?.split(' ').next()).collect();
     assert_eq!((agree, differing), (false, vec!["seas"]), "{report}");
     assert_mentions(&report, &["freshet source recopy"]);
+}
+
+#[tokio::test]
+async fn a_table_that_is_emptied_after_the_snapshot_is_skipped_and_the_others_are_compared() {
+    let mut trio = Trio::start(&format!("{ORDERS} {} CREATE TABLE staging (id int PRIMARY KEY)", many_orders(0))).await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.restart().await;
+    // No table is read until the replica has reached the snapshot.
+    link.set(State::Cut);
+    let emptying = async {
+        for _ in 0..6 {
+            trio.run("SELECT pg_sleep(0.5)").await;
+            trio.run("TRUNCATE staging; INSERT INTO staging VALUES (1)").await;
+        }
+        link.set(State::Open);
+    };
+    let ((), (agree, report)) = tokio::join!(emptying, verify(&trio, &["--allow-skipped"]));
+    assert!(agree && report.contains(" 20000 "), "{report}");
 }
