@@ -6,7 +6,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{Node, assert_mentions, error_of, sql};
+use crate::harness::{LEAST_REPLICA, Node, assert_mentions, error_of, sql};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, v text)";
 const CROWD: usize = 600;
@@ -152,5 +152,26 @@ fn a_budget_that_cannot_be_kept_is_refused() {
         (Role::Replica, ["--query-memory", "1MB", "--upstream", "127.0.0.1:1"], "32MB"),
     ] {
         assert_mentions(&error_of(&mut Node::new(role, &flags).command()), &[flags[0], least]);
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_empties_a_wide_table_before_each_batch_fits_on_the_primary_and_the_replica() {
+    let primary = Node::primary(&["--memory", "256MB"]).await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let replica = Node::replica(&[&decoder], LEAST_REPLICA).await;
+    let (job, columns) =
+        (primary.connect().await, String::from_iter((0..500).map(|it| format!(", attribute_{it} text"))));
+    sql(&job, &format!("CREATE TABLE staging (id int PRIMARY KEY {columns})")).await;
+    sql(&job, "BEGIN").await;
+    for batch in 0..3000 {
+        sql(&job, &format!("TRUNCATE staging; INSERT INTO staging VALUES ({batch})")).await;
+    }
+    assert_within_budget(&replica).await;
+    sql(&job, "SAVEPOINT last; TRUNCATE staging; ROLLBACK TO last; INSERT INTO staging VALUES (0); COMMIT").await;
+    replica.catch_up_with(&primary).await;
+    for node in [&primary, &replica] {
+        assert_eq!(sql(&node.connect().await, "SELECT id FROM staging ORDER BY id").await, ["0", "2999"]);
+        assert_within_budget(node).await;
     }
 }

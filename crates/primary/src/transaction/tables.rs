@@ -1,10 +1,11 @@
 //! The table locks that a transaction holds and the definitions that it has made, as a list of steps.
 //! A savepoint is a length of that list.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_types::database::TableLock;
-use freshet_types::{Lsn, SqlResult, Table};
+use freshet_types::{Lsn, SqlResult, Table, TableId};
 
 use crate::locks::LockerId;
 use crate::locks::deadlock::Wanted;
@@ -14,7 +15,23 @@ use crate::node::Node;
 enum Step {
     /// Noted before the lock is granted, so that a wait that is given up is released like a lock.
     Lock(Request),
-    Define(String, Option<Arc<Table>>),
+    Define(String, Option<Definition>),
+}
+
+/// A job may empty a table any number of times, and each time only its id changes. Those steps share one `Table`.
+struct Definition {
+    like: Arc<Table>,
+    id: TableId,
+}
+
+impl Definition {
+    fn table(&self) -> Arc<Table> {
+        if self.like.id == self.id {
+            self.like.clone()
+        } else {
+            Arc::new(Table { id: self.id, ..Table::clone(&self.like) })
+        }
+    }
 }
 
 #[derive(Default)]
@@ -41,16 +58,27 @@ impl TableSteps {
 
     pub fn define(&mut self, name: &str, table: Option<Arc<Table>>) {
         assert!(self.holds(name, TableLock::Exclusive), "a name is locked before it is defined");
-        self.0.push(Step::Define(name.to_owned(), table));
+        let last = self.definitions().rev().find_map(|(defined, it)| it.filter(|_| defined == name));
+        let definition = table.map(|table| {
+            let shared = last.map(|last| Definition { like: last.like.clone(), id: table.id });
+            let is_same = |shared: &Definition| shared.table().to_catalog_row() == table.to_catalog_row();
+            shared.filter(is_same).unwrap_or(Definition { id: table.id, like: table })
+        });
+        self.0.push(Step::Define(name.to_owned(), definition));
     }
 
     /// The transaction's own definition of the name, if it has made one.
     pub fn defined(&self, name: &str) -> Option<Option<Arc<Table>>> {
-        self.definitions().rfind(|&(defined, _)| defined == name).map(|(_, table)| table.cloned())
+        self.definitions().rfind(|&(defined, _)| defined == name).map(|(_, it)| it.map(Definition::table))
     }
 
     pub fn commit(&self, node: &Node, at: Lsn) {
-        let definitions: Vec<_> = self.definitions().collect();
+        // The catalog notes every drop, even of a name that is defined again.
+        let drops = self.definitions().filter(|(_, it)| it.is_none()).map(|(name, _)| (name, None));
+        let mut last = BTreeMap::<&str, Option<&Definition>>::new();
+        last.extend(self.definitions());
+        let tables = Vec::from_iter(last.into_iter().filter_map(|(name, it)| Some((name, it?.table()))));
+        let definitions = Vec::from_iter(drops.chain(tables.iter().map(|(name, table)| (*name, Some(table)))));
         if !definitions.is_empty() {
             node.catalog.define(&definitions, at);
         }
@@ -64,7 +92,7 @@ impl TableSteps {
         }
     }
 
-    fn definitions(&self) -> impl DoubleEndedIterator<Item = (&str, Option<&Arc<Table>>)> {
+    fn definitions(&self) -> impl DoubleEndedIterator<Item = (&str, Option<&Definition>)> {
         self.0.iter().filter_map(|step| match step {
             Step::Define(name, table) => Some((name.as_str(), table.as_ref())),
             Step::Lock(_) => None,

@@ -23,6 +23,9 @@ const INDEXED_BYTES_MIN: u64 = 64 << 10;
 /// One step reads so many definitions, and measures so many small tables.
 const NAMES_READ: usize = 256;
 const TABLES_MEASURED: usize = 32;
+/// A job may redefine one table any number of times. Only a rollback can bring back an earlier version, and the
+/// key is read again until the job has ended.
+const OPEN_VERSIONS_MAX: usize = 4;
 
 #[derive(Default)]
 pub struct Definitions {
@@ -141,7 +144,7 @@ pub fn catalog_keys(shared: &Shared) -> Result<BTreeSet<Vec<u8>>, Fault> {
     Ok(keys)
 }
 
-/// The definitions under a key that show now or may come to, and whether only the first kind is there.
+/// The definitions under a key that show now or are the likeliest to, and whether only the first kind is there.
 pub fn live_definitions(shared: &Shared, key: &[u8]) -> Result<(Vec<Arc<Table>>, bool), Fault> {
     let (pin, target) = (shared.visibility.readers.pin(), Target::new(TableId::CATALOG, key, Lsn::MAX));
     let (mut versions, mut tables, mut is_settled) = (shared.read(Access::PassingRow), Vec::new(), true);
@@ -150,9 +153,12 @@ pub fn live_definitions(shared: &Shared, key: &[u8]) -> Result<(Vec<Arc<Table>>,
         let version = Stored::decode(entry)?;
         let status = versions.statuses.of(&version);
         if status != VersionStatus::Void && version.op != Op::Lock {
-            // A definition that does not decode is for its readers to report.
-            tables.extend(Table::from_catalog_row(version.row).ok().filter(|_| version.op != Op::Delete).map(Arc::new));
-            if is_committed_by(status, pin.lsn) {
+            let shows = is_committed_by(status, pin.lsn);
+            if version.op != Op::Delete && (shows || tables.len() < OPEN_VERSIONS_MAX) {
+                // A definition that does not decode is for its readers to report.
+                tables.extend(Table::from_catalog_row(version.row).ok().map(Arc::new));
+            }
+            if shows {
                 break;
             }
             is_settled = false;
