@@ -47,7 +47,11 @@ pub fn claim(data: &Path, role: Role) -> anyhow::Result<()> {
 /// This is all of an upgrade, since old files are read as they are. Each step is one rename, and the
 /// next start repeats whatever a crash has left undone.
 pub fn raise_version(env: &Env, data: &Path) -> anyhow::Result<()> {
-    Ok(READ_FIRST.iter().try_for_each(|name| control::raise_version(env, &data.join(name)))?)
+    let raise = || match READ_FIRST.iter().try_for_each(|name| control::raise_version(env, &data.join(name))) {
+        Err(fault) if fault.is_full_disk() => Err(io::ErrorKind::StorageFull.into()),
+        raised => Ok(raised),
+    };
+    Ok(once_there_is_room(data, raise)??)
 }
 
 /// A forgotten flag must not open a node that has had credentials.

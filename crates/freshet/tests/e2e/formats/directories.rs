@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_directory, files, pair, record};
 use super::{RELEASED, is_recording, samples};
-use crate::harness::{Node, assert_mentions, error_of, freshet, output_of, sql};
+use crate::harness::{Machine, Node, Setting, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 #[tokio::test]
 async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
@@ -108,4 +108,17 @@ async fn a_directory_of_another_version_is_refused_and_left_as_it_is() {
             assert_eq!(fs::read(node.data.join(&file)).unwrap(), fs::read(sample.join(&file)).unwrap());
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_is_full_at_its_first_start_on_this_release_waits_for_room() {
+    let mut replica = Node::new(Role::Replica, &["--upstream", "127.0.0.1:1"]);
+    copy_directory(&samples("disk", RELEASED[0]).join("replica"), &replica.data);
+    fs::write(replica.data.join("lock"), "").unwrap();
+    let machine = Machine::under(&mut replica, &[(Setting::NoInodes, 1)]);
+    replica.start();
+    let is_waiting = || replica.log().contains("starts once there is room");
+    wait_for("its complaint", async || (is_waiting() || replica.has_ended()).then_some(())).await;
+    machine.set(Setting::NoInodes, 0);
+    replica.wait_until("has opened its stream", |status| status.received.is_some()).await;
 }
