@@ -65,7 +65,7 @@ pub async fn vacuum(access: &TaskAccess) -> Result<(), Fault> {
     retire(access).await?;
     let bounds = access.with(|shared| Ok(shared.visibility.bounds()))?;
     let copying = access.with(|shared| tables_being_copied(shared, bounds.horizon))?;
-    moves::fill_in(access, bounds.horizon, &copying).await?;
+    moves::fill_in(access, &bounds, &copying).await?;
     let folded = segments::tend(access, &bounds, &copying).await?;
     for (table, work) in access.with(|shared| Ok(shared.metadata_writer().vacuum_work(&bounds)))? {
         if !copying.contains(&table) {
