@@ -6,7 +6,8 @@
 //! entry in the transaction table.
 //!
 //! The exception is one table's [copy](freshet_types::copy), which no other table should wait for. If that is not yet
-//! staged, the applier goes on, and commits it after whichever frame finds it staged.
+//! staged, the applier goes on, and commits it after whichever frame finds it staged. But it waits for the ranges of a fresh
+//! copy of all tables: readers stand still during that anyway, and must not be switched to tables that lack rows.
 
 use std::mem::take;
 use std::ops::Range;
@@ -18,13 +19,16 @@ use freshet_env::WorkerPool;
 use freshet_log::Next;
 use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
+use freshet_types::mirror::Mirror;
 use freshet_types::showing::Showing;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid};
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::kept_copies::Shelf;
 use crate::node::Node;
 use crate::passing::Passing;
+use crate::source_history::has_source_rows;
 use crate::staging::Staging;
 
 /// During a backlog, the snapshot moves after about this many bytes of changes.
@@ -107,7 +111,11 @@ impl Applier {
             }
             if disowning_from == Some(start) {
                 self.publish().await?;
-                self.node.keep_copy_of(&self.store);
+                // Readers go on seeing the lost views, functions and rights until the fresh copy has ended.
+                if self.node.parts.read().answering().is_some() || has_source_rows(&self.store) {
+                    self.node.raise_doubt();
+                }
+                self.node.keep_copy_of(&self.store, Shelf::Kept)?;
             }
             if matches!(located.record, Record::StreamCommit { .. } | Record::StreamAbort { .. }) {
                 self.store.announce(end)?;
@@ -175,7 +183,7 @@ impl Applier {
         let (mut progress, mut waiting_since) = (self.staging.watch(), None);
         while !self.is_staged(xid, last)? {
             self.publish().await?;
-            if self.store.defer_commit(commit)? {
+            if !self.is_of_hidden_copy(xid)? && self.store.defer_commit(commit)? {
                 self.deferred.push(commit);
                 return Ok(());
             }
@@ -186,6 +194,12 @@ impl Applier {
         }
         self.node.activity.lock().awaited = None;
         self.store.commit(xid, at)
+    }
+
+    /// The tables of a fresh copy get their definitions and oids only in the commit that switches to them.
+    fn is_of_hidden_copy(&self, xid: Xid) -> Result<bool, Fault> {
+        let table = self.store.table_copied_by(xid)?;
+        Ok(table.is_some_and(|table| !matches!(Mirror::table_oid(table, &self.store.snapshot()), Ok(Some(_)))))
     }
 
     /// A copy commits here only after its record is published, so that no replay meets it committed elsewhere.

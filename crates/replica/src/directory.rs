@@ -6,6 +6,7 @@
 //! stream/      the commit log and the spools
 //! seeds/       checkpoints on their way to other replicas
 //! kept/        stores with commits that the source may have lost
+//! outdated/    the last store, until the source is known to have lost nothing while it was replaced
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -13,10 +14,10 @@ use std::sync::Arc;
 
 use freshet_env::Env;
 use freshet_log::control;
-use freshet_store::{Store, StoreOptions};
+use freshet_store::{Snapshot, Store, StoreOptions};
 use freshet_stream::{Stream, StreamOptions};
 use freshet_types::database::IndexSource;
-use freshet_types::{DatabaseId, Fault, RecoveryPoint};
+use freshet_types::{DatabaseId, Fault, Lsn, RecoveryPoint};
 use serde::{Deserialize, Serialize};
 use tracing::debug;
 
@@ -86,6 +87,12 @@ impl DataDirectory {
         Store::open(&self.env, &self.store(current), self.store).map(|store| self.configured(store))
     }
 
+    /// See [`Store::open_at`].
+    pub fn open_store_at(&self, current: &CurrentStore, lsn: Lsn) -> Result<(Store, Snapshot), Fault> {
+        let (store, snapshot) = Store::open_at(&self.env, &self.store(current), self.store, lsn)?;
+        Ok((self.configured(store), snapshot))
+    }
+
     pub fn create_store(&self, current: &CurrentStore, at: &RecoveryPoint) -> Result<Store, Fault> {
         let store = Store::create(&self.env, &self.store(current), at.applied, self.store)?;
         at.history.terms().iter().try_for_each(|&term| store.begin_term(term))?;
@@ -116,6 +123,13 @@ impl DataDirectory {
     pub fn open_stream(&self, current: &CurrentStore, store: &Store) -> Result<Stream, Fault> {
         match Stream::open(&self.env, &self.stream(), self.stream)? {
             Some((stream, _)) if stream.database() == current.database && stream.oldest_served() <= store.applied() => {
+                // RocksDB takes a MANIFEST that has lost its end for a torn write, and opens what was there before.
+                if store.history().terms().is_empty() && stream.tip_at(store.applied()).term.is_some() {
+                    return Err(Fault::DamagedStore(format!(
+                        "{}: it has lost its terms",
+                        self.store(current).display()
+                    )));
+                }
                 Ok(stream)
             }
             _ => {

@@ -1,26 +1,30 @@
 //! When PostgreSQL may have lost commits, a replica can hold the last copy of them. So before it gives
-//! up those rows, it keeps its store as it stands, for a person to read with `freshet replica --salvage`.
+//! up those rows, it keeps its store, for a person to read with `freshet replica --salvage`.
 //!
 //! ```text
-//! kept/<seconds since 1970>-<position>/   a data directory of its own, with a store and no stream
+//! kept/<seconds since 1970>-<position>/       a data directory of its own, with a store and no stream
+//! outdated/<seconds since 1970>-<position>/   the same, of a store that is merely being replaced
 //! ```
 //!
 //! A copy is made of hard links, so it takes room only as the replica moves on from those files.
 //!
-//! Invariant: no copy is the reason for a full disk. The oldest go once less than twice the reserve is
-//! free, or when a base backup needs their room, but only if that helps. Otherwise there may be up to
-//! [`COPIES_MAX`]. Failing to keep one never stops the replica.
+//! Invariant: only a person removes a copy from `kept`, and a store that cannot be kept is not given up.
+//!
+//! Invariant: a copy leaves `outdated` only for `kept`, or with a vouch that the source has all its commits.
+//! The source may be lost at any moment before the next store is whole, even while the replica is down.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use freshet_env::Env;
 use freshet_log::control;
-use freshet_store::Store;
-use freshet_types::{DatabaseId, Fault};
+use freshet_net::status::describe_kept_copy;
+use freshet_store::{Snapshot, Store};
+use freshet_types::database::View;
+use freshet_types::{Comparison, DatabaseId, Fault, History, Lsn, Tip};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
@@ -28,27 +32,69 @@ use tracing::warn;
 use crate::ReplicaOptions;
 use crate::directory::{COPY, CurrentStore, STORES};
 
-const KEPT: &str = "kept";
 /// An empty file in a kept copy. It is written last, so a directory without it is not whole.
 const MARK: &str = "kept-copy";
-/// A restart of the source that merely lacks proof makes a copy too, and must not push out a real loss.
-const COPIES_MAX: usize = 64;
-/// Between two looks at the disk's room, and at what a person has removed, while there is a copy.
+/// The control file with a copy's [`Contents`]. Copies of formats 7 and 8 have none.
+const CONTENTS: &str = "contents";
+/// Between two looks at what a person has removed, while there is a copy.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
+
+/// Why a copy is made, which decides where it lies.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Shelf {
+    /// The source may have lost some of its commits.
+    Kept,
+    /// The source had all its commits when last heard of.
+    Outdated,
+}
+
+/// The commits that a copy shows. Its store may have later ones.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    through: Lsn,
+    history: History,
+}
+
+impl Contents {
+    fn tip(&self) -> Tip {
+        self.history.tip(self.through)
+    }
+
+    fn include(&self, tip: Tip) -> bool {
+        tip.lsn <= self.through && self.history.compare(self.through, tip) == Comparison::Same
+    }
+}
 
 pub(crate) struct KeptCopies {
     env: Env,
     data: PathBuf,
     inherited_files: &'static [&'static str],
-    /// Held while a copy is made or removed.
-    changing: Mutex<()>,
-    /// The whole copies' directories, oldest first.
+    /// The whole copies in `outdated`, and where each ends. Held while any copy is made, moved or removed.
+    outdated: Mutex<Vec<(PathBuf, Option<Tip>)>>,
+    /// The whole copies in `kept`, oldest first.
     listed: watch::Sender<Vec<PathBuf>>,
+}
+
+/// What is to become of an outdated copy.
+pub(crate) enum Fate {
+    Undecided,
+    Keep,
+    Remove,
 }
 
 /// Whether `data` is a whole kept copy.
 pub(crate) fn is_kept_copy(env: &Env, data: &Path) -> bool {
     env.disk.list(data).is_ok_and(|names| names.iter().any(|name| name == MARK))
+}
+
+/// The commit at which the kept copy in `data` is to be read. `None` is its store's end.
+pub(crate) fn position_of(env: &Env, data: &Path) -> Option<Lsn> {
+    contents_of(env, data).map(|contents| contents.through)
+}
+
+/// A copy whose file is damaged is as good as one that has none.
+fn contents_of(env: &Env, dir: &Path) -> Option<Contents> {
+    control::read(env, &dir.join(CONTENTS)).ok()?
 }
 
 impl KeptCopies {
@@ -57,85 +103,83 @@ impl KeptCopies {
             env: env.clone(),
             data: options.data.clone(),
             inherited_files: options.inherited_files,
-            changing: Mutex::default(),
+            outdated: Mutex::default(),
             listed: watch::Sender::default(),
         }
     }
 
-    /// The copies' directories, oldest first.
+    /// The kept copies' directories, oldest first.
     pub fn list(&self) -> Vec<PathBuf> {
         self.listed.borrow().clone()
     }
 
-    /// Keeps what the store shows now, if the disk has room, and says so in the log. Blocks.
-    pub fn keep(&self, store: &Store, database: DatabaseId) {
-        let _changing = self.changing.lock();
-        self.look();
-        let position = format!("-{:X}", store.applied().0);
-        // After a crash, the replica comes to the same place again.
-        if self.list().iter().any(|dir| dir.to_string_lossy().ends_with(&position)) {
-            return;
-        }
-        let dir = self.data.join(KEPT).join(format!("{:010}{position}", self.env.clock.now().0 / 1_000_000));
-        match self.make(&dir, store, database) {
-            Ok(()) => warn!("{}", freshet_net::status::describe_kept_copy(&dir.display().to_string())),
-            Err(fault) => warn!("the source may have lost commits, and no copy of them can be kept: {fault}"),
-        }
-        self.look();
-        // A clock that was set back may have made the new copy seem the oldest.
-        for old in self.list().iter().filter(|old| **old != dir).rev().skip(COPIES_MAX - 1) {
-            self.remove(old, "there are later ones");
-        }
+    /// Where the last outdated copy ends, if there is one.
+    pub fn outdated_tip(&self) -> Option<Tip> {
+        self.outdated.lock().last()?.1
     }
 
-    /// Removes the oldest copies until `bytes` more fit beside the reserve, unless they never would.
-    pub fn make_room(&self, bytes: u64) {
-        let _changing = self.changing.lock();
-        for dir in self.list() {
-            let Ok(space) = self.env.disk.space(&self.data) else { return };
-            let lacking_bytes = self.env.room.reserve_bytes().saturating_add(bytes).saturating_sub(space.free_bytes);
-            if lacking_bytes == 0 || lacking_bytes > self.own_bytes() {
-                return;
+    /// Keeps what `view` shows of the store, unless a kept copy has come further in the same log. That is so
+    /// when the replica comes to a loss again after a crash, or is fed an old stream. Blocks.
+    pub fn keep(&self, store: &Store, view: &Snapshot, database: DatabaseId, shelf: Shelf) -> Result<(), Fault> {
+        let mut outdated = self.outdated.lock();
+        self.look(&mut outdated);
+        let contents = Contents { through: view.lsn(), history: store.history().through(view.lsn()) };
+        let is_kept =
+            self.list().iter().filter_map(|dir| contents_of(&self.env, dir)).any(|it| it.include(contents.tip()));
+        if is_kept || outdated.iter().any(|(_, tip)| *tip == Some(contents.tip())) {
+            return Ok(());
+        }
+        let name = format!("{:010}-{:X}", self.env.clock.now().0 / 1_000_000, view.lsn().0);
+        let dir = self.shelf(shelf).join(name);
+        self.make(&dir, store, database, &contents)?;
+        if shelf == Shelf::Kept {
+            warn!("{}", describe_kept_copy(&dir.display().to_string()));
+        }
+        self.look(&mut outdated);
+        Ok(())
+    }
+
+    /// Keeps or removes each outdated copy, as `judge` says of its end. Blocks, if there is one.
+    pub fn settle_outdated(&self, judge: impl Fn(Tip) -> Fate) -> Result<(), Fault> {
+        let (disk, mut outdated) = (&self.env.disk, self.outdated.lock());
+        for (dir, tip) in outdated.clone() {
+            match tip.map_or(Fate::Keep, &judge) {
+                Fate::Undecided => continue,
+                // The mark goes first, so that half a copy is never taken for one. The next look removes the rest.
+                Fate::Remove => control::remove(&self.env, &dir.join(MARK))?,
+                // A person may have removed it.
+                Fate::Keep if !is_kept_copy(&self.env, &dir) => {}
+                Fate::Keep => {
+                    let shelf = self.shelf(Shelf::Kept);
+                    let kept = shelf.join(dir.file_name().expect("it was listed by its name"));
+                    let moved = disk.create_dir(&shelf).and_then(|()| disk.rename(&dir, &kept));
+                    moved.and_then(|()| disk.sync_dir(&shelf)).map_err(Fault::disk(&kept))?;
+                    warn!("{}", describe_kept_copy(&kept.display().to_string()));
+                }
             }
-            self.remove(&dir, "the disk is short of room");
+            self.look(&mut outdated);
         }
+        Ok(())
     }
 
-    /// What removing all copies would free. Files of one name and size are taken for links to one file.
-    fn own_bytes(&self) -> u64 {
-        let in_copies: BTreeSet<_> = self.list().iter().flat_map(|dir| self.store_files(dir)).collect();
-        in_copies.difference(&self.store_files(&self.data)).map(|(_, bytes)| bytes).sum()
-    }
-
-    /// The name and size of each file of the stores in a data directory.
-    fn store_files(&self, data: &Path) -> BTreeSet<(String, u64)> {
-        let (disk, stores, mut files) = (&self.env.disk, data.join(STORES), BTreeSet::new());
-        for store in disk.list(&stores).unwrap_or_default().into_iter().map(|name| stores.join(name)) {
-            for name in disk.list(&store).unwrap_or_default() {
-                files.extend(disk.open(&store.join(&name)).and_then(|file| file.size()).map(|bytes| (name, bytes)));
-            }
-        }
-        files
-    }
-
-    /// Keeps the list true, and the copies from filling the disk.
+    /// Keeps the list true.
     pub async fn tend(&self) -> Infallible {
         loop {
-            {
-                let _changing = self.changing.lock();
-                self.look();
-            }
-            // Logs begin to give up what they retain at the first, and a full disk takes work again at the second.
-            self.make_room(self.env.room.reserve_bytes());
-            self.make_room(self.env.room.reserve_bytes() / 4);
+            self.look(&mut self.outdated.lock());
             let _ = self.listed.subscribe().wait_for(|listed| !listed.is_empty()).await;
             sleep(LOOK_PERIOD).await;
         }
     }
 
-    fn make(&self, dir: &Path, store: &Store, database: DatabaseId) -> Result<(), Fault> {
+    fn shelf(&self, shelf: Shelf) -> PathBuf {
+        self.data.join(match shelf {
+            Shelf::Kept => "kept",
+            Shelf::Outdated => "outdated",
+        })
+    }
+
+    fn make(&self, dir: &Path, store: &Store, database: DatabaseId, contents: &Contents) -> Result<(), Fault> {
         let disk = &self.env.disk;
-        self.env.room.check_fits(self.env.room.reserve_bytes())?;
         let current = CurrentStore { database, store: Path::new(STORES).join("0") };
         store.checkpoint(&dir.join(&current.store))?;
         disk.sync_dir(&dir.join(STORES)).map_err(Fault::disk(dir))?;
@@ -143,34 +187,60 @@ impl KeptCopies {
         for name in present.iter().filter(|name| self.inherited_files.contains(&name.as_str())) {
             disk.link(&self.data.join(name), &dir.join(name)).map_err(Fault::disk(dir))?;
         }
+        control::write(&self.env, &dir.join(CONTENTS), contents)?;
         control::write(&self.env, &dir.join(COPY), &current)?;
         disk.create(&dir.join(MARK)).and_then(|_| disk.sync_dir(dir)).map_err(Fault::disk(dir))
     }
 
+    fn look(&self, outdated: &mut Vec<(PathBuf, Option<Tip>)>) {
+        let with_tip = |dir: PathBuf| (dir.clone(), contents_of(&self.env, &dir).map(|contents| contents.tip()));
+        *outdated = self.whole_copies(Shelf::Outdated).into_iter().map(with_tip).collect();
+        self.listed.send_replace(self.whole_copies(Shelf::Kept));
+    }
+
     /// Lists the whole copies, and removes those that were never finished. Other names are left alone.
-    fn look(&self) {
+    fn whole_copies(&self, shelf: Shelf) -> Vec<PathBuf> {
         let is_ours = |name: &String| {
             let is_hex = |digits| u64::from_str_radix(digits, 16).is_ok();
             name.split_once('-').is_some_and(|(time, position)| time.len() == 10 && is_hex(time) && is_hex(position))
         };
-        let (kept, mut whole) = (self.data.join(KEPT), Vec::new());
-        for name in self.env.disk.list(&kept).unwrap_or_default().into_iter().filter(is_ours) {
-            let dir = kept.join(name);
+        let (shelf, mut whole) = (self.shelf(shelf), Vec::new());
+        for name in self.env.disk.list(&shelf).unwrap_or_default().into_iter().filter(is_ours) {
+            let dir = shelf.join(name);
             // One that cannot be listed just now may well be whole.
             match self.env.disk.list(&dir) {
                 Ok(names) if !names.iter().any(|name| name == MARK) => drop(self.env.disk.remove_dir(&dir)),
                 _ => whole.push(dir),
             }
         }
-        self.listed.send_replace(whole);
+        whole
     }
+}
 
-    fn remove(&self, dir: &Path, why: &str) {
-        // The mark goes first, so that half a copy is never taken for one.
-        match self.env.disk.remove(&dir.join(MARK)).and_then(|()| self.env.disk.remove_dir(dir)) {
-            Ok(()) => warn!("removed the kept copy {}, because {why}", dir.display()),
-            Err(cause) => tracing::debug!("cannot remove the kept copy {}: {cause}", dir.display()),
-        }
-        self.look();
+#[cfg(test)]
+mod tests {
+    use freshet_env::sim::World;
+    use freshet_store::EngineKind;
+    use freshet_types::{RecoveryPoint, Term};
+
+    use super::*;
+    use crate::directory::DataDirectory;
+
+    #[test]
+    fn an_earlier_state_of_a_kept_log_is_not_kept_again_but_another_log_is() {
+        World::run(1, async |world| {
+            let options =
+                ReplicaOptions { engine: EngineKind::Simulated, ..ReplicaOptions::new("/data".into(), vec![]) };
+            let env = world.machine("replica").env();
+            let (directory, copies) = (DataDirectory::new(&env, &options), KeptCopies::new(&env, &options));
+            let count_after = |(end, id)| {
+                let mut point = RecoveryPoint::at(Lsn::FIRST + end);
+                point.history.push(Term { start: Lsn::FIRST, id });
+                let store = directory.create_store(&directory.next_store(DatabaseId(1)), &point).unwrap();
+                copies.keep(&store, &store.snapshot(), DatabaseId(1), Shelf::Kept).unwrap();
+                copies.list().len()
+            };
+            assert_eq!([(900, 1), (500, 1), (600, 2), (950, 1)].map(count_after), [1, 1, 2, 3]);
+        });
     }
 }

@@ -1,6 +1,7 @@
 //! What a replica's tasks share, and how much it lets its lanes bring in.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use freshet_env::Env;
 use freshet_net::peer::RouteId;
@@ -21,7 +22,7 @@ use crate::directory::DataDirectory;
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
-use crate::source_history::{SourceHistory, has_source_rows, may_answer_for_a_table};
+use crate::source_history::SourceHistory;
 use crate::staleness::Staleness;
 
 /// However small `--retain` is, this much may wait to be applied, unless the whole node is smaller still.
@@ -45,7 +46,11 @@ pub(crate) struct Node {
     pub database: Mutex<Option<DatabaseId>>,
     /// The tip of the store on disk, while that is closed and waits to be replaced by a newer.
     pub outdated: Mutex<Option<Tip>>,
+    /// The disk has been full since a store was last found outdated.
+    pub has_met_full_disk: AtomicBool,
     pub source_history: SourceHistory,
+    /// How often [`Node::raise_doubt`] has been called. It changes only while `parts` is locked for writing.
+    pub doubts: watch::Sender<u64>,
     /// The latest that covered all that the replica held.
     pub vouch: LatestVouch,
     pub parts: RwLock<Parts>,
@@ -81,14 +86,11 @@ pub(crate) struct Parts {
     pub outdated_view: Option<Snapshot>,
     /// Of the store, or of the stopgap while there is no store.
     pub passing: Option<Passing>,
+    /// A position of the store's by which the copy of all tables had ended. Its rows may come later.
+    pub copied_by: Arc<OnceLock<Lsn>>,
 }
 
 impl Parts {
-    pub fn stop_answering(&mut self) {
-        self.is_ready = false;
-        self.end_stopgap();
-    }
-
     /// Its snapshots would keep its room.
     pub fn end_stopgap(&mut self) {
         (self.stopgap, self.outdated_view) = (None, None);
@@ -152,7 +154,9 @@ impl Node {
             has_upstream: watch::Sender::new(false),
             options,
             database: Mutex::default(),
+            has_met_full_disk: AtomicBool::new(false),
             source_history: SourceHistory::default(),
+            doubts: watch::Sender::default(),
             vouch: LatestVouch::default(),
             parts: RwLock::default(),
             activity: Mutex::default(),
@@ -172,12 +176,13 @@ impl Node {
         }
     }
 
-    /// Call this before the store gives up rows that PostgreSQL may have lost.
-    pub fn keep_copy_of(&self, store: &Store) {
-        let database = *self.database.lock();
-        if let Some(database) = database.filter(|_| has_source_rows(store) && may_answer_for_a_table(store)) {
-            self.kept_copies.keep(store, database);
-        }
+    /// For a sign that what readers see may be lost. The replica must become ready again, and no snapshot that
+    /// was taken before is read any more.
+    pub fn raise_doubt(&self) {
+        let mut parts = self.parts.write();
+        parts.is_ready = false;
+        parts.end_stopgap();
+        self.doubts.send_modify(|count| *count += 1);
     }
 
     /// About what lies beyond the store.
@@ -245,7 +250,6 @@ impl Consumer for Node {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::time::Duration;
 
     use freshet_env::sim::World;

@@ -1,5 +1,5 @@
-//! Brings a stopped replica's store as far as its own stream goes, with no upstream. It is for `freshet restore`: the
-//! store's files are some seconds behind what the replica had received and shown.
+//! Brings a replica's store as far as its own stream goes, with no upstream. It is for `freshet restore` and for kept
+//! copies: the store's files are some seconds behind what the replica had received and shown.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,20 +31,29 @@ pub async fn replay(env: &Env, options: ReplicaOptions) -> Result<Replayed, Faul
     let empty = || Fault::Setup("that replica has no whole store; choose another directory".into());
     let current = node.directory.current_store()?.ok_or_else(empty)?;
     let store = node.directory.open_store(&current)?;
-    let shortfall = match node.directory.open_stream(&current, &store) {
-        Ok(stream) => apply_all(&node, &stream, &store).await,
-        Err(fault) => Err(fault),
-    };
-    let shortfall = match shortfall {
-        Err(damage @ Fault::Damaged { .. }) => Some(damage.to_string()),
-        other => other?,
-    };
+    let shortfall = apply_own_stream(&node, &store).await?;
     let time = node.activity.lock().heartbeat;
     Ok(Replayed { database: current.database, store, time, shortfall })
 }
 
+/// Opens the node's stream, which must be closed, and applies all of it that is whole. Returns why the store stops
+/// short of its end, if it does.
+pub(crate) async fn apply_own_stream(node: &Arc<Node>, store: &Store) -> Result<Option<String>, Fault> {
+    let Some(current) = node.directory.current_store()? else { return Ok(None) };
+    let shortfall = match node.directory.open_stream(&current, store) {
+        Ok(stream) => apply_all(node, &stream, store).await,
+        Err(fault) => Err(fault),
+    };
+    node.activity.lock().awaited = None;
+    match shortfall {
+        Err(damage @ Fault::Damaged { .. }) => Ok(Some(damage.to_string())),
+        other => other,
+    }
+}
+
 async fn apply_all(node: &Arc<Node>, stream: &Stream, store: &Store) -> Result<Option<String>, Fault> {
     stream.salvage_spools()?;
+    node.activity.lock().awaited = None;
     let (staging, mut tasks) = Staging::start(node, stream, store);
     let (pool, workers) = WorkerPool::start(&node.env, "applier-worker", Priority::Normal);
     let applying = applier::apply(node.clone(), stream.clone(), store.clone(), staging, pool);

@@ -16,10 +16,15 @@ impl Passing {
         Showing::is_within_stretch(&store.snapshot()).unwrap_or(true).then(Passing::default)
     }
 
+    /// Readers see this snapshot until a mark moves them.
+    pub fn held_at(shown: Snapshot) -> Passing {
+        Passing { shown: Some(shown), held: None }
+    }
+
     /// Unless the mark is `Prove`, the store must have been published up to it.
     pub fn follow(passing: &mut Option<Passing>, mark: Showing, store: &Store) {
         match (mark, &mut *passing) {
-            (Showing::Hold, None) => *passing = Some(Passing { shown: Some(store.snapshot()), held: None }),
+            (Showing::Hold, None) => *passing = Some(Passing::held_at(store.snapshot())),
             (Showing::Hold, Some(within)) => within.held = Some(store.snapshot()),
             (Showing::Prove, Some(within)) => within.shown = within.held.take().or(within.shown.take()),
             (Showing::Prove, None) => {}

@@ -83,7 +83,7 @@ impl Reads {
 #[async_trait]
 impl Database for Reads {
     fn begin(&self, isolation: Isolation) -> SqlResult<Box<dyn Transaction>> {
-        self.when_ready(|_| Box::new(Reading { reads: self.clone(), isolation, view: None }) as _)
+        self.when_ready(|_| Box::new(Reading { reads: self.clone(), isolation, view: None, doubts: 0 }) as _)
     }
 
     fn is_replica(&self) -> bool {
@@ -110,9 +110,10 @@ impl Database for Reads {
     /// A decoder goes on in the same log when its source has lost commits, so their terms stay in
     /// the history. What tells them apart is that they lie before a withdrawal.
     fn term_at(&self, lsn: Lsn) -> SqlResult<Option<u64>> {
-        let is_withdrawn = self.0.source_history.withdrawn().is_some_and(|withdrawn| lsn <= withdrawn.lsn);
-        let term = self.when_ready(|store| store.history().tip(lsn).term)?;
-        Ok(term.filter(|_| !is_withdrawn).map(|term| term.id))
+        let history = &self.0.source_history;
+        let term =
+            self.when_ready(|store| store.history().tip(lsn).term.filter(|_| !history.may_have_lost(store, lsn)))?;
+        Ok(term.map(|term| term.id))
     }
 
     /// After a record that fills its page, `pg_current_wal_insert_lsn()` is past the next page's header
@@ -129,13 +130,8 @@ impl Database for Reads {
     }
 
     fn check_has_used(&self, lsn: Lsn) -> SqlResult<()> {
-        let is_leapt_over = self.0.parts.read().store.as_ref().is_some_and(|it| it.history().has_leapt_over(lsn));
-        if !is_leapt_over || self.0.source_history.is_behind_postgres() {
-            return Ok(());
-        }
-        let message = format!("LSN {lsn} is not of the history that this replica holds");
-        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-            .with_hint("A restore has lost that commit, or this replica follows another restore than your primary."))
+        let store = self.0.parts.read().store.clone().filter(|_| !self.0.source_history.is_behind_postgres());
+        store.map_or(Ok(()), |store| store.history().check_has_used(lsn))
     }
 
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
@@ -195,16 +191,27 @@ struct Reading {
     isolation: Isolation,
     /// Kept only under REPEATABLE READ.
     view: Option<Arc<dyn View>>,
+    /// [`Node::doubts`], just before that was taken.
+    doubts: u64,
 }
 
 impl ReadOnly for Reading {
     fn snapshot(&mut self) -> SqlResult<Arc<dyn View>> {
-        if let Some(view) = &self.view {
-            return Ok(view.clone());
+        if self.isolation == Isolation::ReadCommitted {
+            return Ok(Arc::new(self.reads.shown()?));
         }
-        let view: Arc<dyn View> = Arc::new(self.reads.shown()?);
-        self.view = (self.isolation == Isolation::RepeatableRead).then(|| view.clone());
-        Ok(view)
+        let doubts = *self.reads.0.doubts.borrow();
+        match &self.view {
+            Some(view) if doubts == self.doubts => Ok(view.clone()),
+            // The code is that of a conflict with recovery on PostgreSQL's standbys, which clients retry.
+            Some(_) => Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "this transaction's snapshot is withdrawn")
+                .with_detail("The source may have lost commits that it shows.")
+                .with_hint("Begin the transaction again.")),
+            None => {
+                self.doubts = doubts;
+                Ok(self.view.insert(Arc::new(self.reads.shown()?)).clone())
+            }
+        }
     }
 
     fn forget_snapshot(&mut self, is_used: bool) -> bool {

@@ -4,17 +4,21 @@ use std::sync::Arc;
 
 use freshet_net::peer::Broken;
 use freshet_store::Store;
-use freshet_types::Fault;
+use freshet_types::{Fault, Lsn};
 
+use crate::kept_copies;
 use crate::node::Node;
+use crate::passing::Passing;
 
-/// Opens the copy's store, and has the node answer from all of it.
+/// Opens the copy's store, and has the node answer from the commit at which that was kept.
 pub(crate) fn open(node: &Node) -> Result<Store, Fault> {
     let incomplete = || Fault::Setup("that kept copy has lost its files; use another replica's".into());
-    let store = node.directory.open_store(&node.directory.current_store()?.ok_or_else(incomplete)?)?;
+    let current = node.directory.current_store()?.ok_or_else(incomplete)?;
+    let position = kept_copies::position_of(&node.env, &node.options.data).unwrap_or(Lsn::MAX);
+    let (store, view) = node.directory.open_store_at(&current, position)?;
     let mut parts = node.parts.write();
-    // Not `Parts::open`, which would hide the last commits if they lie in a stretch that is passed over.
-    (parts.store, parts.is_ready) = (Some(store.clone()), true);
+    // Not `Parts::open`, which would show nothing if the last commits lie in a stretch that is passed over.
+    (parts.store, parts.passing, parts.is_ready) = (Some(store.clone()), Some(Passing::held_at(view)), true);
     node.trouble.report("it serves a kept copy, and follows nobody".into());
     Ok(store)
 }

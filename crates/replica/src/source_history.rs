@@ -4,8 +4,9 @@
 //! obeyed. That is most likely fed by an old primary.
 //!
 //! Invariant: once a decoder has withdrawn our stream, no query is answered until a later session has caught up with the
-//! source, or has disowned our rows. One that has caught up has either proved the history, or copied all tables. So it is too once an upstream that is in a later
-//! session cannot continue our stream, and does not vouch for it: it may never have had ours.
+//! source. That has either proved the history, or copied all tables. So it is too once an upstream that seems to be in a later
+//! session cannot continue our stream, and does not vouch for it. But positions do not order two histories, so that
+//! upstream may be the stale one. Our own session then catches up with the source again, which lifts the withdrawal.
 //!
 //! A replica that is a whole session behind cannot tell whether the stream that is withdrawn is its own. It stops answering
 //! once for each, until it has caught up.
@@ -16,8 +17,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use freshet_net::peer::{Broken, ProgressReport};
 use freshet_store::Store;
 use freshet_stream::Stream;
-use freshet_types::database::View;
-use freshet_types::{Comparison, KeyRange, Lsn, SourcePosition, SqlResult, Table, TableId, TableState, Tip};
+use freshet_types::{Comparison, Lsn, SourcePosition, Tip};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 const REMEMBERED_MAX: usize = 64;
@@ -29,6 +30,8 @@ pub(crate) struct SourceHistory {
     withdrawn: watch::Sender<Option<Tip>>,
     /// The withdrawals that upstreams have reported, latest first. A change is signalled for one that is a session ahead of us.
     reported: watch::Sender<VecDeque<Tip>>,
+    /// The position by which a withdrawal was last [lifted](SourceHistory::admit).
+    lifted_at: Mutex<Option<Tip>>,
     /// The upstream that last refused our stream did not show that the source has all of it.
     is_refused_unvouched: AtomicBool,
 }
@@ -66,22 +69,6 @@ pub(crate) fn has_source_rows(store: &Store) -> bool {
     matches!(SourcePosition::passed_in(&store.snapshot()), Ok(Some(passed)) if passed > Lsn::ZERO)
 }
 
-/// Whether any rows of the store can be read. None can from a loss until the fresh copy after it has ended. A parent
-/// streams even then, and answers only if its children do.
-pub(crate) fn may_answer_for_a_table(store: &Store) -> bool {
-    let search = || -> SqlResult<bool> {
-        let mut catalog = store.snapshot().scan(TableId::CATALOG, &KeyRange::default())?;
-        while let Some((_, row)) = catalog.next()? {
-            let table = Table::from_catalog_row(row)?;
-            if table.children.is_empty() && matches!(table.state, TableState::Streaming | TableState::Altering) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    };
-    search().unwrap_or(true)
-}
-
 /// Whether the report is of a later session than `tip`, and does not show that the source has kept all up to there.
 fn has_gone_on_unvouched(report: &ProgressReport, tip: Tip) -> bool {
     let Some(term) = tip.term.filter(|term| term.start < report.term_start) else { return false };
@@ -116,7 +103,9 @@ impl SourceHistory {
             self.hear_of(timeline)?;
         }
         self.check_upstream(address)?;
-        let Some(tip) = report.withdrawn else { return Ok(()) };
+        // Only a replica, which has a route, can be mistaken.
+        let is_mistaken = |tip: &Tip| !report.route.is_empty() && self.is_lifted(*tip);
+        let Some(tip) = report.withdrawn.filter(|tip| !is_mistaken(tip)) else { return Ok(()) };
         let (ours, comparison) = (stream.tip(), stream.compare(tip));
         if comparison != Comparison::Forked {
             self.reported.send_if_modified(|known| {
@@ -153,6 +142,12 @@ impl SourceHistory {
         let is_withdrawn = report.withdrawn.is_some_and(|withdrawn| withdrawn.term == tip.term);
         report.timeline.is_some_and(|timeline| self.hear_of(timeline).is_ok())
             && (is_withdrawn || has_gone_on_unvouched(report, tip))
+    }
+
+    /// Whether the report withdraws some of the log that ends at `tip`, or a later part.
+    pub fn tells_of_loss(&self, report: &ProgressReport, tip: Tip) -> bool {
+        let is_since = |withdrawn: Tip| tip.term.is_some_and(|term| term.start < withdrawn.lsn);
+        report.withdrawn.is_some_and(is_since) && self.puts_in_doubt(report, tip)
     }
 
     pub fn withdraw(&self, tip: Tip) {
@@ -194,12 +189,39 @@ impl SourceHistory {
         self.withdrawn.borrow().is_some_and(|withdrawn| tip.term.is_none_or(|term| term.start < withdrawn.lsn))
     }
 
-    /// Whether a session since the last withdrawal has disowned the store's rows, so that it shows none until a fresh copy.
-    pub fn has_disowned(&self, store: &Store) -> bool {
-        let (Some(term), Some(withdrawn)) = (store.tip().term, self.withdrawn()) else { return false };
-        let snapshot = store.snapshot();
-        (withdrawn.lsn..snapshot.lsn()).contains(&term.start)
-            && matches!(SourcePosition::of(&snapshot), Ok(Some(position)) if position.passed == Lsn::ZERO)
+    /// Whether the store's commit at `lsn` lies before a withdrawal of its own log.
+    pub fn may_have_lost(&self, store: &Store, lsn: Lsn) -> bool {
+        let known = Vec::from_iter(self.reported.borrow().iter().copied().chain(*self.withdrawn.borrow()));
+        let (history, end) = (store.history(), store.tip().lsn);
+        known.into_iter().any(|tip| lsn <= tip.lsn && history.compare(end, tip) == Comparison::Same)
+    }
+
+    /// The withdrawal that [`SourceHistory::admit`] may lift, for a question that is asked after this call.
+    pub fn standing_withdrawal(&self) -> Option<Tip> {
+        *self.withdrawn.borrow()
+    }
+
+    /// Whether the replica may answer once it shows `position`, which a decoder has given after it has caught up
+    /// with the source. If the very term that `standing` withdraws has done that since, it is still running,
+    /// and that withdrawal was some replica's mistake: it had met a node of an earlier history.
+    pub fn admit(&self, position: Tip, standing: Option<Tip>) -> bool {
+        if standing.is_some_and(|it| it.term == position.term && it.lsn <= position.lsn) {
+            self.withdrawn.send_if_modified(|known| {
+                if known.take_if(|known| Some(*known) == standing).is_some() {
+                    *self.lifted_at.lock() = Some(position);
+                }
+                false
+            });
+            self.reported.send_if_modified(|known| {
+                known.retain(|&tip| !self.is_lifted(tip));
+                false
+            });
+        }
+        !self.is_withdrawn(position)
+    }
+
+    fn is_lifted(&self, withdrawn: Tip) -> bool {
+        self.lifted_at.lock().is_some_and(|at| at.term == withdrawn.term && withdrawn.lsn < at.lsn)
     }
 
     /// Returns once a withdrawal that comes after this call bears on the store, or may.

@@ -122,6 +122,11 @@ impl Staleness {
         }
     }
 
+    /// For a store that replaces another. It may be of another history, and so never reach the positions that are known.
+    pub fn forget_all_but_applied(&self, store: &Store) {
+        self.samples.send_modify(|samples| samples.taken.retain(|sample| store.has_applied(sample.position)));
+    }
+
     /// Notes that the decoder has spent another [`STALE_AFTER`] without reaching the open question's moment.
     pub fn note_lag(&self) {
         self.samples.send_modify(|samples| samples.decoders_lag += STALE_AFTER);
@@ -135,8 +140,9 @@ impl Samples {
         self.taken.push_back(sample);
     }
 
+    /// How many samples lead up to the last that is applied. One of another history never is, and hides no later one.
     fn passed(&self, is_applied: impl Fn(Tip) -> bool) -> usize {
-        self.taken.iter().take_while(|sample| is_applied(sample.position)).count()
+        self.taken.iter().rposition(|sample| is_applied(sample.position)).map_or(0, |last| last + 1)
     }
 
     /// For a statement that `began` then.

@@ -13,7 +13,7 @@ use crate::node::{Node, Parts};
 
 impl Node {
     pub fn status(&self) -> NodeStatus {
-        let (Parts { stream, store, is_ready, .. }, activity) =
+        let (Parts { stream, store, is_ready, copied_by, .. }, activity) =
             (self.parts.read().clone(), self.activity.lock().clone());
         let applied = store.as_ref().map_or(Lsn::ZERO, Store::applied);
         let staged = |xid: Xid| store.as_ref().and_then(|store| store.staged(xid)).map_or(xid.0, |it| it.through);
@@ -67,6 +67,13 @@ impl Node {
         if let (true, count @ 1..) = (status.ready, uncopied.count()) {
             (status.ready, status.cause) =
                 (false, Some(format!("the first copy has yet to bring {count} of its tables")));
+        }
+        // That copy's commits come before their rows. A later copy of one table does not count.
+        if let Some(store) = store.as_ref().filter(|_| status.ready) {
+            let copied_by = *copied_by.get_or_init(|| store.applied());
+            if store.snapshot().lacks_copies_committed_by(copied_by) {
+                (status.ready, status.cause) = (false, Some("it is still storing the rows of a copy".into()));
+            }
         }
         status.tables.refused_columns = troubled.into_iter().flat_map(|table| table.refused_columns).collect();
         let indexes = self.options.indexes.iter().zip(&snapshot);

@@ -33,6 +33,10 @@ pub(crate) async fn watch(node: &Node) -> Infallible {
 
 /// Opens the store that a base backup has brought, and decides what answers until that has caught up.
 pub(crate) fn hand_over(node: &Node, new: &Store) {
+    let old = node.parts.read().stopgap.clone();
+    if old.is_some_and(|old| is_behind_postgres(&old) && !new.has_applied(old.tip())) {
+        node.raise_doubt();
+    }
     let mut parts = node.parts.write();
     let shown = parts.shown();
     let old = parts.stopgap.take().filter(|old| new.has_applied(old.tip()));
@@ -78,7 +82,7 @@ async fn keep_asking(node: &Node, address: &str) -> Infallible {
                 .await
             {
                 Ok(_) | Err(Broken::Peer(_)) => {}
-                Err(_) => node.parts.write().end_stopgap(),
+                Err(_) => node.raise_doubt(),
             }
         }
         sleep(QUESTION_PAUSE).await;

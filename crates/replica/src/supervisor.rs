@@ -12,27 +12,25 @@
 //! | the primary is on another history | nothing: the replica stops answering, and waits for a person |
 //! | the disk fails | nothing: the node halts |
 //!
-//! A store that may have commits which PostgreSQL has lost is [kept](crate::kept_copies) before it goes.
+//! A store that may have commits which PostgreSQL has lost is [kept](crate::last_copy) before it goes.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_env::{Priority, Task, WorkerPool};
-use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE, Reach, WhileBehind};
+use freshet_net::peer::{Broken, FULL_DISK_PAUSE, RETRY_PAUSE};
 use freshet_net::status::CopyProgress;
 use freshet_store::Store;
 use freshet_stream::{RestartPositions, Stream, role_names};
-use freshet_types::database::View;
-use freshet_types::{Fault, Lsn, Tip};
+use freshet_types::{Fault, Lsn};
 use futures::future::join_all;
-use tracing::info;
+use tracing::{info, warn};
 
+use crate::kept_copies::Shelf;
 use crate::node::{Node, Parts};
 use crate::staging::Staging;
-use crate::upstreams::HOPS_MAX;
-use crate::{applier, stopgap, upstreams};
+use crate::{applier, offline, readiness, stopgap, upstreams};
 
 /// A base backup that does not fit is asked for again, since the donor's store shrinks when a job is rolled back.
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
@@ -52,11 +50,18 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
         let mut attempt = Attempt { node: node.clone(), tasks: Vec::new() };
         let ended = node.stopping.run_until_cancelled(attempt.run()).await;
         let ended = attempt.end(ended.unwrap_or(Fault::Stopping.into())).await;
+        let kept = node.stopping.run_until_cancelled(keep_last_copy(&node, &ended)).await;
+        let ended = match kept {
+            Some(kept) => kept.map_or_else(Broken::from, |()| ended),
+            None if shelf_after(&node, &ended).is_some() => Fault::Stopping.into(),
+            None => ended,
+        };
         let is_refill = !matches!(ended, Broken::Peer(_));
         let close_store = || std::mem::take(&mut *node.parts.write()).store;
         let reason = match ended {
             Broken::Local(fault) if fault.is_full_disk() => {
                 node.trouble.report_full_disk(&fault);
+                node.has_met_full_disk.store(true, Relaxed);
                 if node.parts.read().outdated_view.is_some() {
                     node.parts.write().end_stopgap();
                 }
@@ -70,9 +75,7 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
                 if let Some(store) = close_outdated_store(&node) {
                     *node.outdated.lock() = Some(store.tip());
                     store.flush().or_else(Fault::unless_full_disk)?;
-                    if node.source_history.may_outdated_store_be_unique() {
-                        node.keep_copy_of(&store);
-                    }
+                    node.has_met_full_disk.store(false, Relaxed);
                     store.retire();
                 }
                 format!("taking a new base backup, because {why}")
@@ -85,14 +88,15 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
                 fault @ (Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) | Fault::Diverged(_)),
             ) => {
                 if matches!(fault, Fault::Diverged(_)) {
-                    node.parts.write().end_stopgap();
+                    node.raise_doubt();
                 }
                 // While the store waits to be replaced it is closed, so the fault is elsewhere.
                 if node.outdated.lock().is_none() || node.directory.current_store().is_err() {
                     let is_overruled = matches!(fault, Fault::Diverged(_));
                     let store = close_store();
-                    if let Some(store) = store.as_ref().filter(|_| is_overruled) {
-                        node.keep_copy_of(store);
+                    // Nobody would tell this store's readers of a loss any more.
+                    if node.source_history.is_behind_postgres() {
+                        node.raise_doubt();
                     }
                     store.iter().for_each(Store::retire);
                     // Even a store that is wrong gives way to no other history: it may have the last of those commits.
@@ -114,6 +118,41 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
         node.trouble.alarm(reason);
         tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
     }
+}
+
+/// Where a copy of the store belongs, if an attempt that has `ended` so gives up sound rows of PostgreSQL's.
+fn shelf_after(node: &Node, ended: &Broken) -> Option<Shelf> {
+    match ended {
+        _ if !node.source_history.is_behind_postgres() => None,
+        Broken::Local(Fault::Diverged(_)) => Some(Shelf::Kept),
+        Broken::TooOld(_) | Broken::Local(Fault::TooFarBehind(_)) => {
+            Some(if node.source_history.may_outdated_store_be_unique() { Shelf::Kept } else { Shelf::Outdated })
+        }
+        _ => None,
+    }
+}
+
+/// Keeps the store that is about to be given up. After a crash, commits that it has shown are only in its stream
+/// until it is ready again, so those are applied first.
+async fn keep_last_copy(node: &Arc<Node>, ended: &Broken) -> Result<(), Fault> {
+    let store = node.parts.read().store.clone();
+    let Some((shelf, store)) = shelf_after(node, ended).zip(store) else { return Ok(()) };
+    if matches!(ended, Broken::Local(Fault::Diverged(_))) {
+        node.raise_doubt();
+    }
+    if !node.parts.read().is_ready {
+        tokio::select! {
+            biased;
+            applied = offline::apply_own_stream(node, &store) => match applied {
+                Ok(None) => {}
+                Ok(Some(shortfall)) => warn!("the store is kept without the end of its stream: {shortfall}"),
+                Err(fault) if fault.is_full_disk() => return Err(fault),
+                Err(fault) => warn!("the store is kept without the end of its stream: {fault}"),
+            },
+            never = upstreams::heed_doubts(node) => match never {},
+        }
+    }
+    node.keep_copy_of(&store, shelf)
 }
 
 fn close_outdated_store(node: &Node) -> Option<Store> {
@@ -143,8 +182,8 @@ impl Attempt {
         let (pool, workers) = WorkerPool::start(&self.node.env, "applier-worker", Priority::Normal);
         self.tasks.extend(stagers.into_iter().chain(workers));
         self.spawn("applier", &stream, applier::apply(self.node.clone(), stream.clone(), store.clone(), staging, pool));
-        self.spawn("staleness", &stream, sample_positions(self.node.clone(), stream.clone(), store.clone()));
-        self.spawn("readiness", &stream, track_readiness(self.node.clone(), stream.clone(), store.clone()));
+        self.spawn("staleness", &stream, readiness::sample_positions(self.node.clone(), stream.clone(), store.clone()));
+        self.spawn("readiness", &stream, readiness::track(self.node.clone(), stream.clone(), store.clone()));
         tokio::select! {
             biased;
             damage = store.damaged() => damage.into(),
@@ -188,7 +227,6 @@ impl Attempt {
         // A job may have filled the disk through it, and nobody reads it any more to hear of the abort.
         Stream::destroy(&node.env, &node.directory.stream())?;
         let current = node.directory.next_store(database);
-        node.kept_copies.make_room(total_bytes);
         if let Err(full) = node.env.room.check_fits(total_bytes) {
             // Each request costs the donor a flush, so the next waits for room.
             drop(incoming);
@@ -221,6 +259,7 @@ impl Attempt {
         stream.note_store(store.history(), store.tip().lsn);
         node.directory.adopt(&current)?;
         *node.outdated.lock() = None;
+        node.staleness.forget_all_but_applied(&store);
         stopgap::hand_over(&node, &store);
         stopgap::remove_unused_stores(&node)?;
         let mut activity = node.activity.lock();
@@ -253,91 +292,4 @@ impl Attempt {
         self.node.activity.lock().base_backup = None;
         stream.and_then(|stream| stream.close()).map_or(ended, Broken::from)
     }
-}
-
-/// Waits for a decoder that lags, and calls `note_lag` each time that it says so.
-async fn ask_position(node: &Node, stream: &Stream, reach: Reach, note_lag: impl Fn() + Sync) -> Result<Tip, Broken> {
-    upstreams::ask_position(node, stream.database(), stream.tip(), HOPS_MAX, reach, WhileBehind::Wait(&note_lag)).await
-}
-
-async fn sample_positions(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
-    let ask = || ask_position(&node, &stream, Reach::Primary, || node.staleness.note_lag());
-    node.staleness.sample(&*node.env.clock, &store, ask).await
-}
-
-/// The replica answers from when it has caught up with the primary until it finds that on another history, or hears
-/// that its stream [is withdrawn](crate::source_history).
-async fn track_readiness(node: Arc<Node>, stream: Stream, store: Store) -> Result<(), Fault> {
-    let mut fork = stream.watch_fork();
-    let tracking = async {
-        let mut has_answered = false;
-        loop {
-            let withdrawal = node.source_history.next_withdrawal(&store);
-            if node.source_history.is_withdrawn(store.tip()) {
-                node.parts.write().stop_answering();
-                // After a crash the store may pass through an old loss again, before it answers.
-                if has_answered || node.source_history.is_withdrawn(stream.tip()) {
-                    let why = "the source may have lost commits that this replica holds; see the decoder";
-                    node.trouble.alarm(why.into());
-                }
-            }
-            tokio::select! {
-                biased;
-                _ = fork.wait_for(Option::is_some) => {}
-                () = withdrawal => {}
-                never = become_ready(&node, &stream, &store) => match never {},
-                never = resume_once_disowned(&node, &store), if has_answered => match never {},
-            }
-            has_answered = fork.borrow().is_none() && (has_answered || node.parts.read().is_ready);
-            node.parts.write().stop_answering();
-            let _ = fork.wait_for(Option::is_none).await;
-        }
-    };
-    let ask = async |tip| {
-        let answer =
-            upstreams::ask_position(&node, stream.database(), tip, HOPS_MAX, Reach::Source, WhileBehind::GiveUp).await;
-        if let Err(overruled @ Broken::Overruled(_)) = &answer {
-            stream.fail(Fault::Diverged(overruled.to_string()));
-            std::future::pending::<()>().await;
-        }
-        answer
-    };
-    let detecting = stream.detect_forks(&ask);
-    tokio::join!(tracking, detecting).0
-}
-
-/// Clients can then see why no table is read, as they can if that frame comes before the withdrawal.
-async fn resume_once_disowned(node: &Node, store: &Store) -> Infallible {
-    let mut applied = store.watch_applied();
-    while !node.parts.read().is_ready {
-        if node.source_history.has_disowned(store) {
-            node.parts.write().note_ready();
-        } else if applied.changed().await.is_err() {
-            break;
-        }
-    }
-    std::future::pending().await
-}
-
-async fn become_ready(node: &Node, stream: &Stream, store: &Store) -> Infallible {
-    let (target, asked) = loop {
-        let asked = node.env.clock.moment();
-        if let Ok(target) = ask_position(node, stream, Reach::Source, || ()).await {
-            let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
-            if store.has_applied(target) && !node.source_history.is_withdrawn(target) {
-                break (target, asked);
-            }
-        }
-        tokio::time::sleep(node.env.jittered(RETRY_PAUSE)).await;
-    };
-    // A base backup alone may reach the target, and would then be all that the replica ever showed.
-    let _ = node.has_upstream.subscribe().wait_for(|&has_one| has_one).await;
-    // Readers may be held far behind what has been applied, even at the empty store that a fresh copy has filled since.
-    let mut applied = store.watch_applied();
-    let is_target_shown = || node.parts.read().newest_shown().is_some_and(|shown| shown.lsn() >= target.lsn);
-    while !is_target_shown() && applied.changed().await.is_ok() {}
-    node.vouch_by_position(target, asked);
-    node.parts.write().note_ready();
-    info!(at = %target.lsn, "caught up with the primary; answering queries");
-    std::future::pending().await
 }

@@ -67,11 +67,20 @@ impl Readers {
         let (pins, floors) = (self.pins.lock(), self.floors.lock());
         let floors = floors.iter().filter_map(Weak::upgrade);
         let horizon = floors.fold(flushed.min(self.applied()), |horizon, floor| horizon.min(*floor));
-        let held = pins.iter().filter_map(Weak::upgrade).map(|pin| pin.lsn);
-        let mut readers: Vec<_> = held.filter(|&lsn| lsn < horizon).collect();
-        readers.sort();
-        Bounds { horizon, readers }
+        Bounds { horizon, readers: held_before(&pins, horizon) }
     }
+
+    /// The commits before `lsn` at which a snapshot is held, ascending.
+    pub fn held_before(&self, lsn: Lsn) -> Vec<Lsn> {
+        held_before(&self.pins.lock(), lsn)
+    }
+}
+
+fn held_before(pins: &[Weak<SnapshotPin>], end: Lsn) -> Vec<Lsn> {
+    let held = pins.iter().filter_map(Weak::upgrade).map(|pin| pin.lsn);
+    let mut readers: Vec<_> = held.filter(|&lsn| lsn < end).collect();
+    readers.sort();
+    readers
 }
 
 /// Every snapshot that exists or ever will, even after a crash, is one of `readers` or is at or after

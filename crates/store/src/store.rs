@@ -85,6 +85,18 @@ impl Store {
         Store::recover(env, dir, options, engine, visibility)
     }
 
+    /// Opens a checkpoint that was made while a snapshot at `lsn` was held, and gives that snapshot again.
+    /// If the store has not come so far, the snapshot is at its end.
+    pub fn open_at(env: &Env, dir: &Path, options: StoreOptions, lsn: Lsn) -> Result<(Store, Snapshot), Fault> {
+        let (engine, visibility) = open_engine(env, dir, options, false)?;
+        // Nothing is collected until recovery has ended.
+        let pin = visibility.readers.pin_past(lsn);
+        let store = Store::recover(env, dir, options, engine, visibility)?;
+        let snapshot =
+            if lsn < store.applied() { Snapshot::pinned(store.0.shared.clone(), pin) } else { store.snapshot() };
+        Ok((store, snapshot))
+    }
+
     fn recover(
         env: &Env,
         dir: &Path,
@@ -100,7 +112,7 @@ impl Store {
             history,
             announced,
             wide_rows,
-            transactions,
+            mut transactions,
             summaries,
             markers,
             left_over,
@@ -125,6 +137,7 @@ impl Store {
         visibility.flush_boundary.before_write(staged_below.max(mark.applied));
         visibility.flush_boundary.before_flush();
         wide_rows.into_iter().for_each(|rows| visibility.set_wide_rows(rows));
+        transactions.old_readers = visibility.readers.held_before(mark.applied).into();
         visibility.transactions.store(Arc::new(transactions));
         // Before anything is published, so that these are held from the very beginning.
         tables_with_moves.into_iter().for_each(|table| visibility.hold_for_move(table));
@@ -252,11 +265,16 @@ impl Store {
     /// If the transaction is a table's [copy](freshet_types::copy), notes that the log has committed it, and leaves it
     /// open. The caller may publish past it, and [commits](Store::commit) it at any later record, once it is staged.
     pub fn defer_commit(&self, commit: DeferredCommit) -> Result<bool, Fault> {
-        let is_copy = self.snapshot().copies()?.transactions.contains(&commit.xid);
+        let is_copy = self.table_copied_by(commit.xid)?.is_some();
         if is_copy {
             self.0.shared.metadata_writer().defer_commit(commit)?;
         }
         Ok(is_copy)
+    }
+
+    /// The table of which an open transaction brings [copied rows](freshet_types::copy), if it does.
+    pub fn table_copied_by(&self, xid: Xid) -> Result<Option<TableId>, Fault> {
+        Ok(self.snapshot().copies()?.transactions.get(&xid).copied())
     }
 
     /// The deferred commits that have been passed, and are still to be made. While there is one, the store can go on

@@ -217,8 +217,9 @@ impl Recovered {
         cursor.seek(&span().start);
         match cursor.entry()?.filter(|(key, _)| *key == Key::Format.encode()).map(|(_, format)| value(format)) {
             Some(Ok(version)) if DISK_VERSIONS_READ.contains(&version) => all.version = version,
+            None => return Err(Fault::DamagedStore("its own rows: it is half made, or has lost files".into())),
             _ => {
-                let problem = format!("the store is half made, or of a format later than {DISK_VERSION}");
+                let problem = format!("the store is of a format later than {DISK_VERSION}");
                 return Err(Fault::Setup(format!("{problem}; restore the directory from another copy")));
             }
         }

@@ -16,7 +16,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Lsn;
+use crate::{Lsn, SqlError, SqlResult, SqlState};
 
 /// One leader's time in office, or one session of a decoder with PostgreSQL, as its
 /// [`Record::Term`](crate::Record::Term) names it.
@@ -103,6 +103,16 @@ impl History {
     /// Whether a restore has left this position unused. Only another history can have given it out.
     pub fn has_leapt_over(&self, lsn: Lsn) -> bool {
         self.tip(lsn).term.is_some_and(|term| term.id >> 32 == Term::LEAP) && self.0.iter().all(|it| it.start != lsn)
+    }
+
+    /// Fails with `55000` for a position that the log [has leapt over](History::has_leapt_over).
+    pub fn check_has_used(&self, lsn: Lsn) -> SqlResult<()> {
+        if !self.has_leapt_over(lsn) {
+            return Ok(());
+        }
+        let message = format!("LSN {lsn} is not of the history that this replica holds");
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_hint("A restore has lost that commit, or this replica follows another restore than your primary."))
     }
 
     fn terms_before(&self, lsn: Lsn) -> &[Term] {

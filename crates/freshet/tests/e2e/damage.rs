@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use freshet_net::status::Role;
 
-use crate::harness::{Budgets, Chain, Node, assert_mentions, connect, sql, wait_for};
+use crate::harness::{Budgets, Chain, Node, Postgres, assert_mentions, connect, sql, wait_for};
 
 const TOTALS: &str = "SELECT count(*), sum(id), sum(ascii(md5(v))) FROM t";
 
@@ -231,5 +231,23 @@ async fn each_file_of_a_stream_is_fetched_again_when_a_follower_needs_it() {
             holder.wait_until(&format!("fetches {kind} again"), |status| status.totals.refills > 0).await;
             assert!(chain.agree_on(TOTALS).await[0].starts_with(&format!("{rows}|")));
         }
+    }
+}
+
+/// RocksDB takes that for a torn write, and opens the store as it was while it was being made.
+#[tokio::test]
+async fn a_young_replica_whose_manifest_has_lost_its_end_fills_itself_again() {
+    let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+    sql(&postgres.connect().await, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let mut decoder = Node::new(Role::Decoder, &["--source", &postgres.url()]);
+    decoder.restart().await;
+    let mut replica = Node::replica(&[&decoder], &[]).await;
+    for length in [170, 280, 400] {
+        replica.terminate().await;
+        let is_manifest = |file: &PathBuf| file.to_str().unwrap().contains("MANIFEST-");
+        let manifest = files(&replica.data.join("store")).into_iter().find(is_manifest).unwrap();
+        File::options().write(true).open(manifest).unwrap().set_len(length).unwrap();
+        replica.restart().await;
+        assert_eq!(sql(&replica.connect().await, "SELECT id FROM t").await, ["1"]);
     }
 }

@@ -58,7 +58,14 @@ impl Node {
         let is_emptied =
             !files.is_usable() && files.last_protections()?.is_some() && !self.succeeds_a_first_copy(files);
         let is_first_start = confirmed.is_none() && !files.is_usable() && !is_emptied;
-        if is_first_start || (self.decoders.is_empty() && !files.is_behind(confirmed)) {
+        if is_first_start {
+            return Ok(Verdict::GoOn);
+        }
+        if self.decoders.is_empty() && !files.is_behind(confirmed) {
+            // The slot lags, and stands still beside an open job. So after a start it does not prove that our disk is the latest.
+            if confirmed.is_some() && files.is_usable() && self.term.lock().is_none() {
+                self.go_on_from_replicas(files).await?;
+            }
             return Ok(Verdict::GoOn);
         }
         let mut partner = if was_partner_silent { None } else { self.ask_partner().await };
@@ -141,8 +148,8 @@ impl Node {
         }
     }
 
-    /// Before we empty a stream that the partner cannot continue. Only a partner can begin another, so if that one were lost
-    /// meanwhile, all tables would have to be copied. Returns whether the stream has grown.
+    /// Fetches what any living replica has beyond our stream, and returns whether that has grown. It also comes before we empty
+    /// a stream that the partner cannot continue: if that one were lost meanwhile, all tables would have to be copied.
     pub(super) async fn go_on_from_replicas(&self, files: &mut Files) -> Result<bool, Fault> {
         sleep_until(self.started_at + CALLS_WITHIN).await;
         let before = files.stream.received();

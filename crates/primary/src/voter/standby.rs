@@ -59,6 +59,10 @@ impl Database for Standby {
         Ok(self.store.history().tip(lsn).term.map(|term| term.id))
     }
 
+    fn check_has_used(&self, lsn: Lsn) -> SqlResult<()> {
+        self.store.history().check_has_used(lsn)
+    }
+
     async fn durable(&self, _: Lsn) -> SqlResult<()> {
         Ok(())
     }

@@ -121,8 +121,11 @@ impl Choice {
         }
         (own.commits, own.spools) = (ours.commits, ours.spools);
         let audible = self.upstreams.iter().filter(|upstream| upstream.is_audible(own.now));
-        let newest = audible.map(|upstream| upstream.report.commits).fold(own.commits, Lsn::max);
-        self.upstreams.iter_mut().for_each(|upstream| upstream.measure(own, newest));
+        // Positions do not order two histories. Between those, the youngest vouch decides.
+        let youngest = audible.clone().filter_map(|it| it.report.vouch.as_ref()).min_by_key(|vouch| vouch.age).cloned();
+        let is_superseded = |upstream: &Upstream| youngest.as_ref().is_some_and(|it| upstream.is_superseded_by(it));
+        let newest = audible.filter(|it| !is_superseded(it)).map(|it| it.report.commits).fold(own.commits, Lsn::max);
+        self.upstreams.iter_mut().for_each(|upstream| upstream.measure(own, newest, is_superseded(upstream)));
     }
 
     fn note_service(&mut self) {

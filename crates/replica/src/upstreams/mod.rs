@@ -85,6 +85,7 @@ async fn wait_for_room(node: &Node, stream: &Stream) {
 pub(crate) async fn heed_doubts(node: &Node) -> Infallible {
     let shown = || node.parts.read().answering().map(Store::tip).filter(|_| node.source_history.is_behind_postgres());
     let hear = |report, made_after| {
+        node.judge_outdated_copies(&report);
         let Some(tip) = shown() else { return };
         if !node.source_history.puts_in_doubt(&report, tip) {
             return node.hear_vouch(&report, made_after, tip);
@@ -93,11 +94,12 @@ pub(crate) async fn heed_doubts(node: &Node) -> Infallible {
         if node.parts.read().store.is_some() {
             node.source_history.withdraw(tip);
         }
-        node.parts.write().stop_answering();
+        node.raise_doubt();
     };
     let heed = async |address: &String| loop {
         let database = *node.database.lock();
-        if let Some(request) = shown().map(|tip| Request::Watch { follower: node.address(), tip })
+        let held = shown().or_else(|| node.kept_copies.outdated_tip());
+        if let Some(request) = held.map(|tip| Request::Watch { follower: node.address(), tip })
             && let Ok((link, _)) = peer::dial(&node.env, address, database, request).await
         {
             let Err(_) = hear_reports(&*node.env.clock, link, hear).await;
@@ -114,6 +116,7 @@ async fn watch(node: &Node, stream: &Stream, follower: &Follower, index: usize, 
         match node.source_history.hear(&node.options.upstreams[index], &report, stream) {
             Ok(()) => {
                 node.hear_vouch(&report, made_after, stream.tip());
+                node.judge_outdated_copies(&report);
                 choice.lock().on_report(index, report);
             }
             Err(_) => choice.lock().on_watch_broken(index),

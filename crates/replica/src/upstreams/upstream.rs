@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use freshet_net::peer::{ProgressReport, RouteId};
+use freshet_net::peer::{ProgressReport, RouteId, Vouch};
 use freshet_types::Lsn;
 
 /// Four progress reports, and eight of the primary's heartbeats.
@@ -20,6 +20,10 @@ const DETOUR_MAX: Duration = Duration::from_millis(1500);
 const OUTAGE_CREDIT_MAX: Duration = Duration::from_secs(5);
 /// Spools are measured once a second.
 const SPOOLS_LATE_AFTER: Duration = Duration::from_secs(3);
+/// Long enough for a relay that is well to get a new term's first frame, or to begin its base backup.
+const SUPERSEDED_AFTER: Duration = Duration::from_secs(5);
+/// An upstream with no vouch has just started, and gives way only to a vouch that is younger than this.
+const UNVOUCHED_AGE: Duration = Duration::from_secs(10);
 const FAILURES_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
 /// Best first.
@@ -32,6 +36,8 @@ pub(super) enum Grade {
     Failed,
     /// It has nothing new for us, and another has.
     Stuck,
+    /// Another has later word of the source, which leaves out its log.
+    Superseded,
     /// It gets the stream from us.
     Loop,
     Silent,
@@ -43,6 +49,7 @@ impl Grade {
             Grade::Fit | Grade::Failed => "that is preferred, and has been keeping up",
             Grade::Slow => "it has fallen behind",
             Grade::Stuck => "it has stopped getting commits",
+            Grade::Superseded => "the source has gone on without its stream",
             Grade::Loop => "it gets its own commits from this replica",
             Grade::Silent => "it has gone silent",
         }
@@ -70,6 +77,8 @@ pub(super) struct Upstream {
     /// To something that we lack.
     to_ours: Chase,
     to_our_spools: Chase,
+    /// When it was last not superseded.
+    in_history_at: Duration,
     /// When it last fell short of an upstream to return to.
     pub faltered_at: Duration,
     /// Of its lanes, lately.
@@ -89,6 +98,7 @@ impl Upstream {
             to_newest: Chase::default(),
             to_ours: Chase::default(),
             to_our_spools: Chase::default(),
+            in_history_at: Duration::ZERO,
             faltered_at: Duration::ZERO,
             failures: 0,
             failed_at: Duration::ZERO,
@@ -109,14 +119,26 @@ impl Upstream {
         self.heard_at.is_some_and(|at| now <= at + SILENT_AFTER)
     }
 
-    pub fn measure(&mut self, own: &Own, newest: Lsn) {
+    /// Whether the vouch is younger than the upstream's own, and does not name its last term.
+    pub fn is_superseded_by(&self, vouch: &Vouch) -> bool {
+        let last_term = |vouch: &Vouch| vouch.terms.iter().copied().find(|term| term.start == self.report.term_start);
+        let own = self.report.vouch.as_ref();
+        // Two histories may each begin a term at one position.
+        let is_named = last_term(vouch).is_some_and(|term| own.and_then(last_term).is_none_or(|own| own == term));
+        !is_named && !vouch.terms.is_empty() && vouch.age < own.map_or(UNVOUCHED_AGE, |own| own.age)
+    }
+
+    pub fn measure(&mut self, own: &Own, newest: Lsn, is_superseded: bool) {
+        if !is_superseded {
+            self.in_history_at = own.now;
+        }
         let ProgressReport { commits, spools, .. } = self.report;
         self.to_newest.advance(commits, newest, own.now);
         self.to_ours.advance(commits, newest.min(own.commits + 1), own.now);
         self.to_our_spools.advance(spools, own.spools, own.now);
         let is_late =
             own.now > self.to_ours.since + LATE_AFTER || own.now > self.to_our_spools.since + SPOOLS_LATE_AFTER;
-        if is_late || self.grade(own) != Grade::Fit {
+        if is_late || is_superseded || self.grade(own) != Grade::Fit {
             self.faltered_at = own.now;
         }
         if own.now > self.failed_at + FAILURES_FORGOTTEN_AFTER {
@@ -132,6 +154,8 @@ impl Upstream {
             Grade::Silent
         } else if self.report.route.contains(&own.route_id) {
             Grade::Loop
+        } else if own.now > self.in_history_at + SUPERSEDED_AFTER {
+            Grade::Superseded
         } else if own.now > self.to_ours.since + patience {
             Grade::Stuck
         } else if own.now > self.to_newest.since + patience && !self.report.is_relaying {

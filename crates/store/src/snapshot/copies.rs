@@ -1,6 +1,6 @@
 //! Which tables are [being copied](freshet_types::copy), for readers and for the vacuum.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_types::copy::{self, Copying};
 use freshet_types::{Fault, Lsn, Op, TableId, Xid};
@@ -11,6 +11,7 @@ use crate::combine::is_committed_by;
 use crate::engine::Access;
 use crate::layout::{self, Stored};
 use crate::shared::{Shared, VersionCursor};
+use crate::system::DeferredCommit;
 use crate::transactions::{TransactionTable, VersionStatus};
 
 /// A first copy names every table at once, and each commit to the catalog has the list read again.
@@ -22,8 +23,8 @@ pub struct Copies {
     tables: BTreeSet<TableId>,
     /// The tables after this one were too many to list, and are looked up.
     listed_through: Option<TableId>,
-    /// The transactions that bring copied rows, and so may be committed late.
-    pub transactions: BTreeSet<Xid>,
+    /// The transactions that bring copied rows, and so may be committed late. Each has its table.
+    pub transactions: BTreeMap<Xid, TableId>,
 }
 
 impl Copies {
@@ -36,7 +37,7 @@ impl Copies {
                 match copy::decode(key, row)? {
                     Copying::Table { table, by } => {
                         copies.tables.insert(table);
-                        copies.transactions.extend(by);
+                        copies.transactions.extend(by.map(|xid| (xid, table)));
                         if copies.tables.len() == TABLES_LISTED_MAX {
                             copies.listed_through = Some(table);
                             break;
@@ -44,7 +45,7 @@ impl Copies {
                     }
                     Copying::Range { table, by } if is_open_at(transactions, by, lsn) => {
                         copies.tables.insert(table);
-                        copies.transactions.insert(by);
+                        copies.transactions.insert(by, table);
                     }
                     Copying::Range { .. } => {}
                 }
@@ -58,6 +59,15 @@ impl Copies {
         let is_unlisted = self.listed_through.is_some_and(|last| table > last);
         Ok(self.tables.contains(&table)
             || is_unlisted && snapshot.row(TableId::COPIES, &table.0.to_be_bytes())?.is_some())
+    }
+}
+
+impl Snapshot {
+    /// Whether this snapshot still lacks a range of copied rows that the log had committed by `lsn`.
+    pub fn lacks_copies_committed_by(&self, lsn: Lsn) -> bool {
+        let is_passed = |(commit, _): &(DeferredCommit, _)| commit.at <= lsn;
+        let deferred = self.shared.metadata_writer().deferred_commits();
+        deferred.into_iter().filter(is_passed).any(|(_, status)| !status.has_ended_by(self.pin.lsn))
     }
 }
 

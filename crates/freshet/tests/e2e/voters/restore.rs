@@ -214,3 +214,27 @@ async fn what_cannot_be_restored_is_refused_with_the_reason() {
     assert_mentions(&error_of(&mut restore(&empty.data, &target.data)), &["no whole store"]);
     assert_mentions(&error_of(&mut target.command()), &["`freshet restore` did not finish"]);
 }
+
+#[tokio::test]
+async fn a_following_voter_refuses_a_position_that_the_restore_has_lost() {
+    let Cluster { group, decoder: _decoder, mut replica } = Cluster::start(1).await;
+    replica.terminate().await;
+    let client = group.voters[0].connect().await;
+    sql(&client, "CREATE TABLE lost (id int)").await;
+    let position = sql(&client, "SELECT pg_current_wal_insert_lsn()").await.remove(0);
+    drop(group);
+
+    let mut primary = Node::new(Role::Primary, &[]);
+    run(restore(&replica.data, &primary.data)).await;
+    primary.restart().await;
+    let mut follower = Node::new(Role::Primary, &["--voters", &primary.peer_address]);
+    follower.start();
+    primary.flags.extend(["--voters".into(), format!("{},{}", primary.peer_address, follower.peer_address)]);
+    primary.restart().await;
+    let mut add = freshet();
+    add.args(["voters", "add", &follower.peer_address, "--voters", &primary.peer_address]);
+    run(add).await;
+    follower.wait_until("is ready", |status| status.ready).await;
+    let refusal = follower.connect().await.simple_query(&format!("WAIT FOR LSN '{position}'")).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+}

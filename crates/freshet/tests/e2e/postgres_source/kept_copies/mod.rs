@@ -1,5 +1,7 @@
 //! A replica keeps what may be the last copy of commits that the source has lost.
 
+mod last_copies;
+
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -91,7 +93,7 @@ async fn a_second_loss_before_the_fresh_copy_has_ended_leaves_no_copy_that_canno
 }
 
 #[tokio::test]
-async fn the_oldest_go_beyond_the_bound_or_for_room_but_not_in_vain() {
+async fn none_is_removed_for_room_or_for_their_number() {
     let mut trio = Trio::start(ORDERS).await;
     let machine = Machine::under(&mut trio.replica, &[(Setting::DiskBytes, 1 << 40)]);
     trio.replica.flags.extend(["--reserve".into(), "10MB".into()]);
@@ -105,16 +107,18 @@ async fn the_oldest_go_beyond_the_bound_or_for_room_but_not_in_vain() {
         lose(&mut trio, &format!("INSERT INTO orders VALUES ({id}, 'lost')")).await;
     }
     let copies = kept_by(&trio.replica).await;
-    assert_eq!((copies.len(), &copies[0]), (64, &earlier[1]));
+    assert_eq!((copies.len(), &copies[0]), (65, &earlier[0]));
 
     fs::write(earlier[2].join("store/0/large"), vec![1; 30_000_000]).unwrap();
     machine.set(Setting::DiskBytes, 1 << 20);
-    trio.replica.wait_until("has made what room it can", |status| status.kept_copies.len() < 63).await;
-    assert!(!earlier[2].exists());
+    trio.replica.wait_until("waits for room", |status| status.cause.iter().any(|cause| cause.contains("full"))).await;
+    // The replica notices this at its next look at the copies.
+    fs::remove_dir_all(&earlier[0]).unwrap();
+    trio.replica.wait_until("has looked", |status| status.kept_copies.len() < 65).await;
     machine.set(Setting::DiskBytes, 1 << 40);
     trio.assert_returns("orders").await;
-    assert_eq!(kept_by(&trio.replica).await, copies[2..], "the others take too little to help");
-    assert_eq!(salvage(copies[62].clone(), "SELECT id FROM orders").await, ["1"]);
+    assert_eq!(kept_by(&trio.replica).await, copies[1..]);
+    assert_eq!(salvage(copies[63].clone(), "SELECT id FROM orders").await, ["1"]);
 }
 
 #[tokio::test]

@@ -1,0 +1,132 @@
+//! Whatever a replica is doing when the source is lost, every row that it has shown can be salvaged.
+
+use super::super::copies::FORGETFUL;
+use super::super::lost_in_restores::{LOST, put_back};
+use super::super::takeover::wait_until_it_forgets;
+use super::super::{ORDERS, Trio, decoder_at};
+use super::{kept_by, salvage};
+use crate::harness::link::{Link, State};
+use crate::harness::{sql, wait_for};
+
+/// What each kept copy answers, oldest first.
+async fn salvage_all(trio: &Trio, query: &str) -> Vec<String> {
+    let mut answers = Vec::new();
+    for copy in kept_by(&trio.replica).await {
+        answers.extend(salvage(copy, query).await);
+    }
+    answers
+}
+
+/// Has the replica miss more than the decoder retains. The link must outlive the story.
+async fn outdate(trio: &mut Trio, meanwhile: &str) -> (Link, tokio_postgres::Client) {
+    let link = Link::to(&trio.decoder.peer_address).await;
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.restart().await;
+    trio.assert_returns("orders").await;
+    link.set(State::Reset);
+    wait_until_it_forgets(trio).await;
+    let writer = trio.begin(meanwhile).await;
+    link.set(State::Open);
+    trio.replica.wait_until("has an empty store", |status| status.totals.base_backups == 1).await;
+    (link, writer)
+}
+
+#[tokio::test]
+async fn an_outdated_store_is_kept_if_the_source_is_lost_before_the_next_is_whole() {
+    for is_replica_killed in [false, true] {
+        // With `pgoutput`, an open writer holds up the empty store too.
+        let mut trio = Trio::start_with(ORDERS, &[&FORGETFUL[..], &["--read", "wal"]].concat()).await;
+        let backup = trio.back_up().await;
+        trio.run(LOST).await;
+        let _held = outdate(&mut trio, "INSERT INTO orders VALUES (2, 'open')").await;
+        if is_replica_killed {
+            trio.replica.kill();
+        }
+        trio.decoder.kill();
+        put_back(&mut trio, &backup).await;
+        trio.decoder.restart().await;
+        if is_replica_killed {
+            trio.replica.start();
+        }
+        trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty()).await;
+        assert_eq!(salvage_all(&trio, "SELECT note FROM orders").await, ["lost"]);
+        trio.assert_returns("orders").await;
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_left_of_it_once_the_next_is_whole() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {LOST}"), &FORGETFUL).await;
+    let _held = outdate(&mut trio, "SELECT").await;
+    trio.replica.wait_until("is ready", |status| status.ready).await;
+    let left = || std::fs::read_dir(trio.replica.data.join("outdated")).into_iter().flatten().count();
+    wait_for("the outdated copy to go", async || (left() == 0).then_some(())).await;
+    assert!(kept_by(&trio.replica).await.is_empty());
+}
+
+/// The decoder's positions are then beyond what the source's WAL allows, so it can send no frame.
+#[tokio::test]
+async fn a_store_is_kept_after_a_restore_that_goes_far_back() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    for _ in 0..7 {
+        trio.run(&"SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal();".repeat(10)).await;
+        trio.catch_up(&trio.replica).await;
+        trio.run("CHECKPOINT").await;
+    }
+    trio.run(LOST).await;
+    trio.decoder.restart().await;
+    trio.restore(&backup).await;
+    trio.decoder.start();
+    trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty()).await;
+    assert_eq!(salvage_all(&trio, "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn a_table_that_was_being_altered_is_kept_as_readers_last_saw_it() {
+    let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE events (id serial PRIMARY KEY, note text)")).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.assert_returns("orders").await;
+    trio.decoder.terminate().await;
+    let commits = trio.replica.status().await.totals.commits;
+    trio.run("ALTER TABLE orders ALTER id TYPE bigint").await;
+    let events = "INSERT INTO events (note) SELECT repeat('x', 1000) FROM generate_series(1, 100); COMMIT;";
+    trio.run(&format!("DO $$ BEGIN FOR i IN 1..400 LOOP {events} END LOOP; END $$")).await;
+    let link = Link::to(&trio.postgres.address).await;
+    link.set(State::Thin(1_000_000));
+    trio.decoder.flags = decoder_at(&link.address, &[]).flags.clone();
+    trio.decoder.start();
+    trio.replica.wait_until("is among the events", |status| status.totals.commits > commits + 10).await;
+    trio.decoder.kill();
+    assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["lost"]);
+
+    put_back(&mut trio, &backup).await;
+    link.set(State::Open);
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    let first = kept_by(&trio.replica).await.remove(0);
+    assert_eq!(salvage(first, "SELECT note FROM orders; SELECT count(*) FROM orders").await, ["lost", "1"]);
+}
+
+/// The store's files are put back by hand, as a crash leaves them if no flush has followed those commits.
+#[tokio::test]
+async fn commits_that_only_the_stream_has_after_a_crash_are_kept() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    let (stores, flushed) = (trio.replica.data.join("store"), trio.replica.data.with_extension("flushed"));
+    trio.replica.terminate().await;
+    crate::harness::output_of(std::process::Command::new("cp").arg("-a").args([&stores, &flushed]));
+    trio.replica.restart().await;
+    let orders = "INSERT INTO orders SELECT (i * 50 + g)::int8 * 48271 % 2147483647 FROM generate_series(1, 50) g";
+    trio.run(&format!("DO $$ BEGIN FOR i IN 1..16000 LOOP {orders}; COMMIT; END LOOP; END $$")).await;
+    trio.restore(&backup).await;
+    trio.replica.kill();
+    std::fs::remove_dir_all(&stores).unwrap();
+    std::fs::rename(flushed, stores).unwrap();
+
+    trio.decoder.wipe();
+    trio.decoder.restart().await;
+    trio.replica.restart().await;
+    assert_eq!(salvage_all(&trio, "SELECT count(*) FROM orders").await, ["800000"]);
+}

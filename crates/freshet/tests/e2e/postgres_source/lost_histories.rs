@@ -1,0 +1,148 @@
+//! After a restore of the source, a replica shows nothing of the lost history, and none of that history's positions
+//! keeps it from answering.
+
+use std::process::Command;
+
+use freshet_net::status::Role;
+
+use super::lost_in_restores::LOST;
+use super::promises::drop_slots;
+use super::{ORDERS, Trio, many_orders};
+use crate::harness::link::{Link, State};
+use crate::harness::{Node, assert_right_or_refused, output_of, rows_or_refusal, sql, wait_for};
+
+#[tokio::test]
+async fn an_open_transaction_reads_no_lost_commit() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT note FROM orders").await, ["lost"]);
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.replica.wait_until("has recovered", |status| !status.kept_copies.is_empty() && status.ready).await;
+    assert_right_or_refused(rows_or_refusal(&reader, "SELECT note FROM orders").await, &[], &["40001"]);
+    assert_eq!(sql(&reader, "ROLLBACK; SELECT count(*) FROM orders").await, ["0"]);
+}
+
+#[tokio::test]
+async fn a_lost_migration_does_not_show_during_the_fresh_copy() {
+    let mut trio = Trio::start(&format!("{ORDERS} CREATE VIEW prices AS SELECT 10")).await;
+    let backup = trio.back_up().await;
+    trio.run(&format!("CREATE OR REPLACE VIEW prices AS SELECT 0; {LOST}")).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    wait_for("the migration", async || (sql(&reader, "TABLE prices").await == ["0"]).then_some(())).await;
+    trio.restore(&backup).await;
+    let writer = trio.begin("LOCK orders IN ROW EXCLUSIVE MODE").await;
+    trio.decoder.start();
+    let copying = trio.decoder.wait_until("copies", |status| status.base_backup.is_some()).await;
+    trio.replica.wait_until("has followed", |status| status.position > copying.position).await;
+    assert_right_or_refused(rows_or_refusal(&reader, "TABLE prices").await, &["10"], &["57P03"]);
+    drop(writer);
+    trio.assert_returns("orders").await;
+    assert_eq!(sql(&reader, "TABLE prices").await, ["10"]);
+}
+
+/// Loses a commit, and the decoder's disk. Once that starts, its positions begin again, lower than they were.
+async fn lose_the_stream(trio: &mut Trio, before: impl AsyncFnOnce(&Trio)) {
+    let backup = trio.back_up().await;
+    trio.run(&format!("SELECT pg_switch_wal(); {LOST}")).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    before(trio).await;
+    trio.restore(&backup).await;
+    trio.decoder.wipe();
+    // Or the decoder would take a replica's stream.
+    drop_slots(&trio.postgres).await;
+}
+
+#[tokio::test]
+async fn max_staleness_passes_again_after_a_refill_from_another_history() {
+    let mut trio = Trio::start(ORDERS).await;
+    let reader = trio.replica.connect().await;
+    sql(&reader, "SET max_staleness = '1s'").await;
+    let until_it_counts = async |wanted: &str| {
+        let count = async || rows_or_refusal(&reader, "SELECT count(*) FROM orders").await.ok();
+        wait_for("a fresh answer", async || count().await.filter(|rows| rows == &[wanted])).await;
+    };
+    lose_the_stream(&mut trio, async |_| until_it_counts("1").await).await;
+    trio.decoder.restart().await;
+    until_it_counts("0").await;
+}
+
+#[tokio::test]
+async fn an_upstream_that_wakes_on_the_lost_history_does_not_stop_a_sound_replica() {
+    let mut trio = Trio::start(ORDERS).await;
+    let far = Node::replica(&[&trio.replica, &trio.decoder], &[]).await;
+    lose_the_stream(&mut trio, async |trio| trio.assert_same_on(&far, "orders").await).await;
+    trio.replica.pause();
+    trio.decoder.restart().await;
+    far.wait_until("is filled again", |status| status.totals.base_backups == 2 && status.ready).await;
+    trio.replica.resume();
+    trio.replica.wait_until("is filled again", |status| status.totals.base_backups == 2 && status.ready).await;
+    trio.run("INSERT INTO orders VALUES (2, 'later')").await;
+    trio.assert_same_on(&far, "orders").await;
+}
+
+/// With the decoder out of reach, the replica has only the stale node's word, and must believe that for now.
+#[tokio::test]
+async fn a_withdrawal_on_such_an_upstreams_word_is_lifted_by_the_decoder() {
+    let mut trio = Trio::start(ORDERS).await;
+    let (stale_link, link) = (Link::to(&trio.decoder.peer_address).await, Link::to(&trio.decoder.peer_address).await);
+    trio.replica.flags = vec!["--upstream".into(), stale_link.address.clone()];
+    trio.replica.restart().await;
+    lose_the_stream(&mut trio, async |_| ()).await;
+    stale_link.set(State::Reset);
+    trio.decoder.restart().await;
+    let upstreams = format!("{},{}", link.address, trio.replica.peer_address);
+    let mut sound = Node::new(Role::Replica, &["--upstream", &upstreams]);
+    sound.restart().await;
+    let far = Node::replica(&[&sound], &[]).await;
+
+    link.set(State::Reset);
+    far.wait_until("doubts", |status| !status.ready).await;
+    link.set(State::Open);
+    trio.run("INSERT INTO orders VALUES (2, 'later')").await;
+    trio.assert_same_on(&sound, "orders").await;
+    trio.assert_same_on(&far, "orders").await;
+}
+
+#[tokio::test]
+async fn a_replica_leaves_an_upstream_that_is_cut_off_on_the_lost_history() {
+    let mut trio = Trio::start(ORDERS).await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.restart().await;
+    let far = Node::replica(&[&trio.replica, &trio.decoder], &[]).await;
+    lose_the_stream(&mut trio, async |trio| {
+        trio.assert_same_on(&far, "orders").await;
+        far.wait_until("follows the relay", |status| status.upstream.as_ref() == Some(&trio.replica.peer_address))
+            .await;
+    })
+    .await;
+    link.set(State::Reset);
+    trio.decoder.restart().await;
+    far.wait_until("is filled again", |status| status.totals.base_backups == 2 && status.ready).await;
+    trio.assert_same_on(&far, "orders").await;
+}
+
+/// The job holds the slot back, so only a replica can tell the decoder that its disk is old.
+#[tokio::test]
+async fn a_lone_decoder_on_an_old_disk_beside_an_open_job_makes_no_history_seem_lost() {
+    let mut trio = Trio::start(ORDERS).await;
+    let job = trio.begin(&many_orders(10)).await;
+    trio.wait_for_staging().await;
+    trio.decoder.terminate().await;
+    let old = trio.decoder.data.with_extension("old");
+    output_of(Command::new("cp").arg("-a").args([&trio.decoder.data, &old]));
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (1, 'later')").await;
+    trio.assert_same("orders").await;
+    trio.decoder.wipe();
+    std::fs::rename(old, &trio.decoder.data).unwrap();
+    trio.decoder.restart().await;
+    sql(&job, "COMMIT").await;
+    trio.assert_same("orders").await;
+    let status = trio.replica.status().await;
+    assert_eq!((status.totals.base_backups, status.kept_copies), (1, Vec::new()));
+}
