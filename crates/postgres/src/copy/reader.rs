@@ -37,7 +37,7 @@ use super::{
 };
 use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
 use crate::connection::pipeline::Pipeline;
-use crate::connection::{Connection, Refusal, wal};
+use crate::connection::{Connection, HANG_UP_IF_UNREAD, Refusal, wal};
 use crate::history::landmark;
 use crate::publication::event_triggers;
 use crate::{Interruption, Result};
@@ -348,7 +348,7 @@ impl<'a> Reader<'a> {
         let (call, query) = owner.map_or((String::new(), select), |owner| (owner.run(select), as_owner::FETCH));
         let (table, guard) = (&target.schema, guard::statement(&target.schema));
         let before = format!(
-            "{patience}; {}; {LOCK_TIMEOUT}; {guard}; \
+            "{HANG_UP_IF_UNREAD}; {patience}; {}; {LOCK_TIMEOUT}; {guard}; \
              SELECT pg_relation_size({}); {}; {HANG_UP_MIDWAY}; {timeout}; {call}",
             guard::lock(table),
             table.oid,
@@ -418,7 +418,7 @@ async fn begin(sql: &mut Connection, work: &Work) -> Result<Begun> {
     };
     let start = format!(
         "{begin}; {HANG_UP_IF_SILENT};
-         SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '1s'; {};
+         SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; {};
          SET idle_in_transaction_session_timeout = 0;
          SAVEPOINT unlocked;
          SELECT json_build_array(pg_backend_pid(), current_setting('block_size')::int,

@@ -1,4 +1,4 @@
-//! Ends a copy's snapshot without failing a `VACUUM FULL` or a `CLUSTER` on the source.
+//! Ends a copy's snapshot without failing a `VACUUM FULL`, a `CLUSTER` or the build of an index on the source.
 //!
 //! Such a rewrite decides as it begins which deleted rows some snapshot may still need (`vacuum_get_cutoffs`). If that
 //! snapshot ends meanwhile, the rewrite prunes those rows' TOAST before it has copied it, and fails with "missing chunk".
@@ -23,11 +23,16 @@ use crate::{Result, Source};
 /// A series of rewrites that overlap must not keep one snapshot for ever.
 const KEEP_MAX: Duration = Duration::from_secs(3600);
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
-const DIVISION_BY_ZERO: &str = "22012";
+const INVALID_TEXT_REPRESENTATION: &str = "22P02";
 
 /// SQL for whether a rewrite may have kept rows for this session's snapshot. Any user may see these columns.
+/// An index that is built `CONCURRENTLY` takes no `SHARE` lock, and keeps no rows but for its own snapshot.
 const IS_RELIED_ON: &str = "EXISTS (
-    SELECT FROM pg_stat_progress_cluster AS rewrite, pg_stat_get_activity(rewrite.pid) AS its
+    SELECT FROM (
+        SELECT pid, datname FROM pg_stat_progress_cluster
+        UNION ALL SELECT pid, datname FROM pg_stat_progress_create_index AS build WHERE EXISTS (
+            SELECT FROM pg_lock_status() WHERE pid = build.pid AND relation IS NOT NULL AND mode = 'ShareLock' OFFSET 0)
+    ) AS rewrite, pg_stat_get_activity(rewrite.pid) AS its
     WHERE rewrite.datname = current_database()
         AND age(its.backend_xmin) < age(pg_snapshot_xmin(pg_current_snapshot())::xid))";
 /// A transaction otherwise sees other sessions as they were at its first look.
@@ -51,19 +56,32 @@ impl SnapshotKeeper {
         if !sql.is_to_primary {
             return sql.execute("ROLLBACK").await.map(drop);
         }
-        // In one message, so that no rewrite begins between the look and the end. The error skips the rollback.
-        let savepoint = if has_savepoint { "" } else { SAVEPOINT };
-        let ending = format!("{savepoint}; {LOOK_AFRESH}; SELECT 1 / (NOT {IS_RELIED_ON})::int; ROLLBACK");
-        let Err(refusal) = sql.try_execute(&ending).await? else { return Ok(()) };
-        if refusal.code == DIVISION_BY_ZERO {
-            let export = format!(
-                "ROLLBACK TO {SAVEPOINT}; RELEASE {SAVEPOINT};
-                 SELECT json_build_array(pg_export_snapshot(), pg_snapshot_xmin(pg_current_snapshot())::text::int8)"
+        // A subtransaction can export nothing.
+        let release = format!("ROLLBACK TO {SAVEPOINT}; RELEASE {SAVEPOINT}");
+        let export = format!(
+            "{LOOK_AFRESH}; SELECT json_build_array(pg_export_snapshot(), pg_snapshot_xmin(pg_current_snapshot())::text::int8)
+             WHERE {IS_RELIED_ON}"
+        );
+        let mut exported: Option<(String, u64)> =
+            sql.ask(&format!("{}; {export}", if has_savepoint { &release } else { "" })).await?;
+        if exported.is_none() {
+            // A rewrite may have begun since that look. Only an error can skip the rollback within one message.
+            let ending = format!(
+                "{SAVEPOINT}; {LOOK_AFRESH};
+                 SELECT (CASE WHEN {IS_RELIED_ON} THEN 'Freshet keeps its snapshot for a rewrite' END)::int; ROLLBACK"
             );
-            let (name, oldest_xid): (String, _) = sql.ask(&export).await?;
-            if let Err(why) = self.keep(env, source, &name, oldest_xid).await {
-                debug!("cannot keep a copy's snapshot until a rewrite on the source has ended: {why}");
+            match in_time(sql.try_execute(&ending)).await? {
+                Ok(_) => return Ok(()),
+                Err(refusal) if refusal.code == INVALID_TEXT_REPRESENTATION => {
+                    exported = sql.ask(&format!("{release}; {export}")).await?;
+                }
+                Err(_) => {}
             }
+        }
+        if let Some((name, oldest_xid)) = exported
+            && let Err(why) = self.keep(env, source, &name, oldest_xid).await
+        {
+            debug!("cannot keep a copy's snapshot until a rewrite on the source has ended: {why}");
         }
         sql.execute("ROLLBACK").await.map(drop)
     }

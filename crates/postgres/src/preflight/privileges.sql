@@ -14,7 +14,8 @@ WITH called (signature) AS (
         'pg_relation_size(', 'pg_replication_slot_advance(', 'pg_size_bytes(', 'pg_snapshot_xip(', 'pg_snapshot_xmax(',
         'pg_snapshot_xmin(', 'pg_stat_get_activity(', 'pg_stat_get_wal_senders(', 'pg_stat_get_xact_numscans(',
         'pg_stat_get_xact_tuples_returned(', 'pg_timezone_names(', 'pg_try_advisory_lock(bigint',
-        'pg_try_advisory_lock_shared(integer', 'pg_walfile_name(', 'pg_xact_status(',
+        'pg_try_advisory_lock_shared(integer', 'pg_walfile_name(', 'pg_xact_status(', 'pg_get_userbyid(',
+        'pg_stat_clear_snapshot(', 'pg_stat_get_progress_info(',
         'pg_column_is_updatable(', 'pg_get_constraintdef(', 'pg_get_indexdef(', 'pg_get_partition_constraintdef(',
         'pg_get_partkeydef(', 'pg_get_ruledef(', 'pg_get_triggerdef(', 'pg_get_viewdef(', 'pg_partition_ancestors(',
         'pg_relation_is_updatable(', 'pg_get_statisticsobjdef(', 'pg_get_statisticsobjdef_columns(',
@@ -32,7 +33,8 @@ WITH called (signature) AS (
         'pg_publication_namespace', 'pg_publication_rel', 'pg_range', 'pg_replication_origin', 'pg_replication_slots',
         'pg_rewrite', 'pg_roles', 'pg_settings', 'pg_stat_activity', 'pg_stat_replication', 'pg_statistic_ext',
         'pg_opclass', 'pg_partitioned_table', 'pg_policy', 'pg_trigger', 'pg_ts_config', 'pg_aggregate', 'pg_sequence',
-        'pg_timezone_names', 'pg_ts_config_map', 'pg_ts_dict', 'pg_ts_parser', 'pg_type',
+        'pg_timezone_names', 'pg_ts_config_map', 'pg_ts_dict', 'pg_ts_parser', 'pg_type', 'pg_stat_progress_cluster',
+        'pg_stat_progress_create_index',
         CASE WHEN NOT $READS_WAL THEN 'pg_stat_replication_slots' END,
         CASE WHEN pg_is_in_recovery() THEN 'pg_stat_wal_receiver' END
     ])

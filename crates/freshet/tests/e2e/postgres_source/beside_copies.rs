@@ -1,1 +1,41 @@
 //! Migrations and maintenance on the source while a table is being copied.
+
+use super::{ORDERS, Trio};
+use crate::harness::{freshet, output_of, sql, wait_for};
+
+const LETTERS: &str = "
+    INSERT INTO orders VALUES (1);
+    CREATE TABLE letters (id int PRIMARY KEY, body text);
+    ALTER TABLE letters ALTER body SET STORAGE EXTERNAL;
+    INSERT INTO letters SELECT g, repeat(md5(g::text), 124) FROM generate_series(1, 100) g;
+    CREATE FUNCTION digest(body text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_catalog.pg_advisory_xact_lock(7); RETURN pg_catalog.md5(body); END'";
+
+#[tokio::test]
+async fn the_end_of_a_copy_fails_no_create_index_and_leaves_no_error_in_the_sources_log() {
+    let trio = Trio::start(&format!("{ORDERS} {LETTERS}")).await;
+    // The copy keeps its snapshot for as long as its table's index is locked.
+    let blocker = trio.begin("ALTER INDEX orders_pkey SET TABLESPACE pg_default").await;
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    trio.wait_on_source("count(backend_xmin) > 0 FROM pg_stat_activity WHERE query LIKE '-- %orders%'").await;
+    trio.run("DELETE FROM letters WHERE id % 2 = 0").await;
+    let toast = trio.run("SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'letters'").await.remove(0);
+
+    // The build must begin after the blocker has ended, or its own snapshot would keep the deleted rows.
+    trio.decoder.pause();
+    sql(&blocker, "ROLLBACK; SELECT pg_advisory_lock(7)").await;
+    let end_the_copy = async {
+        trio.wait_on_source(
+            "count(*) > 0 FROM pg_stat_progress_create_index JOIN pg_locks USING (pid) WHERE NOT granted",
+        )
+        .await;
+        trio.decoder.resume();
+        wait_for("the copy", async || (trio.copies_of("orders") > 0).then_some(())).await;
+        trio.run(&format!("VACUUM {toast}")).await;
+        sql(&blocker, "SELECT pg_advisory_unlock(7)").await;
+    };
+    tokio::join!(trio.run("CREATE INDEX ON letters (digest(body))"), end_the_copy);
+    let log = trio.postgres.log();
+    assert!(!log.contains("pg_stat_progress_cluster"), "{log}");
+    trio.assert_returns("orders").await;
+}
