@@ -5,6 +5,7 @@
 //! ```
 
 use freshet_pgwal::event::Tid;
+use freshet_translate::Layout;
 use freshet_translate::schema::{Attribute, TableSchema};
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Type};
@@ -37,6 +38,23 @@ fn is_binary(column: &Attribute) -> bool {
         type_of_oid(column.type_oid),
         Some(Bool | Int2 | Int4 | Int8 | Date | Timestamp | TimestampTz | Uuid | Bytea)
     )
+}
+
+/// Whether copied rows end with a NULL in the place of the table's last column, which has been dropped. An update
+/// that was streamed before the drop may have left that column "as before", and so takes its value from the copy.
+pub(super) fn has_padding(table: &TableSchema) -> bool {
+    let has_updates = !table.key.is_empty() || table.is_keyed_by_place();
+    has_updates && table.columns.last().is_some_and(|last| last.number < table.columns_numbered)
+}
+
+/// The layout of copied rows, with the [padding](has_padding) if there is any.
+pub(super) fn layout(table: &TableSchema) -> Layout {
+    let mut layout = Layout::of(table);
+    if let Some(mut padding) = layout.columns.last().cloned().filter(|_| has_padding(table)) {
+        padding.number = table.columns_numbered;
+        layout.columns.push(padding);
+    }
+    layout
 }
 
 /// Reads a `ctid`.

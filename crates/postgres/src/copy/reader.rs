@@ -22,7 +22,7 @@ use freshet_pgwal::event::Tid;
 use freshet_translate::copies::Extent;
 use freshet_translate::pgoutput::{Datum, Oid, data_row};
 use freshet_translate::schema::Obstacle;
-use freshet_translate::{Codec, Layout, RUN_BYTES, Scratch, Transcoder};
+use freshet_translate::{Codec, RUN_BYTES, Scratch, Transcoder};
 use freshet_types::{Malformed, Run};
 use postgres_protocol::escape::escape_literal;
 use serde::Deserialize;
@@ -477,11 +477,12 @@ impl Answer {
             self.fail(Failure::Unfit(obstacle));
         }
         row.truncate(width);
+        row.extend(columns::has_padding(&target.schema).then_some(Datum::Null));
         if self.changes.len() >= RUN_BYTES {
             self.pack()?;
         }
         let changes = &mut self.changes;
-        let codec = self.codec.get_or_insert_with(|| Codec::new(&Layout::of(&target.schema)));
+        let codec = self.codec.get_or_insert_with(|| Codec::new(&columns::layout(&target.schema)));
         let copied = if target.schema.is_keyed_by_place() {
             codec.copied_at(target.id, self.last, &row, scratch, changes)
         } else {

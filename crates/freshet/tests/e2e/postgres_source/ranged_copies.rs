@@ -97,6 +97,13 @@ async fn rows_that_move_between_ranges_are_neither_lost_nor_doubled_and_keep_the
 }
 
 #[tokio::test]
+async fn the_last_columns_may_be_dropped_after_an_update_has_left_their_long_values_alone() {
+    for read in [PGOUTPUT, WAL] {
+        interrupt_with("", &read, &[RETITLE, "ALTER TABLE papers DROP body, DROP kind"]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_row_with_a_long_value_that_changes_its_key_costs_one_snapshot_unless_that_is_rolled_back() {
     let moved =
         "UPDATE papers SET id = -id WHERE id = 9001; INSERT INTO papers VALUES (9001, '', repeat('other', 999))";
