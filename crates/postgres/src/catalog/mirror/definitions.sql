@@ -17,7 +17,9 @@ WITH class AS (
         WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
     UNION ALL SELECT proargdefaults, 0 FROM pg_proc WHERE 0 = ANY ($RELATIONS) AND oid $IN_SHARD
 )
-SELECT 'pg_get_expr', concat_ws(' ', tree, relation, pretty), pg_get_expr(tree, relation, pretty)
+-- Given a relation, each call takes time by the square of its columns. Only a tree that names a column needs one.
+SELECT 'pg_get_expr', concat_ws(' ', tree, relation, pretty),
+        pg_get_expr(tree, CASE WHEN tree::text LIKE '%{VAR %' THEN relation ELSE 0 END, pretty)
     FROM trees, styles WHERE tree IS NOT NULL
 UNION ALL SELECT 'pg_get_indexdef', concat_ws(' ', indexrelid, part, pretty), pg_get_indexdef(indexrelid, part, pretty)
     FROM pg_index, generate_series(0, indnatts) AS part, styles WHERE indrelid = ANY ($RELATIONS)
