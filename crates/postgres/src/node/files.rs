@@ -53,6 +53,9 @@ impl Files {
             return Ok(None);
         };
         let Some(frame) = last_frame(&stream)? else { return Ok(None) };
+        if source_position_ending(&frame).is_err() && !SavedCatalog::exists(&shell.env, &shell.dir())? {
+            return Err(Fault::Setup("this directory has followed a Freshet primary; give --data another".into()));
+        }
         let Some(saved) = SavedCatalog::open(&shell.env, &shell.dir(), stream.received())? else { return Ok(None) };
         if stream.holdings().whole < stream.received() {
             return Err(Fault::Inconsistent("a committed transaction's spool has lost its end".into()));

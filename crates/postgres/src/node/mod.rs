@@ -465,7 +465,8 @@ impl Node {
     async fn limit_wal(&self, witness: Witness) {
         let Some(database) = self.database_id() else { return };
         let lineage = self.released.borrow().catalog.lineage.clone();
-        let enforced = wal_limit::enforce(&self.source, database, lineage.as_ref(), witness).await;
+        let measured = |bytes| self.status.slot.retained_bytes.store(bytes, Relaxed);
+        let enforced = wal_limit::enforce(&self.source, database, lineage.as_ref(), witness, measured).await;
         let name = self.source.server.database();
         // In any language, the server names a database that it will not let us into.
         let is_shut_out = enforced.as_ref().is_err_and(|why| why.to_string().contains(name));

@@ -40,10 +40,16 @@ impl SavedCatalog {
         saved.write_patches().map(|()| saved)
     }
 
+    /// Whether `dir` has a whole version. The stream of a Freshet primary has none.
+    pub fn exists(env: &Env, dir: &Path) -> Result<bool, Fault> {
+        Ok(control::read::<Vec<CatalogVersion>>(env, &dir.join(WHOLE_FILE))?.is_some())
+    }
+
     /// Finds the version for a commit log that ends at `end`. `None` if all are later.
     pub fn open(env: &Env, dir: &Path, end: Lsn) -> Result<Option<SavedCatalog>, Fault> {
-        let versions = control::read::<Vec<CatalogVersion>>(env, &dir.join(WHOLE_FILE))?
-            .ok_or_else(|| Fault::Setup("this directory has followed a Freshet primary; give --data another".into()))?;
+        let missing = |path: &Path| Fault::damaged(path, 0)(Malformed("the file is missing"));
+        let path = dir.join(WHOLE_FILE);
+        let versions = control::read::<Vec<CatalogVersion>>(env, &path)?.ok_or_else(|| missing(&path))?;
         let mut has_later = versions.iter().any(|&(from, _)| from > end);
         let Some(mut last) = versions.into_iter().rfind(|&(from, _)| from <= end) else { return Ok(None) };
 
@@ -51,7 +57,7 @@ impl SavedCatalog {
         let mut patches: Vec<(Lsn, Bytes)> = match control::read(env, &path)? {
             Some(patches) => patches,
             None if !takes_patches(&last) => Vec::new(),
-            None => return Err(Fault::damaged(&path, 0)(Malformed("the file is missing"))),
+            None => return Err(missing(&path)),
         };
         has_later |= patches.iter().any(|&(from, _)| from > end);
         patches.retain(|&(from, _)| last.0 < from && from <= end);

@@ -25,21 +25,32 @@ pub(crate) fn check(source: &Source, retained_bytes: u64) -> Result<()> {
 }
 
 /// Drops the slot if it holds too much. One that another decoder is using, or that is not ours, is left alone.
+/// `measured` is told how much it holds, since no session may be measuring that.
 pub(crate) async fn enforce(
     source: &Source,
     database: DatabaseId,
     lineage: Option<&Lineage>,
     witness: Witness,
+    measured: impl Fn(u64),
 ) -> Result<()> {
     let source = hosts::choose_host(source).await?;
-    let mut slot = in_time(Slot::claim(&source)).await?;
     let retained = format!(
         "SELECT greatest({} - restart_lsn, 0) FROM pg_replication_slots
          WHERE {} AND coalesce(database = current_database(), true)",
         wal::FLUSHED,
         slot_names::is_named_in_sql(&source, source.front_end())
     );
+    let mut slot = match in_time(Slot::claim(&source)).await {
+        Ok(slot) => slot,
+        // An ordinary login may still work, as when no sender is free.
+        Err(why) => {
+            let mut sql = Connection::for_sql(&source.server).await?;
+            measured(sql.ask::<Option<u64>>(&retained).await?.unwrap_or(0));
+            return Err(why);
+        }
+    };
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
+    measured(retained_bytes);
     if retained_bytes > source.wal_bytes_max
         && (slot.database == database
             || was_carried(&mut slot.connection, &source, database, lineage.filter(|_| witness == Witness::Stream))
@@ -49,6 +60,7 @@ pub(crate) async fn enforce(
         // Or a decoder that waits to hear what has been kept off would take its next start for a first one.
         let has_trace = traces.keeps_more_off && traces::leave_one(&mut slot.connection, &source).await.is_ok();
         slot.clear_with(witness, (!has_trace).then_some(FrontEnd::Wal)).await?;
+        measured(0);
         // No slot may have been free before.
         if traces.keeps_more_off
             && !has_trace

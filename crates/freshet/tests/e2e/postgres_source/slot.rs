@@ -164,3 +164,24 @@ async fn and_if_the_sender_can_never_pass_a_row() {
     trio.assert_returns("orders").await;
     trio.assert_returns("shares").await;
 }
+
+#[tokio::test]
+async fn the_retained_wal_is_measured_while_the_decoder_cannot_stream() {
+    let trio = Trio::start(&format!("{ORDERS} ALTER ROLE freshet SET synchronous_commit = local")).await;
+    trio.run("ALTER SYSTEM SET synchronous_standby_names = '*'").await;
+    trio.run("SELECT pg_reload_conf()").await;
+    trio.decoder.wait_until("has hung up", |it| it.cause.iter().any(|it| it.contains("cannot follow"))).await;
+    trio.run("SELECT count(pg_logical_emit_message(true, 'app', repeat('x', 1000000))) FROM generate_series(1, 30)")
+        .await;
+    trio.decoder.wait_until("shows what its slot holds", |it| it.disk.source_retained_bytes > Some(30_000_000)).await;
+}
+
+#[tokio::test]
+async fn a_decoder_that_has_lost_its_catalog_file_takes_up_its_slot_again() {
+    let mut trio = Trio::start(ORDERS).await;
+    trio.decoder.kill();
+    std::fs::remove_file(trio.decoder.data.join("stream/catalog")).unwrap();
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_returns("orders").await;
+}
