@@ -115,6 +115,7 @@ pub struct Seen {
     /// A session could not look for it.
     lacks_a_second_sender: AtomicBool,
     front_end: parking_lot::Mutex<KnownFrontEnd>,
+    excluded_tables: Arc<freshet_translate::protections::ExcludedTables>,
 }
 
 /// What [`choose_front_end`] goes by, and what it has come to.

@@ -118,7 +118,15 @@ fn judge_all(judge: &Judge, view: View, tables: &[Oid]) -> Vec<TableSchema> {
 /// A judge for this source's flags, and for the connection's user and locale.
 pub(crate) async fn new_judge(sql: &mut Connection, source: &Source, precedent: Precedent) -> Result<Judge> {
     let rules = |cut: &mut dyn FnMut(&str) -> String| {
-        Rules::new(source.choices(), &source.lifted_columns, &source.own_publication(), cut)
+        let once_excluded = source.seen.excluded_tables.clone();
+        Rules::new(
+            source.choices(),
+            once_excluded,
+            &source.lifted,
+            &source.lifted_columns,
+            &source.own_publication(),
+            cut,
+        )
     };
     // The rules are made twice: to list their names, and with those as the server has cut them.
     let mut typed = Vec::new();

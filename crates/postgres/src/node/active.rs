@@ -20,11 +20,11 @@ use super::protections::AWAITS_A_REPLICA;
 use super::release_gate::Evidence;
 use super::released::Released;
 use super::takeover::Verdict;
-use crate::Interruption;
 use crate::session::{self, DELIVERIES_QUEUED_MAX, Delivery, Resumption};
 use crate::slot::ownership::Witness;
 use crate::slot::traces::Traces;
 use crate::walsender::prober::PERIOD;
+use crate::{Interruption, preflight};
 
 /// Long enough for a partner that wants the slot to get it.
 const MAKE_WAY_PAUSE: Duration = Duration::from_secs(1);
@@ -77,16 +77,21 @@ impl Node {
                 return wait(Verdict::MightExpose).await;
             }
             let witness = self.latest_witness(files, recollection.as_ref());
-            let kept_off = match self.inherit_protections(files, recollection)? {
-                Ok(kept_off) => kept_off,
+            let inherited = match self.inherit_protections(files, recollection)? {
+                Ok(inherited) => inherited,
                 Err(why) => return wait(Verdict::WouldExpose(why)).await,
             };
+            if let Err(why) = preflight::check_exclusions(&self.source, &inherited.exclusions).await {
+                return wait(Verdict::WouldExpose(why.to_string())).await;
+            }
             if !files.is_usable() && (traces.confirmed.is_some() || files.last_protections()?.is_some()) {
                 info!(
                     "all tables will be copied, because this decoder has lost its stream and no node has given it one"
                 );
             }
-            self.store_session(files, must_copy(files), witness, kept_off, resume).await.map(|()| Verdict::GoOn)
+            self.store_session(files, must_copy(files), witness, inherited.kept_off, resume)
+                .await
+                .map(|()| Verdict::GoOn)
         };
         let replaced = async {
             self.wait_until_replaced().await;
@@ -134,6 +139,9 @@ impl Node {
     ) -> Result<(), Fault> {
         self.announce_front_end();
         let (received, catalog) = (files.stream.received(), (*files.catalog.1).clone());
+        let mut saved = catalog.kept_off_before.clone();
+        saved.merge(kept_off.clone());
+        self.source.seen.excluded_tables.restore(&saved);
         let durable = watch::Sender::new(files.source_position.unwrap_or_default());
         self.released.send_replace(Released::new(catalog.clone(), durable.borrow().passed, received));
         let mut confirmation = Confirmation::new(durable.borrow().needed_from(), self.source.wal_bytes_max);

@@ -4,6 +4,7 @@
 //! the whole disk is new or old, the replicas have them. If none says, and [the source shows](crate::slot::traces) that
 //! there were some, no session begins.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -25,6 +26,15 @@ pub(super) const AWAITS_A_REPLICA: &str = "waiting for a replica to say what has
 /// The protections that a replica has, and its position.
 pub(super) type Recollection = (Lsn, Protections);
 
+/// What earlier sessions have kept off the replicas, as far as any node remembers.
+#[derive(Default)]
+pub(super) struct Inherited {
+    /// By a stream that we lack.
+    pub kept_off: KeptOff,
+    /// The entries that `--exclude` has had, in our own stream too. Their tables may have gone since.
+    pub exclusions: BTreeSet<String>,
+}
+
 impl Node {
     /// Whether our settings keep off the replicas all that these have.
     pub(super) fn check_protections(&self, earlier: &Choices) -> Result<(), String> {
@@ -35,7 +45,11 @@ impl Node {
     /// fresh copy. That does not begin just because the replicas are slow to call.
     pub(super) async fn ask_replicas(&self, files: &Files, traces: &Traces) -> Option<Recollection> {
         let is_outdated = files.is_usable() && !self.could_have_left(files, traces);
-        if files.is_usable() && traces.confirmed.is_some() && !files.is_behind(traces.confirmed) && !is_outdated {
+        // The traces do not show all that is kept off, and a slot that is held back does not show that a disk is old.
+        let keeps_anything_off = traces.keeps_more_off || self.source.choices().digest().is_some();
+        let may_be_old = files.is_usable() && keeps_anything_off && self.term.lock().is_none();
+        let is_current = files.is_usable() && traces.confirmed.is_some() && !files.is_behind(traces.confirmed);
+        if is_current && !is_outdated && !may_be_old {
             return None;
         }
         let is_new = files.catalog.1.origin.is_none();
@@ -47,11 +61,13 @@ impl Node {
             let answers = join_all(replicas.iter().map(|replica| self.ask_protections(replica))).await;
             let latest = answers.into_iter().flatten().map(|(_, it)| it).max_by_key(|&(at, _)| at);
             let is_waited_for = needs_answer
-                || files.lacks_the_end(traces.confirmed) && replicas.is_empty()
+                || (may_be_old || files.lacks_the_end(traces.confirmed)) && replicas.is_empty()
                 // With a given publication, a slot that is gone leaves no trace.
                 || is_new && self.source.is_given_publication() && !have_all_called;
             let waited = || self.first_awaited_replica.get_or_init(Instant::now).elapsed();
-            if latest.is_some() || !is_waited_for || waited() > REPLICA_PATIENCE {
+            // The first to call may be as old as we are.
+            let may_hear_more = may_be_old && !have_all_called;
+            if !may_hear_more && (latest.is_some() || !is_waited_for || waited() > REPLICA_PATIENCE) {
                 return latest;
             }
             self.shell.trouble.report(AWAITS_A_REPLICA.into());
@@ -78,12 +94,12 @@ impl Node {
         Ok(has_forgotten)
     }
 
-    /// Returns the columns that others have kept off, unknown to our stream, or else why no session may begin.
+    /// Returns what earlier sessions have kept off, or else why no session may begin.
     pub(super) fn inherit_protections(
         &self,
         files: &Files,
         recollection: Option<Recollection>,
-    ) -> Result<Result<KeptOff, String>, Fault> {
+    ) -> Result<Result<Inherited, String>, Fault> {
         let mut inherited = Vec::new();
         if !files.is_usable() {
             inherited.extend(files.last_protections()?);
@@ -93,10 +109,11 @@ impl Node {
         let mut earlier = inherited.iter().map(|it| &it.choices).chain([&files.catalog.1.choices]);
         let keeps_off = earlier.clone().any(Choices::keeps_guarded_tables_off);
         self.source.seen.has_kept_guarded_tables_off.store(keeps_off, Relaxed);
+        let exclusions = earlier.clone().flat_map(|choices| choices.excluded.iter().cloned()).collect();
         let checked = earlier.try_for_each(|choices| self.check_protections(choices));
-        let mut kept_off = KeptOff::default();
-        inherited.iter().for_each(|it| kept_off.merge(it.kept_off.clone()));
-        Ok(checked.map(|()| kept_off))
+        let mut merged = Inherited { exclusions, ..Inherited::default() };
+        inherited.iter().for_each(|it| merged.kept_off.merge(it.kept_off.clone()));
+        Ok(checked.map(|()| merged))
     }
 
     /// With the database that it is of, which is ours if we have one.

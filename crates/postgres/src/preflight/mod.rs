@@ -5,8 +5,8 @@ pub(crate) mod failover;
 pub(crate) mod front_end;
 mod privileges;
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_translate::Catalog;
@@ -17,7 +17,7 @@ use freshet_types::{RefusedColumn, TableName, Type};
 use freshet_value::format::type_name;
 use postgres_protocol::escape::escape_literal;
 
-use crate::connection::{Connection, array, in_time, wal};
+use crate::connection::{Connection, array, hosts, in_time, wal};
 use crate::copy::as_owner;
 use crate::copy::planned_code::PlannedCode;
 use crate::publication::{self, identities, publication_names};
@@ -66,6 +66,7 @@ async fn find_problems(
     let tables = catalog::schemas_over_any_link(sql, source).await?;
     problems.extend(publication_problems(sql, source).await?);
     problems.extend(misspellings(source, &tables));
+    problems.extend(idle_exclusions(sql, source, &BTreeSet::new()).await?);
     let mut planned = PlannedCode::find(sql).await?.obstacles;
     let exposed = tables.iter().map(|table| table.oid).filter(|oid| planned.contains_key(oid));
     let mut lenders = BTreeMap::new();
@@ -156,6 +157,26 @@ pub(crate) async fn check_tables(
     let mut problems = publication_problems(sql, source).await?;
     problems.extend(misspellings(source, &tables).into_iter().filter(|_| is_first));
     verdict(problems).map(|()| tables)
+}
+
+/// Fails if an entry of `--exclude` names no table, unless it is among the `earlier` ones.
+pub(crate) async fn check_exclusions(source: &Source, earlier: &BTreeSet<String>) -> Result<()> {
+    if source.choices().excluded.is_subset(earlier) {
+        return Ok(());
+    }
+    let mut sql = Connection::for_sql(&hosts::choose_host(source).await?.server).await?;
+    verdict(idle_exclusions(&mut sql, source, earlier).await?)
+}
+
+async fn idle_exclusions(sql: &mut Connection, source: &Source, earlier: &BTreeSet<String>) -> Result<Vec<String>> {
+    let excluded = source.choices().excluded;
+    let row = |it: TableName| [&it.to_string(), &*it.schema, &*it.table].map(escape_literal).join(", ");
+    let new = Vec::from_iter(excluded.difference(earlier).filter_map(|name| TableName::parse(name)).map(row));
+    if new.is_empty() {
+        return Ok(Vec::new());
+    }
+    let query = catalog::without_comments(include_str!("idle-exclusions.sql"));
+    sql.ask_names(&query.replace("$NAMES", &format!("({})", new.join("), (")))).await
 }
 
 fn verdict(problems: Vec<String>) -> Result<()> {

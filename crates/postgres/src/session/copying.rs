@@ -75,6 +75,7 @@ pub(super) async fn begin(
     (catalog.origin, catalog.is_whole, catalog.publication) = (origin, false, publication);
     catalog.choices = source.choices();
     catalog.kept_off_before.merge(KeptOff::among(tables.values(), &catalog.choices));
+    source.seen.excluded_tables.save_in(&mut catalog.kept_off_before);
     drop(tables);
     // From here on every node that has the stream shows whether a logical slot is ours, even if the copy is interrupted.
     log.commit_catalog();
@@ -130,7 +131,8 @@ async fn make_slot(
     log.begin_copy_of_all(schemas);
     let catalog = log.catalog_mut();
     (catalog.is_whole, catalog.lineage, catalog.first_whole_xid) = (true, Some(lineage), first_whole_xid);
-    catalog.kept_off_before.0.clear();
+    catalog.kept_off_before.forget_columns();
+    source.seen.excluded_tables.save_in(&mut catalog.kept_off_before);
     // A replica that begins with this copy has none of them.
     catalog.mirror_pages.clear();
     *log.overrides_mut() = overrides;

@@ -143,6 +143,10 @@ impl Streaming<'_> {
                 mailbox.has_catalog_changed.store(true, Relaxed);
                 mailbox.wanted.notify_one();
             }
+            let excluded_tables = &session.source.seen.excluded_tables;
+            if excluded_tables.has_news() {
+                excluded_tables.save_in(&mut translator.log.catalog_mut().kept_off_before);
+            }
             proofs.tend(&mut translator.log, &mut outlet.sql).await?;
             translator.log.commit_catalog();
             outlet.send_unless_empty(&mut translator.log).await?;

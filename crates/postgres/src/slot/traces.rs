@@ -43,10 +43,10 @@ impl Traces {
             publication::is_ours_in_sql(source)
         );
         let (has_logical, has_selective, comments): (bool, bool, Vec<String>) = sql.ask(&query).await?;
-        // A column stays off under its own later names and its table's, which no flag shows.
-        let names_columns = !source.excluded_columns.is_empty();
+        // A table or a column stays off under its later names, which no flag shows.
+        let has_exclusions = !source.excluded_columns.is_empty() || !source.excluded.is_empty();
         let says_more = |comment: &String| {
-            comment != publication::COMMENT && (names_columns || *comment != publication::comment(&source.choices()))
+            comment != publication::COMMENT && (has_exclusions || *comment != publication::comment(&source.choices()))
         };
         let keeps_more_off = has_selective || comments.iter().any(says_more);
         let has_nameless_slot = has_logical && comments.is_empty();

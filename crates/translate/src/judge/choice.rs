@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_types::TableName;
 
-use super::Judging;
+use super::{Judge, Judging};
 use crate::choices::ColumnName;
 use crate::pgoutput::Oid;
 use crate::schema::ColumnNumber;
@@ -23,8 +23,12 @@ pub(super) struct Candidate {
     pub class: PgClass,
     pub schema: PgNamespace,
     pub is_chosen: bool,
-    /// `--exclude` names it, or a partitioned table above it.
+    /// `--exclude` names it or a partitioned table above it, or once did.
     pub is_excluded: bool,
+    /// That entry of the flag.
+    excluded_as: Option<String>,
+    /// `--lift` names it, or a partitioned table above it.
+    is_lifted: bool,
     /// The name of a table above it that has row security. That one's policies cover its rows too.
     pub guard: Option<String>,
     pub membership: Membership,
@@ -66,6 +70,19 @@ pub(super) fn schema_of_candidate(view: View, class: &PgClass) -> Option<PgNames
     (!matches!(&*schema.nspname, "pg_catalog" | "information_schema")).then_some(schema)
 }
 
+impl Judge {
+    /// Notes which of these relations are excluded in the committed catalog, so that they stay so.
+    pub(super) fn remember_exclusions(&self, view: View, relations: &BTreeSet<Oid>) {
+        if self.rules.excluded.is_empty() {
+            return self.rules.once_excluded.retain(|_| false);
+        }
+        let mut judging = self.at(view);
+        for &oid in relations {
+            self.rules.once_excluded.set(oid, judging.candidate(oid).and_then(|table| table.excluded_as.clone()));
+        }
+    }
+}
+
 impl Judging<'_> {
     /// Whether a relation is a chosen table.
     pub fn is_chosen(&mut self, oid: Oid) -> bool {
@@ -102,8 +119,13 @@ impl Judging<'_> {
         let name = TableName::new(schema.nspname.clone(), class.relname.clone());
         let membership = self.membership(&class);
 
-        let is_excluded =
-            rules.excluded.contains(&name) || class.relispartition && parents.iter().any(|it| it.is_excluded);
+        let mut above = parents.iter().filter(|_| class.relispartition);
+        let is_lifted = rules.lifted_tables.contains(&name) || above.clone().any(|it| it.is_lifted);
+        let is_in_force = |flag: &String| TableName::parse(flag).is_some_and(|it| rules.excluded.contains(&it));
+        let excluded_as = (rules.excluded.get(&name).map(TableName::to_string))
+            .or_else(|| above.find_map(|it| it.excluded_as.clone()))
+            .or_else(|| rules.once_excluded.flag_of(oid).filter(|flag| !is_lifted && is_in_force(flag)));
+        let is_excluded = excluded_as.is_some();
         let is_selected = match &rules.tables {
             Some(tables) => tables.contains(&name),
             None => !rules.is_given_publication() || !membership.ways.is_empty(),
@@ -119,7 +141,7 @@ impl Judging<'_> {
             columns.lifted.extend(parent.columns.lifted.iter().cloned());
             columns.old_namesakes.extend(parent.columns.old_namesakes.iter().cloned());
         }
-        Some(Candidate { class, schema, is_chosen, is_excluded, guard, membership, columns })
+        Some(Candidate { class, schema, is_chosen, is_excluded, excluded_as, is_lifted, guard, membership, columns })
     }
 
     /// A relation's name as SQL.

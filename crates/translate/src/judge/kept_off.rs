@@ -36,7 +36,10 @@ pub struct Precedent {
 impl Precedent {
     /// The precedent for a copy of all tables, which may follow a stream that has been lost.
     pub fn of(catalog: &Catalog) -> Precedent {
-        Precedent { columns: catalog.protections().kept_off, is_complete: !catalog.is_before_first_copy() }
+        Precedent {
+            columns: catalog.protections().kept_off.without_tables(),
+            is_complete: !catalog.is_before_first_copy(),
+        }
     }
 }
 

@@ -101,6 +101,7 @@ impl Judge {
         self.has_row_security = view.has_row_security();
         let mut tables = BTreeSet::new();
         view.for_each(|class: PgClass| tables.extend(choice::is_table(&class).then_some(class.oid)));
+        self.remember_exclusions(view, &tables);
         tables
     }
 
@@ -128,6 +129,7 @@ impl Judge {
             let schema = view.schema_named(choice::REPACK_SCHEMA);
             affected.extend(schema.iter().flat_map(|schema| view.types_in(schema.oid)).map(|it| it.typrelid));
         }
+        self.remember_exclusions(view, &affected);
         self.forget_outdated_texts(view, touched, &mut affected);
         affected
     }

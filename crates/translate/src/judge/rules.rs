@@ -1,6 +1,7 @@
 //! What the operator has asked for, and what is known of the server beside its catalog.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use freshet_types::TableName;
 use serde::Deserialize;
@@ -8,6 +9,7 @@ use serde::Deserialize;
 use crate::characters::Encoding;
 use crate::choices::{Choices, ColumnName};
 use crate::pgoutput::Oid;
+use crate::protections::ExcludedTables;
 
 /// The operator's flags, with each name as the source's catalog would have it.
 pub struct Rules {
@@ -17,15 +19,22 @@ pub struct Rules {
     pub(super) publication: Option<String>,
     pub(super) tables: Option<BTreeSet<TableName<'static>>>,
     pub(super) excluded: BTreeSet<TableName<'static>>,
+    /// Tables that have had one of those names, or have been partitions of such a table.
+    pub(super) once_excluded: Arc<ExcludedTables>,
+    /// `--lift` releases these from their past, with their partitions.
+    pub(super) lifted_tables: BTreeSet<TableName<'static>>,
     pub(super) excluded_columns: Vec<ColumnName>,
     pub(super) lifted_columns: Vec<ColumnName>,
 }
 
 impl Rules {
-    /// `lifted_columns` are from `--lift`. `cut` shortens a name to 63 bytes of the source's encoding,
+    /// `lifted` is all of `--lift`, and `lifted_columns` are the columns in it.
+    /// `cut` shortens a name to 63 bytes of the source's encoding,
     /// as the source did when the object was made.
     pub fn new(
         choices: Choices,
+        once_excluded: Arc<ExcludedTables>,
+        lifted: &[String],
         lifted_columns: &[ColumnName],
         own_publication: &str,
         mut cut: impl FnMut(&str) -> String,
@@ -37,11 +46,12 @@ impl Rules {
             names.map(|name| TableName::new(cut(&name.schema), cut(&name.table))).collect()
         };
         let (tables, excluded) = (choices.tables.as_ref().map(&mut parse), parse(&choices.excluded));
+        let lifted_tables = parse(&lifted.iter().filter_map(|it| Some(it.strip_prefix("exclude=")?.into())).collect());
         let mut cut_column =
             |it: &ColumnName| ColumnName { schema: cut(&it.schema), table: cut(&it.table), column: cut(&it.column) };
         let excluded_columns = choices.excluded_columns.iter().map(&mut cut_column).collect();
         let lifted_columns = lifted_columns.iter().map(cut_column).collect();
-        Rules { choices, publication, tables, excluded, excluded_columns, lifted_columns }
+        Rules { choices, publication, tables, excluded, once_excluded, lifted_tables, excluded_columns, lifted_columns }
     }
 
     pub(super) fn is_given_publication(&self) -> bool {

@@ -1,1 +1,148 @@
 //! An exclusion names something, and lasts through renames, moves and old disks until it is lifted.
+
+use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
+use super::protections::assert_has_no_secret;
+use super::takeover::{put_back, snapshot_disk};
+use super::{ORDERS, Trio};
+use crate::harness::{Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
+
+const AUDIT: &str = "
+    CREATE SCHEMA attic;
+    CREATE TABLE audit (id int PRIMARY KEY, note text); INSERT INTO audit VALUES (1, 'hunter-1');
+    CREATE TABLE pay (id int PRIMARY KEY, note text) PARTITION BY LIST (id);
+    CREATE TABLE pay_1 PARTITION OF pay FOR VALUES IN (1); INSERT INTO pay VALUES (1, 'hunter-2');";
+const USERS: &str = "CREATE TABLE users (id int PRIMARY KEY, password text);";
+
+/// Fails if the replica has, or is about to get, any of these tables.
+async fn assert_kept_off(trio: &Trio, tables: &[&str]) {
+    trio.assert_returns("orders").await;
+    trio.decoder.wait_until("has no table to copy", |status| status.ready && status.tables.is_empty()).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    for table in tables {
+        assert!(replica.simple_query(&format!("TABLE {table}")).await.is_err(), "{table} is replicated");
+    }
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn an_excluded_table_stays_so_when_it_is_renamed_moved_or_detached_until_that_is_lifted() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
+    trio.run("CREATE TABLE pay_2 PARTITION OF pay FOR VALUES IN (2); INSERT INTO pay VALUES (2, 'hunter-3')").await;
+    trio.run("ALTER TABLE audit RENAME TO audit_old; CREATE TABLE audit (LIKE audit_old INCLUDING ALL)").await;
+    trio.run("INSERT INTO audit VALUES (2, 'hunter-4'); INSERT INTO audit_old VALUES (2, 'hunter-5')").await;
+    assert_kept_off(&trio, &["audit_old"]).await;
+    trio.run("ALTER TABLE audit SET SCHEMA attic; ALTER TABLE pay DETACH PARTITION pay_1").await;
+    assert_kept_off(&trio, &["attic.audit", "pay_1"]).await;
+
+    let former = ["audit_old", "attic.audit", "pay_1", "pay_2"];
+    trio.decoder.kill();
+    trio.run("ALTER TABLE pay DETACH PARTITION pay_2").await;
+    trio.decoder.restart().await;
+    assert_kept_off(&trio, &former).await;
+    // Only the replica remembers now, and all tables are copied afresh.
+    trio.decoder.wipe();
+    drop_slots(&trio.postgres).await;
+    trio.decoder.restart().await;
+    assert_kept_off(&trio, &former).await;
+
+    trio.decoder.flags.extend(["--lift", "exclude=pay_1"].map(String::from));
+    trio.decoder.restart().await;
+    trio.assert_returns("pay_1").await;
+    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+    trio.decoder.restart().await;
+    trio.assert_returns("pay_1").await;
+    assert!(trio.replica.connect().await.simple_query("TABLE pay_2").await.is_err());
+}
+
+#[tokio::test]
+async fn a_table_that_has_had_an_excluded_name_only_while_no_decoder_ran_stays_excluded() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
+    trio.decoder.kill();
+    trio.run("ALTER TABLE audit RENAME TO audit_1; CREATE TABLE audit (LIKE audit_1 INCLUDING ALL)").await;
+    trio.run("INSERT INTO audit VALUES (2, 'hunter-3')").await;
+    trio.run("ALTER TABLE audit RENAME TO audit_2").await;
+    trio.decoder.restart().await;
+    let kept_off = assert_kept_off(&trio, &["audit_1", "audit_2"]);
+    expect_failure("table-renamed-unseen-escapes-its-exclusion", Shows::Saying("audit_2 is replicated"), kept_off)
+        .await;
+}
+
+#[tokio::test]
+async fn a_new_exclusion_must_match_a_table() {
+    let schema =
+        r#"CREATE SCHEMA app; CREATE TABLE app.pay (id int PRIMARY KEY); CREATE TABLE "Audit" (id int PRIMARY KEY)"#;
+    let mut trio = Trio::start(&format!("{ORDERS} {schema}")).await;
+    let check = ["source", "check", "--source", &trio.postgres.url(), "--exclude", "pay,Audit"];
+    let complaints = ["--exclude pay matches no table", "perhaps to app.pay", r#"perhaps to public."Audit""#];
+    assert_mentions(&error_of(freshet().args(check)), &complaints);
+
+    trio.decoder.flags.push("--exclude=pay,Audit".into());
+    trio.decoder.kill();
+    trio.decoder.start();
+    wait_for_log(&trio.decoder, complaints[0]).await;
+    assert!(!trio.decoder.status().await.ready);
+
+    *trio.decoder.flags.last_mut().unwrap() = "--exclude=app.pay".into();
+    trio.decoder.restart().await;
+    trio.run("DROP TABLE app.pay").await;
+    trio.decoder.restart().await;
+}
+
+/// An open job holds the slot back, so that does not show the disk's age.
+#[tokio::test]
+async fn a_decoder_on_an_old_disk_keeps_off_the_column_of_a_table_that_was_renamed_since() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {USERS}"), &WAL).await;
+    let job = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.catch_up(&trio.replica).await;
+    let old = snapshot_disk(&mut trio.decoder);
+    trio.decoder.flags.push("--exclude-columns=users.password".into());
+    trio.decoder.restart().await;
+    trio.run(&format!("INSERT INTO users VALUES (1, 'hunter'); ALTER TABLE users RENAME TO old_users; {USERS}")).await;
+    wait_for_answer(&trio.replica, "SELECT id FROM old_users", "1").await;
+
+    put_back(&mut trio.decoder, old);
+    trio.decoder.restart().await;
+    sql(&job, "COMMIT").await;
+    assert_kept_off(&trio, &[]).await;
+    wait_for_answer(&trio.replica, "SELECT id FROM old_users", "1").await;
+    assert_eq!(trio.read("TABLE old_users").await, ["1"]);
+}
+
+/// A decoder that is down, with the disk and the flags that it had before its second exclusion. Also returns an open job.
+async fn before_a_second_exclusion() -> (Trio, tokio_postgres::Client) {
+    let flags = [WAL, ["--exclude", "audit,pay"]].concat();
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} {USERS}"), &flags).await;
+    let job = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.catch_up(&trio.replica).await;
+    let old = snapshot_disk(&mut trio.decoder);
+    trio.decoder.flags.push("--exclude-columns=users.password".into());
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO users VALUES (1, 'hunter')").await;
+    wait_for_answer(&trio.replica, "SELECT id FROM users", "1").await;
+    put_back(&mut trio.decoder, old);
+    trio.decoder.flags.pop();
+    (trio, job)
+}
+
+async fn assert_sends_nothing(trio: &Trio) {
+    let asks_for_a_lift = || trio.decoder.log().contains("exclude-columns=users.password");
+    wait_for("a decision", async || (asks_for_a_lift() || trio.decoder.status().await.ready).then_some(())).await;
+    assert!(asks_for_a_lift(), "the decoder has gone on without the exclusion");
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn a_decoder_with_an_old_disk_and_old_flags_learns_of_a_second_exclusion() {
+    let (mut trio, _job) = before_a_second_exclusion().await;
+    trio.decoder.start();
+    assert_sends_nothing(&trio).await;
+}
+
+#[tokio::test]
+async fn a_second_exclusion_outlasts_an_old_disk_while_every_replica_is_away() {
+    let (mut trio, _job) = before_a_second_exclusion().await;
+    trio.replica.kill();
+    trio.decoder.start();
+    let shows = Shows::Saying("has gone on without the exclusion");
+    expect_failure("old-disk-with-no-replica-forgets-a-second-exclusion", shows, assert_sends_nothing(&trio)).await;
+}

@@ -28,7 +28,7 @@ use std::time::Duration;
 use freshet_translate::judge::{Judge, Precedent, RightsWatch};
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::KeptOff;
-use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
+use freshet_translate::system_catalog::rows::{FIRST_NORMAL_OID, PgClass};
 use freshet_translate::{
     Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
 };
@@ -367,6 +367,7 @@ impl<'a> CatalogPoller<'a> {
         let (sql, source) = (&mut self.sql, self.source);
         let Some(judge) = &mut self.judge else {
             self.rows.read_all(sql, source, &look).await?;
+            source.seen.excluded_tables.retain(|oid| self.rows.view().get::<PgClass>(oid).is_some());
             let columns = KeptOff::among(self.tables.schemas.borrow().values(), &source.choices());
             let judge = catalog::new_judge(sql, source, Precedent { columns, is_complete: self.has_stream }).await?;
             self.undelivered_rights.extend(self.rights.compare_all(&judge, self.rows.view()));
