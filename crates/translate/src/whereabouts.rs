@@ -8,12 +8,16 @@ use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
 
+/// See [`Whereabouts::servers`].
+pub const STANDBY: &str = "standby ";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Whereabouts {
     /// The one that our physical slot is named after, if we have one.
     pub database: Option<Oid>,
     /// Each with a position that its slot had not passed when we left it.
     pub former_databases: BTreeMap<Oid, Lsn>,
-    /// The address and port of each server that we have followed, and its timeline then.
+    /// The address and port of each server that we have followed, and its timeline then. A standby on which we have
+    /// only kept a slot has [`STANDBY`] before its address.
     pub servers: BTreeMap<String, u32>,
 }

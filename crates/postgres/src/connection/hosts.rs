@@ -5,9 +5,13 @@
 //!
 //! Invariant: once any host has shown a timeline, none on an earlier one is chosen, however much sooner it answers.
 //!
+//! A copy that was started without `standby.signal` is a second primary of the same timeline. So of those, the host that
+//! the stream has followed comes first, then one that has the slot, and then the first in the URL.
+//!
 //! An address may move to another server, and leave open connections where they are. So a session is
 //! [pinned](pin) to the server that it met first, and ends once a new connection meets another.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -80,7 +84,7 @@ pub async fn choose_host(source: &Source) -> Result<Source> {
             ));
         }
         hosts if source.server.wants_standby() => find_standby(hosts, &source.slot).await?,
-        hosts => find_primary(hosts, &source.seen).await?.0,
+        hosts => find_primary(hosts, &source.slot, &source.seen).await?.0,
     };
     Ok(Source { server, ..source.clone() })
 }
@@ -107,20 +111,61 @@ pub(crate) async fn pin(source: Source, sql: &mut Connection) -> Result<Source> 
 
 /// The other hosts, which may take this one's place as the primary, or may have had it.
 pub(crate) fn rivals(server: &Server) -> Vec<Server> {
-    server.hosts().into_iter().filter(|other| !server.wants_standby() && !other.is_same_host(server)).collect()
+    if server.wants_standby() { Vec::new() } else { others(server) }
+}
+
+/// The URL's hosts but for this one.
+pub(crate) fn others(server: &Server) -> Vec<Server> {
+    server.hosts().into_iter().filter(|other| !other.is_same_host(server)).collect()
+}
+
+/// Whether each host of the URL says that it is a standby, so that the URL does not name their primary.
+pub(crate) async fn are_all_standbys(server: &Server) -> bool {
+    let is_standby =
+        async |host: Server| Host::visit(&host, "", ANSWER_TIMEOUT).await.is_ok_and(|it| it.0.timeline.is_none());
+    !join_all(server.hosts().into_iter().map(is_standby)).await.contains(&false)
+}
+
+/// The timeline on which the stream has last followed this host as its primary.
+async fn followed_on(host: &Server, seen: &Seen) -> Option<u32> {
+    if seen.followed_servers.lock().is_empty() {
+        return None;
+    }
+    let addresses = timeout(GRACE, host.look_up()).await.ok()?;
+    addresses.iter().filter_map(|address| seen.followed_servers.lock().get(&address.to_string()).copied()).max()
+}
+
+/// For a chosen host that lacks commits. Fails unless it has taken over from the primary that we have followed:
+/// by a promotion, or since that one has become its standby or has left the URL. It may else be a stale copy.
+pub(crate) async fn check_has_taken_over(source: &Source, timeline: u32) -> Result<()> {
+    let rivals = rivals(&source.server);
+    if rivals.is_empty() || followed_on(&source.server, &source.seen).await == Some(timeline) {
+        return Ok(());
+    }
+    for other in rivals {
+        if followed_on(&other, &source.seen).await == Some(timeline)
+            && !Host::visit(&other, "", ANSWER_TIMEOUT).await.is_ok_and(|(host, _)| host.timeline.is_none())
+        {
+            return Err(Interruption::Reconnect(format!(
+                "it may lack commits of {other}, and has not been promoted; start that server, or take it out of the URL"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// For the few things that must be written, when a standby is followed.
 pub(crate) async fn connect_to_primary(server: &Server) -> Result<Connection> {
-    Ok(find_primary(&server.hosts(), &Seen::default()).await?.1)
+    Ok(find_primary(&server.hosts(), "", &Seen::default()).await?.1)
 }
 
 /// While one host keeps us waiting, those that have answered are asked again, since one of them may be promoted.
-async fn find_primary(hosts: &[Server], seen: &Seen) -> Result<(Server, Connection)> {
+async fn find_primary(hosts: &[Server], slot: &str, seen: &Seen) -> Result<(Server, Connection)> {
     let visit = async |server, pause| {
         sleep(pause).await;
-        (server, Host::visit(server, "", SLOW_LOGIN_TIMEOUT).await)
+        (server, Host::visit(server, slot, SLOW_LOGIN_TIMEOUT).await)
     };
+    let followed = join_all(hosts.iter().map(|host| followed_on(host, seen))).await;
     let mut answers: FuturesUnordered<_> = hosts.iter().map(|server| visit(server, Duration::ZERO)).collect();
     let mut unheard: Vec<_> = hosts.iter().collect();
     let (mut primaries, mut unfit) = (Vec::new(), BTreeMap::new());
@@ -130,13 +175,16 @@ async fn find_primary(hosts: &[Server], seen: &Seen) -> Result<(Server, Connecti
     {
         unheard.retain(|other| !other.is_same_host(server));
         let why = match answer {
-            Ok((Host { timeline: Some(timeline), .. }, sql)) => match seen.note_timeline(Some(timeline)) {
+            Ok((Host { timeline: Some(timeline), has_slot }, sql)) => match seen.note_timeline(Some(timeline)) {
                 latest if latest > timeline => {
                     format!("it is on timeline {timeline}, which timeline {latest} has replaced; {WAY_BACK}")
                 }
                 _ => {
-                    primaries.push((timeline, server.clone(), sql));
-                    deadline = deadline.min(Instant::now() + GRACE);
+                    let place = hosts.iter().position(|host| host.is_same_host(server)).expect("it is one of them");
+                    let is_followed = followed[place] == Some(timeline);
+                    primaries.push(((timeline, is_followed, has_slot, Reverse(place)), server.clone(), sql));
+                    let may_be_a_copy = !is_followed && followed.contains(&Some(timeline));
+                    deadline = deadline.min(Instant::now() + if may_be_a_copy { SLOW_LOGIN_TIMEOUT } else { GRACE });
                     continue;
                 }
             },
@@ -146,7 +194,7 @@ async fn find_primary(hosts: &[Server], seen: &Seen) -> Result<(Server, Connecti
         unfit.insert(server.to_string(), format!("{server}: {why}"));
         answers.push(visit(server, WATCH_PERIOD));
     }
-    let latest = primaries.into_iter().max_by_key(|&(timeline, ..)| timeline).map(|(_, server, sql)| (server, sql));
+    let latest = primaries.into_iter().max_by_key(|&(rank, ..)| rank).map(|(_, server, sql)| (server, sql));
     latest.ok_or_else(|| none_fits("no host is the primary", unfit.into_values().collect()))
 }
 
@@ -162,7 +210,8 @@ async fn find_standby(hosts: &[Server], slot: &str) -> Result<Server> {
         }
     }
     let first = |fits: fn(&Host) -> bool| answered.iter().find(|(_, host)| fits(host)).map(|&(it, _)| it.clone());
-    match first(|host| host.has_slot) {
+    // A decoder that has followed the primary has a slot on every host.
+    match first(|host| host.has_slot && host.timeline.is_none()).or_else(|| first(|host| host.has_slot)) {
         Some(server) => Ok(server),
         None if away.is_empty() => first(|host| host.timeline.is_none()).ok_or_else(|| {
             Interruption::Setup("no host is a standby; remove target_session_attrs from the URL".into())
@@ -177,7 +226,8 @@ fn none_fits(summary: &str, mut reasons: Vec<String>) -> Interruption {
 }
 
 /// Ends once another host is the primary of a later timeline. Our own host may have vanished without closing its
-/// connections, or may go on as if nothing had happened.
+/// connections, or may go on as if nothing had happened. If it is a standby, it may go on following the old primary, so
+/// the next session waits until it has come to that timeline.
 pub(crate) async fn watch_for_promotion(source: &Source, ours: u32) -> Result<Infallible> {
     let watch = async |other: Server| {
         let mut kept = None;
@@ -197,7 +247,7 @@ pub(crate) async fn watch_for_promotion(source: &Source, ours: u32) -> Result<In
             sleep(WATCH_PERIOD).await;
         }
     };
-    match rivals(&source.server).into_iter().map(watch).collect::<FuturesUnordered<_>>().next().await {
+    match others(&source.server).into_iter().map(watch).collect::<FuturesUnordered<_>>().next().await {
         Some(promoted) => Err(Interruption::Reconnect(format!("{promoted} has been promoted"))),
         None => std::future::pending().await,
     }

@@ -7,15 +7,20 @@ pub(crate) mod last_commit;
 mod proof;
 pub(crate) mod timeline;
 
+use std::time::Duration;
+
 use freshet_translate::lineage::{Landmark, Lineage, Loss};
 use freshet_types::{Lsn, SourcePosition};
 
-use crate::connection::{Connection, in_time, wal};
-use crate::slot::Slot;
+use crate::connection::{Connection, hosts, in_time, wal};
+use crate::slot::{self, Slot};
 use crate::{Interruption, Result, Source};
 use last_commit::Sighting;
 pub(crate) use proof::Verdict;
 use proof::{Findings, Inquiry, SlotReach, Step};
+
+/// A standby that receives nothing for this long has all that its primary does, unless it is cut off.
+const RECEIPT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What can be said without the slot.
 #[derive(Clone, Copy)]
@@ -41,7 +46,65 @@ async fn database(sql: &mut Connection) -> Result<u32> {
 
 /// The server must have our id, and must not [have been replaced](Slot::check_is_not_replaced): an old primary is no
 /// evidence of loss. `is_slot_read` says whether the session would go on from the slot.
+///
+/// It fails, with no verdict, if the server lacks commits that the source has not lost. A copy of it would take
+/// replicas back in time.
 pub(crate) async fn judge(
+    slot: &mut Slot<'_>,
+    lineage: &Lineage,
+    position: SourcePosition,
+    is_slot_read: bool,
+) -> Result<Verdict> {
+    let (source, timeline) = (slot.source, slot.timeline);
+    // First, since a standby may catch up between two findings.
+    if !slot.connection.is_to_primary {
+        check_is_not_behind(slot, lineage, position).await?;
+    }
+    let verdict = inquire(slot, lineage, position, is_slot_read).await?;
+    if matches!(verdict, Verdict::Broken(_)) {
+        hosts::check_has_taken_over(source, timeline).await?;
+    }
+    Ok(verdict)
+}
+
+/// Fails if the server is a standby that has yet to replay what replicas show, and may well come to.
+async fn check_is_not_behind(slot: &mut Slot<'_>, lineage: &Lineage, position: SourcePosition) -> Result<()> {
+    let (sql, needed) = (&mut slot.connection, position.passed.max(lineage.landmark.lsn));
+    let Some(impression) = lag(sql, needed).await? else { return Ok(()) };
+    if slot.timeline != position.timeline
+        && in_time(shared_wal(sql, slot.timeline, position.timeline)).await? < Some(needed)
+    {
+        return Ok(());
+    }
+    let is_behind = match judge_the_primary(slot.source, lineage, position).await {
+        Ok(of_primary) => !matches!(of_primary, Impression::Broken(_)),
+        Err(_)
+            if matches!(impression, Impression::Replays(_)) || !hosts::are_all_standbys(&slot.source.server).await =>
+        {
+            true
+        }
+        Err(_) => {
+            let received = "SELECT to_json(pg_last_wal_receive_lsn())";
+            let before: Option<String> = sql.ask(received).await?;
+            tokio::time::sleep(RECEIPT_PATIENCE).await;
+            before != sql.ask::<Option<String>>(received).await?
+        }
+    };
+    match is_behind {
+        true => Err(Interruption::Reconnect(format!(
+            "it is a standby that has yet to replay {needed}, which replicas show"
+        ))),
+        false => Ok(()),
+    }
+}
+
+async fn judge_the_primary(standby: &Source, lineage: &Lineage, position: SourcePosition) -> Result<Impression> {
+    let mut sql = hosts::connect_to_primary(&standby.server).await?;
+    let (_, timeline) = slot::identify_by_sql(&mut sql, standby).await?;
+    judge_without_the_slot(&mut sql, None, standby, timeline, lineage, position).await
+}
+
+async fn inquire(
     slot: &mut Slot<'_>,
     lineage: &Lineage,
     position: SourcePosition,

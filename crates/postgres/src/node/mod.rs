@@ -421,6 +421,11 @@ impl Node {
         *self.usable.lock() = files.is_usable().then(|| (end, files.catalog.1.clone()));
         *self.shown.lock() = files.is_usable().then(|| files.shown());
         self.source.seen.streams_publication.store(files.catalog.1.publication, Relaxed);
+        let (mut followed, servers) = (self.source.seen.followed_servers.lock(), &files.catalog.1.whereabouts.servers);
+        if *followed != *servers {
+            followed.clone_from(servers);
+        }
+        drop(followed);
         self.note_front_end(files);
         *self.timeline.lock() = files.source_position.map(|position| position.timeline);
         self.synced.send_replace(end);

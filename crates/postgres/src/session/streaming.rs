@@ -54,6 +54,21 @@ pub(super) struct Streaming<'a> {
 
 impl Streaming<'_> {
     pub async fn run(
+        self,
+        reader: Reader,
+        arrived: mpsc::Receiver<Vec<Bytes>>,
+        probed: mpsc::Receiver<Probe>,
+        changed_settings: mpsc::Receiver<DatabaseSettings>,
+        mirrored: mpsc::Receiver<Mirrored>,
+    ) -> Result<Infallible> {
+        let (session, mailbox, passed) = (self.session, self.mailbox, self.translator.log.source_position().passed);
+        tokio::select! {
+            never = mailbox.receipts.run(&session.source.server, passed, &mailbox.filled) => match never {},
+            ended = self.follow(reader, arrived, probed, changed_settings, mirrored) => ended,
+        }
+    }
+
+    async fn follow(
         mut self,
         mut reader: Reader,
         mut arrived: mpsc::Receiver<Vec<Bytes>>,
@@ -246,7 +261,13 @@ impl Streaming<'_> {
 
     fn learn_catalog(&mut self) {
         let before = self.translator.readings.latest.number;
-        self.translator.learn_catalog(&mut self.mailbox.readings.lock());
+        let mut readings = self.mailbox.readings.lock();
+        let flushed = readings.latest.flushed;
+        readings.latest.flushed = self.mailbox.receipts.grant(flushed);
+        self.translator.learn_catalog(&mut readings);
+        // The same reading may be granted more later.
+        readings.latest.flushed = flushed;
+        drop(readings);
         if self.translator.is_following_catalog() && self.translator.readings.latest.number > before {
             self.mailbox.changed.notify_one();
         }

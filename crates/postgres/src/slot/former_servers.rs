@@ -1,6 +1,9 @@
 //! After a failover the URL may no longer lead to the old primary: its name or address has moved, or it was taken out. Our
 //! slot is still there. So each session notes the address that the name stood for, and the one that the server gives for itself.
 //!
+//! It also notes the standbys on which it [keeps a slot](super::standby_slots). Those slots are left over once such a host is
+//! taken out of the URL. Once a standby is followed, so are those of all other servers.
+//!
 //! Invariant: such an address may be a stranger's by now, or always have been. It is never sent a password but by SCRAM, its
 //! certificate is checked against the URL's name, and only [leftovers](crate::slot::leftovers) of the same cluster are dropped there.
 
@@ -9,7 +12,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use freshet_net::sql_client::Server;
-use freshet_translate::whereabouts::Whereabouts;
+use freshet_translate::whereabouts::{STANDBY, Whereabouts};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -17,7 +20,7 @@ use tracing::warn;
 use super::Slot;
 use super::leftovers::Leftovers;
 use super::ownership::Witness;
-use crate::connection::Connection;
+use crate::connection::{Connection, hosts};
 use crate::{Result, Source};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
@@ -26,11 +29,13 @@ const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// One that has stayed away through this many failovers is forgotten.
 const TIMELINES_MAX: u32 = 8;
+/// Standbys may have new addresses at each start. Beyond this many entries, their old ones are forgotten.
+const SERVERS_MAX: usize = 64;
 
 pub(crate) struct FormerServers<'a> {
     source: &'a Source,
-    /// Each with its timeline, when we last followed it.
-    addresses: Vec<(SocketAddr, u32)>,
+    /// Their entries in the whereabouts.
+    entries: Vec<(String, u32)>,
     leftovers: Option<Leftovers>,
 }
 
@@ -43,49 +48,64 @@ impl<'a> FormerServers<'a> {
         witness: Witness,
     ) -> Result<FormerServers<'a>> {
         let (replication, timeline) = (&mut slot.connection, slot.timeline);
-        let present =
-            if source.server.wants_standby() { Vec::new() } else { addresses_of(replication, source).await? };
+        let follows_standby = source.server.wants_standby();
+        let mut present = Vec::from_iter(addresses_of(replication, source).await?.iter().map(SocketAddr::to_string));
+        let as_standby = Vec::from_iter(present.iter().map(|address| format!("{STANDBY}{address}")));
+        for other in hosts::rivals(&source.server).iter().filter(|_| source.reads_wal()) {
+            let addresses = timeout(LOOKUP_TIMEOUT, other.look_up()).await.unwrap_or_default();
+            present.extend(addresses.iter().map(|address| format!("{STANDBY}{address}")));
+        }
         let (servers, cleared) = (&mut whereabouts.servers, source.seen.cleared_servers.lock().clone());
-        servers.retain(|address, &mut then| {
-            !cleared.contains(&(address.clone(), then)) && then + TIMELINES_MAX >= timeline
+        let is_full = servers.len() > SERVERS_MAX;
+        servers.retain(|entry, &mut then| {
+            let is_forgotten = then + TIMELINES_MAX < timeline || is_full && entry.starts_with(STANDBY);
+            !(is_forgotten || cleared.contains(&(entry.clone(), then)) || as_standby.contains(entry))
         });
-        servers.extend(present.iter().map(|address| (address.to_string(), timeline)));
+        source.seen.cleared_servers.lock().retain(|(entry, _)| !present.contains(entry));
+        servers.extend(present.iter().map(|entry| (entry.clone(), timeline)));
 
-        let former = servers.iter().filter(|&(_, &then)| then < timeline);
-        let addresses: Vec<_> = former.filter_map(|(address, &then)| Some((address.parse().ok()?, then))).collect();
-        let leftovers = match addresses.is_empty() {
+        let is_former = |(entry, then): &(String, u32)| {
+            !present.contains(entry) && (*then < timeline || follows_standby || entry.starts_with(STANDBY))
+        };
+        let entries = Vec::from_iter(servers.clone().into_iter().filter(is_former));
+        let leftovers = match entries.is_empty() {
             true => None,
             false => Some(Leftovers::elsewhere(source, replication, witness == Witness::Stream).await?),
         };
-        Ok(FormerServers { source, addresses, leftovers })
+        Ok(FormerServers { source, entries, leftovers })
     }
 
     pub async fn keep_dropping(&self) -> Infallible {
         if let Some(leftovers) = &self.leftovers {
-            join_all(self.addresses.iter().map(|&(address, then)| self.clear(leftovers, address, then))).await;
+            join_all(self.entries.iter().map(|(entry, then)| self.clear(leftovers, entry, *then))).await;
         }
         std::future::pending().await
     }
 
-    async fn clear(&self, leftovers: &Leftovers, address: SocketAddr, then: u32) {
+    async fn clear(&self, leftovers: &Leftovers, entry: &str, then: u32) {
+        let Ok(address) = entry.trim_start_matches(STANDBY).parse::<SocketAddr>() else { return };
         let (hosts, mut pause) = (self.source.server.hosts(), PAUSE_MIN);
-        if join_all(hosts.iter().map(Server::look_up)).await.concat().contains(&address) {
-            return;
-        }
-        let server = hosts[0].clone().at(address);
+        let in_url = join_all(hosts.iter().map(Server::look_up)).await.iter().position(|it| it.contains(&address));
+        let server = match in_url {
+            // A session on the primary tends the URL's hosts itself.
+            Some(_) if !self.source.server.wants_standby() => return,
+            Some(place) => hosts[place].clone(),
+            None => hosts[0].clone().at(address),
+        };
         loop {
             match leftovers.clear(&server).await {
                 Ok(true) => break,
                 Err(why) if pause == PAUSE_MIN => warn!(
-                    "our slot may still be on the old primary, and keep its WAL; unless {server} can be reached, \
-                     drop it there: {why}"
+                    "our slot may still be on {}, and keep its WAL; unless {server} can be reached, \
+                     drop it there: {why}",
+                    if entry.starts_with(STANDBY) { "a standby" } else { "the old primary" }
                 ),
                 _ => {}
             }
             sleep(pause).await;
             pause = (2 * pause).min(PAUSE_MAX);
         }
-        self.source.seen.cleared_servers.lock().insert((address.to_string(), then));
+        self.source.seen.cleared_servers.lock().insert((entry.into(), then));
     }
 }
 

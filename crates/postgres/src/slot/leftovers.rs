@@ -60,10 +60,12 @@ impl Leftovers {
         let promoted_at = promoted_at.map_or(Lsn::ZERO, |(_, end)| end);
         let logical = format!("{with_logical} AND {}", ownership::is_named_in_sql(source));
         let physical = slot_names::is_named_in_sql(source, FrontEnd::Wal);
+        // While a standby is followed, nothing moves a slot on its own primary on either.
+        let unfollowed = timeline + u32::from(source.server.wants_standby());
         let rows = format!(
             "FROM pg_replication_slots AS slot
              WHERE (SELECT system_identifier FROM pg_control_system()) = {system} AND CASE
-                 WHEN NOT pg_is_in_recovery() THEN {own_timeline} < {timeline} AND ({logical} OR {physical} OR {orphan})
+                 WHEN NOT pg_is_in_recovery() THEN {own_timeline} < {unfollowed} AND ({logical} OR {physical} OR {orphan})
                  WHEN slot_type = 'physical' THEN {physical} AND slot_name <> ALL ('{{{kept}}}') OR {orphan}
                  ELSE {logical} AND confirmed_flush_lsn <= '{promoted_at}'
                      AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true' END",

@@ -46,6 +46,7 @@ use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
 use crate::history::landmark;
 use crate::history::timeline::TimelineWatch;
+use crate::walsender::standby_receipts::StandbyReceipts;
 use crate::{Interruption, Result, Source, catalog, publication};
 use chosen::ChosenTables;
 use parents::{ParentWatch, ParsedAt};
@@ -86,6 +87,8 @@ pub(crate) struct Mailbox {
     pub changed: Notify,
     /// The tables that could not be published, each with the state that says why.
     pub unpublished: Mutex<BTreeMap<Oid, Rows>>,
+    /// The stream takes a reading to reach no further than these allow.
+    pub receipts: StandbyReceipts,
     /// A restored publication lists a table, and the decoder has none of its own.
     has_strays: Notify,
 }

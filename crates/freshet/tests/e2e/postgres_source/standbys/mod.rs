@@ -1,6 +1,8 @@
 //! A primary and its standbys in one URL: which is followed, what is left on each, and how fresh replicas then are.
 
 mod copies;
+mod freshness;
+mod slots;
 
 use freshet_net::status::Role;
 
@@ -11,12 +13,24 @@ const ON_A_STANDBY: &str = "?target_session_attrs=standby";
 
 /// A primary and its standby. A decoder on a standby needs a given publication for `pgoutput`.
 async fn servers(settings: &[&str]) -> (Postgres, Postgres) {
-    let mut primary = Postgres::start_at_least(16, &[&["wal_level=logical"], settings].concat()).await;
+    let mut primary =
+        Postgres::start_at_least(17, &[&["wal_level=logical", "wal_keep_size=256MB"], settings].concat()).await;
     let ticks = "CREATE TABLE ticks (id serial PRIMARY KEY); CREATE PUBLICATION reports FOR TABLE orders, ticks";
     sql(&primary.connect().await, &format!("{ORDERS} INSERT INTO orders VALUES (0); {ticks}")).await;
     let standby = primary.standby().await;
     standby.wait_until_streamed_from(&primary).await;
     (primary, standby)
+}
+
+/// One more standby, which streams through no slot. It is a copy of the first.
+async fn another(standby: &mut Postgres, primary: &Postgres) -> Postgres {
+    let mut second = standby.standby().await;
+    for setting in ["sync_replication_slots=off", "primary_slot_name=", &format!("primary_conninfo={}", primary.url())]
+    {
+        second.restart_with(setting).await;
+    }
+    second.wait_until_streamed_from(primary).await;
+    second
 }
 
 /// The flags of a decoder whose URL has these hosts, and ends with `parameters`.

@@ -1,0 +1,122 @@
+//! A host that is behind, or on another history, never passes for the source as it is.
+
+use std::fs;
+
+use super::super::Trio;
+use super::super::promises::{wait_for_answer, wait_for_log, wait_for_row};
+use super::{ON_A_STANDBY, another, flags_for, follow, servers};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for};
+
+const COUNT: &str = "SELECT count(*) FROM orders";
+
+/// The number of orders, or `None` if the replica refuses.
+async fn count_under(replica: &Node, setting: &str) -> Option<i64> {
+    let reader = connect(&replica.url()).await.ok()?;
+    reader.batch_execute(setting).await.ok()?;
+    Some(reader.query_one(COUNT, &[]).await.ok()?.get(0))
+}
+
+async fn fresh_count(replica: &Node) -> Option<i64> {
+    count_under(replica, "SET max_staleness = '2s'").await
+}
+
+async fn pause_replay(standby: &Postgres) {
+    let session = standby.connect().await;
+    sql(&session, "SELECT pg_wal_replay_pause()").await;
+    wait_for_row(&session, "SELECT WHERE pg_get_wal_replay_pause_state() = 'paused'").await;
+}
+
+/// Starts the decoder, which must say `reason` and copy nothing.
+async fn assert_waits(trio: &mut Trio, reason: &str) {
+    trio.decoder.start();
+    let has_decided = |log: &String| log.contains(reason) || log.contains("afresh");
+    let log = wait_for("the decoder to decide", async || Some(trio.decoder.log()).filter(has_decided)).await;
+    assert!(!log.contains("copying the source afresh"), "it copies a server that lacks commits");
+    wait_for_log(&trio.decoder, reason).await;
+}
+
+#[tokio::test]
+async fn max_staleness_fails_behind_a_standby_of_the_old_primary() {
+    let (primary, mut followed) = servers(&[]).await;
+    let new = another(&mut followed, &primary).await;
+    let trio = follow(flags_for(&[&primary, &followed, &new], ON_A_STANDBY), primary).await;
+    wait_for("a fresh answer", async || fresh_count(&trio.replica).await).await;
+    sql(&new.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    sql(&new.connect().await, "INSERT INTO orders VALUES (1)").await;
+    trio.replica.wait_until("is stale", |status| status.lag_seconds > Some(6.0)).await;
+    assert_eq!(fresh_count(&trio.replica).await, None);
+}
+
+#[tokio::test]
+async fn max_staleness_passes_again_after_a_switchover_of_the_standbys_primary() {
+    let (primary, mut new) = servers(&[]).await;
+    // It streams from the server that is to be promoted, and so follows that with no restart.
+    let followed = new.standby().await;
+    let mut trio = follow(flags_for(&[&primary, &followed, &new], ON_A_STANDBY), primary).await;
+    wait_for("a fresh answer", async || fresh_count(&trio.replica).await).await;
+    trio.postgres.stop().await;
+    sql(&new.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    sql(&new.connect().await, "INSERT INTO orders VALUES (1); SELECT pg_sleep(3)").await;
+    wait_for("a fresh answer", async || fresh_count(&trio.replica).await.filter(|&count| count == 2)).await;
+}
+
+#[tokio::test]
+async fn another_standby_is_copied_only_once_it_has_all_that_replicas_show() {
+    let (primary, mut first) = servers(&[]).await;
+    let second = another(&mut first, &primary).await;
+    let mut trio = follow(flags_for(&[&primary, &first, &second], ON_A_STANDBY), primary).await;
+    pause_replay(&second).await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+    trio.decoder.kill();
+    first.crash();
+    trio.decoder.flags = flags_for(&[&trio.postgres, &second], ON_A_STANDBY);
+    assert_waits(&mut trio, "has yet to replay").await;
+
+    sql(&second.connect().await, "SELECT pg_wal_replay_resume()").await;
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    let shown = wait_for("another answer", async || count_under(&trio.replica, "").await.filter(|&it| it != 2)).await;
+    assert_eq!(shown, 3);
+}
+
+#[tokio::test]
+async fn a_stale_copy_of_the_primary_is_not_followed_even_while_that_restarts() {
+    let (primary, mut copy) = servers(&[]).await;
+    copy.crash();
+    fs::remove_file(copy.data.join("standby.signal")).unwrap();
+    let mut trio = follow(flags_for(&[&copy, &primary], ""), primary).await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.assert_same("orders").await;
+    trio.decoder.kill();
+    trio.postgres.crash();
+    copy.restart().await;
+    assert_waits(&mut trio, "has not been promoted").await;
+
+    trio.postgres.restart().await;
+    for id in [2, 3] {
+        trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
+        trio.assert_returns("orders").await;
+        trio.decoder.restart().await;
+    }
+}
+
+#[tokio::test]
+async fn a_commit_shows_only_once_a_standby_has_it_or_has_been_given_up() {
+    let (primary, mut standby) = servers(&[]).await;
+    let mut trio = follow(flags_for(&[&primary, &standby], ""), primary).await;
+    // The standby has had all the WAL since before the decoder's next session.
+    trio.decoder.kill();
+    standby.wait_until_streamed_from(&trio.postgres).await;
+    trio.decoder.restart().await;
+    standby.crash();
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, COUNT, "2").await;
+    assert!(trio.decoder.log().contains("commits no longer wait for"), "the commit has not waited");
+
+    trio.postgres.crash();
+    standby.restart().await;
+    sql(&standby.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    let kept = sql(&standby.connect().await, COUNT).await;
+    let promise = async { assert!(kept == ["2"], "the replica has shown a commit that the failover lost") };
+    expect_failure("failover-loses-commits-that-replicas-showed", Shows::Saying("the failover lost"), promise).await;
+}
