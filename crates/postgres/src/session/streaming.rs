@@ -80,6 +80,7 @@ impl Streaming<'_> {
         let mut proofs =
             Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
         let mut meter = CopyMeter::default();
+        let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
             let input = async {
@@ -157,6 +158,11 @@ impl Streaming<'_> {
                 asked_at = Instant::now();
                 mailbox.has_catalog_changed.store(true, Relaxed);
                 mailbox.wanted.notify_one();
+            }
+            // The tables' own schemas have them now. To keep them would undo a later `--lift`.
+            if has_inherited && translator.readings.has_reached(1) {
+                has_inherited = false;
+                translator.log.catalog_mut().kept_off_before.forget_columns();
             }
             let excluded_tables = &session.source.seen.excluded_tables;
             if excluded_tables.has_news() {

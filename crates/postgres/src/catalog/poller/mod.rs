@@ -110,6 +110,8 @@ pub(crate) struct CatalogPoller<'a> {
     publication: Oid,
     /// Whether `tables` began as those of a stream, so that any other is new.
     has_stream: bool,
+    /// The columns that a later stream than ours has kept off. The first reading takes them into `tables`.
+    inherited: KeptOff,
     rows: RowWatch,
     /// `None` until a connection's first reading.
     judge: Option<Judge>,
@@ -188,6 +190,7 @@ impl<'a> CatalogPoller<'a> {
             mailbox,
             publication: known.publication,
             has_stream: known.is_whole,
+            inherited: known.kept_off_before.clone().without_tables(),
             rows,
             judge: None,
             tables: ChosenTables::of(known),
@@ -371,7 +374,8 @@ impl<'a> CatalogPoller<'a> {
         let Some(judge) = &mut self.judge else {
             self.rows.read_all(sql, source, &look).await?;
             source.seen.excluded_tables.retain(|oid| self.rows.view().get::<PgClass>(oid).is_some());
-            let columns = KeptOff::among(self.tables.schemas.borrow().values(), &source.choices());
+            let mut columns = std::mem::take(&mut self.inherited);
+            columns.merge(KeptOff::among(self.tables.schemas.borrow().values(), &source.choices()));
             let judge = catalog::new_judge(sql, source, Precedent { columns, is_complete: self.has_stream }).await?;
             self.undelivered_rights.extend(self.rights.compare_all(&judge, self.rows.view()));
             let mut affected = self.judge.insert(judge).all(self.rows.view());

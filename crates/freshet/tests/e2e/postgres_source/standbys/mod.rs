@@ -19,6 +19,8 @@ async fn servers(settings: &[&str]) -> (Postgres, Postgres) {
     sql(&primary.connect().await, &format!("{ORDERS} INSERT INTO orders VALUES (0); {ticks}")).await;
     let standby = primary.standby().await;
     standby.wait_until_streamed_from(&primary).await;
+    // It has come with the primary's files, and is in the way of a standby of its own.
+    sql(&standby.connect().await, "SELECT pg_drop_replication_slot('standby')").await;
     (primary, standby)
 }
 
