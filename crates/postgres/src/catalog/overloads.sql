@@ -6,7 +6,7 @@ WITH RECURSIVE own AS (
         pronargs - pronargdefaults AS required, provariadic
     FROM pg_proc AS it
     WHERE oid >= 16384 AND (
-        EXISTS (SELECT FROM pg_proc WHERE proname = it.proname AND oid < 16384)
+        proname IN (SELECT proname FROM pg_proc WHERE oid < 16384)
         OR proname IN ('regexp_count', 'regexp_instr', 'regexp_like', 'regexp_substr')
     )
     UNION ALL

@@ -1,7 +1,7 @@
 -- The database's own functions that a query can call. Each has a digest that changes whenever its definition would, and the
 -- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
 SELECT routine.oid, nspname AS schema, proname AS name,
-    EXISTS (SELECT FROM pg_proc WHERE proname = routine.proname AND oid < 16384 OFFSET 0) AS has_built_in_namesake,
+    proname IN (SELECT proname FROM pg_proc WHERE oid < 16384) AS has_built_in_namesake,
     1 | hashtextextended(concat_ws(' ', routine.xmin, nspname, types.described, types.checks, printed.names), routine.oid::int8)
         AS digest,
     ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= 16384) AS uses

@@ -4,7 +4,8 @@
 //!   with the poller, replicas pass over the commits from there to the reading.
 //! - It reads them after each mirror too, and nobody waits. A view's digest rests on the names of all
 //!   that it uses, even of kinds that are not followed, and must come to equal the mirror's.
-//! - While the stream lags, it is asked for more readings, so that those stretches stay short.
+//! - While the stream lags, it is asked for more readings, so that those stretches stay short. No glance is
+//!   given during a reading, so these take only a small part of the time, or they would cause the lag that calls for them.
 //! - It gives *glances*, which say how far commits show on the source, and whether it has a large object.
 
 use std::convert::Infallible;
@@ -23,8 +24,11 @@ use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, wal};
 use crate::{Result, Source, publication};
 
-/// After a glance. After a reading the pause is as long as that took, which spares the source.
+/// A reading that no commit waits for comes after a rest this many times as long as the last one took.
+const REST_FACTOR: u32 = 8;
+/// After a glance. After a reading the pause is as long as that took, which spares the source, up to the other bound.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Between two looks at whether the last large object has gone.
 const LARGE_OBJECTS_PERIOD: Duration = Duration::from_secs(1);
 
@@ -67,18 +71,23 @@ impl SideReadings<'_> {
         // A request may have been lost with the last connection.
         self.read().await?;
         reopener.note_progress();
+        let mut rested_at = Instant::now();
         loop {
             tokio::select! {
                 () = self.mailbox.wanted.notified() => {}
+                () = sleep_until(rested_at), if self.mailbox.is_reading_due.load(Relaxed) => {}
                 () = sleep(LARGE_OBJECTS_PERIOD), if self.large_objects.may_exist() => {}
             }
             let began = Instant::now();
-            if self.mailbox.has_catalog_changed.swap(false, Relaxed) {
+            let is_due = began >= rested_at && self.mailbox.is_reading_due.load(Relaxed);
+            if self.mailbox.has_catalog_changed.swap(false, Relaxed) || is_due {
+                self.mailbox.is_reading_due.store(false, Relaxed);
                 self.read().await?;
+                rested_at = Instant::now() + began.elapsed() * REST_FACTOR;
             } else {
                 self.glance().await?;
             }
-            sleep_until(began + PAUSE_MIN.max(began.elapsed() * 2)).await;
+            sleep_until(began + PAUSE_MIN.max(began.elapsed() + began.elapsed().min(PAUSE_MAX))).await;
         }
     }
 

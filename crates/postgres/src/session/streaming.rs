@@ -156,7 +156,7 @@ impl Streaming<'_> {
                 awaited.as_ref().is_some_and(|probe| probe.instant.max(asked_at).elapsed() > LAG_UNREAD_MAX);
             if is_reading_due && translator.is_following_catalog() {
                 asked_at = Instant::now();
-                mailbox.has_catalog_changed.store(true, Relaxed);
+                mailbox.is_reading_due.store(true, Relaxed);
                 mailbox.wanted.notify_one();
             }
             // The tables' own schemas have them now. To keep them would undo a later `--lift`.

@@ -1,6 +1,6 @@
 //! Catalogs that are wide, or that grow fast: what following them costs the source and the decoder.
 
-use super::promises::wait_for_answer;
+use super::promises::{assert_fits, wait_for_answer};
 use super::{ORDERS, Trio};
 
 /// A table of 1,200 columns with defaults, in 32 partitions.
@@ -23,10 +23,39 @@ async fn the_defaults_of_wide_tables_are_mirrored_and_hold_up_no_migration() {
         }
     };
     tokio::select! {
-        () = wait_for_answer(&trio.replica, "TABLE recent", "1") => {}
+        () = wait_for_answer(&trio.replica, "SELECT id FROM recent", "1") => {}
         () = migrate => {}
     }
     let printed =
         "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'features_7'::regclass AND adnum = 9";
     wait_for_answer(&trio.replica, printed, "0").await;
+}
+
+/// So many tenants, each with a function `f` whose body has a comment of so many bytes.
+fn functions(tenants: u32, bytes: u32) -> String {
+    format!(
+        "DO $$ BEGIN FOR n IN 1..{tenants} LOOP
+             EXECUTE format('CREATE SCHEMA tenant_%s; CREATE FUNCTION tenant_%1$s.f(a int) RETURNS int LANGUAGE sql AS %L',
+                            n, 'SELECT a /*' || repeat('x', {bytes}) || '*/');
+         END LOOP; END $$;"
+    )
+}
+
+#[tokio::test]
+async fn the_texts_of_many_functions_fit_in_the_decoders_budget() {
+    let trio = Trio::start_with(&format!("{ORDERS} {}", functions(1000, 100_000)), &["--memory", "128MB"]).await;
+    assert_fits(&trio.decoder, wait_for_answer(&trio.replica, "SELECT tenant_1000.f(7)", "7")).await;
+}
+
+#[tokio::test]
+async fn reading_the_functions_of_many_tenants_does_not_visit_each_ones_namesakes() {
+    const TENANTS: u32 = 2000;
+    let mut trio = Trio::start(&format!("{ORDERS} {} ANALYZE", functions(TENANTS, 0))).await;
+    wait_for_answer(&trio.replica, "SELECT tenant_1.f(7)", "7").await;
+    // A session reports all its work as it ends.
+    trio.decoder.kill();
+    trio.wait_on_source("count(*) = 0 FROM pg_stat_activity WHERE application_name = 'freshet'").await;
+    let visits = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_sys_tables WHERE relname = 'pg_proc'";
+    let visits: u32 = trio.run(visits).await[0].parse().unwrap();
+    assert!(visits < TENANTS * TENANTS, "the source has read {visits} rows of pg_proc");
 }

@@ -135,7 +135,9 @@ impl<'a> MirrorReader<'a> {
         loop {
             let after = self.mailbox.readings.lock().latest.number;
             self.began = Instant::now();
-            reading::run(sql, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts)).await?;
+            while !reading::run(sql, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts)).await? {
+                self.send_pages().await;
+            }
             let (mirror, gaps) = self.shards.index(&self.pages.declared);
             trouble.note_reading(gaps);
             let (took, ended, until) = (self.began.elapsed(), Instant::now(), wal::inserted(sql).await?);

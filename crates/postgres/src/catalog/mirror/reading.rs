@@ -1,7 +1,7 @@
 //! One reading of the mirror: the shards that have changed, under one snapshot.
 //!
 //! To print a definition PostgreSQL locks the relation as a reader would, so definitions are asked for a few relations
-//! at a time, with almost no patience. Those of a locked relation are left out until a later reading.
+//! at a time, with almost no patience, and for a limited time. Those of a locked relation are left out until a later reading.
 //!
 //! Invariant: a reading never waits for the stream, which may be waiting for somebody who wants our locks. If too many
 //! pages are unsent, it hangs up. The next goes on from the shard that it had come to.
@@ -33,6 +33,11 @@ const REFRESH_MAX: Duration = Duration::from_millis(500);
 /// Only an open cursor keeps a lock between two messages. The rollback that closes it undoes this too.
 const HANG_UP_IF_LOCKING: &str = "SET LOCAL idle_in_transaction_session_timeout = '1s'";
 const RELATIONS_AT_ONCE: usize = 32;
+/// A statement keeps the locks of all its relations until it ends. A batch that takes longer is split.
+const BATCH_TIMEOUT: &str = "SET LOCAL statement_timeout = '1s'";
+const RELATION_TIMEOUT: &str = "SET LOCAL statement_timeout = '3s'";
+/// Texts can be checked only once their snapshot has ended. With this much of them, a reading ends early.
+const UNCHECKED_BYTES_MAX: usize = 4 << 20;
 /// A fetch must cross a slow link within that second. Its number of rows follows from the size of the last one's.
 const FETCH_BYTES: usize = 64 << 10;
 const FETCH_ROWS_FIRST: usize = 16;
@@ -47,23 +52,32 @@ const TOO_LARGE: &str = "it has a part that is too large to carry";
 type ViewDigests = BTreeMap<String, (i64, String)>;
 
 /// Reads what the shards lack, as of now. `offer` is called with the pages now and then.
+///
+/// Returns false if it has ended early. The pages must then be sent, and the next reading goes on.
 pub(super) async fn run(
     sql: &mut Connection,
     shards: &mut Shards,
     pages: &mut Pages,
     offer: &(dyn Fn(&mut Pages) -> Result<()> + Sync),
-) -> Result<()> {
+) -> Result<bool> {
     let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = '2ms'; SAVEPOINT clean";
     in_time(sql.execute(begin)).await?;
     shards.survey(sql).await?;
     let (began, mut fetch_rows) = (Instant::now(), BTreeMap::new());
-    loop {
+    let mut unchecked_bytes: usize = shards.contents().map(|content| content.unchecked_bytes()).sum();
+    shards.is_partly_read = false;
+    'reading: loop {
         for (&range, shard) in &mut shards.by_range {
             let is_due = |content: &Content| content.read_at.elapsed() > AGE_MAX && began.elapsed() < REFRESH_MAX;
             if shard.content.as_ref().is_none_or(is_due) {
+                if unchecked_bytes > UNCHECKED_BYTES_MAX {
+                    shards.is_partly_read = true;
+                    break 'reading;
+                }
                 let (fetch_rows, gaps) = (&mut fetch_rows, Gaps::default());
                 let reading = ShardReading { sql, pages, offer, fetch_rows, range, gaps, has_gaps: false };
-                shard.content = Some(reading.run(shards.catalogs.rows_within(&shard.catalogs, range)).await?);
+                let content = reading.run(shards.catalogs.rows_within(&shard.catalogs, range)).await?;
+                unchecked_bytes += shard.content.insert(content).unchecked_bytes();
             }
         }
         if !shards.forget_unheld(&pages.held) {
@@ -79,7 +93,7 @@ pub(super) async fn run(
     for content in Vec::from_iter(shards.contents().filter(|content| !content.unchecked_routines.is_empty())) {
         add_routines(sql, content, pages).await?;
     }
-    Ok(())
+    Ok(!shards.is_partly_read)
 }
 
 /// A definition is printed with the latest names, and not those of the snapshot. So a view's is kept
@@ -237,6 +251,7 @@ impl ShardReading<'_> {
     /// Returns why some are left out, as when a relation is locked. Each view is added as its row of `view-texts.sql`.
     async fn read_definitions(&mut self, relations: &[Oid], views: &mut Vec<[String; 6]>) -> Result<Option<String>> {
         (self.offer)(self.pages)?;
+        let timeout = if relations.len() == 1 { RELATION_TIMEOUT } else { BATCH_TIMEOUT };
         let relations = format!("{}::oid[]", array(relations));
         let queries =
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
@@ -244,7 +259,7 @@ impl ShardReading<'_> {
                 .replace("$IN_SHARD", &self.range.condition());
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
-        if let Some(refusal) = attempt(self.sql, &queries, keep).await? {
+        if let Some(refusal) = attempt(self.sql, &format!("{timeout};\n{queries}"), keep).await? {
             return Ok(Some(refusal.message));
         }
         for row in rows {

@@ -1,7 +1,7 @@
 //! Divides the mirror into *shards*, so that a change has only a few of them read again.
 //!
 //! A shard has the rows and the printed texts of the objects in one range of oids, about sixty
-//! tables. Each reading begins with a *survey*, which forgets the pages of every shard that its
+//! tables, or half a megabyte of functions. Each reading begins with a *survey*, which forgets the pages of every shard that its
 //! snapshot may show otherwise:
 //!
 //! 1. One query gives a digest of the rows' versions for each shard. Where that differs, another
@@ -32,6 +32,8 @@ use crate::connection::{Connection, array};
 pub(super) struct Shards {
     pub catalogs: Catalogs,
     pub by_range: BTreeMap<OidRange, Shard>,
+    /// The last reading has ended early. Gaps are tried again only once all shards have been read.
+    pub is_partly_read: bool,
     /// That of the last survey.
     outline: Outline,
 }
@@ -60,6 +62,14 @@ pub(super) struct Content {
     pub read_at: Instant,
     /// No look at the catalog has followed its reading.
     pub is_unconfirmed: bool,
+}
+
+impl Content {
+    /// The size of the texts that are held until they have been checked.
+    pub fn unchecked_bytes(&self) -> usize {
+        let views = self.unchecked_views.iter().flat_map(|view| &view.row);
+        views.chain(self.unchecked_routines.iter().map(|routine| &routine.definition)).map(String::len).sum()
+    }
 }
 
 /// A view's query, and its digests from before that was printed.
@@ -151,9 +161,12 @@ impl Shards {
         self.outline = outline;
         self.by_range.retain(|range, _| ranges.contains(range));
         self.by_range.extend(changed_shards);
+        let retries_gaps = !self.is_partly_read;
         for (range, shard) in &mut self.by_range {
             let is_reprinted = has_renamed_role || reprinted.range(range.low..=range.high).next().is_some();
-            shard.content.take_if(|it| is_reprinted || !it.gaps.is_empty() || it.is_unconfirmed && doubts_last_reading);
+            shard.content.take_if(|it| {
+                is_reprinted || retries_gaps && !it.gaps.is_empty() || it.is_unconfirmed && doubts_last_reading
+            });
         }
         self.confirm();
         Ok(())

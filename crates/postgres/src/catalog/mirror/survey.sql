@@ -1,7 +1,9 @@
 -- The Outline of shards.rs. A relation begins a shard if its oid says so, so one that comes or goes moves no other boundary.
+-- So does a function, the likelier the longer its body.
 SELECT json_build_object(
     'lows', '{0, 16384}'::int8[] || ARRAY(
-        SELECT oid::int8 FROM pg_class WHERE oid > 16384 AND hashoid(oid) & 255 = 0 AND relpersistence <> 't' ORDER BY 1
+        SELECT oid::int8 FROM pg_class WHERE oid > 16384 AND hashoid(oid) & 255 = 0 AND relpersistence <> 't'
+        UNION SELECT oid::int8 FROM pg_proc WHERE oid > 16384 AND hashoid(oid) & 524287 < 1024 + octet_length(prosrc) ORDER BY 1
     ),
     'schemas', (SELECT json_object_agg(oid, hashname(nspname)) FROM pg_namespace),
     'roles', (SELECT json_object_agg(oid, hashname(rolname)) FROM pg_roles),

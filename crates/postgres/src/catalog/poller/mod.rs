@@ -83,6 +83,8 @@ pub(crate) struct Mailbox {
     pub wanted: Notify,
     /// A glance will not do.
     pub has_catalog_changed: AtomicBool,
+    /// A [side reading](crate::session) is wanted, but no commit waits for it.
+    pub is_reading_due: AtomicBool,
     /// A reading has differed from the one before it.
     pub changed: Notify,
     /// The tables that could not be published, each with the state that says why.

@@ -104,10 +104,7 @@ async fn a_stale_copy_of_the_primary_is_not_followed_even_while_that_restarts() 
 async fn a_commit_shows_only_once_a_standby_has_it_or_has_been_given_up() {
     let (primary, mut standby) = servers(&[]).await;
     let mut trio = follow(flags_for(&[&primary, &standby], ""), primary).await;
-    // The standby has had all the WAL since before the decoder's next session.
-    trio.decoder.kill();
-    standby.wait_until_streamed_from(&trio.postgres).await;
-    trio.decoder.restart().await;
+    wait_for_log(&trio.decoder, "commits wait until").await;
     standby.crash();
     trio.run("INSERT INTO orders VALUES (1)").await;
     wait_for_answer(&trio.replica, COUNT, "2").await;
