@@ -73,9 +73,9 @@ impl Splitter {
         self.begun.last_mut().map_or(Ok(()), Begun::read_on).map(|()| None)
     }
 
-    /// Whether the chosen chunk's transaction has committed, so that later commits wait for it.
+    /// Whether the chosen chunk's transaction has committed, so that later commits wait for it. None waits for a copy.
     pub fn is_awaited(&self) -> bool {
-        self.begun.last().is_some_and(|it| !self.feed.is_open(&it.spool))
+        self.begun.last().is_some_and(|it| !it.spool.is_copy() && !self.feed.is_open(&it.spool))
     }
 
     /// `None` if no chunk is chosen. Call [`Splitter::choose`] before each.
