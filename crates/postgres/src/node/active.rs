@@ -81,7 +81,11 @@ impl Node {
                 Ok(inherited) => inherited,
                 Err(why) => return wait(Verdict::WouldExpose(why)).await,
             };
-            if let Err(why) = preflight::check_exclusions(&self.source, &inherited.exclusions).await {
+            let checking = async {
+                preflight::check_exclusions(&self.source, &inherited.exclusions).await?;
+                preflight::check_new_publication(&self.source, &files.catalog.1).await
+            };
+            if let Err(why) = checking.await {
                 return wait(Verdict::WouldExpose(why.to_string())).await;
             }
             if !files.is_usable() && (traces.confirmed.is_some() || files.last_protections()?.is_some()) {

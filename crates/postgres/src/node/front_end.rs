@@ -11,6 +11,8 @@ impl Node {
     /// Notes the front end of a stream that has been emptied.
     pub(super) fn recall_front_end(&self, files: &Files) -> Result<(), Fault> {
         let emptied = files.last_protections()?.filter(|_| !files.is_usable());
+        // Until its first copy begins, a stream has the default of `Choices`, which nobody has chosen.
+        let emptied = emptied.filter(|it| it.choices.reads_wal || it.server_start.is_some());
         self.source.seen.front_end.lock().of_emptied_stream = emptied.map(|it| FrontEnd::of(&it.choices));
         Ok(())
     }

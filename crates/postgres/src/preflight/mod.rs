@@ -159,6 +159,18 @@ pub(crate) async fn check_tables(
     verdict(problems).map(|()| tables)
 }
 
+/// Fails if the stream is to go on through another publication than its `earlier` one, and that is unfit or missing.
+pub(crate) async fn check_new_publication(source: &Source, earlier: &Catalog) -> Result<()> {
+    if !source.is_given_publication()
+        || earlier.is_before_first_copy()
+        || earlier.choices.publication == source.choices().publication
+    {
+        return Ok(());
+    }
+    let mut sql = Connection::for_sql(&hosts::choose_host(source).await?.server).await?;
+    verdict(publication_problems(&mut sql, source).await?)
+}
+
 /// Fails if an entry of `--exclude` names no table, unless it is among the `earlier` ones.
 pub(crate) async fn check_exclusions(source: &Source, earlier: &BTreeSet<String>) -> Result<()> {
     if source.choices().excluded.is_subset(earlier) {

@@ -17,10 +17,12 @@ pub(crate) mod wal_limit;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use freshet_translate::SourceSnapshot;
 use freshet_types::{DatabaseId, Lsn, Malformed};
-use postgres_protocol::escape::escape_identifier;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::catalog::SNAPSHOT;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time, wal};
 use crate::walsender::{Sender, long_defaults};
@@ -33,6 +35,7 @@ pub(crate) use slot_names::name_in_sql;
 
 /// Each waits for all open transactions.
 const EXPORTS_MAX: u32 = 2;
+const COMMIT_PAUSE: Duration = Duration::from_millis(20);
 /// The SQLSTATE of "initial slot snapshot too large".
 const SERIALIZATION_FAILURE: &str = "40001";
 
@@ -46,7 +49,7 @@ pub(crate) struct Slot<'a> {
     pub connection: Connection,
     pub database: DatabaseId,
     pub timeline: u32,
-    /// The server's process for that connection.
+    /// The server's process for that connection. Zero if it is [unclaimed](Slot::unclaimed).
     pub holder: u32,
 }
 
@@ -56,6 +59,14 @@ impl<'a> Slot<'a> {
         let holder = claim::take(&mut connection, source).await?;
         let (database, timeline) = identify(&mut connection, source).await?;
         Ok(Slot { source, connection, database, timeline, holder })
+    }
+
+    /// For when no sender is free. It serves only to drop the slot, and is `None` if a decoder has claimed that.
+    pub async fn unclaimed(source: &'a Source) -> Result<Option<Slot<'a>>> {
+        let mut connection = Connection::for_sql(&source.server).await?;
+        let (database, timeline) = identify_by_sql(&mut connection, source).await?;
+        let is_free = !claim::is_taken(&mut connection, source).await?;
+        Ok(is_free.then_some(Slot { source, connection, database, timeline, holder: 0 }))
     }
 
     /// Has the server end this connection soon after we fall silent, unless the URL's `options` say otherwise.
@@ -153,7 +164,10 @@ impl<'a> Slot<'a> {
             is_orphan_in_sql(self.source)
         );
         dropped.extend(self.connection.ask::<Vec<String>>(&drop_orphans).await?);
-        let leftovers = Leftovers::of(self.source, &mut self.connection, has_logical).await?;
+        let leftovers = match self.holder {
+            0 => Leftovers::default(),
+            _ => Leftovers::of(self.source, &mut self.connection, has_logical).await?,
+        };
         let (standbys, left) = tokio::join!(standby_slots::drop_all(self.source), leftovers.drop_all());
         dropped.extend(left.into_iter().map(|(host, name)| format!("slot {name} on {host}")));
         dropped.extend(standbys.into_iter().map(|standby| format!("the slot on {standby}")));
@@ -245,8 +259,31 @@ impl SlotSnapshot {
         let snapshot = snapshot.ok_or_else(|| {
             Interruption::Reconnect("it can give no snapshot beside so many savepoints; try at a quieter time".into())
         })?;
+        // A standby decodes only what it has replayed, and so has marked.
+        if connection.is_to_primary {
+            await_commits_seen_by(&snapshot, &source).await?;
+        }
         Ok(SlotSnapshot { lsn, snapshot, source, _connection: connection })
     }
+}
+
+/// A slot's snapshot takes a transaction for ended once its commit is in the WAL, which is before `pg_xact` has it.
+/// Whoever reads one of its rows in between marks that as aborted, for good. So this reads no row under the snapshot,
+/// and returns once ordinary sessions see all that it does.
+async fn await_commits_seen_by(snapshot: &str, source: &Source) -> Result<()> {
+    let (mut sql, look) = (Connection::for_sql(&source.server).await?, format!("SELECT {SNAPSHOT}"));
+    let import = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
+        escape_literal(snapshot)
+    );
+    let exported: SourceSnapshot = sql.ask(&format!("{import}; {look}; ROLLBACK")).await?;
+    // An ordinary snapshot reaches only as far as the latest transaction that has ended.
+    wal::push(&mut sql, 0).await?;
+    while !sql.ask::<SourceSnapshot>(&look).await?.sees_all_of(&exported) {
+        tokio::time::sleep(COMMIT_PAUSE).await;
+    }
+    sql.close().await;
+    Ok(())
 }
 
 /// Uses a slot that nobody reads, as during a copy, before `idle_replication_slot_timeout` of PostgreSQL 18 would have it
@@ -348,7 +385,24 @@ async fn ask_primary_for_running_transactions(source: &Source) -> Infallible {
 
 /// Takes from the source all that a decoder has left there, and says what that was.
 pub async fn remove(source: &Source) -> Result<Vec<String>> {
-    Slot::claim(source).await?.clear(Witness::Person).await
+    // A decoder that has read the WAL has left any logical slot of that name alone, as a subscriber's.
+    let has_read_wal = format!(
+        "SELECT to_json(EXISTS (SELECT FROM pg_replication_slots WHERE {} AND restart_lsn IS NOT NULL))",
+        slot_names::is_named_in_sql(source, FrontEnd::Wal)
+    );
+    let has_read_wal = Connection::for_sql(&source.server).await?.ask(&has_read_wal).await?;
+    let source = &if has_read_wal && source.read.is_none() { source.reading(FrontEnd::Wal) } else { source.clone() };
+    let dropped = Slot::claim(source).await?.clear(Witness::Person).await?;
+    for other in hosts::others(&source.server) {
+        if let Err(why) = Connection::for_sql(&other).await {
+            let done =
+                if dropped.is_empty() { String::new() } else { format!("dropped {}, but ", dropped.join(" and ")) };
+            return Err(Interruption::Setup(format!(
+                "{done}{other} may still have a slot, and keep its WAL; run this again once that host answers ({why})"
+            )));
+        }
+    }
+    Ok(dropped)
 }
 
 fn fields(row: Vec<String>) -> Result<[String; 4]> {

@@ -80,7 +80,7 @@ pub(crate) async fn is_ours(sql: &mut Connection, source: &Source, witness: Witn
     other_reader(sql, source).await?;
     let is_disputed = source.seen.has_other_reader.fetch_and(exists, Relaxed) && exists;
     let has_proof = is_marked || witness == Witness::Stream;
-    let is_ours = witness == Witness::Person || has_proof && !is_disputed;
+    let is_ours = witness == Witness::Person && (is_marked || !source.reads_wal()) || has_proof && !is_disputed;
     if exists && !is_ours && !source.reads_wal() {
         return Err(Interruption::Setup(format!(
             "the slot {name} may be another subscriber's: choose another name with --slot, \

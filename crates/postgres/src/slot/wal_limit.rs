@@ -43,11 +43,7 @@ pub(crate) async fn enforce(
     let mut slot = match in_time(Slot::claim(&source)).await {
         Ok(slot) => slot,
         // An ordinary login may still work, as when no sender is free.
-        Err(why) => {
-            let mut sql = Connection::for_sql(&source.server).await?;
-            measured(sql.ask::<Option<u64>>(&retained).await?.unwrap_or(0));
-            return Err(why);
-        }
+        Err(why) => Slot::unclaimed(&source).await?.ok_or(why)?,
     };
     let retained_bytes = slot.connection.ask::<Option<u64>>(&retained).await?.unwrap_or(0);
     measured(retained_bytes);

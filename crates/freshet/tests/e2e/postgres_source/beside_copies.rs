@@ -1,4 +1,6 @@
-//! Migrations and maintenance on the source while a table is being copied.
+//! Migrations and maintenance on the source while a table is being copied, and beside the operator's commands.
+
+mod commands;
 
 use super::{ORDERS, Trio};
 use crate::harness::{freshet, output_of, sql, wait_for};

@@ -1,7 +1,7 @@
 //! With the physical WAL the decoder has a slot on each host. It leaves none that it no longer moves on.
 
 use super::{ON_A_STANDBY, flags_for, follow, servers};
-use crate::harness::{Postgres, sql, wait_for};
+use crate::harness::{Postgres, assert_mentions, error_of, freshet, sql, wait_for};
 
 fn wal_flags(hosts: &[&Postgres], parameters: &str) -> Vec<String> {
     [&flags_for(hosts, parameters)[..2], &["--read".into(), "wal".into()]].concat()
@@ -33,4 +33,12 @@ async fn a_standby_that_is_taken_out_of_the_url_loses_our_slot() {
     trio.decoder.flags = wal_flags(&[&trio.postgres], "");
     trio.decoder.restart().await;
     wait_for_slots(&standby, 0).await;
+}
+
+#[tokio::test]
+async fn source_remove_names_a_host_that_it_cannot_reach() {
+    let (primary, mut standby) = servers(&[]).await;
+    standby.crash();
+    let complaint = error_of(freshet().args(["source", "remove"]).args(wal_flags(&[&primary, &standby], "")));
+    assert_mentions(&complaint, &[&standby.address, "may still have a slot"]);
 }
