@@ -361,7 +361,7 @@ async fn a_fresh_copy_after_the_cap_needs_nobody_and_leaves_one_slot() {
 
 #[tokio::test]
 async fn with_the_same_choice_of_tables_it_needs_nobody() {
-    let mut trio = Trio::start_with(USERS, &[PGOUTPUT[0], PGOUTPUT[1], SECRETS[1]]).await;
+    let mut trio = Trio::start_with(USERS, &[PGOUTPUT[0], PGOUTPUT[1], "--tables=users"]).await;
     trio.decoder.wipe();
     trio.replica.wipe();
     trio.replica.start();
