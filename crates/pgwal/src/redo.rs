@@ -115,12 +115,15 @@ impl Block<'_> {
     }
 }
 
+fn line_pointers(page: &[u8]) -> Result<&[u8], Malformed> {
+    let end = usize::from(Fields(page).skip(12)?.u16()?);
+    Fields(page).skip(PAGE_HEADER_BYTES)?.take(end.saturating_sub(PAGE_HEADER_BYTES))
+}
+
 /// The tuples that have storage in a heap's page, dead or alive.
 pub fn tuples_of(page: &[u8]) -> Result<Vec<PageTuple<'_>>, Malformed> {
     const IN_USE: u32 = 1;
-    let pointers_end = usize::from(Fields(page).skip(12)?.u16()?);
-    let pointers = Fields(page).skip(PAGE_HEADER_BYTES)?.take(pointers_end.saturating_sub(PAGE_HEADER_BYTES))?;
-    let mut tuples = Vec::new();
+    let (pointers, mut tuples) = (line_pointers(page)?, Vec::new());
     for (offset, pointer) in (1..).zip(pointers.as_chunks().0.iter().copied().map(u32::from_le_bytes)) {
         if pointer >> 15 & 3 == IN_USE {
             let stored = Fields(page).skip(pointer as usize & 0x7fff)?.take(pointer as usize >> 17)?;
@@ -144,6 +147,19 @@ impl Record<'_> {
     #[inline]
     pub fn file(&self) -> Option<File> {
         self.file
+    }
+
+    /// Whether the record has the image of a heap's page that holds rows, or has held them. A vacuum
+    /// logs images only of empty pages, and of those of a table's maps.
+    pub fn has_image_of_rows(&self) -> Result<bool, Malformed> {
+        for block in self.blocks()?.iter().filter(|block| block.is_of_main_fork) {
+            if let Some(page) = block.page_image()?
+                && !line_pointers(&page)?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// If this is a checkpoint: from where on the first change of each page has come with its image.

@@ -6,6 +6,8 @@
 //!
 //! The same goes for savepoints in the physical WAL, where a rollback comes only after all the rows that it voids.
 
+use freshet_types::Lsn;
+
 use super::Translator;
 use super::pgoutput::SourceXid;
 use super::transaction::{Fate, Transaction};
@@ -83,13 +85,26 @@ impl Translator {
 
     /// The source says that these have aborted, of [those near](Translator::subtransactions_near) `writer`.
     pub fn pass_over_savepoint(&mut self, writer: SourceXid, mut aborted: Vec<SourceXid>) -> Result<()> {
-        let Translator { current, streams, log, races, .. } = self;
+        let Translator { current, streams, log, races, readings, .. } = self;
         let mut open = current.iter_mut().map(|(transaction, _)| transaction).chain(streams.values_mut());
         let job = open.find(|it| it.last_to_log() == writer).expect("it has written last");
         aborted.sort_unstable();
-        job.cut_aborted(|subxid| Some(aborted.binary_search(&subxid).is_ok()), log, races)?;
-        job.passed_over = aborted;
+        job.cut_ahead(&aborted, log, races)?;
+        (job.passed_over, job.asked_after) = (aborted, readings.latest.flushed);
         Ok(())
+    }
+
+    /// The physical WAL has the first record of a subtransaction at `lsn`.
+    ///
+    /// `pg_xact_status` calls an id aborted if it finds nobody who runs it. Past 64 subtransactions, it
+    /// finds a new one only once `AssignTransactionId` has put its parent in `pg_subtrans`. So its word
+    /// counts only for one that had logged something before it was asked.
+    pub(super) fn note_subtransaction(&mut self, top: SourceXid, subxid: SourceXid, lsn: Lsn) {
+        if let Some(job) = self.streams.get_mut(&top).filter(|job| lsn >= job.asked_after)
+            && let Ok(index) = job.passed_over.binary_search(&subxid)
+        {
+            job.passed_over.remove(index);
+        }
     }
 
     fn job_mut(&mut self, xid: SourceXid) -> &mut Transaction {

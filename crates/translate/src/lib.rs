@@ -453,6 +453,7 @@ impl Translator {
     fn roll_back(&mut self, xid: SourceXid, has_aborted: impl Fn(SourceXid) -> bool) -> Result<()> {
         let transaction = self.streams.get_mut(&xid).expect("it is streamed");
         transaction.cut_aborted(|subxid| Some(has_aborted(subxid)), &mut self.log, &mut self.races)?;
+        transaction.awaited_rollback.take_if(|subxid| has_aborted(*subxid));
         self.park_heaviest(xid);
         Ok(())
     }

@@ -31,8 +31,8 @@ use super::pgoutput::{Oid, SourceXid};
 use super::table_map::Difference;
 use super::told::Told;
 
-const OIDS_OF_A_RUN: usize = 1000;
-const RIGHTS_OF_A_RUN: usize = 256;
+/// A run of the decoder's own changes is no larger, unless it has only one.
+const OWN_RUN_BYTES: usize = 256 << 10;
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
 /// Each takes about 200 bytes until it is put away.
 const UNPACKED_COLUMNS_MAX: usize = 8 << 10;
@@ -215,6 +215,15 @@ impl Sequencer {
         }
     }
 
+    /// Forgets where the open transactions began, for a server that has restarted. It may have been
+    /// restored and have lost no commit, and yet have other records and transactions in that part of
+    /// its WAL. Only the place where its slot is `confirmed` is sure to be in both histories.
+    pub fn fall_back_to_slot(&mut self, confirmed: Lsn) {
+        if let Some(restart) = &mut self.source_position.restart {
+            *restart = Restart { from: confirmed, recent_from: confirmed, latest_old_xid: None };
+        }
+    }
+
     /// Changes whenever the catalog may have.
     pub fn catalog_version(&self) -> u64 {
         self.catalog_version
@@ -284,10 +293,7 @@ impl Sequencer {
 
     /// Has these rights commit with the next [changes of the catalog](Sequencer::catalog_changes).
     pub fn tell_rights(&mut self, change: &RightsChange, changing: &Changing) {
-        let mut rows = change.to_changes().chain([changing.to_change()]).peekable();
-        while rows.peek().is_some() {
-            self.untold_rights.push(pack(&Vec::from_iter(rows.by_ref().take(RIGHTS_OF_A_RUN).flatten())));
-        }
+        self.untold_rights.extend(pack_all(change.to_changes().chain([changing.to_change()])));
         self.is_untold = true;
     }
 
@@ -326,7 +332,7 @@ impl Sequencer {
         changes.extend(shown.iter().map(|&(_, id)| Mirror::store_table_oid(id, None)));
         changes.extend(tables.values().filter(|table| table.filling.is_none()).map(|table| copy::end(table.id)));
         changes.extend(tables.iter().map(|(&oid, table)| Mirror::store_table_oid(table.id, Some(oid))));
-        let mut runs = Vec::from_iter(changes.chunks(OIDS_OF_A_RUN).map(|changes| pack(&changes.concat())));
+        let mut runs = Vec::from_iter(pack_all(changes));
         Told::default().compare_definitions(tables, |name, table| runs.push(pack(&definition_change(name, table))));
         self.commit_runs(runs);
         // Within a stretch, readers move on with its next mark.
@@ -367,7 +373,7 @@ impl Sequencer {
         let are_new = self.protected_by.replace(catalog.clone()).is_none_or(differ);
         let protections = are_new.then(|| catalog.protections().to_change());
         let others = overrides.into_iter().chain(protections).chain(self.untold_mark.take().map(Mirror::mark));
-        tables.extend(others.chain(oids.chunks(OIDS_OF_A_RUN).map(<[_]>::concat)).map(|changes| pack(&changes)));
+        tables.extend(pack_all(others.chain(oids)));
         tables.append(&mut self.untold_rights);
         tables
     }
@@ -465,11 +471,9 @@ impl Sequencer {
     }
 
     pub fn add_settings(&mut self, xid: Xid, settings: &DatabaseSettings) {
-        const ROWS_OF_A_RUN: usize = 100;
         let changes = settings.to_changes();
         self.catalog_mut().settings_digest = digest(&changes);
-        let runs: Vec<_> = changes.chunks(ROWS_OF_A_RUN).map(<[_]>::concat).collect();
-        self.add_changes(xid, &runs);
+        pack_all(changes).for_each(|run| self.add_run(xid, run));
     }
 
     pub fn begin(&mut self) -> Xid {
@@ -592,6 +596,18 @@ fn definition_change(name: &str, table: Option<&Table>) -> Vec<u8> {
 
 pub(super) fn pack(changes: &[u8]) -> Run {
     Run::pack(changes).expect("the changes were encoded here")
+}
+
+/// Packs changes into as many runs as their sizes need.
+fn pack_all(changes: impl IntoIterator<Item = Vec<u8>>) -> impl Iterator<Item = Run> {
+    let mut changes = changes.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut bytes = changes.next()?;
+        while let Some(next) = changes.next_if(|next| bytes.len() + next.len() <= OWN_RUN_BYTES) {
+            bytes.extend(next);
+        }
+        Some(pack(&bytes))
+    })
 }
 
 pub(super) fn unpack(run: &Run) -> Vec<u8> {

@@ -16,6 +16,7 @@
 //! it must be woken before anything is added, cut or committed. It is woken no sooner, since what it has parked may be a
 //! wide row, and the next one's long value comes a few kilobytes at a time.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ use super::pgoutput::{Oid, SourceXid};
 use super::ranges::{Ranges, Start};
 use super::relation::{Relation, RowReader};
 use super::sequencer::{Sequencer, pack};
+use super::snapshot::precedes;
 use super::spill::{Spill, Spilled};
 use super::type_parts::TypeUse;
 use crate::Result;
@@ -82,6 +84,10 @@ pub(super) struct Transaction {
     pub asked_writer: SourceXid,
     /// Those near it that had aborted, sorted. Their rows are still to come, and are not translated.
     pub passed_over: Vec<SourceXid>,
+    /// The source's WAL had come this far before it was asked about those.
+    pub asked_after: Lsn,
+    /// The earliest subtransaction that has been [cut ahead](Transaction::cut_ahead) of its rollback.
+    pub awaited_rollback: Option<SourceXid>,
     /// The ids that it has [announced](Transaction::announce).
     announced: Vec<TableId>,
     /// What it has done to the catalog, if it is committing and that is known exactly.
@@ -142,6 +148,8 @@ impl Transaction {
             long_value_by: None,
             asked_writer: id,
             passed_over: Vec::new(),
+            asked_after: Lsn::ZERO,
+            awaited_rollback: None,
             announced: Vec::new(),
             catalog_change: None,
         }
@@ -253,6 +261,22 @@ impl Transaction {
         let is_settled = status(self.writer()).is_some();
         self.depth_cut = if is_settled { 0 } else { self.depth_cut + cut };
         Ok(is_settled)
+    }
+
+    /// Voids the changes of subtransactions whose rollback the physical WAL has yet to show. The source
+    /// says that they have `aborted`, and their ids are sorted.
+    pub fn cut_ahead(&mut self, aborted: &[SourceXid], log: &mut Sequencer, races: &mut Races) -> Result<()> {
+        let earliest = Cell::new(self.awaited_rollback);
+        let status = |subxid| {
+            let has_aborted = aborted.binary_search(&subxid).is_ok();
+            if has_aborted && earliest.get().is_none_or(|other| precedes(subxid, other)) {
+                earliest.set(Some(subxid));
+            }
+            Some(has_aborted)
+        };
+        self.cut_aborted(status, log, races)?;
+        self.awaited_rollback = earliest.get();
+        Ok(())
     }
 
     /// Returns how many ranges have gone.

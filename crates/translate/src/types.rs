@@ -90,6 +90,21 @@ impl SourceType {
         &self.first_labels
     }
 
+    /// Whether each of its values has the same text under a later version of it. The writers of its
+    /// catalog rows cannot tell that, since one transaction may have written both versions.
+    pub(super) fn prints_as(&self, later: &SourceType) -> bool {
+        let labels = FxHashSet::from_iter(&later.labels);
+        (self.kind != Kind::Composite || self.storage == later.storage)
+            && self.labels.iter().all(|label| labels.contains(label))
+    }
+
+    /// Whether values that the source holds for different may have one text. A `tsquery` does not show
+    /// how its operators are grouped, and a `seg` shows only six digits.
+    pub(super) fn prints_ambiguously(&self) -> bool {
+        const TSQUERY: Oid = 3615;
+        self.name.oid == TSQUERY || self.kind == Kind::Other && self.name.name == "seg"
+    }
+
     /// How its stored values are printed, if that is known.
     fn form(&self) -> Option<Form> {
         match (self.kind, &self.inner[..], &self.storage) {

@@ -2,9 +2,11 @@
 
 mod ending;
 mod heap;
+mod preparation;
 
 pub use ending::{Ending, invalidated_by_command};
 pub use heap::{Edit, Old, PackedRows, Tid, Tids};
+pub use preparation::Preparation;
 
 use crate::fields::Fields;
 use crate::record::{File, Record, manager};
@@ -22,7 +24,7 @@ pub enum Event<'a> {
     /// Of a transaction, or of a subtransaction alone.
     Abort(Ending<'a>),
     /// The record's transaction will outlive its session, and any crash.
-    Prepare,
+    Prepare(Preparation<'a>),
     /// The server has stopped or been promoted. Every open transaction that was not prepared has aborted, and no record
     /// will say so.
     Restart,
@@ -93,7 +95,7 @@ fn transaction_event<'a>(record: &Record<'a>) -> Result<Option<Event<'a>>, Error
     Ok(match record.info & kind::MASK {
         kind::COMMIT | kind::COMMIT_PREPARED => Some(Event::Commit(Ending::of(record)?)),
         kind::ABORT | kind::ABORT_PREPARED => Some(Event::Abort(Ending::of(record)?)),
-        kind::PREPARE => Some(Event::Prepare),
+        kind::PREPARE => Some(Event::Prepare(Preparation::of(record)?)),
         kind::ASSIGNMENT | kind::INVALIDATIONS => None,
         _ => return Err(Error::Unknown("a transaction's record is of an unknown kind")),
     })

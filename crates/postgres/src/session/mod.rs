@@ -386,10 +386,14 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
 async fn resume(source: &Source, slot: &mut Slot<'_>, log: &mut Sequencer, shown: &Shown) -> Result<Lsn> {
     ownership::check_came_through(log.catalog(), source)?;
     let confirmed = slot.check_reaches(shown.position.needed_from()).await?;
+    let has_restarted = shown.lineage.as_ref().map(|lineage| &*lineage.server_start) != source.server.pin();
+    if has_restarted {
+        log.fall_back_to_slot(confirmed);
+    }
     if shown.position.timeline != slot.timeline {
         slot.check_outlasts_a_switch().await?;
         failover::enter_timeline(log);
-    } else if shown.lineage.as_ref().map(|lineage| &*lineage.server_start) != source.server.pin() {
+    } else if has_restarted {
         failover::enter_restart(log);
     }
     Ok(confirmed)

@@ -22,7 +22,9 @@ use crate::budget::Budget;
 use crate::characters::Encoding;
 use crate::interruption::{Interruption, Result};
 use crate::pgoutput::{Oid, SourceXid};
+use crate::schema::FileId;
 use crate::snapshot::SourceSnapshot;
+use crate::system_catalog::rows::PgClass;
 use crate::system_catalog::{Row, SystemTable, View};
 
 /// Open transactions' changes may take two shares of the budget, or this. 5,000 new tables take about 4 MB.
@@ -41,6 +43,14 @@ pub struct Follower {
     default_tablespace: Oid,
     pending_bytes_max: usize,
     records_unweighed: u32,
+    /// By the last record.
+    moved: Option<Move>,
+}
+
+/// The two files of a relation that `SET TABLESPACE` has moved.
+pub(crate) struct Move {
+    pub from: FileId,
+    pub to: FileId,
 }
 
 /// The tuples that one insert, update or delete has taken away and made.
@@ -62,6 +72,7 @@ impl Follower {
             default_tablespace: layout.tablespace,
             pending_bytes_max: PENDING_BYTES_MIN.max(2 * budget.share_bytes),
             records_unweighed: 0,
+            moved: None,
         }
     }
 
@@ -129,6 +140,16 @@ impl Follower {
             map.files.into_iter().for_each(|(oid, number)| self.files.note_mapping(map.database, oid, number));
         }
         Ok(())
+    }
+
+    /// The move that the last record has written to `pg_class`, if it has.
+    #[inline]
+    pub(crate) fn take_move(&mut self) -> Option<Move> {
+        self.moved.take()
+    }
+
+    fn file_of(&self, class: &PgClass) -> FileId {
+        (if class.reltablespace == 0 { self.default_tablespace } else { class.reltablespace }, class.relfilenode)
     }
 
     /// `None` if the transaction has left the catalogs alone, or there is no reading yet.
@@ -263,6 +284,12 @@ impl Follower {
             self.files.note_class(class);
         }
         let old = versions.old.map(|kept| read(&kept, None)).transpose()?.map(|old| old.row);
+        if let (Some(Row::PgClass(old)), Some(Row::PgClass(new))) = (&old, new.as_ref().map(|new| &new.row))
+            && old.reltablespace != new.reltablespace
+            && new.relrewrite == 0
+        {
+            self.moved = Some(Move { from: self.file_of(old), to: self.file_of(new) });
+        }
         let earlier;
         if let Some(kept) = &versions.new
             && new.as_ref().is_some_and(|new| new.lacks_value && new.row.is_kept())

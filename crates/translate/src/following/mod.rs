@@ -19,6 +19,7 @@ mod unseen;
 pub use feeder::Feeder;
 pub(crate) use feeder::Migration;
 pub use follower::Follower;
+pub(crate) use follower::Move;
 pub use layout::CatalogLayout;
 pub use meanings::USED_BY_VIEWS;
 pub(crate) use pace::Pace;

@@ -141,17 +141,21 @@ impl Checks<'_> {
         if table.key.is_some() || self.class.relreplident == b'f' {
             return Ok(());
         }
-        let is_sent = |index: &PgIndex| table.all_of(&index.indkey, |column| column.is_sent);
-        if table.indexes.iter().any(|index| index.indisprimary && index.indimmediate && is_sent(index)) {
+        if table.indexes.iter().any(|index| index.indisprimary && table.can_identify(index, index.key_columns())) {
             return fail("it does not log its primary key", format!("run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"));
         }
         let fit = table.indexes.iter().find(|index| table.can_identify(index, &index.indkey));
         let fit = fit.and_then(|index| self.judging.view.get::<PgClass>(index.indexrelid));
         let identity = fit.map_or("FULL".into(), |index| format!("USING INDEX {}", self.quote(&index.relname)));
-        fail(
-            "it has no replica identity, and publishing it would make its updates fail",
-            format!("run ALTER TABLE {name} REPLICA IDENTITY {identity}"),
-        )
+        let is_ambiguous = |index: &PgIndex| {
+            (index.indisprimary || index.indisreplident)
+                && !table.all_of(index.key_columns(), |column| !column.typing.prints_ambiguously)
+        };
+        let reason = match table.indexes.iter().any(is_ambiguous) {
+            true => "its key has a type such as tsquery, of which different values may have one text",
+            false => "it has no replica identity, and publishing it would make its updates fail",
+        };
+        fail(reason, format!("run ALTER TABLE {name} REPLICA IDENTITY {identity}"))
     }
 
     fn generated_columns(&self) -> Check {

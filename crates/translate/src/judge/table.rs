@@ -61,8 +61,9 @@ impl Table<'_> {
 
     /// Whether an index tells all rows apart at every moment by these columns of it, which are sent.
     pub fn can_identify(&self, index: &PgIndex, numbers: &[i16]) -> bool {
-        let is_always_unique = index.indisunique && index.indimmediate && index.indisvalid && !index.indpred.0;
-        is_always_unique && self.all_of(numbers, |column| column.is_sent && column.is_never_null)
+        let is_kept_up = index.indisvalid && index.indisready;
+        let is_always_unique = index.indisunique && index.indimmediate && is_kept_up && !index.indpred.0;
+        is_always_unique && self.all_of(numbers, |it| it.is_sent && it.is_never_null && !it.typing.prints_ambiguously)
     }
 
     fn find_key(&self) -> Option<PgIndex> {

@@ -38,6 +38,8 @@ pub(super) struct Typing {
     pub private_rows: Option<String>,
     /// Its values print the names of other objects.
     pub names_objects: bool,
+    /// Two of its values that differ may have one text, so replicas cannot tell rows apart by it.
+    pub prints_ambiguously: bool,
     /// It or a type within it is temporary, so nothing is known of what it holds.
     pub is_temporary: bool,
 }
@@ -62,10 +64,11 @@ impl Judging<'_> {
         });
         rows.sort_by_key(|row| row.oid);
         let mut parts = Vec::new();
-        let types = rows.iter().map(|row| self.describe_type(row, &mut parts)).collect();
+        let types: Arc<[_]> = rows.iter().map(|row| self.describe_type(row, &mut parts)).collect();
         parts.sort();
         let row_types = rows.iter().filter(|row| row.typrelid != 0);
         Typing {
+            prints_ambiguously: types.iter().any(SourceType::prints_ambiguously),
             types,
             parts: parts.into(),
             private_rows: row_types.filter_map(|row| self.private_rows_in(row.typrelid)).min(),

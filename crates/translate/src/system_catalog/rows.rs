@@ -128,6 +128,8 @@ system_tables! {
         indisprimary: bool,
         indimmediate: bool,
         indisvalid: bool,
+        /// Loaders switch this off by hand, and nothing then keeps a valid index unique.
+        indisready: bool,
         indisreplident: bool,
         indkey: Vec<i16>,
         indcollation: Vec<Oid>,

@@ -111,6 +111,8 @@ impl Bookmarker {
         (self.last_round, self.round_bytes) = ((end, position), 0);
         // A job that began since the last round costs little to read again.
         let old = open.iter().filter(|&(xid, job)| job.start < last_end && can_have_bookmark(xid, job, translator));
+        // A resumed job has rows from beyond here, until the WAL has been read up to its last bookmark.
+        let old = old.filter(|(_, job)| job.resumed_at <= end);
         for xid in Vec::from_iter(old.map(|(xid, _)| xid)) {
             open.await_bookmark(xid);
         }
@@ -136,6 +138,7 @@ fn can_have_bookmark(xid: SourceXid, open: &Open, Translator { streams, log, .. 
 /// Adds the job's bookmark to its spool, and returns the size of that. `None` if it can have none.
 pub(super) fn write(xid: SourceXid, open: &Open, place: Place, translator: &mut Translator) -> Option<usize> {
     assert!(open.is_between_rows(), "a bookmark has no rows as the WAL has them");
+    assert!(open.resumed_at <= place.read_through, "a bookmark has no rows from beyond its place");
     let transaction = translator.streams.get(&xid).filter(|_| can_have_bookmark(xid, open, translator))?;
     let (spool, log) = (transaction.only_spool()?, &mut translator.log);
     let state = State {

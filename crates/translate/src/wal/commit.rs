@@ -5,15 +5,18 @@ use std::collections::BTreeSet;
 use freshet_pgwal::event::Ending;
 use freshet_pgwal::record::File;
 use freshet_types::CommitRecord;
+use rustc_hash::FxHashMap;
 
+use super::identity;
+use super::ledger::{self, Delivery};
 use super::open::Open;
 use super::rows::RowReaders;
-use super::{identity, verdicts};
+use super::verdicts::{self, Swap};
 use crate::Result;
 use crate::following::{Feeder, Migration};
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::transaction::TableEvent;
-use crate::{CatalogChange, Question, Translator, XactStatuses};
+use crate::{CatalogChange, Object, Question, Rows, RowsAfter, Translator, XactStatuses};
 
 /// Of the source's catalog, from after a commit. A reading or a glance comes by [`Translator::learn_catalog`].
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,24 +40,30 @@ pub(super) struct Commit {
     pub change: Option<Box<CatalogChange>>,
     /// What it has done to the catalog's rows, if those are followed.
     migration: Option<Migration>,
+    /// The tables whose rows it replaces, if the catalog is polled.
+    swaps: Vec<Swap>,
 }
 
 impl Commit {
     /// `None` if it has changed neither a row nor a catalog from within the database, nor from any other one of the
     /// catalogs that all share, such as the roles.
+    ///
+    /// A transaction that `may_predate_slot` may have changed rows in WAL that this session has not read.
+    /// A crash puts the slot back, and the next session would take those rows for new.
     pub fn of(
         transaction: Open,
         ending: &Ending,
         record: CommitRecord,
         database: Oid,
         migration: Option<Migration>,
+        may_predate_slot: bool,
     ) -> Option<Commit> {
         let altered: Vec<_> = ending.invalidated(database).collect();
         let dropped = ending.dropped_files().filter(|file| file.database == database).collect();
         let has_changed_catalog =
             ending.has_changed_catalog() && (ending.database == Some(database) || ending.may_have_changed_roles());
-        let matters =
-            transaction.has_edits() || transaction.strays.is_some() || has_changed_catalog || migration.is_some();
+        let may_have_edits = transaction.has_edits() || may_predate_slot && ending.database == Some(database);
+        let matters = may_have_edits || transaction.strays.is_some() || has_changed_catalog || migration.is_some();
         let (xid, has_changed_our_catalog) = (ending.xid, ending.has_changed_catalog_of(database));
         matters.then_some(Commit {
             xid,
@@ -66,6 +75,7 @@ impl Commit {
             dropped,
             change: None,
             migration,
+            swaps: Vec::new(),
         })
     }
 
@@ -106,7 +116,7 @@ impl Commit {
                 let files = transaction.files.get_or_insert_default();
                 verdicts::judge((xid, record.start), files, &mut change.objects, log, tables);
             } else {
-                verdicts::spare_copies(xid, transaction, altered, log, tables);
+                self.swaps = verdicts::spare_copies(xid, transaction, altered, log);
             }
             let is_streamed = transaction.is_streamed;
             translator.take(&if is_streamed {
@@ -120,7 +130,7 @@ impl Commit {
 
     /// Call this once its rows have been translated.
     pub fn finish(self, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
-        let Commit { xid, record, transaction, altered, dropped, change, .. } = self;
+        let Commit { xid, record, mut transaction, altered, dropped, change, swaps, .. } = self;
         let is_streamed = transaction.is_streamed;
         // It counts as a commit with changes, so that no later session takes it again, when other tables may be known.
         let Translator { log, tables, current, .. } = translator;
@@ -132,12 +142,14 @@ impl Commit {
             }
         }
         if change.is_none() {
+            swaps.into_iter().for_each(|swap| swap.apply(&mut transaction, log, tables));
             identity::check(log, tables, &altered, &transaction.updated_without_key);
             for oid in readers.still_named(&dropped, log) {
                 tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
             }
         }
         committing.catalog_change = change;
+        check_ledger(&transaction, readers, translator);
         if is_streamed {
             translator.take(&Message::StreamStop)?;
         }
@@ -154,6 +166,45 @@ impl Commit {
         }
         translator.forget_statuses();
         Ok(())
+    }
+}
+
+/// Has each table copied that breaks the rule of the [`ledger`]. The transaction is the translator's
+/// current one, and all its verdicts have been given.
+fn check_ledger(open: &Open, readers: &mut RowReaders, Translator { log, current, .. }: &mut Translator) {
+    let (committing, _) = current.as_mut().expect("it has begun");
+    let current_id = |oid| log.catalog().tables.get(&oid).filter(|it| it.rows == Rows::Current).map(|it| it.id);
+    // The id under which replicas will answer for each table that the commit changes, and their files.
+    let (mut next_ids, mut next_files) = (FxHashMap::default(), FxHashMap::default());
+    for object in committing.catalog_change.iter().flat_map(|change| &change.objects) {
+        match object {
+            Object::Table { schema, rows } => {
+                let id = match rows {
+                    RowsAfter::Kept => current_id(schema.oid),
+                    RowsAfter::Follow(new_rows) => Some(new_rows.id),
+                    RowsAfter::Unknown(_) => None,
+                };
+                next_files.extend(schema.place().map(|file| (file, (schema.oid, id))));
+                // What was in its former file counts only if its rows are kept.
+                next_ids.insert(schema.oid, id.filter(|_| matches!(rows, RowsAfter::Kept)));
+            }
+            Object::DroppedTable(oid) => _ = next_ids.insert(*oid, None),
+            _ => {}
+        }
+    }
+    for Delivery { file, writing, sent_to } in open.ledger.deliveries() {
+        let table = next_files.get(&file).copied().or_else(|| {
+            let oid = readers.table_in(file, log)?;
+            Some((oid, next_ids.get(&oid).copied().unwrap_or_else(|| current_id(oid))))
+        });
+        let Some((oid, Some(id))) = table else { continue };
+        let is_sent = sent_to == Some(id) && committing.awaited_rollback.is_none();
+        let is_truncated = || open.files.as_ref().is_some_and(|files| files.is_truncated_after(oid, writing));
+        // A table that is spoiled has no destination, and will be copied anyway.
+        if !is_sent && !is_truncated() && committing.destination(oid, id).is_some() {
+            let reason = ledger::raise_alarm(committing.id, &format!("the table with the oid {oid}"));
+            committing.note(TableEvent::Spoiled(oid, reason));
+        }
     }
 }
 

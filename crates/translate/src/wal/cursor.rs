@@ -18,9 +18,8 @@ use crate::following::{Feeder, Migration};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
-use crate::snapshot::precedes;
 use crate::{Interruption, Result};
-use crate::{Sequencer, Translator, failover};
+use crate::{Rows, Sequencer, Translator, failover};
 
 /// Files with lower numbers are catalogs.
 const FIRST_OWN_FILE: u32 = 16384;
@@ -237,6 +236,7 @@ impl Cursor {
         if let Some(top_xid) = record.top_xid {
             self.open.add_subtransaction(top_xid, record.xid, record.start);
             self.open.spill_subtransactions(&translator.budget);
+            translator.note_subtransaction(top_xid, record.xid, record.start);
         }
         let is_new = record.start >= self.commits_from;
         let is_ours = |file: File| file.database == self.database && file.number >= FIRST_OWN_FILE;
@@ -258,7 +258,17 @@ impl Cursor {
                 Err(why) => (self.feeder, self.failure_to_join) = (None, Some(why)),
             }
         }
+        if let Some(moved) = self.feeder.as_mut().and_then(|feeder| feeder.follower.take_move()) {
+            self.open.note_move(record.xid, moved)?;
+        }
         let Some(event) = event else { return Ok(None) };
+        if let Event::PagesWritten(file) = event
+            && is_new
+            && is_ours(file)
+            && matches!(self.scope, Scope::All | Scope::After(_))
+        {
+            check_pages(&record, file, &mut self.readers, translator)?;
+        }
         match event {
             Event::Edit(file, ..) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
             Event::Truncated(database, _) if database != self.database => {}
@@ -272,11 +282,13 @@ impl Cursor {
                 }
             }
             Event::Commit(ending) if is_new && self.scope.has(ending.xid) => {
-                if translator.first_whole_xid().is_some_and(|first| precedes(ending.xid, first)) {
+                let may_predate_slot = translator.may_predate_slot(ending.xid);
+                if may_predate_slot {
                     self.open.disown_strays(ending.xid, &listed, record.start, translator)?;
                 }
                 let transaction = self.open.commit(ending.xid, &listed)?;
-                self.committing = Commit::of(transaction, &ending, commit_record(&ending), self.database, migration);
+                let record = commit_record(&ending);
+                self.committing = Commit::of(transaction, &ending, record, self.database, migration, may_predate_slot);
             }
             Event::Commit(ending) => {
                 // An earlier session may have passed it before it showed.
@@ -287,7 +299,11 @@ impl Cursor {
                 return Ok(is_new.then_some(Stop::OthersCommit(record.start)));
             }
             Event::Abort(ending) => self.open.abort(ending.xid, &listed, translator)?,
-            Event::Prepare => self.open.prepare(record.xid),
+            Event::Prepare(prepared) if !prepared.is_whole && is_new && translator.may_predate_slot(record.xid) => {
+                let why = "a transaction that is older than the slot has been prepared with millions of savepoints";
+                return Err(Interruption::Recopy(why.into()));
+            }
+            Event::Prepare(prepared) => self.open.prepare(prepared.subxids().chain([record.xid])),
             Event::Restart => self.open.abort_unprepared(record.start, translator),
             Event::DatabaseCopied(database) if database == self.database && is_new => {
                 return Err(Interruption::Recopy("the database has been moved to another tablespace".into()));
@@ -351,11 +367,24 @@ fn follow(
                 Ok(())
             })?;
         }
-        Some(Event::Prepare) => follower.prepare(record.xid),
+        Some(Event::Prepare(_)) => follower.prepare(record.xid),
         Some(Event::Restart) => follower.abort_unprepared(),
         _ => {}
     }
     Ok(None)
+}
+
+/// Has a table copied if pages of its own file are replaced by images, as `pg_surgery` does. No record
+/// says which rows that changes. A rewrite fills a file before any table has it.
+fn check_pages(record: &Record, file: File, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
+    let Translator { log, tables, .. } = translator;
+    let Some(oid) = readers.table_in((file.tablespace, file.number), log) else { return Ok(()) };
+    let table = &log.catalog().tables[&oid];
+    let awaits_copy = matches!(table.rows, Rows::Stale(_)) && table.filling.is_none();
+    if !awaits_copy && record.has_image_of_rows()? {
+        tables.begin_again(log, oid, "some of its pages have been replaced, as by pg_surgery".into());
+    }
+    Ok(())
 }
 
 /// Hands the translator what an open transaction has buffered. Returns false if the frame has filled first.

@@ -13,6 +13,7 @@
 //!   has another file than before, and either way it is copied, unless [`new_files`] can spare it that.
 //! - A row that its table's schema cannot read has that table copied, if the row commits.
 //! - [`identity`] proves that an update with no old key has left the key alone.
+//! - The [`ledger`] checks at each commit that none of this has dropped a row that replicas need.
 //!
 //! Invariant: every transaction that commits after the source position's last commit has all its changes at or after
 //! its [`Restart`]. A session reads again from there. So that commits need not wait for an hour's job to be read again,
@@ -20,8 +21,8 @@
 //! bookmark.
 //!
 //! A source that has been restored may have other records at that place, and new commits before it. Its slot was
-//! restored with it, and stands in WAL that both histories share. So a session reads from the slot, and leaves a stretch
-//! to the backlog only if it has proof that the history is ours beyond that.
+//! restored with it, and stands in WAL that both histories share. So a [`Restart`] holds only on the running server that
+//! it was found on, and any other is read from its slot.
 //!
 //! ```text
 //!  a job begins                          the last session ended
@@ -35,6 +36,7 @@ pub(crate) mod chunks;
 mod commit;
 mod cursor;
 mod identity;
+mod ledger;
 mod new_files;
 mod open;
 mod resuming;
@@ -257,6 +259,11 @@ impl WalReader {
 }
 
 impl Translator {
+    /// Whether the transaction may have logged something before the slot was made.
+    fn may_predate_slot(&self, xid: SourceXid) -> bool {
+        self.first_whole_xid().is_some_and(|first| precedes(xid, first))
+    }
+
     /// Transactions before this one may be older than the slot. `None` once no such can be open.
     fn first_whole_xid(&self) -> Option<SourceXid> {
         let is_recent = |first: &u64| self.readings.latest.snapshot.next < first + (1 << 31);

@@ -69,8 +69,6 @@ pub(super) struct NewFiles {
     last_truncation: Option<StepId>,
     /// A rollback leaves these, since it cuts every row that they have named.
     ids: FxHashMap<(Contents, RowKey), TableId>,
-    /// The first step that may have written rows to a created file.
-    first_load: Option<StepId>,
     pub guesses: Truncations,
     memory_bytes: usize,
     /// Steps have gone unrecorded for want of memory, so nothing can be concluded from the others.
@@ -99,8 +97,8 @@ struct FileSteps {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum PagesFrom {
     File(FileId),
-    /// The file that its table had before the transaction.
-    CommittedFile,
+    /// `SET TABLESPACE` tells the catalog of its file only [afterwards](NewFiles::note_move).
+    Untold,
     Unknown,
 }
 
@@ -230,12 +228,18 @@ impl NewFiles {
         }
         let from = match catalog.and_then(|catalog| catalog.table_in_file(file, log)?.place()) {
             Some(earlier) if earlier != id => PagesFrom::File(earlier),
-            // SET TABLESPACE tells the catalog of its file only afterwards.
-            None if self.first_load.is_none() => PagesFrom::CommittedFile,
-            _ => PagesFrom::Unknown,
+            Some(_) => PagesFrom::Unknown,
+            None => PagesFrom::Untold,
         };
         if self.push(xid, Step::Paged(id)).is_some() {
             self.file_mut(id).pages = Some(from);
+        }
+    }
+
+    /// The catalog says where the pages of a file have come from.
+    pub fn note_move(&mut self, from: FileId, to: FileId) {
+        if let Some(FileSteps { pages: Some(pages @ PagesFrom::Untold), .. }) = self.files.get_mut(&to) {
+            *pages = PagesFrom::File(from);
         }
     }
 
@@ -268,6 +272,11 @@ impl NewFiles {
         }
     }
 
+    /// Whether the table has been truncated since a writing. `None` stands for rows from before all steps.
+    pub fn is_truncated_after(&self, table: Oid, writing: Option<StepId>) -> bool {
+        self.truncated.get(&table).copied() > writing
+    }
+
     /// Finds out whose the file is now. Returns the `last` writing if that has not changed.
     fn describe(&mut self, xid: SourceXid, file: File, last: Option<StepId>, sight: Sight) -> Option<StepId> {
         let (Sight { log, catalog }, id) = (sight, (file.tablespace, file.number));
@@ -278,14 +287,16 @@ impl NewFiles {
             None => self.guesses.table_in_file(id, log),
         };
         let is_key_guessed = schema.as_mut().is_some_and(|schema| guess_key(schema, log));
-        let is_same = |it: &Writing| it.schema.as_deref() == schema.as_ref() && it.is_key_guessed == is_key_guessed;
+        // A job that has been resumed goes on under a guess, even if that equals the schema which it had.
+        let is_same = |it: &Writing| {
+            (it.schema.as_deref(), it.is_exact, it.is_key_guessed) == (schema.as_ref(), is_exact, is_key_guessed)
+        };
         if last.is_some_and(|last| is_same(self.writing(last))) {
             return last;
         }
         let sendable = schema.as_ref().filter(|schema| schema.can_stream() && may_send_early(schema, is_guarded, log));
         let contents = sendable.and_then(|schema| Some((self.descent(schema.oid, id, log)?.contents, schema)));
         let target = contents.map_or(Target::Withheld, |(contents, schema)| self.target(contents, schema, log));
-        let is_of_other_file = schema.is_some() && target != Target::Present;
         let schema = schema.map(|mut schema| {
             schema.columns.put_away();
             Arc::new(schema)
@@ -302,9 +313,6 @@ impl NewFiles {
         };
         let step = self.push(xid, Step::Wrote(writing))?;
         self.file_mut(id).writings.push(step);
-        if self.file_mut(id).is_created || is_of_other_file {
-            self.first_load.get_or_insert(step);
-        }
         Some(step)
     }
 
@@ -312,7 +320,6 @@ impl NewFiles {
     pub fn descent(&self, table: Oid, mut file: FileId, log: &Sequencer) -> Option<Descent> {
         let committed = log.catalog().tables.get(&table).and_then(|table| table.schema.place());
         let (since, mut writings) = (self.truncated.get(&table).copied(), Vec::new());
-        // A polled catalog may name the new file already, which then seems to continue itself.
         for moves in 0..=self.files.len() {
             let steps = self.files.get(&file);
             let all = steps.map_or(&[][..], |steps| &steps.writings);
@@ -320,9 +327,9 @@ impl NewFiles {
             let contents = match steps.filter(|steps| steps.is_created).map(|steps| steps.pages) {
                 None if Some(file) == committed && since.is_none() => Contents::Committed,
                 Some(None) => Contents::Logged { file, since },
-                None | Some(Some(PagesFrom::Unknown)) => return None,
-                Some(Some(from)) => {
-                    file = if let PagesFrom::File(earlier) = from { earlier } else { committed? };
+                None | Some(Some(PagesFrom::Untold | PagesFrom::Unknown)) => return None,
+                Some(Some(PagesFrom::File(earlier))) => {
+                    file = earlier;
                     continue;
                 }
             };
@@ -367,7 +374,6 @@ impl NewFiles {
             }
         }
         let count = self.steps.len() as StepId;
-        self.first_load.take_if(|first| *first >= count);
         self.last_truncation = self.last_truncation.min(count.checked_sub(1));
         self.guesses.roll_back(is_void);
     }

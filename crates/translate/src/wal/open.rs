@@ -16,9 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use super::buffer::{Buffer, Buffered, Kind};
 use super::chunks::Chunks;
+use super::ledger::{self, Ledger};
 use super::new_files::{NewFiles, OpenCatalog, Sight};
 use super::subxids::Subxids;
 use crate::budget::Scales;
+use crate::following::Move;
 use crate::pgoutput::{Oid, SourceXid};
 use crate::{Budget, RUN_BYTES, RUN_BYTES_MIN, Sequencer, Translator};
 use crate::{Interruption, Result};
@@ -45,6 +47,8 @@ pub(super) struct OpenTransactions {
     with_spilled: FxHashSet<SourceXid>,
     /// Those whose buffers must be emptied before another record is read.
     due: Vec<SourceXid>,
+    /// Those that were taken for aborted when the server restarted. No commit may name one.
+    lost: FxHashSet<SourceXid>,
     buffer_scales: Scales,
     chunk_scales: Scales,
 }
@@ -59,7 +63,7 @@ pub(super) struct Open {
     pub start: Lsn,
     /// An earlier session has taken its records before here.
     #[serde(skip)]
-    resumed_at: Lsn,
+    pub resumed_at: Lsn,
     /// Its buffer is emptied after each record, until it has its bookmark.
     #[serde(skip)]
     pub awaits_bookmark: bool,
@@ -80,6 +84,8 @@ pub(super) struct Open {
     pub chunks: Chunks,
     /// The tables in which it may have changed a key unseen, if their replica identity was not what we think.
     pub updated_without_key: FxHashSet<Oid>,
+    /// What has become of the changes that have left the buffer.
+    pub ledger: Ledger,
 }
 
 impl Open {
@@ -223,6 +229,7 @@ impl OpenTransactions {
                 self.discard(xid, translator);
             }
         }
+        self.lost.extend(other.lost.into_iter().filter(|&xid| is_theirs(xid)));
         self.tops.extend(other.tops.into_iter().filter(|&(_, top)| is_theirs(top)));
         self.with_spilled.extend(other.with_spilled.into_iter().filter(|&top| is_theirs(top)));
         self.by_xid.extend(other.by_xid.into_iter().filter(|&(xid, _)| is_theirs(xid)));
@@ -304,6 +311,15 @@ impl OpenTransactions {
         Ok(())
     }
 
+    /// The subtransaction `xid` has told the catalog that it has moved a table to another tablespace.
+    pub fn note_move(&mut self, xid: SourceXid, Move { from, to }: Move) -> Result<()> {
+        let top = self.top_of(xid)?;
+        if let Some(files) = self.by_xid.get_mut(&top).and_then(|open| open.files.as_mut()) {
+            files.note_move(from, to);
+        }
+        Ok(())
+    }
+
     pub fn has_due(&self) -> bool {
         !self.due.is_empty()
     }
@@ -336,8 +352,12 @@ impl OpenTransactions {
         Ok(is_ready.then_some(xid))
     }
 
-    pub fn prepare(&mut self, xid: SourceXid) {
-        self.by_xid.entry(xid).and_modify(|open| open.is_prepared = true);
+    /// Takes a transaction that has been prepared, with its subtransactions. Those that are older than
+    /// the slot are taken for transactions here, and must outlive a restart too.
+    pub fn prepare(&mut self, xids: impl Iterator<Item = SourceXid>) {
+        for xid in xids {
+            self.by_xid.entry(xid).and_modify(|open| open.is_prepared = true);
+        }
     }
 
     /// For a committing transaction that is older than the slot. Drops those of its subtransactions that were taken for
@@ -368,14 +388,18 @@ impl OpenTransactions {
 
     /// Takes the transaction out, and checks that the source agrees on which of its subtransactions survive.
     pub fn commit(&mut self, xid: SourceXid, listed: &Subxids) -> Result<Open> {
-        let mut has_strays = false;
+        // Ids are used again once they have wrapped around.
+        if self.lost.iter().next().is_some_and(|&lost| xid.wrapping_sub(lost) as i32 > 1 << 30) {
+            self.lost.clear();
+        }
+        let mut has_strays = self.lost.contains(&xid);
         listed.each_piece(|subxids| {
-            has_strays |= subxids.iter().any(|subxid| self.by_xid.contains_key(subxid));
+            has_strays |= subxids.iter().any(|subxid| self.by_xid.contains_key(subxid) || self.lost.contains(subxid));
             Ok(())
         })?;
         let open = self.end(xid).unwrap_or_default();
         if !open.subxids.are_all_among(listed)? || has_strays || !open.tentative.is_empty() {
-            return Err(Interruption::Recopy(format!("transaction {xid} commits other changes than were read")));
+            return Err(Interruption::Recopy(ledger::raise_alarm(xid, "every table")));
         }
         Ok(open)
     }
@@ -417,6 +441,7 @@ impl OpenTransactions {
         }
         open.tentative.retain(|row| !is_void(row.0));
         open.buffer.roll_back(is_void);
+        open.ledger.roll_back(is_void);
         open.files.iter_mut().for_each(|files| files.roll_back(is_void));
         if open.has_edits() {
             let (kind, tids, new) = (Kind::Withdrawal, Tids::default(), Tuple(&[]));
@@ -433,6 +458,7 @@ impl OpenTransactions {
     pub fn abort_unprepared(&mut self, lsn: Lsn, translator: &mut Translator) {
         let is_lost = |open: &Open| !open.is_prepared && lsn >= open.resumed_at;
         let lost: Vec<_> = self.iter().filter(|(_, open)| is_lost(open)).map(|(xid, _)| xid).collect();
-        lost.into_iter().for_each(|xid| self.discard(xid, translator));
+        lost.iter().for_each(|&xid| self.discard(xid, translator));
+        self.lost.extend(lost);
     }
 }

@@ -69,7 +69,7 @@ impl ResumingJobs {
             let (xid, spool) = (transaction.id, transaction.only_spool().expect("it had a bookmark"));
             races.restore(xid, spool, inserted_keys);
             let before = log.position();
-            transaction.cut_aborted(|subxid| Some(aborted.binary_search(&subxid).is_ok()), log, races)?;
+            transaction.cut_ahead(&aborted, log, races)?;
             if log.position() == before {
                 log.cut(spool, Progress { through: end, checksum });
             }
@@ -95,9 +95,10 @@ impl Resumed {
         let (places, restart) = (self.jobs.iter().map(|job| &job.place), restart?);
         // Any transaction that is still open is listed by the latest bookmark, or began after it.
         let latest = places.clone().max_by_key(|place| place.read_through)?;
-        let is_read_again =
-            |&&(xid, start): &&(SourceXid, Lsn)| start >= restart.from && self.jobs.iter().all(|job| job.xid != xid);
-        let starts = latest.streamed.iter().filter(is_read_again).map(|&(_, start)| start);
+        let is_read_again = |&&(xid, _): &&(SourceXid, Lsn)| self.jobs.iter().all(|job| job.xid != xid);
+        // A start before the restart does not prove that a transaction has ended. One that is older than
+        // the slot seems to start wherever a session has begun to read, and a crash puts the slot back.
+        let starts = latest.streamed.iter().filter(is_read_again).map(|&(_, start)| start.max(restart.from));
         let needs = starts.chain(places.map(|place| place.read_through)).chain([latest.others_from]);
         Some(needs.fold(restart.recent_from, Lsn::min).max(confirmed))
     }

@@ -13,11 +13,12 @@ use rustc_hash::FxHashMap;
 
 use super::buffer::{Buffered, Kind};
 use super::chunks::Chunks;
+use super::ledger::Delivery;
 use super::new_files::Target;
 use super::open::Open;
 use crate::pgoutput::{Datum, Oid, Row, SourceXid};
 use crate::relation::COLUMN_BYTES;
-use crate::schema::{Attribute, MISSING_BYTES_MAX, TableSchema};
+use crate::schema::{Attribute, FileId, MISSING_BYTES_MAX, TableSchema};
 use crate::transaction::{Fate, TableEvent};
 use crate::types::forms;
 use crate::{Codec, Layout, Replicated, Rows, Scratch, Sequencer, TableMap, Translator};
@@ -92,7 +93,7 @@ impl RowReaders {
     /// Empties the buffer into the translator's current transaction. Returns false if the frame has filled first.
     pub fn translate(&mut self, open: &mut Open, translator: &mut Translator) -> Result<bool> {
         self.refresh(&translator.log);
-        let Open { buffer, chunks, files, updated_without_key, .. } = open;
+        let Open { buffer, chunks, files, updated_without_key, ledger, .. } = open;
         let (mut rest, mut stopped_after) = (std::mem::take(buffer), None);
         for (index, change) in rest.iter().enumerate().skip(rest.translated) {
             if change.kind == Kind::Chunk {
@@ -105,7 +106,8 @@ impl RowReaders {
                 self.own.clear();
                 self.columns = 0;
             }
-            let named = self.files.get_mut(&(change.file.tablespace, change.file.number));
+            let (file, mut sent_to) = ((change.file.tablespace, change.file.number), None);
+            let named = self.files.get_mut(&file);
             let mut new_reader = |schema: &TableSchema| {
                 self.columns += usize::from(schema.columns_numbered) + 1;
                 // Only the clone's columns are unpacked.
@@ -120,6 +122,7 @@ impl RowReaders {
                         if relies_on_identity(&change, schema) {
                             updated_without_key.insert(schema.oid);
                         }
+                        sent_to = Some(id);
                         reader.get_or_insert_with(|| new_reader(schema)).encode(&change, chunks, id, scratch, out)
                     })?;
                 }
@@ -133,6 +136,7 @@ impl RowReaders {
                         let (_, reader) = entry.or_insert_with(|| (schema.clone(), new_reader(schema)));
                         let unseen = if let Target::New(id) = writing.target { Some((&**schema, id)) } else { None };
                         translator.change_stored(change.xid, schema.oid, unseen, |_, id, scratch, out| {
+                            sent_to = Some(id);
                             reader.encode(&change, chunks, id, scratch, out)
                         })?;
                         if let Some((schema, id)) = unseen.filter(|_| writing.rows_gone == ANNOUNCED_AT_ROW) {
@@ -143,6 +147,9 @@ impl RowReaders {
                         translator.change_stored(change.xid, *oid, None, |_, _, _, _| Err(unreadable(why)))?;
                     }
                 }
+            }
+            if change.kind != Kind::Withdrawal {
+                ledger.note(change.xid, Delivery { file, writing: change.writing, sent_to });
             }
             // An update deletes the chunks of its old values after it has inserted the new.
             if !matches!(change.kind, Kind::InsertOfBatch | Kind::Delete) {
@@ -158,6 +165,12 @@ impl RowReaders {
             *buffer = rest;
         }
         Ok(stopped_after.is_none())
+    }
+
+    /// The table that has this file, by the committed catalog.
+    pub fn table_in(&mut self, file: FileId, log: &Sequencer) -> Option<Oid> {
+        self.refresh(log);
+        self.files.get(&file).map(|&(oid, _)| oid)
     }
 
     /// The tables that have one of these files, as the readings so far have it, and are not being dropped.

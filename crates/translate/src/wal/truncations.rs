@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::Sequencer;
+use crate::catalog::Transition;
 use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
 
@@ -67,7 +68,12 @@ impl Truncations {
 
     /// The committed schema of the table that the file is taken to belong to.
     pub fn table_in_file(&self, file: FileId, log: &Sequencer) -> Option<TableSchema> {
-        Some(log.catalog().tables.get(self.tables.get(&file)?)?.schema.clone())
+        let table = log.catalog().tables.get(self.tables.get(&file)?)?;
+        let schema = table.schema.clone();
+        // Readings are ahead of the stream, so the schema may be from after another transaction's rewrite.
+        let has_other_file = |it: &Transition| it.from.as_ref().is_none_or(|from| from.place() != schema.place());
+        let may_be_later = schema.place() != Some(file) && table.transition.as_ref().is_some_and(has_other_file);
+        (!may_be_later || !schema.columns.iter().any(|column| column.is_excluded)).then_some(schema)
     }
 
     /// The file's creation has been rolled back.

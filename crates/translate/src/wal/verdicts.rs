@@ -9,6 +9,7 @@
 //! Rows that are still buffered are then read with the table's last schema. So a small transaction
 //! may load a table first, and give it its key or its name afterwards.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_types::Lsn;
@@ -146,13 +147,24 @@ fn check_fit(earlier: &TableSchema, later: &TableSchema, is_moved: bool) -> Resu
     }
 }
 
-/// The same while the catalog is polled. Each of the `altered` tables that has another file has
+/// A table that is to get the rows which the committing transaction has brought.
+pub(super) struct Swap {
+    oid: Oid,
+    new_rows: NewRows,
+    /// Some of those rows have been updated or deleted.
+    has_changes: bool,
+}
+
+/// Gives verdicts while the catalog is polled. Each of the `altered` tables that has another file has
 /// given up its rows by now, and gets those of the committing transaction `xid` if that made the file.
-pub(super) fn spare_copies(xid: SourceXid, open: &mut Open, altered: &[Oid], log: &mut Sequencer, tables: &mut Tables) {
-    let Open { files, subxids, updated_without_key, .. } = open;
-    let Some(files) = files else { return };
+///
+/// This changes no table, since a frame may yet end before the commit. The next session would then
+/// find the table current, with only some of its rows.
+pub(super) fn spare_copies(xid: SourceXid, open: &mut Open, altered: &[Oid], log: &mut Sequencer) -> Vec<Swap> {
+    let (Open { files, subxids, .. }, mut swaps) = (open, Vec::new());
+    let Some(files) = files else { return swaps };
     let is_its = |writer| writer == xid || subxids.contains(writer) == Ok(true);
-    for &oid in altered {
+    for &oid in BTreeSet::from_iter(altered) {
         let Some(table @ Replicated { schema, rows: Rows::Stale(_), transition: Some(transition), .. }) =
             log.catalog().tables.get(&oid)
         else {
@@ -174,18 +186,27 @@ pub(super) fn spare_copies(xid: SourceXid, open: &mut Open, altered: &[Oid], log
         if !has_key || !schema.can_stream() || transition.is_drop {
             continue;
         }
-        if let Ok(RowsAfter::Follow(new_rows)) = claim(files, &descent, &schema.clone(), log)
-            && tables.swap_in(log, oid, new_rows).is_ok()
-        {
+        if let Ok(RowsAfter::Follow(new_rows)) = claim(files, &descent, &schema.clone(), log) {
+            swaps.push(Swap { oid, new_rows, has_changes });
+        }
+    }
+    files.drop_unclaimed(&FxHashSet::default());
+    swaps
+}
+
+impl Swap {
+    /// Gives the table its rows. The commit must follow in the same frame.
+    pub fn apply(self, open: &mut Open, log: &mut Sequencer, tables: &mut Tables) {
+        let Swap { oid, new_rows, has_changes } = self;
+        if tables.swap_in(log, oid, new_rows).is_ok() {
             let Replicated { schema, transition, .. } = table_mut(log, oid);
             let transition = transition.as_mut().expect("it was found in one");
             transition.from.get_or_insert_with(|| schema.clone());
             // What was done to its earlier rows no longer matters.
             transition.alterations = Alterations::NoneYet;
             if !has_changes {
-                updated_without_key.remove(&oid);
+                open.updated_without_key.remove(&oid);
             }
         }
     }
-    files.drop_unclaimed(&FxHashSet::default());
 }

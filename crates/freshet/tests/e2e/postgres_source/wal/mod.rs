@@ -4,12 +4,15 @@ mod catalog;
 mod catalog_rows;
 mod following;
 mod going_on;
+mod loads;
 mod new_files;
 mod no_identity;
 mod opaque;
 mod records;
+mod restarts;
 mod resuming;
 mod setup;
+mod spared_copies;
 mod transactions;
 mod values;
 

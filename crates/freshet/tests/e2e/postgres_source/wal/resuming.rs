@@ -15,7 +15,7 @@ const LONG: &str = "(SELECT string_agg(md5(g || ' ' || n), '') FROM generate_ser
 
 impl Trio {
     /// Moves the WAL on by enough for this many rounds of bookmarks. A job gets its first in its second.
-    async fn pass_rounds(&self, rounds: usize) {
+    pub(super) async fn pass_rounds(&self, rounds: usize) {
         for _ in 0..3 * rounds {
             self.run("SELECT pg_switch_wal()").await;
             self.catch_up(&self.replica).await;
@@ -37,7 +37,7 @@ impl Trio {
         }
     }
 
-    fn resumptions(&self) -> usize {
+    pub(super) fn resumptions(&self) -> usize {
         self.decoder.log().matches("go on from their bookmarks").count()
     }
 }

@@ -1,0 +1,116 @@
+//! A table's rows are right whatever is done around their load, and whatever the source holds for their key.
+
+use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::harness::{Node, Postgres, freshet, output_of, sql};
+
+impl Trio {
+    /// Gives the source the tablespace `cold`.
+    pub(super) async fn create_tablespace(&self) {
+        let place = self.postgres.data.with_file_name("tablespace");
+        self.run(&format!("COPY (SELECT) TO PROGRAM 'cat >/dev/null; mkdir {}'", place.display())).await;
+        self.run(&format!("CREATE TABLESPACE cold LOCATION '{}'", place.display())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_resumed_reload_may_change_keys_under_another_replica_identity() {
+    let trio = Trio::following(ORDERS).await;
+    let job = trio.begin(&format!("TRUNCATE orders; {}", many_orders(1))).await;
+    trio.pass_rounds(2).await;
+    trio.decoder.pause();
+    trio.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
+    let rekey = "ALTER TABLE orders REPLICA IDENTITY NOTHING; UPDATE orders SET id = -id WHERE id <= 100;
+                 ALTER TABLE orders REPLICA IDENTITY DEFAULT; COMMIT";
+    sql(&job, rekey).await;
+    trio.decoder.resume();
+    trio.assert_returns("orders").await;
+    assert_eq!(trio.resumptions(), 1);
+}
+
+#[tokio::test]
+async fn a_type_may_be_made_loaded_and_altered_in_one_transaction() {
+    let trio = Trio::following(ORDERS).await;
+    let load = "CREATE TYPE kind AS ENUM ('home'); CREATE TYPE address AS (fax text, kind kind, city text);
+                CREATE TABLE customers (id int PRIMARY KEY, address address);
+                INSERT INTO customers SELECT g, (g, 'home', md5(g::text))::address FROM generate_series(1, 9000) g;";
+    for alteration in ["ALTER TYPE address DROP ATTRIBUTE fax", "ALTER TYPE kind RENAME VALUE 'home' TO 'house'"] {
+        trio.run(&format!("{load} {alteration}")).await;
+        trio.assert_returns("customers").await;
+        trio.run("DROP TABLE customers; DROP TYPE address, kind").await;
+    }
+}
+
+#[tokio::test]
+async fn keys_that_print_alike_stay_apart() {
+    let schema = "CREATE TABLE searches (owner text, query tsquery PRIMARY KEY);
+                  CREATE TABLE lists (owner text, queries tsquery[] PRIMARY KEY); ALTER TABLE lists REPLICA IDENTITY FULL";
+    let trio = Trio::following(schema).await;
+    for statements in [
+        "INSERT INTO searches VALUES ('ann', '(red & wool) & coat'), ('bob', 'red & (wool & coat)');
+         INSERT INTO lists SELECT owner, ARRAY[query] FROM searches",
+        "DELETE FROM searches WHERE owner = 'ann'; DELETE FROM lists WHERE owner = 'ann'",
+    ] {
+        trio.run(statements).await;
+        trio.assert_streamed("searches").await;
+        trio.assert_streamed("lists").await;
+    }
+
+    let trio = Trio::start_with(schema, &["--read", "pgoutput"]).await;
+    assert!(trio.wait_until_set_aside("searches").await.contains("ALTER TABLE public.searches REPLICA IDENTITY FULL"));
+}
+
+#[tokio::test]
+async fn an_index_that_is_switched_off_for_a_load_is_no_key() {
+    let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders SELECT generate_series(1, 100), 'old'")).await;
+    let switch = |state| format!("UPDATE pg_index SET indisready = {state} WHERE indrelid = 'orders'::regclass");
+    let load = "INSERT INTO orders SELECT generate_series(91, 200), 'new'";
+    let mend = "DELETE FROM orders WHERE id + 0 > 90 AND note = 'old'";
+    trio.run_each(&[&switch(false), load, mend, &switch(true), "REINDEX TABLE orders"]).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn a_move_continues_the_file_that_the_table_had_just_before() {
+    let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders SELECT generate_series(1, 100)")).await;
+    trio.create_tablespace().await;
+    trio.run(
+        "BEGIN; ALTER TABLE orders SET UNLOGGED; TRUNCATE orders; ALTER TABLE orders SET LOGGED;
+         SAVEPOINT load; INSERT INTO orders VALUES (1); ROLLBACK TO load; ALTER TABLE orders SET TABLESPACE cold; COMMIT",
+    )
+    .await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn a_row_that_pg_surgery_removes_is_gone() {
+    let postgres = Postgres::start_with_extension("pg_surgery", &["wal_level=logical", "wal_log_hints=on"]).await;
+    sql(&postgres.connect().await, &format!("CREATE EXTENSION pg_surgery; {ORDERS} {}", many_orders(1))).await;
+    let trio = Trio::reading_wal_of(postgres).await;
+    // These log images too, of the table's maps.
+    trio.run_each(&["VACUUM orders", "DELETE FROM orders WHERE id > 2", "VACUUM orders"]).await;
+    trio.assert_streamed("orders").await;
+    for place in ["(0,1)", "(0,2)"] {
+        trio.run(&format!("SELECT heap_force_kill('orders', ARRAY['{place}'::tid])")).await;
+        trio.assert_returns("orders").await;
+    }
+}
+
+/// Under the later schema, the wider `id` swallows `pad`, and `note` has the bytes of `secret`.
+#[tokio::test]
+async fn a_load_is_not_read_with_the_schema_of_a_later_rewrite() {
+    let schema = "CREATE TABLE people (id int PRIMARY KEY, pad text, note text, secret text, tail bigint)";
+    let postgres = source_with(schema).await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "wal", "--exclude-columns", "people.secret"]);
+    decoder.restart().await;
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.run_unseen(&[
+        "TRUNCATE people; INSERT INTO people SELECT g, 'abc', 'n', 'hunter', 0 FROM generate_series(1, 20000) g",
+        "ALTER TABLE people ALTER id TYPE bigint, ALTER secret TYPE int USING 0",
+    ])
+    .await;
+    trio.catch_up(&trio.replica).await;
+    crate::harness::wait_for("the copy", async || (trio.copies_of("people") > 0).then_some(())).await;
+    assert_eq!(trio.read("SELECT count(*), min(pad) FROM people").await, ["20000|abc"]);
+    let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
+    assert!(stream.contains("abc") && !stream.contains("hunter"));
+}

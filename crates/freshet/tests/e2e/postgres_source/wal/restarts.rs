@@ -1,0 +1,198 @@
+//! No restart of the decoder or of the source loses or repeats a commit, whatever is open at the time.
+
+use std::fs;
+use std::process::Command;
+
+use freshet_types::Lsn;
+
+use super::super::{ORDERS, Trio, decoder_at};
+use crate::harness::link::{Link, State};
+use crate::harness::{Node, Postgres, output_of, sql, wait_for};
+
+/// It has no key, so a row that is sent twice shows twice.
+const EVENTS: &str = "CREATE TABLE events (n int, body text); ALTER TABLE events REPLICA IDENTITY FULL;";
+
+/// A thousand of them take about a megabyte.
+fn events(first: u32, last: u32) -> String {
+    format!("INSERT INTO events SELECT n, repeat('x', 900) FROM generate_series({first}, {last}) n;")
+}
+
+/// A source with a transaction that has run these, and is still open.
+async fn source_amid(statements: &str) -> (Postgres, tokio_postgres::Client) {
+    let postgres = Postgres::start_with(&["wal_level=logical", "max_prepared_transactions=1"]).await;
+    let session = postgres.connect().await;
+    sql(&session, &format!("{ORDERS} {EVENTS} INSERT INTO orders VALUES (-1)")).await;
+    sql(&session, &format!("BEGIN; {statements}")).await;
+    (postgres, session)
+}
+
+#[tokio::test]
+async fn a_crash_does_not_repeat_a_commit_whose_rows_are_older_than_the_slot() {
+    let (postgres, writer) = source_amid(&events(1, 100)).await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
+    decoder.start();
+    decoder.wait_until("waits", |it| it.cause.as_ref().is_some_and(|cause| cause.contains("events waits"))).await;
+    sql(&writer, "COMMIT").await;
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.assert_returns("events").await;
+    trio.postgres.restart().await;
+    trio.assert_streamed("events").await;
+}
+
+#[tokio::test]
+async fn a_job_that_is_older_than_the_slot_is_read_again_beside_one_that_resumes() {
+    // A crash of one process puts the slot back too, and the server's time of start stays.
+    for is_whole_crash in [true, false] {
+        let (postgres, writer) = source_amid("CREATE TABLE batches (id int PRIMARY KEY)").await;
+        let mut trio = Trio::reading_wal_of(postgres).await;
+        // These are enough to be streamed, and too few for a spool with a bookmark.
+        sql(&writer, "INSERT INTO orders SELECT generate_series(1, 6000); PREPARE TRANSACTION 'orders'").await;
+        trio.pass_rounds(1).await;
+        if is_whole_crash {
+            trio.postgres.restart().await;
+        } else {
+            let pid = sql(&writer, "SELECT pg_backend_pid()").await[0].parse().unwrap();
+            let pid = rustix::process::Pid::from_raw(pid).unwrap();
+            rustix::process::kill_process(pid, rustix::process::Signal::KILL).unwrap();
+            let starts = || trio.postgres.log().matches("ready to accept connections").count();
+            wait_for("the source to recover", async || (starts() == 2).then_some(())).await;
+        }
+        trio.catch_up(&trio.replica).await;
+        let job = trio.begin(&events(1, 1000)).await;
+        trio.pass_rounds(2).await;
+        trio.reconnect().await;
+        sql(&job, "COMMIT").await;
+        trio.run("COMMIT PREPARED 'orders'").await;
+        trio.assert_streamed("orders").await;
+        trio.assert_streamed("events").await;
+        assert!(trio.resumptions() > 0);
+    }
+}
+
+#[tokio::test]
+async fn a_prepared_savepoint_that_is_older_than_the_slot_outlives_a_restart_of_the_source() {
+    let (postgres, writer) = source_amid("SAVEPOINT work; SELECT FROM orders FOR UPDATE").await;
+    let mut trio = Trio::reading_wal_of(postgres).await;
+    trio.assert_returns("orders").await;
+    let work = "UPDATE orders SET note = 'paid'; INSERT INTO orders VALUES (2); RELEASE work;";
+    sql(&writer, &format!("{work} {} PREPARE TRANSACTION 'a transfer'", events(1, 1))).await;
+    trio.postgres.stop().await;
+    trio.postgres.restart().await;
+    trio.reconnect().await;
+    trio.run("COMMIT PREPARED 'a transfer'").await;
+    trio.assert_returns("orders").await;
+    trio.assert_streamed("events").await;
+}
+
+#[tokio::test]
+async fn a_job_that_resumes_twice_while_the_source_position_stands_still_repeats_no_row() {
+    let postgres = Postgres::start_at_least(17, &["wal_level=logical"]).await;
+    sql(&postgres.connect().await, EVENTS).await;
+    let trio = Trio::reading_wal_of(postgres).await;
+    let job = trio.begin(&events(1, 25_000)).await;
+    trio.catch_up(&trio.replica).await;
+    // This standby never comes, so the position stays here while the job goes on.
+    trio.run_each(&[
+        "SELECT pg_create_physical_replication_slot('standby', true)",
+        "SELECT pg_replication_slot_advance('standby', pg_current_wal_lsn())",
+        "ALTER SYSTEM SET synchronized_standby_slots = 'standby'",
+        "SELECT pg_reload_conf()",
+    ])
+    .await;
+    let mut last = 25_000;
+    for (session, rows) in [92_000, 1, 1].into_iter().enumerate() {
+        if session > 0 {
+            trio.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots WHERE active").await;
+            wait_for("the job to resume", async || (trio.resumptions() == session).then_some(())).await;
+        }
+        sql(&job, &events(last + 1, last + rows)).await;
+        last += rows;
+        // Once a later job shows, the reader has come to the end of this one.
+        let later = trio.begin(&format!("{} SELECT pg_switch_wal()", events(0, 1000))).await;
+        trio.decoder.wait_until("has both jobs", |status| status.open_transactions.len() == 2).await;
+        sql(&later, "ROLLBACK; SELECT pg_switch_wal()").await;
+        trio.decoder.wait_until("has one job", |status| status.open_transactions.len() == 1).await;
+    }
+    trio.run_each(&["ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()"]).await;
+    sql(&job, "COMMIT").await;
+    assert_eq!(trio.read("SELECT count(*) FROM events").await, [last.to_string()]);
+}
+
+#[tokio::test]
+async fn a_restart_while_catching_up_with_a_restored_source_loses_no_new_transaction() {
+    let (postgres, job) = source_amid("").await;
+    let link = Link::to(&postgres.address).await;
+    let mut decoder = decoder_at(&link.address, &["--read", "wal"]);
+    decoder.restart().await;
+    let mut trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    sql(&job, &events(1, 10)).await;
+    trio.run_each(&[&events(11, 11), "CHECKPOINT"]).await;
+    trio.catch_up(&trio.replica).await;
+    let backup = trio.postgres.data.with_extension("backup");
+    output_of(Command::new("cp").arg("-a").args([&trio.postgres.data, &backup]));
+    fs::remove_file(backup.join("postmaster.pid")).unwrap();
+    trio.pass_rounds(2).await;
+    trio.restore(&backup).await;
+
+    let writer = trio.begin("INSERT INTO orders SELECT generate_series(1, 1000)").await;
+    let pad = "SELECT pg_logical_emit_message(false, 'test', repeat('x', 1000000)) FROM generate_series(1, 120)";
+    trio.run_each(&[&events(12, 12), pad, "CHECKPOINT"]).await;
+    link.set(State::Thin(2_000_000));
+    trio.decoder.start();
+    let reader = trio.replica.connect().await;
+    wait_for("the new commit", async || reader.query_one("SELECT n FROM events WHERE n = 12", &[]).await.ok()).await;
+    trio.decoder.terminate().await;
+    link.set(State::Open);
+    trio.decoder.restart().await;
+    sql(&writer, "INSERT INTO orders VALUES (1001); COMMIT").await;
+    trio.assert_streamed("orders").await;
+}
+
+#[tokio::test]
+async fn a_job_resumes_that_began_in_wal_which_a_restore_has_given_out_again() {
+    let mut trio = Trio::reading_wal(EVENTS).await;
+    let backup = trio.back_up().await;
+    let lost = trio.run("SELECT pg_logical_emit_message(true, 'test', repeat('x', 3000000))").await.remove(0);
+    trio.wait_on_source(&format!("restart_lsn > '{lost}' FROM pg_replication_slots")).await;
+    trio.restore(&backup).await;
+
+    // The place at which the lost WAL ended is now within this record.
+    let message = "SELECT pg_logical_emit_message(false, 'test', repeat('x', 9000000))";
+    let job = trio.begin(&events(1, 1000)).await;
+    assert!(trio.run(message).await[0].parse::<Lsn>().unwrap() > lost.parse().unwrap());
+    trio.run("CHECKPOINT").await;
+    trio.decoder.restart().await;
+    trio.pass_rounds(2).await;
+    trio.run("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots").await;
+    wait_for("the job to resume", async || (trio.resumptions() > 0).then_some(())).await;
+    sql(&job, "COMMIT").await;
+    trio.assert_streamed("events").await;
+    assert_eq!(trio.resumptions(), 1);
+}
+
+/// The source says so only for a moment, as the savepoint gets its id. This source is made to keep saying it.
+#[tokio::test]
+async fn a_savepoint_that_has_logged_nothing_is_not_believed_to_have_aborted() {
+    let mut trio = Trio::reading_wal(&format!("{ORDERS} {EVENTS} INSERT INTO orders VALUES (1)")).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    let holder = trio.begin("SELECT FROM orders FOR UPDATE").await;
+    let job = trio.begin(&format!("SAVEPOINT bad; {} ROLLBACK TO bad", events(1, 8000))).await;
+    let pid = sql(&job, "SELECT pg_backend_pid()").await.remove(0);
+    let meanwhile = async {
+        trio.wait_on_source("EXISTS (SELECT FROM pg_locks WHERE NOT granted)").await;
+        let newest = format!("SELECT max(transactionid::text::int8) FROM pg_locks WHERE pid = {pid}");
+        let newest = trio.run(&newest).await.remove(0);
+        trio.run(&format!(
+            "ALTER FUNCTION pg_xact_status RENAME TO true_status;
+             CREATE FUNCTION pg_catalog.pg_xact_status(xid8) RETURNS text
+                 RETURN CASE $1 WHEN '{newest}' THEN 'aborted' ELSE true_status($1) END"
+        ))
+        .await;
+        trio.decoder.restart().await;
+        trio.catch_up(&trio.replica).await;
+        sql(&holder, "COMMIT").await;
+    };
+    tokio::join!(sql(&job, "UPDATE orders SET note = 'kept'; COMMIT"), meanwhile);
+    trio.assert_streamed("orders").await;
+}

@@ -1,0 +1,95 @@
+//! Holds what the WAL said of a transaction against what replicas were sent of it.
+//!
+//! Many steps may leave a row out, each for a reason that seems good at the time: its file is no
+//! table's, its table awaits a copy, or the source says that its savepoint has aborted. The ledger
+//! notes only the outcome, and the commit checks one rule that knows none of those reasons:
+//!
+//! > If replicas answer for a table after a commit, then each surviving change of that table's file,
+//! > since its last truncation, has gone to the id that the table then has.
+//!
+//! A table that breaks the rule is copied, and refuses from that same commit on. That is a net and
+//! no fix, so it is logged as a bug. It cannot see wrong values, repeats, or WAL that was never read.
+//!
+//! The cost is one comparison for each row, and one entry for each file and destination. The source
+//! holds a lock for each such file, which bounds them.
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use tracing::error;
+
+use super::new_files::StepId;
+use crate::pgoutput::SourceXid;
+use crate::schema::FileId;
+use freshet_types::TableId;
+
+/// Where some of a transaction's changes have gone.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Delivery {
+    pub file: FileId,
+    pub writing: Option<StepId>,
+    /// `None` if the changes were left out.
+    pub sent_to: Option<TableId>,
+}
+
+/// The deliveries of one open transaction.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Ledger {
+    /// Each with the subtransaction of its first change. A rollback voids a suffix of the changes,
+    /// so a delivery survives for just as long as that one does.
+    entries: Vec<(SourceXid, Delivery)>,
+    /// All of them but the last.
+    earlier: FxHashSet<Delivery>,
+}
+
+impl Ledger {
+    /// Notes what has become of a change by the subtransaction `xid`.
+    #[inline]
+    pub fn note(&mut self, xid: SourceXid, delivery: Delivery) {
+        let last = self.entries.last().map(|&(_, last)| last);
+        if last != Some(delivery) && !self.earlier.contains(&delivery) {
+            self.earlier.extend(last);
+            self.entries.push((xid, delivery));
+        }
+    }
+
+    /// Forgets the latest deliveries, for as long as `is_void` holds for those who began them.
+    pub fn roll_back(&mut self, is_void: impl Fn(SourceXid) -> bool) {
+        while self.entries.pop_if(|(xid, _)| is_void(*xid)).is_some() {
+            if let Some((_, last)) = self.entries.last() {
+                self.earlier.remove(last);
+            }
+        }
+    }
+
+    /// The deliveries that survive.
+    pub fn deliveries(&self) -> impl Iterator<Item = Delivery> {
+        self.entries.iter().map(|&(_, delivery)| delivery)
+    }
+}
+
+/// Logs that the transaction has not reached `what` as it should, and returns the reason for a copy.
+pub(super) fn raise_alarm(xid: SourceXid, what: &str) -> String {
+    error!("transaction {xid} was not sent as the WAL has it, so {what} must be copied again; please report this bug");
+    format!("some changes of transaction {xid} went astray")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delivery_lasts_as_long_as_its_first_change() {
+        let [sent, skipped] =
+            [Some(TableId(40)), None].map(|sent_to| Delivery { file: (1, 7), writing: None, sent_to });
+        let mut ledger = Ledger::default();
+        for (xid, delivery) in [(10, sent), (11, skipped), (11, sent), (12, skipped)] {
+            ledger.note(xid, delivery);
+        }
+        ledger.roll_back(|xid| xid >= 12);
+        assert!(ledger.deliveries().eq([sent, skipped]));
+        ledger.roll_back(|xid| xid >= 10);
+        ledger.note(13, skipped);
+        ledger.note(13, sent);
+        assert!(ledger.deliveries().eq([skipped, sent]));
+    }
+}
