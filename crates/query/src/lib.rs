@@ -41,9 +41,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::execution::memory_pool::MemoryReservation;
+use freshet_sql::hidden::without_values;
 use freshet_sql::memory::{Reservation, RowReservation};
 use freshet_sql::plan::Explain;
-use freshet_sql::routines::{CallsGuard, Frame};
+use freshet_sql::routines::{CallsGuard, Frame, Member};
 use freshet_sql::setting_watch::settings_of_report;
 use freshet_sql::statement::{Ahead, Context, OutputColumn, QueryEngine, QueryRows, Signature, TakeRows};
 use freshet_types::database::View;
@@ -107,9 +108,11 @@ impl QueryEngine for Reports {
                 interrupt: calls.interrupt(),
             })
         });
+        let columns = report.output_columns();
         let batches = Some(self.engine.start(report.plan, row_reservation, context));
         Ok(Box::new(Rows {
-            columns: report.columns,
+            columns,
+            reads_hidden: report.reads_hidden,
             explain: report.explain,
             batches,
             unread: None,
@@ -126,18 +129,28 @@ impl QueryEngine for Reports {
         view: Arc<dyn View>,
         context: &Context,
         take: TakeRows<'_>,
-    ) -> SqlResult<Vec<OutputColumn>> {
+    ) -> SqlResult<Vec<Member>> {
         engine::on_own_thread(&context.interrupt, async || {
-            let bind::Report { plan, columns, explain, .. } = bind::bind(statement, parameters, view, context, None)?;
+            let report = bind::bind(statement, parameters, view, context, None)?;
+            let (columns, bind::Report { plan, columns: members, reads_hidden, explain, .. }) =
+                (report.output_columns(), report);
             // The caller may hold memory for wide rows itself, so this must not wait for that for ever.
             let batches =
                 Some(self.engine.start_nested(plan, RowReservation::new(context.memory.clone(), true), context));
-            let mut rows =
-                Rows { columns, explain, batches, unread: None, third_plan: None, first_error: None, _calls: None };
+            let mut rows = Rows {
+                columns,
+                reads_hidden,
+                explain,
+                batches,
+                unread: None,
+                third_plan: None,
+                first_error: None,
+                _calls: None,
+            };
             while let Some(next) = rows.next().await?
                 && take(next)?
             {}
-            Ok(rows.columns)
+            Ok(members)
         })
     }
 }
@@ -160,6 +173,7 @@ impl Reservation for PoolReservation {
 
 struct Rows {
     columns: Vec<OutputColumn>,
+    reads_hidden: bool,
     explain: Option<Explain>,
     batches: Option<Batches>,
     unread: Option<(RecordBatch, Range<usize>)>,
@@ -211,7 +225,7 @@ impl QueryRows for Rows {
                 }));
             }
             self.unread = None;
-            match self.next_batch().await? {
+            match self.next_batch().await.map_err(|it| if self.reads_hidden { without_values(it) } else { it })? {
                 Some(batch) => self.unread = Some((batch.clone(), 0..batch.num_rows())),
                 None => {
                     self.batches = None;

@@ -15,6 +15,7 @@ pub mod access;
 pub mod activity;
 pub mod error;
 pub mod generated;
+pub mod hidden;
 pub mod hierarchy;
 pub mod indexes;
 pub mod interrupt;

@@ -19,6 +19,7 @@ use freshet_value::locale::SourceOverrides;
 
 use crate::setting::switch;
 use crate::statement::Context;
+use crate::syntax::check_whole_rows;
 use crate::system::views::source_view;
 use crate::table_wait::TableWait;
 
@@ -53,6 +54,7 @@ impl Guarded<'_> {
         let (permissive, mut all) = (conditions(true), conditions(false));
         all.push(format!("({})", permissive.join(" OR ")));
         let sql = if permissive.is_empty() { "false".to_owned() } else { all.join(" AND ") };
+        check_whole_rows(&sql)?;
         Ok(ViewQuery { sql, source_oid: Some(self.oid), reader: Some(reader), calls, ..ViewQuery::default() })
     }
 

@@ -24,7 +24,7 @@ use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
 use crate::plan::{Helpers, Plans, SessionKey};
 use crate::rights::{AssumedRole, BoundRole, rights_are_changing};
-use crate::routines::Frame;
+use crate::routines::{Frame, Member};
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
 use crate::system::{AwaitedMark, AwaitedPosition, Catalog, Relations};
@@ -381,7 +381,7 @@ pub trait QueryEngine: Send + Sync {
         _view: Arc<dyn View>,
         _context: &Context,
         _take: TakeRows<'_>,
-    ) -> SqlResult<Vec<OutputColumn>> {
+    ) -> SqlResult<Vec<Member>> {
         Err(SqlError::unsupported("a query in a function here"))
     }
 }

@@ -38,6 +38,11 @@ impl<T: Pooled> Interned<T> {
         Interned(kept)
     }
 
+    /// The value, if it has been interned already.
+    pub fn existing(value: &T) -> Option<Interned<T>> {
+        T::pool().lock().unwrap_or_else(PoisonError::into_inner).get(value).copied().map(Interned)
+    }
+
     pub fn get(self) -> &'static T {
         self.0
     }

@@ -63,8 +63,8 @@ pub use record::{Bookmark, Located, Progress, Record, RecoveryPoint, SourceCommi
 pub use run::Run;
 pub use schema::{Column, Table, ViewQuery};
 pub use source_position::{CommitRecord, Restart, SourcePosition};
-pub use sql_error::{SqlError, SqlResult, SqlState};
-pub use sql_type::{Declared, EnumType, OidKind, OpaqueType, Times, Type, TypeName};
+pub use sql_error::{ErrorCause, SqlError, SqlResult, SqlState};
+pub use sql_type::{Declared, EnumType, Limit, OidKind, OpaqueType, Times, Type, TypeFacts, TypeName};
 pub use table_state::{RefusedColumn, TableState};
 pub use value::{Interval, Numeric, Value};
 pub use wide::WideRows;

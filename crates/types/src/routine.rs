@@ -108,6 +108,8 @@ pub struct RoutineType {
     pub inner: u32,
     /// That of a domain's base type.
     pub modifier: i32,
+    /// A domain's collation, unless that is the database's.
+    pub collation: Option<String>,
     /// An enum's, in order, each behind its oid.
     pub labels: Vec<(u32, String)>,
     /// Those of a composite type. A table's are left out, since replicas have its columns.
@@ -120,6 +122,8 @@ pub struct RoutineField {
     pub name: String,
     pub type_oid: u32,
     pub modifier: i32,
+    /// Unless it is the database's.
+    pub collation: Option<String>,
 }
 
 impl Routine {

@@ -14,15 +14,33 @@ pub struct SqlError {
     pub detail: Option<Box<str>>,
     /// The next step.
     pub hint: Option<Box<str>>,
+    pub cause: ErrorCause,
+}
+
+/// What is known of whether a PostgreSQL source has the same error. It is not sent to clients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ErrorCause {
+    /// Only its code can tell.
+    #[default]
+    Unmarked,
+    /// One of the source's functions has raised it, in its own words.
+    Raised,
+    /// The source may have none: it reads more spellings, or would not have come to that row.
+    InDoubt,
 }
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> SqlError {
-        SqlError { state, message: message.into(), detail: None, hint: None }
+        SqlError { state, message: message.into(), detail: None, hint: None, cause: ErrorCause::Unmarked }
     }
 
     pub fn unsupported(what: impl fmt::Display) -> SqlError {
         SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// Marks an error that the source [may not have](ErrorCause::InDoubt).
+    pub fn in_doubt(self) -> SqlError {
+        SqlError { cause: ErrorCause::InDoubt, ..self }
     }
 
     pub fn with_detail(self, detail: impl Into<Box<str>>) -> SqlError {

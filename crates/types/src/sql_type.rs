@@ -48,7 +48,7 @@ pub enum Type {
 }
 
 /// What the source takes for a value's type, where we have only its base type.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Declared {
     #[default]
     Base,
@@ -73,6 +73,31 @@ impl Declared {
     pub fn through_array(all: impl IntoIterator<Item = Declared>) -> Declared {
         if all.into_iter().all(|it| it == Declared::Base) { Declared::Base } else { Declared::Unknown }
     }
+}
+
+/// What the source knows of the type of a variable or a field, beyond its [`Type`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct TypeFacts {
+    /// The [name](crate::settings::CollationDefinition::name) of its collation. With none, a field
+    /// has the database's, and a variable that of its function's arguments.
+    pub collation: Option<std::sync::Arc<str>>,
+    pub declared: Declared,
+    pub limit: Limit,
+}
+
+/// How the source cuts or rounds what is assigned to a variable or a field, where its [`Type`] does not say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Limit {
+    #[default]
+    None,
+    /// That of the type `name`.
+    Name,
+    /// That of the type `"char"`.
+    Char,
+    /// As in `atttypmod`.
+    Modifier(i32),
+    /// The modifier of a column: its relation's oid, a space, and its name.
+    OfColumn(std::sync::Arc<str>),
 }
 
 /// What an oid is the number of, where its type says: `Class` is `regclass`.
@@ -125,6 +150,9 @@ pub struct OpaqueType {
     /// The name and type of each field, if it is composite and a statement has learned them.
     #[serde(skip)]
     pub fields: Vec<(String, Type)>,
+    /// What else is known of each of those.
+    #[serde(skip)]
+    pub field_facts: Vec<TypeFacts>,
     /// Values are held as a statement wrote them, and so cannot be shown.
     #[serde(skip)]
     pub is_as_written: bool,

@@ -17,7 +17,8 @@ pub fn checked_date(days: i64) -> SqlResult<i32> {
 
 pub fn checked_timestamp(micros: i128) -> SqlResult<i64> {
     let micros = i64::try_from(micros).ok().filter(|micros| (DAYS.start() * MICROS_PER_DAY..i64::MAX).contains(micros));
-    micros.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "timestamp out of range"))
+    // PostgreSQL counts from 2000, and so its timestamps end thirty years later.
+    micros.ok_or_else(|| SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "timestamp out of range").in_doubt())
 }
 
 pub fn is_infinite_date(days: i32) -> bool {

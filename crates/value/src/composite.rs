@@ -1,6 +1,6 @@
 //! Rows as values. One is held as the text that PostgreSQL's `record_out` prints: `(1,"a b",)`.
 
-use freshet_types::{Interned, OpaqueType, SqlError, SqlResult, SqlState, Type, TypeName, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, TypeName, Value};
 
 use crate::cast::output;
 use crate::error::check_length;
@@ -9,12 +9,6 @@ use crate::locale::Locale;
 
 /// The oid of `record`.
 pub const RECORD: u32 = 2249;
-
-/// A composite type with these fields. With no name it is `record`.
-pub fn composite_type(name: Option<TypeName>, fields: Vec<(String, Type)>) -> Type {
-    let name = name.unwrap_or_else(|| built_in_name(RECORD, "record"));
-    Type::Opaque(Interned::new(OpaqueType { name, is_composite: true, fields, ..OpaqueType::default() }))
-}
 
 /// The name of a type in `pg_catalog`.
 pub fn built_in_name(oid: u32, name: &str) -> TypeName {

@@ -21,11 +21,20 @@ SELECT array_agg(it.oid) || array_agg(typrelid) AS oids, jsonb_object_agg(it.oid
     'category', typcategory, 'is_preferred', typispreferred,
     'is_citext', (SELECT proname = 'citextin' FROM pg_proc WHERE pg_proc.oid = typinput),
     'inner', (CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END)::int8, 'modifier', typtypmod,
+    'collation', (
+        SELECT concat(nullif(nspname, 'pg_catalog') || '.', collname)
+        FROM pg_collation JOIN pg_namespace ON pg_namespace.oid = collnamespace
+        WHERE pg_collation.oid = typcollation AND typtype = 'd' AND collprovider <> 'd'
+    ),
     'labels', ARRAY(
         SELECT jsonb_build_array(pg_enum.oid::int8, enumlabel) FROM pg_enum WHERE enumtypid = it.oid ORDER BY enumsortorder
     ),
     'fields', ARRAY(
-        SELECT jsonb_build_object('name', attname, 'type_oid', atttypid::int8, 'modifier', atttypmod)
+        SELECT jsonb_build_object('name', attname, 'type_oid', atttypid::int8, 'modifier', atttypmod, 'collation', (
+            SELECT concat(nullif(nspname, 'pg_catalog') || '.', collname)
+            FROM pg_collation JOIN pg_namespace ON pg_namespace.oid = collnamespace
+            WHERE pg_collation.oid = attcollation AND collprovider <> 'd'
+        ))
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped AND has_fields ORDER BY attnum
     )
 )) AS described,

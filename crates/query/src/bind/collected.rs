@@ -31,7 +31,8 @@ impl Binder<'_> {
             }
             ("json_agg" | "jsonb_agg", [value]) => {
                 let item = self.apply("to_json", vec![value.clone()])?;
-                self.json_array(name, item, element_type(value.ty).is_some(), feed)
+                let is_row = matches!(value.ty, Type::Opaque(it) if it.is_composite);
+                self.json_array(name, item, is_row || element_type(value.ty).is_some(), feed)
             }
             ("json_object_agg" | "jsonb_object_agg", [_, _]) => {
                 let mut member = self.apply("json member", args.to_vec())?;

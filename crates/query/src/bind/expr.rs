@@ -225,6 +225,9 @@ impl Binder<'_> {
         let uses = std::mem::take(&mut binder.routine_uses);
         drop(binder);
         self.calls.add(&uses);
+        if uses.iter().any(|used| used.is_closed(context, &*self.view)) {
+            self.uses_others_rights.set(true);
+        }
         self.parameter_types = inferred;
         let Binder { parameters, parameter_types, context, conditions, .. } = self;
         let lowering = Lowering {

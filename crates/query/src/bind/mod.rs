@@ -45,6 +45,7 @@ mod views;
 mod volatile;
 mod window;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use freshet_sql::error::no_parameter;
 use freshet_sql::plan::Explain;
+use freshet_sql::routines::{Descriptor, Member};
 use freshet_sql::scalar;
 use freshet_sql::statement::{Context, OutputColumn, Signature};
 use freshet_types::database::View;
@@ -75,10 +77,19 @@ use crate::functions::per_row::Runner;
 
 pub struct Report {
     pub plan: LogicalPlan,
-    pub columns: Vec<OutputColumn>,
+    pub columns: Vec<Member>,
+    /// Whether it computes values that its user may not see, which no error may then quote.
+    pub reads_hidden: bool,
     pub explain: Option<Explain>,
     /// Whether a [third plan](crate::third_plan) would differ, and may be run after this one.
     pub has_third_plan: bool,
+}
+
+impl Report {
+    /// The columns as a client is told them.
+    pub fn output_columns(&self) -> Vec<OutputColumn> {
+        self.columns.iter().map(|it| OutputColumn { name: it.name.clone(), ty: it.of.ty }).collect()
+    }
 }
 
 struct Binder<'a> {
@@ -112,6 +123,8 @@ struct Binder<'a> {
     has_outer_join: bool,
     /// Whether some table is read under row security.
     has_policy: bool,
+    /// Whether a view or a function uses a table or a function that the user could not use directly.
+    uses_others_rights: Cell<bool>,
     /// Given for a [third plan](crate::third_plan), whose subqueries it runs.
     runner: Option<Runner>,
     /// Whether a join has been made of a subquery that a third plan would run for each row.
@@ -137,7 +150,7 @@ pub fn describe(
 ) -> SqlResult<Signature> {
     let context = &context.with_catalog(view.clone());
     let mut binder = Binder::new(view, context, &[], declared.to_vec());
-    let columns = Some(binder.statement(statement)?.columns);
+    let columns = Some(binder.statement(statement)?.output_columns());
     Ok(Signature { parameters: binder.parameter_types.iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), columns })
 }
 
@@ -186,6 +199,7 @@ impl<'a> Binder<'a> {
             calls: CallCounts::default(),
             has_outer_join,
             has_policy: false,
+            uses_others_rights: Cell::new(false),
             runner: None,
             has_joined_subquery: false,
             copying: Copying::Allowed,
@@ -228,18 +242,24 @@ impl<'a> Binder<'a> {
     fn report(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
         let (query, explain) = Explain::of(statement)?;
         let relation = self.query(query)?;
+        let reads_hidden = self.has_policy || self.uses_others_rights.get() || self.unlisted_tables > 0;
         if let Some(options) = explain {
-            let plan = match self.has_policy {
+            let plan = match reads_hidden {
                 true => self.withheld_plan(options)?,
                 false => build(self.finish(relation.plan)?, |plan| plan.explain(false, options.analyzes))?,
             };
-            return Ok(Report { plan, columns: options.columns(), explain, has_third_plan: false });
+            let columns =
+                options.columns().into_iter().map(|it| Member { name: it.name, of: Descriptor::plain(it.ty) });
+            return Ok(Report { plan, columns: columns.collect(), reads_hidden, explain, has_third_plan: false });
         }
         let relation = self.with_oids_as_names(relation)?;
-        let columns = relation.attributes.into_iter().map(|it| OutputColumn { name: it.name, ty: it.ty });
+        let columns = relation
+            .attributes
+            .into_iter()
+            .map(|it| Member { of: Descriptor::of_value(it.ty, &it.collation, it.declared), name: it.name });
         let plan = self.finish(relation.plan)?;
         let has_third_plan = self.has_joined_subquery && !failures::has_effects(&plan);
-        Ok(Report { plan, columns: columns.collect(), explain, has_third_plan })
+        Ok(Report { plan, columns: columns.collect(), reads_hidden, explain, has_third_plan })
     }
 
     /// Binds the queries that stand in FROM or WITH, or else those that stand in an expression.

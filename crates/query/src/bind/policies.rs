@@ -36,9 +36,13 @@ impl Binder<'_> {
         Ok(Relation { plan: build(rows.plan, |plan| behind_barrier(plan.filter(condition)?))?, ..rows })
     }
 
-    /// What EXPLAIN answers for a report that reads under a policy. Its real plan follows from samples of all rows, and
-    /// its counts would say whether a hidden key exists.
+    /// What EXPLAIN answers for a report that reads what its user may not. Its real plan follows from samples of all rows,
+    /// holds the results of calls and subqueries, and has counts that would say whether a hidden key exists.
     pub fn withheld_plan(&self, options: Explain) -> SqlResult<LogicalPlan> {
+        if options.analyzes && !self.has_policy {
+            return Err(SqlError::unsupported("EXPLAIN ANALYZE of a report that uses another role's rights")
+                .with_hint("Use a role that may read the tables, and call the functions, beneath its views."));
+        }
         if options.analyzes {
             return Err(SqlError::new(
                 SqlState::INSUFFICIENT_PRIVILEGE,
@@ -46,7 +50,8 @@ impl Binder<'_> {
             )
             .with_hint("Leave out ANALYZE, or use a role that bypasses row security."));
         }
-        let row = LogicalPlanBuilder::empty(true).project([lit("plan"), lit("Report under row security")]);
+        let title = if self.has_policy { "Report under row security" } else { "Report with another role's rights" };
+        let row = LogicalPlanBuilder::empty(true).project([lit("plan"), lit(title)]);
         row.and_then(LogicalPlanBuilder::build).explained()
     }
 }

@@ -39,14 +39,13 @@ impl Binder<'_> {
     /// Each row of `left`, beside each row that the function gives for it. Unless `is_inner`, one that gets none is kept.
     pub fn beside_routine(&mut self, left: Relation, call: &RoutineInFrom<'_>, is_inner: bool) -> SqlResult<Relation> {
         self.count_relations(1)?;
-        let (mut columns, mut is_row, mut collation) = Default::default();
+        let (mut columns, mut is_row) = Default::default();
         let definitions = call.alias.map_or(&[][..], |alias| &alias.columns);
         let rows = self.in_scope(left.attributes.clone(), Clause::Rows("functions in FROM"), |binder| {
             binder.lowered(Vec::new(), |scalar| {
                 let rows;
                 TableFunction { rows, columns, is_row } =
                     scalar.table_function(call.name, call.arguments, definitions)?;
-                collation = rows.collation.clone();
                 scalar.settle(rows)
             })
         })?;
@@ -63,11 +62,12 @@ impl Binder<'_> {
         for (at, column) in columns.into_iter().enumerate() {
             let operand = operand_of(0, &row.typed());
             let value = self.lowered(vec![row.typed()], |scalar| {
-                Ok((scalar.field_of_row(operand, at, column.ty)?.expr, column.ty))
+                Ok((scalar.field_of_row(operand, at, &column.of)?.expr, column.of.ty))
             })?;
-            let attribute = self.attribute(if column.name.is_empty() { &own_name } else { &column.name }, column.ty);
+            let attribute = self.attribute(if column.name.is_empty() { &own_name } else { &column.name }, column.of.ty);
             fields.push(attribute.defined_as(value.expr));
-            attributes.push(Attribute { is_function_value: !is_row, collation: collation.clone(), ..attribute });
+            let (collation, declared) = (column.of.collation(), column.of.facts.declared);
+            attributes.push(Attribute { is_function_value: !is_row, collation, declared, ..attribute });
         }
         attributes.extend(call.has_ordinality.then_some(place));
         let mut alias = call.alias.cloned();

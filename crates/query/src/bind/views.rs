@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use freshet_sql::access::Readable;
+use freshet_sql::hidden::is_restricted;
 use freshet_sql::lookup::Allowed;
 use freshet_sql::namespace::Reference;
 use freshet_sql::syntax::parse_query;
@@ -21,7 +23,19 @@ impl Binder<'_> {
     pub fn find(&self, table: &Reference<'_>) -> SqlResult<Allowed> {
         let found = table.find_within(self.views.last().map(|within| &**within), self.context, &*self.view)?;
         let found = if found.is_some() { found } else { table.find_sequence(self.context)? };
+        if !self.views.is_empty() && self.context.has_source() && !self.may_read_directly(table) {
+            self.uses_others_rights.set(true);
+        }
         found.ok_or_else(|| table.missing(self.context))
+    }
+
+    /// Whether the user could read all of `table` with no view.
+    fn may_read_directly(&self, table: &Reference<'_>) -> bool {
+        !is_restricted(self.context)
+            || matches!(
+                table.find(self.context, &*self.view),
+                Ok(Some(Allowed { readable: Readable::All, policy: None, .. }))
+            )
     }
 
     /// Fails unless one more view or policy may be bound within those that are.

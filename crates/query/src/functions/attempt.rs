@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use freshet_types::{SqlError, SqlState};
+use freshet_types::{ErrorCause, SqlError, SqlState};
 
 use super::operation::check_typed;
 use crate::error::{blames_data, explain, external};
@@ -141,13 +141,15 @@ impl ScalarUDFImpl for Raised {
 
 fn write(error: &SqlError) -> String {
     let [detail, hint] = [&error.detail, &error.hint].map(|it| it.as_deref().unwrap_or_default());
-    [error.state.code(), hint, detail, &error.message].join("\0")
+    [error.state.code(), &(error.cause as u8).to_string(), hint, detail, &error.message].join("\0")
 }
 
 fn read(failure: &str) -> SqlError {
-    let mut parts = failure.splitn(4, '\0');
+    let mut parts = failure.splitn(5, '\0');
     let state = parts.next().and_then(SqlState::of_code).expect("a failure begins with its code");
+    let number = parts.next().and_then(|it| it.parse::<usize>().ok()).expect("its cause comes next");
+    let cause = [ErrorCause::Unmarked, ErrorCause::Raised, ErrorCause::InDoubt][number];
     let mut part = || parts.next().filter(|it| !it.is_empty());
     let (hint, detail) = (part().map(Into::into), part().map(Into::into));
-    SqlError { state, message: part().unwrap_or_default().to_owned(), detail, hint }
+    SqlError { state, message: part().unwrap_or_default().to_owned(), detail, hint, cause }
 }

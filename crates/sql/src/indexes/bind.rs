@@ -23,8 +23,8 @@ use super::kept::{KeptIndex, Kind};
 use super::part::{Form, Part};
 use super::restore::Origin;
 use crate::plan::walk::{conjuncts, each_part};
-use crate::routines::{Caller, may_reach_further, names_built_in};
-use crate::scalar::{Binder, Expr, Purpose, Relation, SetSource, Typed, Volatility, comparison_type, elements_of};
+use crate::routines::{Caller, depends_on_session, is_same_everywhere};
+use crate::scalar::{Binder, Expr, Purpose, Relation, SetSource, Typed, comparison_type, elements_of};
 use crate::statement::Context;
 use crate::syntax::parse_query;
 
@@ -67,7 +67,7 @@ pub fn bind(
     let mut is_immutable = true;
     expressions.each_node(|node| is_immutable &= is_same_everywhere(node, &caller.context.locale));
     if !is_immutable {
-        return Err(SqlError::unsupported("an index that depends on the time, a time zone or a setting"));
+        return Err(depends_on_session());
     }
 
     let numbers: Vec<i16> = table.column_numbers().collect();
@@ -132,7 +132,7 @@ impl Expressions {
     }
 
     fn each_node(&self, mut visit: impl FnMut(&Expr)) {
-        let members = self.sets.iter().flat_map(members_of);
+        let members = self.sets.iter().flat_map(SetSource::members);
         let all = self.parts.iter().map(|part| &part.value).chain(&self.predicate).chain(members);
         all.for_each(|expr| each_part(expr, &mut visit));
     }
@@ -144,7 +144,7 @@ impl Expressions {
         add(&(ENCODING_VERSION, kind, places, &self.predicate));
         inputs.iter().for_each(|column| add(&(type_oid(column.ty), &column.missing)));
         self.parts.iter().for_each(|part| add(&(&part.value, part.form, part.is_descending, part.has_nulls_first)));
-        self.sets.iter().for_each(|set| add(&members_of(set)));
+        self.sets.iter().for_each(|set| add(&set.members()));
 
         let mut collations = Vec::new();
         for part in &self.parts {
@@ -226,14 +226,6 @@ fn parse(sql: &str) -> SqlResult<ast::Expr> {
     }
 }
 
-fn members_of(set: &SetSource) -> &[Expr] {
-    match set {
-        SetSource::List(members) => members,
-        SetSource::Elements(array, _) => std::slice::from_ref(array),
-        SetSource::Query(..) => &[],
-    }
-}
-
 /// The number of the collation that a node uses.
 fn collation_of(node: &Expr) -> Option<usize> {
     match node {
@@ -244,34 +236,5 @@ fn collation_of(node: &Expr) -> Option<usize> {
         Expr::Generic(call, _) => call.collation,
         Expr::Polymorphic(call, _) => call.collation,
         _ => None,
-    }
-}
-
-/// Whether a node gives every session the same result, for good. PostgreSQL calls a conversion to a
-/// named zone immutable, but the zone's rules change. And nobody has checked an operator's own index.
-fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
-    let varies = |ty: &Type| matches!(element_type(*ty).unwrap_or(*ty), Type::TimestampTz | Type::Enum(_));
-    let prints_alike = |ty: &Type| !varies(ty) && element_type(*ty).unwrap_or(*ty) != Type::Bytea;
-    match node {
-        Expr::Parameter(_) => false,
-        Expr::Call(function, arguments) if function.name == "timezone" => {
-            matches!(&arguments[0], Expr::Constant(Value::Text(zone)) if zone.eq_ignore_ascii_case("utc"))
-        }
-        Expr::Call(function, _) => {
-            let mut types = function.arguments.iter().chain([&function.returns]);
-            function.volatility == Volatility::Immutable && !function.reads_catalog() && !types.any(varies)
-        }
-        // Entries are made with no snapshot, in which another function could be found.
-        Expr::Routine(call, _) => {
-            let is_self_contained = call.routine.volatility == 'i'
-                && !may_reach_further(&call.routine, locale)
-                && !names_built_in(&call.routine, Volatility::Stable);
-            is_self_contained && call.types.iter().all(prints_alike) && !varies(&call.returns())
-        }
-        Expr::Cast { from, to, .. } => prints_alike(from) && !varies(to),
-        Expr::Output(_, ty) => prints_alike(ty),
-        Expr::Generic(call, _) => call.returns != Type::Text || call.types.iter().all(prints_alike),
-        Expr::Polymorphic(call, _) => call.types.iter().all(prints_alike) && !varies(&call.returns),
-        _ => true,
     }
 }

@@ -162,9 +162,10 @@ impl Bound {
         self.table.iter().chain(self.reads().iter().filter_map(TableRead::table))
     }
 
-    /// Whether a table that it reads may be found unavailable only once it runs: a partition, or an heir.
+    /// Whether a table that it reads may be found unavailable only once it runs: a partition, an heir,
+    /// or one that a function reads.
     pub fn reads_descendants(&self) -> bool {
-        self.reads().iter().any(|read| matches!(read.meaning, Meaning::Parent(_)))
+        self.reads().iter().any(|read| matches!(read.meaning, Meaning::Parent(_) | Meaning::Routine(_)))
     }
 
     /// Tells `sink` the columns of a statement that was not prepared. A query of tables does that

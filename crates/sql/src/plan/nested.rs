@@ -4,17 +4,18 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, TypeFacts, Value};
 use freshet_value::compare::ValueSet;
 use freshet_value::format::oid::named_kind;
 use freshet_value::locale::{Derivation, Locale};
 use sqlparser::ast;
 
 use super::bind::{BoundQuery, bind};
-use super::reads::TableRead;
+use super::reads::{Meaning, TableRead};
 use super::refuse;
 use super::short::{Planning, ShortPlan};
-use crate::routines::{Caller, Calls, Frame};
+use super::walk::each_part;
+use crate::routines::{Caller, Calls, Descriptor, Frame, Member, is_same_everywhere};
 use crate::scalar::{Binder, Expr, Scope, SetSource, alias_name, elements_of, output_name};
 use crate::statement::{Context, OutputColumn};
 
@@ -25,10 +26,13 @@ const QUERY_STEPS: isize = 16;
 pub struct NestedPlan {
     way: Way,
     /// A report's are worked out only when they are asked for.
-    columns: OnceLock<SqlResult<Arc<[OutputColumn]>>>,
+    columns: OnceLock<SqlResult<Arc<[Member]>>>,
     sets: Vec<SetSource>,
     reads: Vec<TableRead>,
     parameters: Vec<Type>,
+    parameter_facts: Option<Arc<[TypeFacts]>>,
+    /// The types that the function names. A table's row changes with the table.
+    named_types: Option<Arc<[Type]>>,
     collation: Derivation,
     locale: Locale,
     search_path: Vec<String>,
@@ -47,21 +51,24 @@ impl NestedPlan {
     pub fn new(
         query: &ast::Query,
         expression: Option<&ast::Expr>,
-        parameters: &[Type],
+        parameters: &[Descriptor],
         context: &Context,
     ) -> SqlResult<NestedPlan> {
-        context.frame.spend(QUERY_STEPS)?;
+        // An index's entries must not depend on which plans are kept.
+        context.frame.spend(if context.frame.is_for_index() { 0 } else { QUERY_STEPS })?;
         let mut plan = NestedPlan {
             way: Way::Report(context.frame.calls.as_ref().map(Arc::downgrade).unwrap_or_default()),
             columns: OnceLock::new(),
             sets: Vec::new(),
             reads: Vec::new(),
-            parameters: parameters.to_vec(),
+            parameters: parameters.iter().map(|it| it.ty).collect(),
+            parameter_facts: context.frame.parameter_facts.clone(),
+            named_types: context.frame.types.clone(),
             collation: context.frame.collation.clone(),
             locale: context.locale.clone(),
             search_path: context.search_path.named().map(str::to_owned).collect(),
         };
-        let declared = Vec::from_iter(parameters.iter().copied().map(Some));
+        let declared = Vec::from_iter(parameters.iter().map(|it| Some(it.ty)));
         let is_planned = expression.is_some_and(|expr| plan.as_expression(query, expr, &declared, context).is_ok());
         if let Some(view) = context.frame.view().filter(|_| !is_planned) {
             // The query engine has the last word on whatever fails here.
@@ -81,7 +88,17 @@ impl NestedPlan {
         binder.caller = context.frame.view().map(|view| Caller { context, view, is_printed: false });
         binder.search_path = Some(&context.search_path);
         binder.read_as(&context.frame.origin);
-        let (value, ty) = binder.bind(expr).and_then(|value| binder.settle(value))?;
+        let typed = binder.bind(expr)?;
+        let (collation, domain, (value, ty)) = (typed.collation.clone(), typed.declared, binder.settle(typed)?);
+        if context.frame.is_for_index() {
+            let mut varies = false;
+            for part in binder.sets.iter().flat_map(SetSource::members).chain([&value]) {
+                each_part(part, &mut |it| {
+                    varies |= !matches!(it, Expr::Parameter(_)) && !is_same_everywhere(it, &context.locale)
+                });
+            }
+            refuse(&[(varies, "what depends on a session here")])?;
+        }
         refuse(&[(named_kind(ty).is_some() || binder.parameters != declared, "this expression here")])?;
         let name = match query.body.as_select().map(|select| &select.projection[..]) {
             Some([ast::SelectItem::ExprWithAlias { alias, .. }]) => alias_name(alias)?,
@@ -89,7 +106,7 @@ impl NestedPlan {
         };
         self.reads = binder.routine_uses.drain(..).map(TableRead::of_routine).collect();
         (self.way, self.sets) = (Way::Expression(value), binder.sets);
-        self.columns = Ok([OutputColumn { name, ty }].into()).into();
+        self.columns = Ok([Member { name, of: Descriptor::of_value(ty, &collation, domain) }].into()).into();
         Ok(())
     }
 
@@ -108,11 +125,13 @@ impl NestedPlan {
     }
 
     /// Whether this call may use the plan, with parameters of these types.
-    pub fn is_current(&self, parameters: &[Type], context: &Context) -> bool {
+    pub fn is_current(&self, parameters: &[Descriptor], context: &Context) -> bool {
         let holds = |read: &TableRead| context.frame.view().is_some_and(|view| read.holds(context, view));
         let is_of_statement =
             |calls: &Weak<Calls>| context.frame.calls.as_ref().map(Arc::as_ptr) == Some(calls.as_ptr());
-        self.parameters == parameters
+        parameters.iter().map(|it| &it.ty).eq(&self.parameters)
+            && self.parameter_facts == context.frame.parameter_facts
+            && self.named_types == context.frame.types
             && self.collation == context.frame.collation
             && self.locale == context.locale
             && context.search_path.named().eq(&self.search_path)
@@ -130,14 +149,20 @@ impl NestedPlan {
         matches!(self.way, Way::Expression(_))
     }
 
-    /// The columns of `statement`, which this is the plan of.
-    pub fn columns(&self, statement: &ast::Statement, context: &Context) -> SqlResult<Arc<[OutputColumn]>> {
+    /// Whether the plan reads through a view or a policy.
+    pub fn may_hide_rows(&self) -> bool {
+        self.reads.iter().any(|read| read.policy.is_some() || matches!(read.meaning, Meaning::View { .. }))
+    }
+
+    /// The columns of `statement`, which this is the plan of. A report's have only their types until it is run.
+    pub fn columns(&self, statement: &ast::Statement, context: &Context) -> SqlResult<Arc<[Member]>> {
         let describe = || {
             let calls =
                 context.frame.calls.as_ref().ok_or_else(|| SqlError::unsupported("this type in a function here"))?;
             let declared = Vec::from_iter(self.parameters.iter().copied().map(Some));
             let signature = context.query_engine.describe(statement, &declared, calls.view.clone(), context)?;
-            Ok(signature.columns.unwrap_or_default().into())
+            let member = |OutputColumn { name, ty }| Member { name, of: Descriptor::plain(ty) };
+            Ok(signature.columns.into_iter().flatten().map(member).collect())
         };
         self.columns.get_or_init(describe).clone()
     }

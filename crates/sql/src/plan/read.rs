@@ -67,6 +67,7 @@ impl Read {
             matches!(plan, RowPlan::Short { .. }) && parameters.contains(&None),
             "a parameter of no type here",
         )])?;
+        let columns = columns.into_iter().map(|it| OutputColumn { name: it.name, ty: it.of.ty }).collect();
         let columns = explain.map_or(columns, Explain::columns);
         Ok(Read {
             plan,

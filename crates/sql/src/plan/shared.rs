@@ -21,6 +21,7 @@ use super::short::MEMBERS_KEPT_MAX;
 use crate::indexes::Indexes;
 use crate::memory::{Claim, Memory};
 use crate::namespace::SearchPath;
+use crate::routines::{ColumnTypes, SharedPrograms};
 use crate::syntax::{Wording, tokens_at_once, without_outer_comments};
 
 /// See [`weight`].
@@ -40,6 +41,8 @@ pub struct Plans {
     kept: Cache<u64, Arc<Kept>, ByWeight>,
     /// `None` on a node that keeps no indexes.
     pub(crate) indexes: Option<Arc<Indexes>>,
+    pub(crate) programs: SharedPrograms,
+    pub(crate) column_types: ColumnTypes,
 }
 
 /// A hash of the settings by which sessions' plans are kept apart.
@@ -72,7 +75,12 @@ impl Plans {
     /// With no plan yet. `budget_bytes` is the memory that all queries and sessions share.
     pub fn new(indexes: Option<Arc<Indexes>>, budget_bytes: usize) -> Plans {
         let counted = budget_bytes.saturating_sub(SMALL_BUDGET_BYTES) / BUDGET_DIVISOR / WEIGHT_BYTES;
-        Plans { kept: Cache::with_weighter(PLANS_EXPECTED, UNCOUNTED_WEIGHT_MAX + counted as u64, ByWeight), indexes }
+        Plans {
+            kept: Cache::with_weighter(PLANS_EXPECTED, UNCOUNTED_WEIGHT_MAX + counted as u64, ByWeight),
+            indexes,
+            programs: SharedPrograms::default(),
+            column_types: ColumnTypes::default(),
+        }
     }
 
     /// A plan of this statement, which may be out of date, or beyond the session's rights.

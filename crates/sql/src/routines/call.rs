@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use freshet_types::routine::Routine;
 use freshet_types::row::Field;
-use freshet_types::{SqlResult, Type, Value};
+use freshet_types::{Declared, SqlResult, Type, Value};
 use freshet_value::locale::Derivation;
 use sha2::{Digest, Sha256};
 
-use super::domains::{check_of, declared_outputs};
+use super::descriptor::Descriptor;
+use super::domains::Domains;
 use super::entering::enter;
-use super::fragment::too_deep;
+use super::fragment::{charge, too_deep};
 use super::frame::Frame;
-use super::origin::Origin;
-use super::output::{Check, Output, Returned, Shape, charge};
+use super::output::{Output, Returned, Shape};
 use super::program::Programs;
+use crate::hidden::{is_restricted, without_values};
 use crate::memory::{Tally, footprint};
 use crate::statement::Context;
 
@@ -32,6 +33,8 @@ pub struct RoutineCall {
     pub routine: Arc<Routine>,
     /// Of its arguments.
     pub types: Vec<Type>,
+    /// The same types, as the body has them.
+    pub(crate) parameters: Vec<Descriptor>,
     pub(crate) returned: Returned,
     pub(crate) shape: Shape,
     /// That of its arguments.
@@ -43,8 +46,7 @@ pub struct RoutineCall {
     /// A digest of all that the result depends on, beside the arguments and the session.
     identity: [u8; 16],
     programs: Arc<Programs>,
-    /// Of the arguments, and of each row of the result.
-    checks: [Box<Check>; 2],
+    domains: Domains,
 }
 
 impl RoutineCall {
@@ -56,23 +58,20 @@ impl RoutineCall {
 
     pub(crate) fn new(
         routine: Arc<Routine>,
-        types: Vec<Type>,
+        types: Vec<Descriptor>,
         returned: Returned,
         shape: Shape,
         collation: Derivation,
         named_types: Arc<[Type]>,
     ) -> SqlResult<RoutineCall> {
-        let inputs = routine.inputs().map(|parameter| parameter.type_oid).zip(types.iter().copied());
-        let outputs = declared_outputs(&routine).into_iter().zip(returned.columns.iter().map(|column| column.ty));
-        // An aggregate is given an array, whose elements its own functions check.
-        let checks =
-            [check_of(&routine, inputs.filter(|_| routine.aggregate.is_none()))?, check_of(&routine, outputs)?];
+        let domains = Domains::of(&routine)?;
         let facts = format!("{:?}", (routine.oid, routine.digest, &types, &returned, shape, &collation));
         let identity = *Sha256::digest(facts).first_chunk().expect("a digest has 32 bytes");
         let (is_volatile, programs) = (routine.volatility == 'v', Arc::default());
         Ok(RoutineCall {
             routine,
-            types,
+            types: types.iter().map(|it| it.ty).collect(),
+            parameters: types,
             returned,
             shape,
             collation,
@@ -80,7 +79,7 @@ impl RoutineCall {
             named_types,
             identity,
             programs,
-            checks,
+            domains,
         })
     }
 
@@ -118,17 +117,27 @@ impl RoutineCall {
         outer.frame.spend(4)?;
         let mut context = self.context_within(outer);
         context.interrupt.check()?;
-        let ([check_arguments, check_row], mut tally) = (&self.checks, Tally::default());
+        let mut tally = Tally::default();
         charge(&mut tally, ARGUMENT_COPIES * values.iter().map(footprint).sum::<usize>(), &context)?;
-        check_arguments(values, &context)?;
+        for (value, parameter) in values.iter().zip(&self.parameters) {
+            // Any other is a polymorphic parameter, whose argument was of the domain already.
+            if let Declared::Domain(oid) = parameter.facts.declared
+                && self.domains.have(oid)
+            {
+                self.domains.check(oid, parameter, value, &context)?;
+            }
+        }
         if routine.is_strict && values.iter().any(Value::is_null) {
-            return Output::new(&self.returned, self.shape, &|_, _| Ok(()), outer).finish(routine.returns_set);
+            return Output::new(&self.returned, self.shape, &self.domains, outer, &outer.locale)
+                .finish(routine.returns_set);
         }
         enter(routine, &mut context)?;
         let program =
             context.frame.programs.get_or_insert_with(|| self.programs.clone()).clone().of(routine, &context)?;
-        let mut output = Output::new(&self.returned, self.shape, check_row, &context);
-        program(routine, &self.types, values, &mut output, &context)?;
+        let mut output = Output::new(&self.returned, self.shape, &self.domains, &context, &outer.locale);
+        let is_hidden = || routine.is_security_definer && is_restricted(outer);
+        (program.run)(routine, &self.parameters, values, &mut output, &context)
+            .map_err(|error| if is_hidden() { without_values(error) } else { error })?;
         output.finish(routine.returns_set)
     }
 
@@ -140,8 +149,11 @@ impl RoutineCall {
         if let Some(calls) = &outer.frame.calls {
             context.interrupt = calls.interrupt.clone();
         }
-        context.frame.depth += 1;
-        context.frame.origin = Origin::Written;
+        context.frame.descend();
+        if context.frame.is_for_index() {
+            // In UTC a cast between the two kinds of timestamp leaves no trace to be judged by.
+            context.locale.zone = context.locale.zone.fixed(3600);
+        }
         (context.frame.collation, context.frame.types) = (self.collation_in_body(), Some(self.named_types.clone()));
         context
     }

@@ -6,7 +6,7 @@ use freshet_types::database::View;
 use freshet_types::mirror::{Mirror, ROUTINES};
 use freshet_types::name::PUBLIC;
 use freshet_types::routine::{Routine, RoutineEntry};
-use freshet_types::{Malformed, SqlError, SqlResult, SqlState};
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName};
 use freshet_value::locale::Locale;
 
 use crate::access::check_execute;
@@ -35,6 +35,8 @@ pub struct RoutineUse {
     /// The digests of all the functions that the name could mean.
     pub(crate) candidates: Vec<i64>,
     pub(crate) chosen: Arc<Routine>,
+    /// The tables whose rows it takes or gives. Its digest leaves their columns out.
+    pub(crate) row_tables: Vec<Arc<Table>>,
 }
 
 impl<'a> Caller<'a> {
@@ -91,11 +93,19 @@ fn read(digest: i64, view: &dyn View) -> SqlResult<Option<Arc<Routine>>> {
     Ok(found)
 }
 
+/// The definitions of the tables whose rows `routine` takes or gives.
+pub fn row_tables(routine: &Routine, view: &dyn View) -> SqlResult<Vec<Arc<Table>>> {
+    let rows = routine.types.values().filter(|it| it.kind == 't');
+    rows.filter_map(|it| view.table(&TableName::new(&*it.name.schema, &*it.name.name).spelled()).transpose()).collect()
+}
+
 impl RoutineUse {
     /// Whether the name still means the same function, and this session may run it.
     pub(crate) fn holds(&self, context: &Context, view: &dyn View) -> bool {
         let caller = Caller { context, view, is_printed: self.is_printed };
+        let is_unchanged = |then: &Arc<Table>| matches!(view.table(&then.name), Ok(Some(now)) if Arc::ptr_eq(then, &now) || *then == now);
         caller.entries(&self.name).iter().map(|entry| &entry.digest).eq(&self.candidates)
+            && self.row_tables.iter().all(is_unchanged)
             && caller.check_unambiguous(&self.name).is_ok()
             && self.check_rights(context, view).is_ok()
     }
@@ -107,6 +117,12 @@ impl RoutineUse {
         };
         let context = Context { user: context.user.as_definer(executor, view)?, ..context.clone() };
         check_execute(&self.chosen, false, &context, view)
+    }
+
+    /// Whether a definition makes a call that the session could not write itself. Its result may be a secret.
+    pub fn is_closed(&self, context: &Context, view: &dyn View) -> bool {
+        let written = || RoutineUse { is_printed: false, executor: None, ..self.clone() };
+        self.is_printed && written().check_rights(context, view).is_err()
     }
 
     /// Whether PostgreSQL makes the call even in a subquery's column that nothing reads, as

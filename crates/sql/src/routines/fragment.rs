@@ -1,17 +1,21 @@
 //! One query or expression of a function's body, with the plans that it has had.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, ErrorCause, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::typing::is_collatable;
 use parking_lot::RwLock;
 use sqlparser::ast;
 
+use super::descriptor::{Descriptor, Member};
 use super::origin::Origin;
-use super::output::charge;
 use super::sql_body::expression_of;
+use crate::hidden::{is_restricted, without_values};
 use crate::memory::{Tally, footprint};
 use crate::plan::NestedPlan;
-use crate::statement::{Context, OutputColumn};
+use crate::statement::Context;
+use crate::syntax::parse_query;
 
 /// A fragment keeps plans for so many types of its variables, or users.
 const PLANS_MAX: usize = 4;
@@ -25,12 +29,14 @@ const RETRY_DEPTH_MAX: u32 = 3;
 pub struct Fragment {
     statement: ast::Statement,
     origin: Origin,
+    /// Whether the query's LIMIT is from [`Fragment::stop_after`].
+    is_stopped: bool,
     plans: RwLock<Vec<Arc<NestedPlan>>>,
 }
 
 /// The first rows of a fragment.
 pub struct Rows {
-    pub columns: Arc<[OutputColumn]>,
+    pub columns: Arc<[Member]>,
     pub rows: Vec<Vec<Value>>,
     _tally: Tally,
 }
@@ -38,48 +44,126 @@ pub struct Rows {
 impl Fragment {
     /// With no plan yet.
     pub fn new(query: ast::Query, origin: Origin) -> Fragment {
-        Fragment { statement: ast::Statement::Query(Box::new(query)), origin, plans: RwLock::default() }
+        Fragment {
+            statement: ast::Statement::Query(Box::new(query)),
+            origin,
+            is_stopped: false,
+            plans: RwLock::default(),
+        }
     }
 
-    /// The columns of a fragment that has no parameters. It is not run.
-    pub fn columns(&self, context: &Context) -> SqlResult<Arc<[OutputColumn]>> {
-        self.plan(&[], context)?.columns(&self.statement, context)
+    /// Has the query stop after so many rows, as the source stops its run. A later row may fail.
+    pub fn stop_after(&mut self, rows: usize) {
+        let ast::Statement::Query(query) = &mut self.statement else { unreachable!("a fragment is made of a query") };
+        let has_table = query.body.as_select().is_some_and(|select| !select.from.is_empty());
+        if has_table && query.limit_clause.is_none() && query.fetch.is_none() {
+            let limit = Some(ast::Expr::value(ast::Value::Number(rows.to_string(), false)));
+            query.limit_clause = Some(ast::LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() });
+            self.is_stopped = true;
+        }
+    }
+
+    /// The type of the first column of a fragment that has no parameters. It is not run.
+    pub fn first_type(&self, context: &Context) -> SqlResult<Type> {
+        Ok(self.plan(&[], context)?.columns(&self.statement, context)?[0].of.ty)
     }
 
     /// Gives at most `rows_max` rows, for parameters of these types and values.
-    pub fn run(&self, types: &[Type], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
-        let context = &*self.origin.context(context);
+    pub fn run(&self, types: &[Descriptor], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
+        let context = &*self.context(types, context);
         let (plan, mut tally) = (self.plan(types, context)?, Tally::default());
         let bytes = |rows: &[Vec<Value>]| size_of_val(rows) + rows.iter().flatten().map(footprint).sum::<usize>();
-        match plan.run(values, context) {
+        let has_failed_by_row = match plan.run(values, context) {
             Ok(Some(mut rows)) => {
                 rows.truncate(rows_max);
                 charge(&mut tally, bytes(&rows), context)?;
                 return Ok(Rows { columns: plan.columns(&self.statement, context)?, rows, _tally: tally });
             }
-            Err(error) if plan.is_expression() || !may_succeed_as_report(&error, context) => return Err(error),
-            Ok(None) | Err(_) => {}
-        }
+            Err(error) if plan.is_expression() || !may_succeed_as_report(&error, context) => {
+                return Err(if plan.may_hide_rows() && is_restricted(context) { without_values(error) } else { error });
+            }
+            Ok(None) => false,
+            Err(error) => error.state != SqlState::PROGRAM_LIMIT_EXCEEDED,
+        };
         context.frame.check_may_be_long()?;
         let calls = context.frame.calls.as_ref().ok_or_else(|| SqlError::unsupported("a query in a function here"))?;
         let mut inner = context.clone();
         inner.frame.reports += 1;
         if inner.frame.reports > NESTED_REPORTS_MAX {
-            return Err(too_deep());
+            return Err(SqlError::unsupported(format_args!(
+                "nesting more than {NESTED_REPORTS_MAX} reports in functions"
+            ))
+            .with_hint("Write the recursion as a WITH RECURSIVE query."));
         }
-        let (parameters, mut rows) = (Vec::from_iter(types.iter().copied().zip(values.iter().cloned())), Vec::new());
+        let (parameters, mut rows) =
+            (Vec::from_iter(types.iter().map(|it| it.ty).zip(values.iter().cloned())), Vec::new());
         let mut take = |mut batch: Vec<Vec<Value>>| {
             batch.truncate(rows_max - rows.len());
             charge(&mut tally, bytes(&batch), context)?;
             rows.extend(batch);
             Ok(rows.len() < rows_max)
         };
-        let columns =
-            context.query_engine.run_nested(&self.statement, &parameters, calls.view.clone(), &inner, &mut take)?;
-        Ok(Rows { columns: columns.into(), rows, _tally: tally })
+        match context.query_engine.run_nested(&self.statement, &parameters, calls.view.clone(), &inner, &mut take) {
+            Ok(columns) => Ok(Rows { columns: columns.into(), rows, _tally: tally }),
+            // A report computes many rows at a time.
+            Err(error) if !has_failed_by_row && self.may_be_of_later_row(&error, rows_max, &parameters, &inner) => {
+                Err(error.in_doubt())
+            }
+            Err(error) => Err(error),
+        }
     }
 
-    fn plan(&self, types: &[Type], context: &Context) -> SqlResult<Arc<NestedPlan>> {
+    /// Whether a report may have had this error for a row beyond the first `rows_max`.
+    fn may_be_of_later_row(
+        &self,
+        error: &SqlError,
+        rows_max: usize,
+        parameters: &[(Type, Value)],
+        context: &Context,
+    ) -> bool {
+        let (ast::Statement::Query(query), Some(calls)) = (&self.statement, &context.frame.calls) else { return true };
+        let is_of_data = error.cause == ErrorCause::Raised || error.state.code().starts_with(['2', 'P']);
+        if rows_max == usize::MAX || !is_of_data || query.body.as_select().is_some_and(|it| it.from.is_empty()) {
+            return false;
+        }
+        if error.cause == ErrorCause::InDoubt || context.frame.depth > RETRY_DEPTH_MAX {
+            return true;
+        }
+        // The rows are counted without their columns.
+        let count = format!("WITH \"its rows\" AS (SELECT 1) SELECT 1 FROM \"its rows\" OFFSET {rows_max} LIMIT 1");
+        let (mut count, mut has_more) = (parse_query(&count).expect("it is a plain query"), false);
+        let all_rows = &mut count.with.as_mut().expect("it has a WITH").cte_tables[0].query;
+        all_rows.clone_from(query);
+        all_rows.limit_clause.take_if(|_| self.is_stopped);
+        let mut take = |_| {
+            has_more = true;
+            Ok(false)
+        };
+        let count = ast::Statement::Query(count.into());
+        match context.query_engine.run_nested(&count, parameters, calls.view.clone(), context, &mut take) {
+            Ok(_) => has_more,
+            // The source too runs a function in FROM to its end.
+            Err(_) => error.cause != ErrorCause::Raised || !reads_only_functions(query),
+        }
+    }
+
+    /// The context in which the fragment is bound and run, with parameters of these types.
+    fn context<'a>(&self, types: &[Descriptor], outer: &'a Context) -> Cow<'a, Context> {
+        let has_own_facts = |it: &Descriptor| {
+            let has_collation = is_collatable(it.ty) && it.facts.collation.is_some();
+            it.facts.declared != Declared::Base || has_collation && it.collation() != outer.frame.collation
+        };
+        let mut context = Cow::Borrowed(outer);
+        if self.origin.within().is_some() {
+            context.to_mut().frame.origin = self.origin.clone();
+        }
+        if types.iter().any(has_own_facts) {
+            context.to_mut().frame.parameter_facts = Some(types.iter().map(|it| it.facts.clone()).collect());
+        }
+        context
+    }
+
+    fn plan(&self, types: &[Descriptor], context: &Context) -> SqlResult<Arc<NestedPlan>> {
         if let Some(plan) = self.plans.read().iter().find(|plan| plan.is_current(types, context)) {
             return Ok(plan.clone());
         }
@@ -91,6 +175,22 @@ impl Fragment {
         plans.insert(0, plan.clone());
         Ok(plan)
     }
+}
+
+/// Counts `bytes` more against the node's memory for statements.
+pub fn charge(tally: &mut Tally, bytes: usize, context: &Context) -> SqlResult<()> {
+    if tally.try_add(bytes, &context.memory) {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory for the rows and variables of a function")
+        .with_hint("Give it fewer rows, or start the node with a larger --query-memory."))
+}
+
+fn reads_only_functions(query: &ast::Query) -> bool {
+    let is_call = |from: &ast::TableWithJoins| {
+        from.joins.is_empty() && matches!(from.relation, ast::TableFactor::Table { args: Some(_), .. })
+    };
+    query.body.as_select().is_some_and(|select| select.from.iter().all(is_call))
 }
 
 fn may_succeed_as_report(error: &SqlError, context: &Context) -> bool {
@@ -107,7 +207,7 @@ pub fn too_deep() -> SqlError {
 
 impl Rows {
     /// The type of each column.
-    pub fn types(&self) -> impl Iterator<Item = Type> {
-        self.columns.iter().map(|column| column.ty)
+    pub fn types(&self) -> impl Iterator<Item = &Descriptor> {
+        self.columns.iter().map(|column| &column.of)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, SqlState, Type, TypeFacts, Value};
 use freshet_value::locale::Derivation;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,6 +17,9 @@ use crate::memory::footprint;
 
 /// How many steps the calls of a short statement may take. A step is about one expression.
 const BRIEF_STEPS_MAX: isize = 8192;
+/// How many steps one call may take for an index. Nothing can interrupt it, and its row may be one
+/// that the source has deleted, and so has never called the function for.
+const INDEX_STEPS_MAX: isize = 1 << 16;
 /// The remembered results are all forgotten when they have reached this size.
 const RESULTS_BYTES_MAX: usize = 256 << 10;
 
@@ -34,8 +37,12 @@ pub struct Frame {
     pub origin: Origin,
     /// Those of the outermost call.
     pub(super) programs: Option<Arc<Programs>>,
-    /// That of the innermost call's arguments, which all its text variables have.
+    /// That of the innermost call's arguments, which its text variables have unless they have their own.
     pub(crate) collation: Derivation,
+    /// Those of the present statement's parameters, if any has a domain or a collation of its own.
+    pub(crate) parameter_facts: Option<Arc<[TypeFacts]>>,
+    /// The steps that are left to the outermost call, if that is made for an index.
+    index_steps_left: Option<Arc<AtomicIsize>>,
     /// The source's own types that the innermost function's definition names.
     pub(crate) types: Option<Arc<[Type]>>,
 }
@@ -47,6 +54,8 @@ pub struct Calls {
     /// `None` if the calls may take as long as the statement may.
     steps_left: Option<AtomicIsize>,
     results: Mutex<Results>,
+    /// The bodies that there is no room to keep for longer than the statement.
+    pub(super) programs: Programs,
 }
 
 /// The results of calls that are not volatile, by the function and its arguments.
@@ -76,13 +85,25 @@ impl Frame {
     /// For a statement on a session's thread. Its calls fail once they have taken long, or would
     /// need a report, and the statement must then be run as a report itself.
     pub fn brief(view: Arc<dyn View>, interrupt: Interrupt) -> Frame {
-        Frame::of(Calls { view, interrupt, steps_left: Some(BRIEF_STEPS_MAX.into()), results: Mutex::default() })
+        Frame::of(Calls {
+            view,
+            interrupt,
+            steps_left: Some(BRIEF_STEPS_MAX.into()),
+            results: Mutex::default(),
+            programs: Programs::default(),
+        })
     }
 
     /// For a report, which holds the guard for as long as its rows are wanted.
     pub fn of_report(view: Arc<dyn View>) -> (Frame, CallsGuard) {
         let interrupt = Interrupt::default();
-        let calls = Calls { view, interrupt: interrupt.clone(), steps_left: None, results: Mutex::default() };
+        let calls = Calls {
+            view,
+            interrupt: interrupt.clone(),
+            steps_left: None,
+            results: Mutex::default(),
+            programs: Programs::default(),
+        };
         (Frame::of(calls), CallsGuard(interrupt))
     }
 
@@ -95,9 +116,22 @@ impl Frame {
         self.calls.as_ref().map(|calls| &*calls.view)
     }
 
+    /// Goes one call deeper. One that belongs to no statement gets a budget of its own.
+    pub(super) fn descend(&mut self) {
+        if self.calls.is_none() && self.depth == 0 {
+            self.index_steps_left = Some(Arc::new(INDEX_STEPS_MAX.into()));
+        }
+        (self.depth, self.origin, self.parameter_facts) = (self.depth + 1, Origin::Written, None);
+    }
+
+    /// Whether this is within a call that makes an index's entry.
+    pub(crate) fn is_for_index(&self) -> bool {
+        self.index_steps_left.is_some()
+    }
+
     /// Accounts for some work, if the calls must be brief.
     pub(crate) fn spend(&self, steps: isize) -> SqlResult<()> {
-        match self.calls.as_ref().and_then(|calls| calls.steps_left.as_ref()) {
+        match self.calls.as_ref().and_then(|calls| calls.steps_left.as_ref()).or(self.index_steps_left.as_deref()) {
             Some(left) if left.fetch_sub(steps, Relaxed) < steps => {
                 Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the call is too long to be run by row"))
             }

@@ -13,12 +13,16 @@
 //! Nothing here writes, so a call may be made twice. But it may raise an error, and so it is left out
 //! only where PostgreSQL may leave it out: see [`RoutineUse::must_run`].
 
+mod assignment;
 mod call;
+mod column_types;
 mod definitions;
+mod descriptor;
 mod domains;
 mod entering;
 mod fragment;
 mod frame;
+mod immutable;
 mod origin;
 mod output;
 mod plpgsql;
@@ -29,13 +33,18 @@ mod types;
 mod variables;
 
 pub use self::call::RoutineCall;
+pub(crate) use self::column_types::ColumnTypes;
 pub use self::definitions::{Caller, RoutineUse};
-pub(crate) use self::definitions::{candidates, may_reach_further, names_built_in};
+pub(crate) use self::definitions::{candidates, may_reach_further, names_built_in, row_tables};
+pub use self::descriptor::{Descriptor, Member};
+pub(crate) use self::descriptor::{members_of, record_type};
 pub use self::frame::{Calls, CallsGuard, Frame};
+pub(crate) use self::immutable::{depends_on_session, is_same_everywhere};
 pub use self::origin::Origin;
 pub(crate) use self::output::{Returned, Shape};
+pub(crate) use self::program::SharedPrograms;
 pub(crate) use self::resolve::{Argument, Choice, choose, choose_beside_built_in, is_printed_alike};
 pub(crate) use self::sql_body::{only_expression, parse_expression};
-pub(crate) use self::types::Types;
+pub(crate) use self::types::{Types, is_polymorphic};
 pub use self::variables::is_variable;
 pub(crate) use self::variables::{Precedence, Variable, absent_field};

@@ -4,13 +4,10 @@
 //! it binds when the function is made, and prints for us. Such a text is read as the query of a
 //! `security_invoker` view is: no search path has a say, and nobody needs rights to a schema.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use freshet_types::ViewQuery;
 use freshet_types::routine::{BoundCalls, Routine};
-
-use crate::statement::Context;
 
 /// Where a text comes from.
 #[derive(Clone, Default)]
@@ -38,7 +35,8 @@ impl Origin {
         Origin::bound_to(BoundCalls { oids: routine.calls.clone(), executor: Some(routine.owner) })
     }
 
-    fn bound_to(calls: BoundCalls) -> Origin {
+    /// The origin of any printed text whose calls mean these.
+    pub(super) fn bound_to(calls: BoundCalls) -> Origin {
         Origin::Printed(Arc::new(ViewQuery { is_security_invoker: true, calls, ..ViewQuery::default() }))
     }
 
@@ -48,14 +46,5 @@ impl Origin {
             Origin::Written => None,
             Origin::Printed(view) => Some(view),
         }
-    }
-
-    /// The context in which a statement of this origin is bound and run.
-    pub(super) fn context<'a>(&self, outer: &'a Context) -> Cow<'a, Context> {
-        let mut context = Cow::Borrowed(outer);
-        if self.within().is_some() {
-            context.to_mut().frame.origin = self.clone();
-        }
-        context
     }
 }

@@ -1,17 +1,18 @@
 //! What a call returns, and how its body's rows become that.
 
 use freshet_types::row::Field;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{SqlError, SqlResult, Type, Value};
 use freshet_value::array::{check_elements, stored_list};
-use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, output};
 use freshet_value::composite::compose;
 use freshet_value::error::check_length;
-use freshet_value::format::{parse_text, type_oid};
 use freshet_value::locale::Locale;
-use freshet_value::typing::unbounded;
 
+use super::assignment::assign;
+use super::descriptor::{Descriptor, Member};
+use super::domains::Domains;
+use super::fragment::charge;
 use crate::memory::Tally;
-use crate::statement::{Context, OutputColumn};
+use crate::statement::Context;
 
 /// What a function is declared to return, or each row of its set.
 #[derive(Clone, Debug, PartialEq)]
@@ -19,7 +20,7 @@ pub struct Returned {
     /// Of the whole.
     pub ty: Type,
     /// A row's fields, or else the one value. A value has a name only if an `OUT` parameter gives it one.
-    pub columns: Vec<OutputColumn>,
+    pub columns: Vec<Member>,
     pub is_row: bool,
 }
 
@@ -31,15 +32,14 @@ pub enum Shape {
     Rows,
 }
 
-/// Fails unless some values meet the constraints of their domains.
-pub type Check = dyn Fn(&[Value], &Context) -> SqlResult<()> + Send + Sync;
-
 /// Gathers the result of one call.
 pub struct Output<'a> {
     pub returned: &'a Returned,
     shape: Shape,
-    check: &'a Check,
+    pub domains: &'a Domains,
     context: &'a Context,
+    /// The caller's, for which a row is printed. The function may have set another time zone.
+    locale: &'a Locale,
     value: Value,
     rows: Vec<u8>,
     count: usize,
@@ -48,11 +48,18 @@ pub struct Output<'a> {
 
 impl<'a> Output<'a> {
     /// With no row yet.
-    pub fn new(returned: &'a Returned, shape: Shape, check: &'a Check, context: &'a Context) -> Output<'a> {
+    pub fn new(
+        returned: &'a Returned,
+        shape: Shape,
+        domains: &'a Domains,
+        context: &'a Context,
+        locale: &'a Locale,
+    ) -> Output<'a> {
         Output {
             returned,
             shape,
-            check,
+            domains,
+            locale,
             context,
             value: Value::Null,
             rows: Vec::new(),
@@ -62,22 +69,24 @@ impl<'a> Output<'a> {
     }
 
     /// Adds a row, whose values have these `types`.
-    pub fn push(&mut self, values: Vec<Value>, types: impl Iterator<Item = Type>) -> SqlResult<()> {
-        let (columns, locale) = (&self.returned.columns, &self.context.locale);
+    pub fn push<'t>(&mut self, values: Vec<Value>, types: impl IntoIterator<Item = &'t Descriptor>) -> SqlResult<()> {
+        let (columns, locale) = (&self.returned.columns, self.locale);
         if values.len() != columns.len() {
             let (given, wanted) = (values.len(), columns.len());
             return Err(SqlError::unsupported(format_args!(
                 "returning {given} columns from a function that has {wanted}"
             )));
         }
-        let converted =
-            values.into_iter().zip(types).zip(columns).map(|((it, from), to)| convert(it, from, to.ty, locale));
+        let converted = values
+            .into_iter()
+            .zip(types)
+            .zip(columns)
+            .map(|((it, from), to)| assign(it, from, &to.of, self.domains, self.context));
         let mut values = converted.collect::<SqlResult<Vec<_>>>()?;
-        (self.check)(&values, self.context)?;
         self.count += 1;
         match self.shape {
             Shape::Value if self.returned.is_row => {
-                self.value = compose(values.iter().zip(columns.iter().map(|column| column.ty)), locale)?;
+                self.value = compose(values.iter().zip(columns.iter().map(|column| column.of.ty)), locale)?;
             }
             Shape::Value => self.value = values.remove(0),
             Shape::Rows => {
@@ -98,40 +107,8 @@ impl<'a> Output<'a> {
         }
         if self.count == 0 && !returns_set {
             let columns = &self.returned.columns;
-            self.push(vec![Value::Null; columns.len()], columns.iter().map(|column| column.ty))?;
+            self.push(vec![Value::Null; columns.len()], columns.iter().map(|column| &column.of))?;
         }
         Ok(Value::Bytes(stored_list(self.count, &self.rows)))
-    }
-}
-
-/// Counts `bytes` more against the node's memory for statements.
-pub fn charge(tally: &mut Tally, bytes: usize, context: &Context) -> SqlResult<()> {
-    if tally.try_add(bytes, &context.memory) {
-        return Ok(());
-    }
-    Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory for the rows and variables of a function")
-        .with_hint("Give it fewer rows, or start the node with a larger --query-memory."))
-}
-
-/// Converts as PL/pgSQL's `exec_cast_value` does: by an assignment's cast, or else through text.
-pub fn convert(value: Value, from: Type, to: Type, locale: &Locale) -> SqlResult<Value> {
-    if from == to || value.is_null() {
-        return Ok(value);
-    }
-    locale.overrides.check_cast(from, to, Coercion::Assignment)?;
-    match (from, to) {
-        // The wanted type may not know that its values hold times, so those are printed for the session.
-        (Type::Opaque(_), Type::Opaque(_)) if type_oid(from) == type_oid(to) => {
-            output(&value, from, locale).map(Value::Text)
-        }
-        _ if can_cast(from, to, Coercion::Assignment) => cast(value, from, to, Coercion::Assignment, locale),
-        _ if !can_cast(Type::Text, to, Coercion::Explicit) => Err(cannot_cast(from, to)),
-        _ => cast(
-            parse_text(&output(&value, from, locale)?, to, locale)?,
-            unbounded(to),
-            to,
-            Coercion::Assignment,
-            locale,
-        ),
     }
 }

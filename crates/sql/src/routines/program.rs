@@ -1,34 +1,51 @@
 //! A function's body, parsed, and how one in SQL or an aggregate is run.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use freshet_types::routine::Routine;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::cast::{Coercion, can_cast};
-use freshet_value::composite::{field_texts, field_value, fields_of};
+use freshet_value::composite::{field_texts, field_value};
 use freshet_value::format::{parse_text, type_name, type_oid};
 use freshet_value::locale::Conventions;
 use freshet_value::typing::element_type;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
+use super::assignment::convert;
+use super::descriptor::{Descriptor, members_of};
 use super::fragment::Fragment;
 use super::origin::Origin;
-use super::output::{Output, convert};
+use super::output::Output;
 use super::types::VOID;
 use super::{plpgsql, sql_body};
+use crate::memory::Claim;
 use crate::statement::Context;
+use crate::syntax::lexemes;
 
 /// Functions that have been replaced are forgotten, with all others, once there are this many.
 const PROGRAMS_MAX: usize = 128;
+/// About what a word of a body takes, with its share of the syntax trees and the plans.
+const WORD_BYTES: usize = 2 << 10;
 
 /// The bodies that one call of a plan has come to, by their digests.
 #[derive(Default)]
 pub struct Programs(RwLock<FxHashMap<i64, Arc<Program>>>);
 
+/// The bodies that any plan or statement of a node holds, by their digests. Each is parsed once.
+#[derive(Default)]
+pub struct SharedPrograms(RwLock<FxHashMap<i64, Weak<Program>>>);
+
+/// A function's body, parsed.
+pub struct Program {
+    pub run: Box<Run>,
+    /// `None` if the node had no room to keep the body. It then lasts only while statements run it.
+    claim: Option<Claim>,
+}
+
 /// Runs a function's body, for arguments of these types and values.
-type Program = dyn Fn(&Routine, &[Type], &[Value], &mut Output<'_>, &Context) -> SqlResult<()> + Send + Sync;
+type Run = dyn Fn(&Routine, &[Descriptor], &[Value], &mut Output<'_>, &Context) -> SqlResult<()> + Send + Sync;
 
 impl Programs {
     /// The body of `routine`, which is parsed when it is first asked for.
@@ -36,13 +53,29 @@ impl Programs {
         if let Some(program) = self.0.read().get(&routine.digest) {
             return Ok(program.clone());
         }
-        let program = parse(routine, context.locale.conventions).map_err(|error| lacking(routine, error))?;
-        let mut programs = self.0.write();
+        let program = context.plans.programs.of(routine, context)?;
+        let of_statement = context.frame.calls.as_ref().filter(|_| program.claim.is_none());
+        let mut programs = of_statement.map_or(self, |calls| &calls.programs).0.write();
         if programs.len() == PROGRAMS_MAX {
             programs.clear();
         }
         programs.insert(routine.digest, program.clone());
         Ok(program)
+    }
+}
+
+impl SharedPrograms {
+    fn of(&self, routine: &Routine, context: &Context) -> SqlResult<Arc<Program>> {
+        if let Some(program) = self.0.read().get(&routine.digest).and_then(Weak::upgrade) {
+            return Ok(program);
+        }
+        let run = parse(routine, context.locale.conventions).map_err(|error| lacking(routine, error))?;
+        let words = lexemes(&routine.body).filter(|word| !word.trim().is_empty()).count();
+        let program = Arc::new(Program { run, claim: context.memory.for_shared_plan(words * WORD_BYTES) });
+        let mut shared = self.0.write();
+        shared.retain(|_, program| program.strong_count() > 0);
+        // Another session may have parsed it meanwhile.
+        Ok(shared.entry(routine.digest).or_insert(Arc::downgrade(&program)).upgrade().unwrap_or(program))
     }
 }
 
@@ -55,26 +88,29 @@ fn lacking(routine: &Routine, error: SqlError) -> SqlError {
     SqlError { state: SqlState::FEATURE_NOT_SUPPORTED, message, ..error }
 }
 
-fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Arc<Program>> {
+fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Box<Run>> {
     let fragment = |text: String| sql_body::parse_read(&text).map(|it| Fragment::new(it, Origin::of_steps(routine)));
     Ok(if let Some(steps) = &routine.aggregate {
         let transition = fragment(format!("SELECT {}($1, $2)", steps.transition))?;
         let finish = fragment(format!("SELECT {}($1)", steps.finish.as_deref().unwrap_or_default()))?;
         // It is called once for each group, with an array of its values and a NULL of the state's type.
-        Arc::new(move |routine, types, values, output, context| {
+        Box::new(move |routine, types, values, output, context| {
             let state = fold(&transition, routine, types, &values[0], context)?;
             let mut result = finish.run(&types[1..], &[state], 1, context)?;
             output.push(result.rows.remove(0), result.types())
         })
     } else if routine.language == "sql" {
         let queries = sql_body::queries(routine, conventions)?.into_iter();
-        let queries = Vec::from_iter(queries.map(|query| Fragment::new(query, Origin::of_body(routine))));
-        Arc::new(move |routine, types, values, output, context| {
+        let mut queries = Vec::from_iter(queries.map(|query| Fragment::new(query, Origin::of_body(routine))));
+        if let Some(last) = queries.last_mut().filter(|_| !routine.returns_set && routine.returns != VOID) {
+            last.stop_after(1);
+        }
+        Box::new(move |routine, types, values, output, context| {
             run_sql(&queries, routine, types, values, output, context)
         })
     } else {
         let function = plpgsql::parse(routine, conventions)?;
-        Arc::new(move |routine, types, values, output, context| {
+        Box::new(move |routine, types, values, output, context| {
             plpgsql::run(&function, routine, types, values, output, context)
         })
     })
@@ -83,7 +119,7 @@ fn parse(routine: &Routine, conventions: Conventions) -> SqlResult<Arc<Program>>
 fn run_sql(
     queries: &[Fragment],
     routine: &Routine,
-    types: &[Type],
+    types: &[Descriptor],
     values: &[Value],
     output: &mut Output<'_>,
     context: &Context,
@@ -100,28 +136,30 @@ fn run_sql(
     let mut answer = last.run(types, values, if routine.returns_set { usize::MAX } else { 1 }, context)?;
     // A row may come as one value, from a function that returns the same.
     let packed = match &answer.columns[..] {
-        [only] if output.returned.is_row && type_oid(only.ty) == type_oid(output.returned.ty) => fields_of(only.ty),
+        [only] if output.returned.is_row && type_oid(only.of.ty) == type_oid(output.returned.ty) => {
+            members_of(only.of.ty)
+        }
         _ => None,
     };
-    let given = packed.map_or_else(|| answer.types().collect(), |fields| Vec::from_iter(fields.iter().map(|it| it.1)));
-    for (&from, to) in given.iter().zip(&output.returned.columns) {
-        if !matches!(from, Type::Opaque(_)) && !can_cast(from, to.ty, Coercion::Assignment) {
+    let given = Vec::from_iter(packed.as_deref().unwrap_or(&answer.columns).iter().map(|it| it.of.clone()));
+    for (from, to) in given.iter().zip(&output.returned.columns) {
+        if !matches!(from.ty, Type::Opaque(_)) && !can_cast(from.ty, to.of.ty, Coercion::Assignment) {
             let message =
                 format!("return type mismatch in function declared to return {}", type_name(output.returned.ty));
             return Err(SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message));
         }
     }
     for mut row in answer.rows.drain(..) {
-        match (packed, row.first()) {
+        match (&packed, row.first()) {
             (Some(_), Some(Value::Text(text))) => {
                 let fields = field_texts(text)?.into_iter().zip(&given);
-                row = fields.map(|(text, &ty)| field_value(text.as_deref(), ty)).collect::<SqlResult<_>>()?;
+                row = fields.map(|(text, of)| field_value(text.as_deref(), of.ty)).collect::<SqlResult<_>>()?;
             }
             (Some(_), _) if routine.returns_set => row = vec![Value::Null; given.len()],
             (Some(_), _) => continue,
             (None, _) => {}
         }
-        output.push(row, given.iter().copied())?;
+        output.push(row, &given)?;
     }
     Ok(())
 }
@@ -130,13 +168,13 @@ fn run_sql(
 fn fold(
     transition: &Fragment,
     routine: &Routine,
-    types: &[Type],
+    types: &[Descriptor],
     group: &Value,
     context: &Context,
 ) -> SqlResult<Value> {
     let (steps, locale) = (routine.aggregate.as_ref().expect("the program is an aggregate's"), &context.locale);
-    let types = [types[1], element_type(types[0]).expect("a group comes as an array")];
-    let mut state = steps.initial_state.as_ref().map(|text| parse_text(text, types[0], locale)).transpose()?;
+    let types = [types[1].ty, element_type(types[0].ty).expect("a group comes as an array")].map(Descriptor::plain);
+    let mut state = steps.initial_state.as_ref().map(|text| parse_text(text, types[0].ty, locale)).transpose()?;
     let values = if group.is_null() { Vec::new() } else { Array::decode(group)?.elements };
     for value in values {
         context.interrupt.check()?;
@@ -145,7 +183,7 @@ fn fold(
             (None, first) if steps.is_transition_strict => Some(first),
             (state, value) => {
                 let mut next = transition.run(&types, &[state.unwrap_or(Value::Null), value], 1, context)?;
-                Some(convert(next.rows.remove(0).remove(0), next.columns[0].ty, types[0], locale)?)
+                Some(convert(next.rows.remove(0).remove(0), next.columns[0].of.ty, types[0].ty, locale)?)
             }
         };
     }

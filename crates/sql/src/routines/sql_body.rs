@@ -34,6 +34,9 @@ fn first_word(text: &str) -> String {
 /// The queries of a function in SQL, in which its parameters' names are marked.
 pub fn queries(routine: &Routine, conventions: Conventions) -> SqlResult<Vec<ast::Query>> {
     let body = as_source_reads(&routine.body, conventions)?;
+    if routine.has_standard_body() {
+        syntax::check_whole_rows(&body)?;
+    }
     // The source prints a body in the standard's form with these very words.
     let body = body.strip_prefix("BEGIN ATOMIC").and_then(|it| it.strip_suffix("END")).unwrap_or(&body);
     let parse = |text: &str| {

@@ -1,16 +1,26 @@
 //! The types that a function's definition names, as one call has them.
 
 use freshet_types::database::View;
-use freshet_types::routine::{Routine, RoutineType};
-use freshet_types::{EnumType, Interned, OpaqueType, SqlError, SqlResult, SqlState, TableName, Type};
-use freshet_value::composite::{built_in_name, composite_type};
+use freshet_types::mirror::Mirror;
+use freshet_types::routine::{Routine, RoutineField, RoutineType};
+use freshet_types::settings::CollationDefinition;
+use freshet_types::{
+    Declared, EnumType, Interned, Limit, OpaqueType, SqlError, SqlResult, SqlState, TableName, Type, TypeFacts,
+};
+use freshet_value::composite::built_in_name;
 use freshet_value::format::oid::system_type;
 use freshet_value::format::{type_oid, with_modifier};
 use freshet_value::known::{Known, find_built_in};
 use freshet_value::typing::{array_type, common, element_type, unbounded};
 
+use super::descriptor::{Descriptor, Member, composite_type};
+
 /// The oid of `void`.
 pub const VOID: u32 = 2278;
+const CHAR: u32 = 18;
+const NAME: u32 = 19;
+const CHAR_ARRAY: u32 = 1002;
+const NAME_ARRAY: u32 = 1003;
 const ANY_ARRAY: u32 = 2277;
 const ANY_ELEMENT: u32 = 2283;
 const ANY_NON_ARRAY: u32 = 2776;
@@ -102,7 +112,7 @@ impl Types<'_> {
         };
         let opaque = || with_cast(Known::of(with_cast(false)).is_none());
         Ok(match it.kind {
-            'c' | 't' => composite_type(Some(it.name.clone()), self.fields(it)?),
+            'c' | 't' => composite_type(it.name.clone(), &self.fields(it)?),
             _ if let Some(ty) = given => ty,
             'd' if it.modifier < 0 => self.of(it.inner)?,
             'd' => match self.of(it.inner)? {
@@ -117,18 +127,41 @@ impl Types<'_> {
         })
     }
 
+    /// All that is known of the type with this oid. A polymorphic one is taken for no domain.
+    pub fn describe(&self, oid: u32) -> SqlResult<Descriptor> {
+        let kind = |oid| self.routine.types.get(&oid).map(|it| (it.kind, it.inner));
+        let declared = match kind(oid) {
+            Some(('d', _)) => Declared::Domain(oid),
+            Some(('a', element)) if matches!(kind(element), Some(('d', _))) => Declared::Unknown,
+            _ => Declared::Base,
+        };
+        let limit = match base_oid(self.routine, oid) {
+            NAME | NAME_ARRAY => Limit::Name,
+            CHAR | CHAR_ARRAY => Limit::Char,
+            _ => Limit::None,
+        };
+        let collation = self.routine.types.get(&oid).and_then(|it| it.collation.as_deref()).map(Into::into);
+        Ok(Descriptor { ty: self.of(oid)?, facts: TypeFacts { collation, declared, limit } })
+    }
+
     /// The enums, rows and the like that the definition names, to which its body may cast.
     pub fn named(&self) -> Vec<Type> {
         let own = self.routine.types.iter().filter(|(_, it)| matches!(it.kind, 'e' | 'c' | 't') || it.is_citext);
         own.filter_map(|(&oid, _)| self.of(oid).ok()).collect()
     }
 
-    fn fields(&self, of: &RoutineType) -> SqlResult<Vec<(String, Type)>> {
+    fn fields(&self, of: &RoutineType) -> SqlResult<Vec<Member>> {
         if of.kind == 'c' {
-            let fields = of.fields.iter();
-            return fields
-                .map(|it| Ok((it.name.clone(), with_field_modifier(self.of(it.type_oid)?, it.modifier))))
-                .collect();
+            let member = |field: &RoutineField| {
+                let mut of = self.describe(field.type_oid)?;
+                of.facts.collation = Some(field.collation.as_deref().unwrap_or(CollationDefinition::DEFAULT).into());
+                // A field of a domain has no modifier of its own, and keeps the domain's.
+                if field.modifier >= 0 {
+                    (of.ty, of.facts.limit) = (with_modifier(of.ty, field.modifier), Limit::Modifier(field.modifier));
+                }
+                Ok(Member { name: field.name.clone(), of })
+            };
+            return of.fields.iter().map(member).collect();
         }
         let name = TableName::new(&*of.name.schema, &*of.name.name);
         let table = self.view.map(|view| view.table(&name.spelled())).transpose()?.flatten();
@@ -137,15 +170,11 @@ impl Types<'_> {
         if self.routine.language != "sql" && !table.excluded_columns.is_empty() {
             return Err(self.refusal(&format!("the row of {name}, a table with an excluded column")));
         }
-        Ok(table.columns.iter().map(|column| (column.name.clone(), column.ty)).collect())
+        let oid = self.view.map(|view| Mirror::table_oid(table.id, view)).transpose()?.flatten().unwrap_or_default();
+        Ok(table.columns.iter().map(|column| Member::of_column(column, oid)).collect())
     }
 
     fn refusal(&self, what: &str) -> SqlError {
         SqlError::unsupported(format_args!("function {}, which uses {what},", self.routine.name))
     }
-}
-
-/// A field of a domain has no modifier of its own, and keeps the domain's.
-fn with_field_modifier(ty: Type, modifier: i32) -> Type {
-    if modifier < 0 { ty } else { with_modifier(ty, modifier) }
 }

@@ -25,6 +25,7 @@ pub use bind::{
 };
 pub use constant::constant;
 pub use expr::{Expr, GenericCall, OwnedScope, Scope};
+pub(crate) use functions::json_of_fields;
 pub use functions::{
     Function, PolymorphicCall, SetColumn, Volatility, frame_distance, frame_place, percentiles_among, set_columns,
 };

@@ -13,6 +13,7 @@ mod dialect;
 mod expansions;
 mod lacking;
 mod lists;
+mod made_up_aliases;
 mod print;
 mod rare_forms;
 pub(crate) mod set_config;
@@ -29,6 +30,7 @@ pub use control::{Control, Modes};
 pub use cursors::Named;
 use freshet_types::{SqlError, SqlResult};
 use lists::NumberLists;
+pub(crate) use made_up_aliases::check_whole_rows;
 pub use print::{printed, stored_text};
 pub(crate) use rare_forms::symmetric_bound;
 pub use source_reading::as_source_reads;
@@ -152,7 +154,7 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let mut data = |words: &mut Words| {
         let refusal = || dialect::other_ddl(statement).or_else(|| lacking::refusal(statement));
         let mut tree = words.statement().map_err(|error| refusal().unwrap_or(error))?;
-        words.end()?;
+        words.end().map_err(|error| lacking::refusal(statement).unwrap_or(error))?;
         if maybe_deep {
             depth::check_tree(&tree)?;
         }

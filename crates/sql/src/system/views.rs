@@ -9,6 +9,8 @@ use freshet_types::routine::BoundCalls;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 use freshet_value::locale::SourceOverrides;
 
+use crate::syntax::check_whole_rows;
+
 /// One that the database has made for itself.
 pub fn source_view(name: &TableName<'_>, overrides: &SourceOverrides, view: &dyn View) -> SqlResult<Option<ViewQuery>> {
     let mut digests = overrides.view_digests(&name.schema, &name.table);
@@ -36,6 +38,7 @@ pub fn find(
         if let &[Some(schema), Some(table), listed, Some(options), Some(query), ref later @ ..] = row
             && (schema, table, listed) == (&name.schema, &name.table, digest)
         {
+            check_whole_rows(query)?;
             found = Some(ViewQuery {
                 sql: query.trim_end_matches(';').to_owned(),
                 is_security_invoker: is_on(options, "security_invoker"),

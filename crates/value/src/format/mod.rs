@@ -13,6 +13,7 @@ pub(crate) mod numeric;
 pub mod oid;
 mod opaque;
 mod opaque_binary;
+mod rare_spellings;
 mod spelled_dates;
 mod text;
 mod time;

@@ -21,7 +21,13 @@ pub fn utf8(bytes: &[u8]) -> SqlResult<&str> {
     Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message))
 }
 
+/// Reads a value as a client writes it. The error is in doubt if PostgreSQL may read the text.
 pub fn parse_text(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
+    parse_known_form(text, ty, locale)
+        .map_err(|error| if super::rare_spellings::may_be_valid(text, ty, &error) { error.in_doubt() } else { error })
+}
+
+fn parse_known_form(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
     let refuse_later_form = |error| match locale.conventions.major_version >= 16 && is_later_form_of_number(text) {
         true => SqlError::unsupported("a number with underscores, or one that is not decimal"),
         false => error,

@@ -68,7 +68,10 @@ impl QueryBinder<'_> {
             ("json_agg" | "jsonb_agg", [value]) => {
                 let item = self.call("to_json", vec![value.clone()])?;
                 // In a `json_agg`, rows and arrays each begin a line.
-                let begins_lines = has_row || value.ty.and_then(element_type).is_some();
+                let begins_lines = has_row
+                    || value.ty.is_some_and(|ty| {
+                        element_type(ty).is_some() || matches!(ty, Type::Opaque(it) if it.is_composite)
+                    });
                 let flag = Typed::new(Expr::Constant(Value::Bool(begins_lines)), Type::Bool);
                 let result = self.call(&format!("collected {name}"), vec![collected(&item)?, flag])?;
                 (item, result)

@@ -30,13 +30,14 @@ use super::output::Item;
 use super::reads::TableRead;
 use super::refuse;
 use super::tree::{Aggregate, Condition, Joined, Needs, Query, Slot, Subquery, Tree, Window};
+use crate::routines::{Descriptor, Member};
 use crate::scalar::{Expr, SetSource};
-use crate::statement::{Context, OutputColumn};
+use crate::statement::Context;
 
 /// A query's tree, and what its statement has to know of it.
 pub struct BoundQuery {
     pub tree: Tree,
-    pub columns: Vec<OutputColumn>,
+    pub columns: Vec<Member>,
     /// The parameters' types, as declared or as inferred.
     pub parameters: Vec<Option<Type>>,
     /// The IN lists, which are worked out before the first row.
@@ -124,7 +125,10 @@ pub fn bind(
         binder.changes_settings && binder.calls_since(0).next().is_some(),
         "set_config beside a function here",
     )])?;
-    let column = |Item { name, value }| OutputColumn { name, ty: value.ty.expect("it is settled") };
+    let column = |Item { name, value }| Member {
+        name,
+        of: Descriptor::of_value(value.ty.expect("it is settled"), &value.collation, value.declared),
+    };
     let columns = items.into_iter().map(column).collect();
     let QueryBinder { parameters, sets, slots, subqueries, reads, is_volatile, runs_routines, nodes, .. } = binder;
     let with_uses = |(read, own): (TableRead, Range<usize>)| {

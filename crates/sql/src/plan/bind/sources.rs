@@ -208,9 +208,9 @@ impl QueryBinder<'_> {
         let ([row, ordinality], name) = (inner, Reference::within(name, self.context.database_name())?.table);
         let (own_name, mut items) = (alias.map_or(name.clone(), |alias| identifier(&alias.name)), Vec::new());
         for (at, column) in columns.into_iter().enumerate() {
-            let value = self.convert(|scalar| scalar.field_of_row(row.value.clone(), at, column.ty))?;
+            let value = self.convert(|scalar| scalar.field_of_row(row.value.clone(), at, &column.of))?;
             let name = if column.name.is_empty() { own_name.to_string() } else { column.name };
-            items.push(Item { name, value: Typed { collation: rows.collation.clone(), ..value } });
+            items.push(Item { name, value });
         }
         items.extend(has_ordinality.then_some(ordinality));
         let outputs = items.iter().map(|item| item.value.expr.clone()).collect();

@@ -1,6 +1,6 @@
 //! The names of errors, and which errors a handler may catch.
 
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_types::{ErrorCause, SqlError, SqlResult, SqlState};
 
 use crate::statement::Context;
 
@@ -25,8 +25,30 @@ const NAMES: &str = "02000 no_data 0A000 feature_not_supported 20000 case_not_fo
 /// The classes of errors that a replica may give where the source would give none.
 const OUR_OWN: [&str; 10] = ["0A", "25", "40", "42", "53", "54", "55", "57", "58", "XX"];
 
-/// The hint of an error in the query of a loop. The source might have left the loop before that row.
-pub const READ_AHEAD: &str = "A replica reads all the rows of a FOR before it begins the loop.";
+/// The beginnings of the messages that are known to be PostgreSQL's, word for word.
+const SAME_WORDS: [&str; 16] = [
+    "bigint out of range",
+    "case not found",
+    "date/time field value out of range: ",
+    "division by zero",
+    "integer out of range",
+    "invalid input syntax for type ",
+    "more than one row returned by a subquery",
+    "null value cannot be assigned to variable ",
+    "numeric field overflow",
+    "permission denied for ",
+    "query returned more than one row",
+    "query returned no rows",
+    "smallint out of range",
+    "unrecognized configuration parameter ",
+    "value \"",
+    "value too long for type ",
+];
+
+/// Whether the source's message for this error is the same.
+pub fn has_sources_words(error: &SqlError) -> bool {
+    error.cause == ErrorCause::Raised || SAME_WORDS.iter().any(|words| error.message.starts_with(words))
+}
 
 /// The code of a condition that is given by its name or its code.
 pub fn named(name: &str) -> SqlResult<SqlState> {
@@ -38,7 +60,8 @@ pub fn named(name: &str) -> SqlResult<SqlState> {
 
 /// What becomes of an error that has a handler but may not be caught. It must not pass for the source's own.
 pub fn uncaught(error: SqlError) -> SqlError {
-    if OUR_OWN.iter().any(|class| error.state.code().starts_with(class)) {
+    let is_doubtful_denial = error.state == SqlState::INSUFFICIENT_PRIVILEGE && error.cause == ErrorCause::InDoubt;
+    if OUR_OWN.iter().any(|class| error.state.code().starts_with(class)) && !is_doubtful_denial {
         return error;
     }
     let refusal = SqlError::unsupported("catching an error that the source might not have had")
@@ -52,12 +75,7 @@ pub fn uncaught(error: SqlError) -> SqlError {
 /// Whether the source would have had this error too. To catch any other would give another answer than the source's.
 pub fn may_be_caught(error: &SqlError, context: &Context) -> bool {
     match error.state {
-        _ if error.hint.as_deref() == Some(READ_AHEAD) => false,
-        // The source reads more forms of dates and of templates than we do, but no date without a digit.
-        SqlState::INVALID_DATETIME_FORMAT => {
-            error.message.starts_with("invalid input") && !error.message.contains(|it: char| it.is_ascii_digit())
-        }
-        SqlState::INVALID_TEXT_REPRESENTATION => !error.message.contains("does not fit the template"),
+        _ if error.cause != ErrorCause::Unmarked => error.cause == ErrorCause::Raised,
         SqlState::INSUFFICIENT_PRIVILEGE => context.user.tables.is_none() && context.user.role.is_some(),
         // A setting of the application's own that has not been given a value.
         SqlState::UNDEFINED_OBJECT => {

@@ -9,6 +9,7 @@
 
 mod conditions;
 mod data;
+mod declarations;
 mod parser;
 mod run;
 mod scopes;

@@ -8,7 +8,8 @@ use super::conditions;
 use super::scopes::Scopes;
 use super::tokens::Tokens;
 use super::tree::{
-    Block, Declaration, DeclaredType, Function, Handler, Into, Iteration, Place, Query, Raise, Source, Statement,
+    Block, Declaration, DeclaredType, Function, Handler, Into, Iteration, NamedRelation, Place, Query, Raise, Source,
+    Statement,
 };
 use crate::routines::variables::Precedence;
 use crate::syntax::as_source_reads;
@@ -140,25 +141,23 @@ impl Parser<'_> {
             return Ok(DeclaredType::Record);
         }
         let text = self.tokens.until(&["%", "collate", "not null", ":=", "=", "default"]);
-        let path = Tokens::new(text).path()?;
-        let query = |text: String| Some(Box::new(self.scopes.query(&text)));
-        let quoted = |path: &[String]| {
-            Vec::from_iter(path.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\"")))).join(".")
-        };
-        let (mut value, mut row) = (None, query(format!("SELECT * FROM {text}")));
-        if self.tokens.take("% type") {
+        let mut path = Tokens::new(text).path()?;
+        let (is_column, mut column) = (self.tokens.take("% type"), None);
+        if is_column {
             if let Some(Place { variable, field: None }) = self.scopes.find(&path) {
                 return Ok(DeclaredType::Like(variable));
             }
-            let (table, column) = path.split_at(path.len() - 1);
-            (value, row) = (
-                query(format!("SELECT \"its table\".{} FROM {} AS \"its table\"", quoted(column), quoted(table))),
-                None,
-            );
-        } else if !self.tokens.take("% rowtype") {
-            value = query(format!("SELECT NULL::{text}"));
+            column = path.pop();
         }
-        Ok(DeclaredType::Of { name: text.trim().to_owned(), value, row })
+        let quoted = Vec::from_iter(path.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\"")))).join(".");
+        let no_rows = Box::new(self.scopes.query(&format!("SELECT * FROM {quoted} LIMIT 0")));
+        let relation = NamedRelation { text: text.trim().to_owned(), path, no_rows };
+        Ok(match is_column || self.tokens.take("% rowtype") {
+            true => DeclaredType::OfRelation { relation, column },
+            false => {
+                DeclaredType::Named { relation, null: Box::new(self.scopes.query(&format!("SELECT NULL::{text}"))) }
+            }
+        })
     }
 
     fn statements(&mut self, ends: &[&str]) -> SqlResult<Vec<Statement>> {
@@ -243,6 +242,9 @@ impl Parser<'_> {
         let before = self.tokens.until(if may_read { &["into", "insert into", "merge into"] } else { &[] });
         let into = self.targets()?;
         let mut query = self.scopes.query(&format!("{before} {}", self.tokens.until(&[])));
+        if let (Some(into), Ok(fragment)) = (&into, &mut query.fragment) {
+            fragment.stop_after(1 + usize::from(into.is_strict));
+        }
         if into.is_none() && query.fragment.is_ok() {
             query.fragment = Err(SqlError::new(SqlState::SYNTAX_ERROR, "query has no destination for result data"));
         }

@@ -1,20 +1,26 @@
 //! Runs a parsed function. Every statement checks whether the call is still wanted, and all that
 //! variables and rows take is counted against the node's memory.
 
+use std::cell::Cell;
+
 use freshet_types::routine::Routine;
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, ErrorCause, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::cast::output;
 use freshet_value::format::type_oid;
+use freshet_value::locale::Derivation;
 use freshet_value::typing::element_type;
 
 use super::conditions;
-use super::data::{Datum, Variables};
+use super::data::{Datum, Variables, as_row};
+use super::declarations::{null_of_relation, null_of_type};
 use super::tree::{
     Block, Declaration, DeclaredType, Function, Into, Iteration, Place, Query, Raise, Source, Statement,
 };
 use crate::error::syntax_error;
-use crate::routines::fragment::{Fragment, Rows};
+use crate::memory::Tally;
+use crate::routines::descriptor::Descriptor;
+use crate::routines::fragment::{Fragment, Rows, charge};
 use crate::routines::origin::Origin;
 use crate::routines::output::Output;
 use crate::routines::sql_body::parse_read;
@@ -25,6 +31,8 @@ use crate::syntax::{self, as_source_reads};
 
 /// The longest text that `EXECUTE` takes. Its tree is a hundred times as large, and no budget counts that.
 const DYNAMIC_BYTES_MAX: usize = 64 << 10;
+/// An error is copied on its way to a handler or a client.
+const MESSAGE_COPIES: usize = 4;
 
 /// Where a call goes on after a statement.
 enum Flow<'a> {
@@ -45,29 +53,39 @@ struct Call<'a, 'o> {
     row_count: usize,
     /// The errors whose handlers are running, innermost last.
     handled: Vec<SqlError>,
-    /// The last error that the body itself has raised. Whatever its code, it may be caught.
-    raised: Option<SqlError>,
+    /// The variables `SQLERRM` whose words may not be the source's. Only a `RAISE` may read them.
+    reworded: Vec<usize>,
+    /// While a `RAISE` makes its message, whether it has read one of those.
+    raise_is_reworded: Cell<Option<bool>>,
 }
 
 /// Runs `function` for arguments of these types and values.
 pub fn run(
     function: &Function,
     routine: &Routine,
-    types: &[Type],
+    types: &[Descriptor],
     values: &[Value],
     output: &mut Output<'_>,
     context: &Context,
 ) -> SqlResult<()> {
-    let mut variables = Variables::new(&function.names, context);
-    let (mut inputs, mut outputs) = (types.iter().copied().zip(values.iter().cloned()), output.returned.columns.iter());
+    let (returned, mut variables) = (output.returned, Variables::new(&function.names, output.domains, context));
+    let whole = if returned.is_row { Descriptor::plain(returned.ty) } else { returned.columns[0].of.clone() };
+    // A lone OUT parameter is the whole result, even if that is a row.
+    let is_lone = routine.outputs().count() == 1;
+    let mut outputs = returned.columns.iter().map(|column| if is_lone { &whole } else { &column.of });
+    let mut inputs = types.iter().zip(values);
     for (variable, parameter) in routine.parameters.iter().enumerate() {
-        let column = parameter.is_output().then(|| outputs.next()).flatten().map(|it| (it.ty, Value::Null));
-        let (ty, value) =
-            if parameter.is_input() { inputs.next() } else { column }.expect("the call was bound to these");
-        variables.declare_as(variable, ty, value)?;
+        let column = parameter.is_output().then(|| outputs.next()).flatten();
+        let (of, value) = match parameter.is_input() {
+            true => inputs.next(),
+            false => column.map(|of| (of, &Value::Null)),
+        }
+        .expect("the call was bound to these");
+        variables.declare_as(variable, of.clone(), value.clone())?;
     }
-    variables.declare_as(routine.parameters.len(), output.returned.ty, Value::Null)?;
-    let mut call = Call { routine, context, variables, output, row_count: 0, handled: Vec::new(), raised: None };
+    variables.declare_as(routine.parameters.len(), whole.clone(), Value::Null)?;
+    let (handled, reworded, raise_is_reworded) = Default::default();
+    let mut call = Call { routine, context, variables, output, row_count: 0, handled, reworded, raise_is_reworded };
     call.set_found(false)?;
     match call.block(&function.body)? {
         Flow::Return => Ok(()),
@@ -97,34 +115,31 @@ impl Call<'_, '_> {
         else {
             return Err(error);
         };
-        if self.raised.as_ref() != Some(&error) && !conditions::may_be_caught(&error, self.context) {
+        if !conditions::may_be_caught(&error, self.context) {
             return Err(conditions::uncaught(error));
         }
         for (variable, text) in handler.variables.into_iter().zip([error.state.code(), &error.message]) {
-            self.variables.declare_as(variable, Type::Text, Value::Text(text.to_owned()))?;
+            self.variables.declare(variable, Some(Datum::plain(Type::Text, Value::Text(text.to_owned()))))?;
         }
+        let outer_reworded = self.reworded.len();
+        self.reworded.extend((!conditions::has_sources_words(&error)).then_some(handler.variables[1]));
         self.handled.push(error);
         let flow = self.statements(&handler.body);
         self.handled.pop();
+        self.reworded.truncate(outer_reworded);
         flow
     }
 
     fn declare(&mut self, Declaration { variable, ty, not_null, default }: &Declaration) -> SqlResult<()> {
-        let columns = |query: &Query| query.fragment.as_ref().map_err(Clone::clone)?.columns(self.context);
         match ty {
-            DeclaredType::Record => self.variables.declare(*variable, None, None)?,
+            DeclaredType::Record => self.variables.declare(*variable, None)?,
             DeclaredType::Like(other) => self.variables.declare_like(*variable, *other)?,
-            DeclaredType::Of { name, value, row } => match (value.as_deref().map(columns), row) {
-                (Some(Ok(only)), _) => {
-                    check_is_whole(name, only[0].ty)?;
-                    self.variables.declare_as(*variable, only[0].ty, Value::Null)?;
-                }
-                (value, Some(row)) => {
-                    let columns = columns(row).map_err(|error| value.and_then(Result::err).unwrap_or(error))?;
-                    self.variables.declare(*variable, Some(Datum::Row { columns, values: None }), None)?;
-                }
-                (value, None) => return value.transpose().map(drop),
-            },
+            DeclaredType::Named { relation, null } => {
+                self.variables.declare(*variable, Some(null_of_type(relation, null, self.context)?))?
+            }
+            DeclaredType::OfRelation { relation, column } => {
+                self.variables.declare(*variable, Some(null_of_relation(relation, column.as_deref(), self.context)?))?
+            }
         }
         if *not_null {
             self.variables.forbid_null(*variable);
@@ -151,7 +166,7 @@ impl Call<'_, '_> {
             Statement::Loop { label, over, body } => return self.repeat(label.as_deref(), over, body),
             Statement::Choose { subject, branches, otherwise } => {
                 if let Some((variable, subject)) = subject {
-                    self.variables.declare(*variable, Some(self.evaluate(subject)?), None)?;
+                    self.variables.declare(*variable, Some(self.evaluate(subject)?))?;
                 }
                 for (condition, body) in branches {
                     if self.holds(condition)? {
@@ -174,7 +189,7 @@ impl Call<'_, '_> {
                 self.variables.assign(target, self.evaluate(value)?)?
             }
             Statement::Assign { target, subscript: Some(subscript), value } => {
-                if element_type(self.variables.read(target)?.0).is_none() {
+                if element_type(self.variables.read(target)?.0.ty).is_none() {
                     return Err(SqlError::unsupported("assigning to a part of anything but an array"));
                 }
                 let subscript = self.integer(subscript, "array subscript in assignment must not be null")?;
@@ -188,10 +203,9 @@ impl Call<'_, '_> {
             Statement::Assert { condition, .. } if self.holds(condition)? => {}
             Statement::Assert { message, .. } => {
                 let message = message.as_ref().map(|message| self.text(message)).transpose()?.flatten();
-                return Err(SqlError::new(
-                    SqlState::ASSERT_FAILURE,
-                    message.unwrap_or_else(|| "assertion failed".into()),
-                ));
+                let error =
+                    SqlError::new(SqlState::ASSERT_FAILURE, message.unwrap_or_else(|| "assertion failed".into()));
+                return Err(SqlError { cause: ErrorCause::Raised, ..error });
             }
             Statement::Diagnostics(items) => {
                 items.iter().try_for_each(|(target, item)| self.variables.assign(target, self.diagnostic(item)?))?;
@@ -223,16 +237,13 @@ impl Call<'_, '_> {
             Iteration::Integers { variable, is_reverse, bounds } => {
                 let mut all = self.integers(bounds, *is_reverse)?.map(Value::Int);
                 repeat(self, &mut |call| {
-                    then_more(all.next().map(|it| call.variables.declare_as(*variable, Type::Int4, it)))
+                    then_more(
+                        all.next().map(|it| call.variables.declare(*variable, Some(Datum::plain(Type::Int4, it)))),
+                    )
                 })?
             }
             Iteration::Rows { targets, source } => {
-                let mut answer = self.rows_of(source, usize::MAX).map_err(|error| {
-                    match conditions::may_be_caught(&error, self.context) {
-                        true => error.with_hint(conditions::READ_AHEAD),
-                        false => error,
-                    }
-                })?;
+                let mut answer = self.rows_ahead(source)?;
                 if answer.rows.is_empty() {
                     self.variables.assign_row(targets, &answer.columns, None)?;
                 }
@@ -242,13 +253,14 @@ impl Call<'_, '_> {
                 })?
             }
             Iteration::Elements { target, array } => {
-                let (ty, array) = self.variables.as_value(self.evaluate(array)?, None)?;
+                let (mut of, array) = self.variables.as_value(self.evaluate(array)?)?;
                 let array = Some(array).filter(|it| !it.is_null());
                 let array = array.ok_or_else(|| null_not_allowed("FOREACH expression must not be null"))?;
-                let ty = element_type(ty).ok_or_else(|| SqlError::unsupported("FOREACH over this type"))?;
+                of.facts.declared = Declared::through_array([of.facts.declared]);
+                of.ty = element_type(of.ty).ok_or_else(|| SqlError::unsupported("FOREACH over this type"))?;
                 let mut all = Array::decode(&array)?.elements.into_iter().map(|element| element.to_value());
                 repeat(self, &mut |call| {
-                    then_more(all.next().map(|it| call.variables.assign(target, Datum::Scalar(ty, it?))))
+                    then_more(all.next().map(|it| call.variables.assign(target, Datum::Scalar(of.clone(), it?))))
                 })?
             }
         };
@@ -286,41 +298,53 @@ impl Call<'_, '_> {
     }
 
     fn set_found(&mut self, is_found: bool) -> SqlResult<()> {
-        self.variables.declare_as(self.routine.parameters.len() + 1, Type::Bool, Value::Bool(is_found))
+        self.variables.declare(self.routine.parameters.len() + 1, Some(Datum::plain(Type::Bool, Value::Bool(is_found))))
     }
 
     /// `RETURN` with no value.
     fn end(&mut self) -> SqlResult<()> {
         match self.routine {
             Routine { returns_set: true, .. } => Ok(()),
-            Routine { returns: VOID, .. } => self.output.push(vec![Value::Text(String::new())], [void()].into_iter()),
+            Routine { returns: VOID, .. } => {
+                self.output.push(vec![Value::Text(String::new())], [&Descriptor::plain(void())])
+            }
             _ => self.give(None),
         }
     }
 
     /// Adds a value to the result, or else the present values of the `OUT` parameters.
     fn give(&mut self, value: Option<&Query>) -> SqlResult<()> {
-        let fields = match value.map(|value| self.evaluate(value)).transpose()? {
-            None => {
-                let outputs = self.routine.parameters.iter().enumerate().filter(|(_, it)| it.is_output());
-                outputs
-                    .map(|(variable, _)| self.variables.read(&Place { variable, field: None }))
-                    .collect::<SqlResult<_>>()?
-            }
+        let outputs = self.routine.parameters.iter().enumerate().filter(|(_, it)| it.is_output());
+        let outputs = Vec::from_iter(outputs.map(|(variable, _)| Place { variable, field: None }));
+        let whole = match (value, &outputs[..]) {
+            (Some(value), _) => Some(self.evaluate(value)?),
+            (None, [lone]) => Some(self.variables.datum(lone.variable).clone()),
+            (None, _) => None,
+        };
+        let returned = self.output.returned;
+        let fields = match whole {
+            None => outputs.iter().map(|place| self.variables.read(place)).collect::<SqlResult<_>>()?,
+            Some(datum) if !returned.is_row => vec![self.variables.as_value(datum)?],
             Some(datum) if datum.is_null() && !self.routine.returns_set => return Ok(()),
-            Some(datum) if datum.is_null() => {
-                self.output.returned.columns.iter().map(|it| (it.ty, Value::Null)).collect()
-            }
-            Some(datum) if self.output.returned.is_row => self.variables.as_row(datum, None)?.into_fields(),
-            Some(datum) => vec![self.variables.as_value(datum, None)?],
+            Some(datum) if datum.is_null() => returned.columns.iter().map(|it| (it.of.clone(), Value::Null)).collect(),
+            Some(datum) => as_row(datum)?.into_fields(),
         };
         let (types, values): (Vec<_>, _) = fields.into_iter().unzip();
-        self.output.push(values, types.into_iter())
+        self.output.push(values, &types)
+    }
+
+    /// All the rows of a query, of which the source acts on each before it computes the next.
+    fn rows_ahead(&self, source: &Source) -> SqlResult<Rows> {
+        self.rows_of(source, usize::MAX).map_err(|error| match conditions::may_be_caught(&error, self.context) {
+            true => error.in_doubt(),
+            false => error,
+        })
     }
 
     fn give_rows(&mut self, source: &Source) -> SqlResult<()> {
-        let mut answer = self.rows_of(source, usize::MAX)?;
-        if !answer.types().map(type_oid).eq(self.output.returned.columns.iter().map(|column| type_oid(column.ty))) {
+        let mut answer = self.rows_ahead(source)?;
+        let wanted = self.output.returned.columns.iter().map(|column| type_oid(column.of.ty));
+        if !answer.types().map(|it| type_oid(it.ty)).eq(wanted) {
             return Err(SqlError::new(
                 SqlState::DATATYPE_MISMATCH,
                 "structure of query does not match function result type",
@@ -332,8 +356,16 @@ impl Call<'_, '_> {
     }
 
     /// A message that is no error is worked out, since that may fail, and is then dropped.
-    fn raise(&mut self, raise: &Raise) -> SqlResult<()> {
-        let (mut condition, mut message) = (raise.condition.clone(), self.formatted(&raise.message)?);
+    fn raise(&self, raise: &Raise) -> SqlResult<()> {
+        self.raise_is_reworded.set(Some(false));
+        let (error, is_reworded) = (self.error_of(raise), self.raise_is_reworded.take() == Some(true));
+        let cause = if is_reworded { ErrorCause::Unmarked } else { ErrorCause::Raised };
+        let error = SqlError { cause, ..error? };
+        if raise.is_error { Err(error) } else { Ok(()) }
+    }
+
+    fn error_of(&self, raise: &Raise) -> SqlResult<SqlError> {
+        let (mut condition, mut message) = (raise.condition.clone(), self.formatted(raise)?);
         let (mut detail, mut hint) = (None, None);
         for (option, value) in &raise.options {
             let text = self.text(value)?.ok_or_else(|| null_not_allowed("RAISE statement option cannot be null"))?;
@@ -346,20 +378,23 @@ impl Call<'_, '_> {
             }
         }
         let (name, state) = condition.unwrap_or_else(|| ("P0001".to_owned(), SqlState::RAISE_EXCEPTION));
-        let error = SqlError { state, message: message.unwrap_or(name), detail, hint };
-        if raise.is_error { Err(self.raised.insert(error).clone()) } else { Ok(()) }
+        Ok(SqlError { detail, hint, ..SqlError::new(state, message.unwrap_or(name)) })
     }
 
     /// A format in which each `%` has been replaced by the next of the values that follow it.
-    fn formatted(&self, parts: &[Query]) -> SqlResult<Option<String>> {
-        let Some((format, values)) = parts.split_first() else { return Ok(None) };
+    fn formatted(&self, raise: &Raise) -> SqlResult<Option<String>> {
+        let Some((format, values)) = raise.message.split_first() else { return Ok(None) };
         let (format, mut values, mut message) = (self.text(format)?.unwrap_or_default(), values.iter(), String::new());
-        let mut characters = format.chars().peekable();
+        let (mut characters, mut tally) = (format.chars().peekable(), Tally::default());
         while let Some(character) = characters.next() {
             if character != '%' || characters.next_if_eq(&'%').is_some() {
                 message.push(character);
             } else if let Some(value) = values.next() {
-                message.push_str(self.text(value)?.as_deref().unwrap_or("<NULL>"));
+                let text = self.text(value)?.unwrap_or_else(|| "<NULL>".to_owned());
+                if raise.is_error {
+                    charge(&mut tally, MESSAGE_COPIES * text.len(), self.context)?;
+                    message.push_str(&text);
+                }
             }
         }
         Ok(Some(message))
@@ -372,26 +407,42 @@ impl Call<'_, '_> {
 
     fn diagnostic(&self, item: &str) -> SqlResult<Datum> {
         if item == "row_count" {
-            return Ok(Datum::Scalar(Type::Int8, Value::Int(self.row_count as i64)));
+            return Ok(Datum::plain(Type::Int8, Value::Int(self.row_count as i64)));
         }
         let error = self.handled_error()?;
-        // Only the body's own errors are sure to have PostgreSQL's details and hints.
-        let is_own = self.raised.as_ref() == Some(error) || error.state == SqlState::RAISE_EXCEPTION;
+        // Only functions' own errors are sure to have PostgreSQL's details and hints.
+        let is_own = error.cause == ErrorCause::Raised;
         let text = match item {
             "returned_sqlstate" => error.state.code(),
-            "message_text" => &error.message,
+            "message_text" if conditions::has_sources_words(error) => &error.message,
             "pg_exception_detail" if is_own => error.detail.as_deref().unwrap_or_default(),
             "pg_exception_hint" if is_own => error.hint.as_deref().unwrap_or_default(),
             _ => return Err(SqlError::unsupported(format_args!("GET DIAGNOSTICS of {item}"))),
         };
-        Ok(Datum::Scalar(Type::Text, Value::Text(text.to_owned())))
+        Ok(Datum::plain(Type::Text, Value::Text(text.to_owned())))
     }
 
     fn rows(&self, query: &Query, rows_max: usize) -> SqlResult<Rows> {
         let fragment = query.fragment.as_ref().map_err(|error| self.lacking(error))?;
-        let parameters = query.parameters.iter().map(|place| self.variables.read(place));
+        self.check_words(query)?;
+        let parameters = query.parameters.iter().zip(&query.is_for_json).map(|(place, &is_for_json)| {
+            if is_for_json { self.variables.read_for_json(place) } else { self.variables.read(place) }
+        });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
         fragment.run(&types, &values, rows_max, self.context)
+    }
+
+    /// Fails if the answer could come to depend on the words of an error that are only a replica's.
+    fn check_words(&self, query: &Query) -> SqlResult<()> {
+        if !query.parameters.iter().any(|place| self.reworded.contains(&place.variable)) {
+            return Ok(());
+        }
+        if self.raise_is_reworded.get().is_none() {
+            return Err(SqlError::unsupported("SQLERRM of an error that the source may word differently")
+                .with_hint("Go by SQLSTATE."));
+        }
+        self.raise_is_reworded.set(Some(true));
+        Ok(())
     }
 
     /// The source has parsed the statement, so a syntax error in it is something that we lack.
@@ -417,14 +468,21 @@ impl Call<'_, '_> {
                 "EXECUTE of other than one statement of at most {DYNAMIC_BYTES_MAX} bytes"
             )));
         };
-        let parameters = using.iter().map(|value| self.variables.as_value(self.evaluate(value)?, None));
+        let parameters = using.iter().map(|value| {
+            let (mut of, value) = self.variables.as_value(self.evaluate(value)?)?;
+            // Such a parameter has only its type's collation.
+            if of.facts.declared == Declared::Base {
+                of = Descriptor::of_value(of.ty, &Derivation::Default, Declared::Base);
+            }
+            Ok((of, value))
+        });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
         Fragment::new(parse_read(text)?, Origin::Written).run(&types, &values, rows_max, self.context)
     }
 
     fn evaluate(&self, query: &Query) -> SqlResult<Datum> {
         if let Some(variable) = query.only_variable {
-            return Ok(self.variables.datum(variable).clone());
+            return self.check_words(query).map(|()| self.variables.datum(variable).clone());
         }
         let mut answer = self.rows(query, 2)?;
         let row = answer.rows.pop();
@@ -432,41 +490,29 @@ impl Call<'_, '_> {
             _ if !answer.rows.is_empty() => {
                 Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row"))
             }
-            _ if query.is_row => Ok(Datum::Row { columns: answer.columns.clone(), values: row }),
-            [only] => Ok(Datum::Scalar(only.ty, row.and_then(|mut row| row.pop()).unwrap_or(Value::Null))),
+            _ if query.is_row => Ok(Datum::Row { ty: None, columns: answer.columns.clone(), values: row }),
+            [only] => Ok(Datum::Scalar(only.of.clone(), row.and_then(|mut row| row.pop()).unwrap_or(Value::Null))),
             columns => Err(syntax_error(format!("query returned {} columns", columns.len()))),
         }
     }
 
     fn holds(&self, condition: &Query) -> SqlResult<bool> {
-        Ok(self.variables.converted(self.evaluate(condition)?, Type::Bool)? == Value::Bool(true))
+        Ok(self.variables.converted(self.evaluate(condition)?, &Descriptor::plain(Type::Bool))? == Value::Bool(true))
     }
 
     fn integer(&self, query: &Query, if_null: &str) -> SqlResult<i64> {
-        let value = self.variables.converted(self.evaluate(query)?, Type::Int4)?;
+        let value = self.variables.converted(self.evaluate(query)?, &Descriptor::plain(Type::Int4))?;
         if let Value::Int(number) = value { Ok(number) } else { Err(null_not_allowed(if_null)) }
     }
 
     /// What an expression's value prints as, unless it is NULL.
     fn text(&self, query: &Query) -> SqlResult<Option<String>> {
-        let (ty, value) = self.variables.as_value(self.evaluate(query)?, None)?;
-        (!value.is_null()).then(|| output(&value, ty, &self.context.locale)).transpose()
+        let (of, value) = self.variables.as_value(self.evaluate(query)?)?;
+        (!value.is_null()).then(|| output(&value, of.ty, &self.context.locale)).transpose()
     }
 }
 
 /// Whether a loop has another turn, given the outcome of readying one if there was one.
 fn then_more(readied: Option<SqlResult<()>>) -> SqlResult<bool> {
     readied.transpose().map(|it| it.is_some())
-}
-
-/// Refuses a declared type such as `timestamp(0)` or `name`, whose limit our type does not hold.
-fn check_is_whole(written: &str, ty: Type) -> SqlResult<()> {
-    let is_rounded = match element_type(ty).unwrap_or(ty) {
-        Type::Timestamp | Type::TimestampTz | Type::Time => written.contains('('),
-        Type::Text => {
-            ["name", "\"char\""].iter().any(|cut| written.trim_start_matches("pg_catalog.").eq_ignore_ascii_case(cut))
-        }
-        _ => element_type(ty).is_some() && written.contains('('),
-    };
-    if is_rounded { Err(SqlError::unsupported(format_args!("a variable of type {written}"))) } else { Ok(()) }
 }

@@ -1,13 +1,17 @@
 //! The variables that are in sight while a body is parsed, and the queries that name them.
 
-use sqlparser::ast::{self, SelectItem, SetExpr};
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, SelectItem, SetExpr};
 
 use super::tree::{Place, Query};
+use crate::namespace::PG_CATALOG;
 use crate::routines::fragment::Fragment;
 use crate::routines::origin::Origin;
 use crate::routines::sql_body::{expression_of, parse_read};
 use crate::routines::variables::{Meaning, Precedence, Variable, mark};
-use crate::scalar::{row_fields, unparenthesized};
+use crate::scalar::{name_in_schema, row_fields, unparenthesized};
 
 /// The blocks and loops around a place in the body, innermost last.
 pub struct Scopes {
@@ -74,7 +78,7 @@ impl Scopes {
     }
 
     fn parse(&self, text: &str, is_expression: bool) -> Query {
-        let (mut parameters, mut only_variable, mut is_row) = (Vec::new(), None, false);
+        let (mut parameters, mut is_for_json, mut only_variable, mut is_row) = (Vec::new(), Vec::new(), None, false);
         let fragment = parse_read(text).map(|mut query| {
             mark(&mut query, self.precedence, |path| {
                 let place = self.find(path)?;
@@ -82,19 +86,44 @@ impl Scopes {
                 parameters.extend((parameter == parameters.len()).then_some(place));
                 Some(Meaning { parameter, parts: path.len() })
             });
+            is_for_json = only_made_json(&query, parameters.len());
             if let Some(expr) = expression_of(&query).filter(|_| is_expression) {
                 let is_name = match unparenthesized(expr) {
                     ast::Expr::Value(literal) => matches!(literal.value, ast::Value::Placeholder(_)),
                     other => Variable::of(other).is_some(),
                 };
                 only_variable = parameters.first().filter(|it| is_name && it.field.is_none()).map(|it| it.variable);
-                let fields = row_fields(expr).map(|it| it.into_iter().cloned().map(SelectItem::UnnamedExpr).collect());
+                let field = |(expr, number): (&ast::Expr, usize)| SelectItem::ExprWithAlias {
+                    expr: expr.clone(),
+                    alias: ast::Ident::new(format!("f{number}")),
+                };
+                let fields = row_fields(expr).map(|it| it.into_iter().zip(1..).map(field).collect());
                 if let (Some(fields), SetExpr::Select(select)) = (fields, &mut *query.body) {
                     (select.projection, is_row) = (fields, true);
                 }
             }
             Box::new(Fragment::new(query, Origin::Written))
         });
-        Query { fragment, parameters, only_variable, is_row }
+        Query { fragment, parameters, is_for_json, only_variable, is_row }
     }
+}
+
+/// For each of a query's parameters, whether it stands only as the argument of `to_json` or `to_jsonb`.
+fn only_made_json(query: &ast::Query, parameters: usize) -> Vec<bool> {
+    let (mut uses, mut uses_for_json, mut has_numbers) = (vec![0; parameters], vec![0; parameters], false);
+    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions(query, |expr| {
+        match expr {
+            ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+                if name_in_schema(name, PG_CATALOG).is_some_and(|it| it == "to_json" || it == "to_jsonb")
+                    && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))] = &list.args[..]
+                    && let Some(variable) = Variable::of(argument) =>
+            {
+                uses_for_json[variable.parameter] += 1;
+            }
+            ast::Expr::Value(literal) => has_numbers |= matches!(literal.value, ast::Value::Placeholder(_)),
+            _ => Variable::of(expr).into_iter().for_each(|variable| uses[variable.parameter] += 1),
+        }
+        ControlFlow::Continue(())
+    });
+    uses.into_iter().zip(uses_for_json).map(|(all, for_json)| !has_numbers && all > 0 && all == for_json).collect()
 }

@@ -24,6 +24,8 @@ pub struct Query {
     pub fragment: SqlResult<Box<Fragment>>,
     /// What each parameter stands for.
     pub parameters: Vec<Place>,
+    /// For each parameter, whether the query does nothing with it but make JSON.
+    pub is_for_json: Vec<bool>,
     /// If the expression is only this variable's name.
     pub only_variable: Option<usize>,
     /// Whether it was a row constructor, whose fields are now its columns.
@@ -54,12 +56,25 @@ pub enum DeclaredType {
     Record,
     /// `variable%TYPE`.
     Like(usize),
-    /// The type of the one column of `value`, or failing that a row with the columns of `row`.
-    Of {
-        name: String,
-        value: Option<Box<Query>>,
-        row: Option<Box<Query>>,
+    /// A type's name. `null` is a query for a NULL of that type, which fails if it is a table's name.
+    Named {
+        relation: NamedRelation,
+        null: Box<Query>,
     },
+    /// `relation%ROWTYPE`, or `relation.column%TYPE`.
+    OfRelation {
+        relation: NamedRelation,
+        column: Option<String>,
+    },
+}
+
+/// A name in a declaration, which may be that of a table or a view.
+pub struct NamedRelation {
+    /// As it was written.
+    pub text: String,
+    pub path: Vec<String>,
+    /// A query for none of its rows.
+    pub no_rows: Box<Query>,
 }
 
 pub struct Handler {

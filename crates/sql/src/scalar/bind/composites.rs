@@ -1,13 +1,14 @@
 //! Values of [composite types](freshet_value::composite): building one, and taking a field of one.
 
 use freshet_types::database::View;
-use freshet_types::{SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, TableName, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::composite::fields_of;
 use freshet_value::format::{source_name, type_name};
 use sqlparser::ast::{self, Ident};
 
 use super::{Binder, Typed};
+use crate::routines::{Descriptor, Member, members_of};
 use crate::scalar::Expr;
 
 impl Binder<'_> {
@@ -21,8 +22,15 @@ impl Binder<'_> {
     }
 
     /// One column of a row of a [`TableFunction`](super::TableFunction).
-    pub fn field_of_row(&mut self, row: Typed, at: usize, ty: Type) -> SqlResult<Typed> {
-        self.call_as("field of encoded row", vec![row, number(at)], ty)
+    pub fn field_of_row(&mut self, row: Typed, at: usize, of: &Descriptor) -> SqlResult<Typed> {
+        self.field("field of encoded row", row, at, of)
+    }
+
+    /// Takes a field out of `row` with `function`. The result has the field's collation and domain.
+    fn field(&mut self, function: &str, row: Typed, at: usize, of: &Descriptor) -> SqlResult<Typed> {
+        let value = self.call_as(function, vec![row, number(at)], of.ty)?;
+        self.operand_collations = of.collation();
+        Ok(Typed { collation: of.collation(), declared: of.facts.declared, ..value })
     }
 
     /// A value of the composite type `ty`, whose fields have the types of `fields`.
@@ -34,24 +42,28 @@ impl Binder<'_> {
     /// `ROW(…)::ty`.
     pub(super) fn cast_of_row(&mut self, fields: &[&ast::Expr], ty: Type) -> SqlResult<Typed> {
         let cannot = || SqlError::new(SqlState::CANNOT_COERCE, format!("cannot cast type record to {}", type_name(ty)));
-        let wanted = fields_of(ty).filter(|wanted| wanted.len() == fields.len()).ok_or_else(cannot)?;
+        let wanted = members_of(ty).filter(|wanted| wanted.len() == fields.len()).ok_or_else(cannot)?;
         let mut values = Vec::new();
-        for (field, &(_, ty)) in fields.iter().zip(wanted) {
-            values.push(Typed::new(self.bind(field).and_then(|it| self.coerce(it, ty, Coercion::Explicit))?, ty));
+        for (field, Member { of, .. }) in fields.iter().zip(wanted) {
+            let value = self.bind(field)?;
+            if of.facts.declared != Declared::Base && of.facts.declared != value.declared {
+                return Err(SqlError::unsupported("a cast to a row that has a field of a domain"));
+            }
+            values.push(Typed::new(self.coerce(value, of.ty, Coercion::Explicit)?, of.ty));
         }
         self.composite(values, ty)
     }
 
     /// `(row).name`.
     pub(super) fn field_named(&mut self, row: Typed, name: &str) -> SqlResult<Typed> {
-        let fields = row.ty.and_then(fields_of).ok_or_else(|| SqlError::unsupported("a field of this value"))?;
-        let at = fields.iter().position(|(field, _)| field == name).ok_or_else(|| {
+        let fields = row.ty.and_then(members_of).ok_or_else(|| SqlError::unsupported("a field of this value"))?;
+        let at = fields.iter().position(|field| field.name == name).ok_or_else(|| {
             SqlError::new(
                 SqlState::UNDEFINED_COLUMN,
                 format!("column \"{name}\" not found in data type {}", row.type_name()),
             )
         })?;
-        self.call_as("field of row", vec![row, number(at)], fields[at].1)
+        self.field("field of row", row, at, &fields[at].of)
     }
 
     /// The whole row of what goes by the name `alias`, if that has the columns of the table whose row type is `ty`.

@@ -6,7 +6,7 @@
 use std::mem::take;
 use std::ops::ControlFlow;
 
-use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Limit, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::is_collatable;
@@ -17,7 +17,7 @@ use crate::error::ambiguous_column;
 use crate::namespace::SearchPath;
 use crate::plan::walk::{each_part, size};
 use crate::routines::{
-    Caller, Origin, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression,
+    Caller, Descriptor, Origin, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression,
 };
 use crate::scalar::{Expr, identifier};
 
@@ -35,7 +35,6 @@ pub(super) struct Inlined {
     arguments: Vec<Typed>,
     /// How often the body has named each so far.
     uses: Vec<usize>,
-    collation: Derivation,
 }
 
 impl Binder<'_> {
@@ -47,6 +46,7 @@ impl Binder<'_> {
         if !is_plain
             || !routine.domain_checks.is_empty()
             || !has_room
+            || call.returned.columns.iter().any(|it| matches!(it.of.facts.limit, Limit::Name | Limit::Char))
             || arguments.iter().any(|argument| is_volatile(&argument.expr))
             || self.inlined.iter().any(|outer| outer.oid == routine.oid)
         {
@@ -56,12 +56,12 @@ impl Binder<'_> {
         let may_be_null = |argument: &Typed| !matches!(&argument.expr, Expr::Constant(value) if !value.is_null());
         let is_tested = |argument: &&Typed| routine.is_strict && may_be_null(argument);
         let uses = arguments.iter().map(|argument| is_tested(&argument).into()).collect();
-        self.inlined.push(Inlined {
-            oid: routine.oid,
-            arguments: arguments.to_vec(),
-            uses,
-            collation: call.collation_in_body().weakened(),
-        });
+        let as_parameter = |(argument, of): (&Typed, &Descriptor)| {
+            let collation = if of.facts.collation.is_some() { of.collation() } else { call.collation_in_body() };
+            Typed { collation, ..argument.clone() }
+        };
+        let parameters = arguments.iter().zip(&call.parameters).map(as_parameter).collect();
+        self.inlined.push(Inlined { oid: routine.oid, arguments: parameters, uses });
         let before = (self.sets.len(), self.routine_uses.len(), self.undescribed.take());
         let copied_before = self.copied_nodes;
         let expr = self.apart(&Origin::of_body(routine), &call.named_types, |binder| {
@@ -129,6 +129,11 @@ impl Binder<'_> {
         match resolve(expr, self.depth, &mut self.parameters)
             .or_else(|error| self.computed_field(expr, error).map(Some))?
         {
+            // On the source only a superuser may set this, so a session's value cannot be trusted.
+            Some(_) if variable == Some(Precedence::Error) && self.caller.is_some_and(has_conflict_setting) => {
+                Err(SqlError::unsupported("plpgsql.variable_conflict outside the function itself")
+                    .with_hint("Put #variable_conflict at the start of the function's body."))
+            }
             Some(_) if variable == Some(Precedence::Error) => Err(ambiguous_column(&expr.to_string())
                 .with_detail("It could refer to either a PL/pgSQL variable or a table column.")),
             Some(_) if variable == Some(Precedence::Unknown) => {
@@ -168,23 +173,32 @@ impl Binder<'_> {
 
     /// A parameter of the function that is being inlined, or else of the statement.
     pub(super) fn parameter(&mut self, index: usize) -> Typed {
-        let (value, collation) = match self.inlined.last_mut() {
-            Some(Inlined { arguments, uses, collation, .. }) => {
+        let mut value = match self.inlined.last_mut() {
+            Some(Inlined { arguments, uses, .. }) => {
                 uses[index] += 1;
                 self.nodes += size(&arguments[index].expr);
-                (arguments[index].clone(), Some(&*collation))
+                arguments[index].clone()
             }
             None => {
                 self.parameters.resize(self.parameters.len().max(index + 1), None);
                 let value = Typed { ty: self.parameters[index], ..Typed::open(Expr::Parameter(index)) };
-                (value, self.caller.map(|caller| &caller.context.frame.collation))
+                let Some(frame) = self.caller.map(|caller| &caller.context.frame) else { return value };
+                let facts = frame.parameter_facts.as_ref().and_then(|all| all.get(index)).cloned().unwrap_or_default();
+                let collation = facts.collation.map_or_else(|| frame.collation.clone(), |it| Derivation::implicit(&it));
+                Typed { collation, declared: facts.declared, ..value }
             }
         };
-        if let Some(collation) = collation.filter(|_| value.ty.is_some_and(is_collatable)) {
+        let collation = take(&mut value.collation);
+        if value.ty.is_some_and(is_collatable) {
             self.operand_collations = collation.weakened();
         }
         value
     }
+}
+
+fn has_conflict_setting(caller: Caller<'_>) -> bool {
+    let (name, context) = ("plpgsql.variable_conflict", caller.context);
+    context.setting(name).is_some_and(|value| !value.eq_ignore_ascii_case("error"))
 }
 
 fn is_volatile(expr: &Expr) -> bool {

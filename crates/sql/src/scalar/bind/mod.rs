@@ -147,6 +147,8 @@ pub struct Binder<'a> {
     depth: usize,
     nodes: usize,
     copied_nodes: usize,
+    /// How many defaults of parameters have been bound.
+    defaults: usize,
     /// The calls so far that give a value by chance. A copy of one would give another.
     draws: usize,
 }
@@ -175,6 +177,7 @@ impl<'a> Binder<'a> {
             depth: 0,
             nodes: 0,
             copied_nodes: 0,
+            defaults: 0,
             draws: 0,
         }
     }

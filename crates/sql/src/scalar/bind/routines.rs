@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use freshet_types::routine::Routine;
-use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::routine::{Parameter, Routine};
+use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
-use freshet_value::composite::{RECORD, composite_type, fields_of};
+use freshet_value::composite::{RECORD, fields_of};
 use freshet_value::format::type_oid;
 use freshet_value::generic::Generic;
 use freshet_value::locale::Derivation;
-use freshet_value::typing::{array_type, is_collatable, unbounded};
+use freshet_value::typing::{array_type, element_type, is_collatable, unbounded};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
 use super::extensions::stand_in;
@@ -17,25 +17,25 @@ use super::{Binder, Typed};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
-    Argument, Caller, Choice, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates, choose,
-    choose_beside_built_in, is_printed_alike, may_reach_further, names_built_in, parse_expression,
+    Argument, Caller, Choice, Descriptor, Member, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates,
+    choose, choose_beside_built_in, is_polymorphic, is_printed_alike, may_reach_further, members_of, names_built_in,
+    parse_expression, record_type, row_tables,
 };
 use crate::scalar::{Expr, Volatility, identifier};
-use crate::statement::OutputColumn;
 use crate::syntax::SPREAD_ARGUMENT;
 
 /// Takes a call of a function that returns a set, and gives its rows as an array.
 const ROWS_OF: &str = "rows of";
 
-/// The oid of `name`.
-const NAME: u32 = 19;
+/// A default may call functions that have defaults, so their number can double at each level.
+const DEFAULTS_MAX: usize = 4096;
 
 /// One of the source's functions in FROM.
 pub struct TableFunction {
     /// An array of the rows, which [`Binder::field_of_row`] takes apart.
     pub rows: Typed,
     /// A column that has no name goes by that of the function, or by its alias.
-    pub columns: Vec<OutputColumn>,
+    pub columns: Vec<Member>,
     /// Whether the function returns rows, and not single values.
     pub is_row: bool,
 }
@@ -123,8 +123,12 @@ impl<'a> Binder<'a> {
             return self.stand_in_call(chosen.choice, chosen.arguments);
         }
         let (bound, arguments) = self.routine_call(chosen, Shape::Value, &[])?;
-        let declared = declared_result(&routine, &arguments);
-        self.operand_collations = bound.collation.clone();
+        let Returned { columns, is_row, .. } = &bound.returned;
+        let (declared, collation) = match &columns[0].of {
+            _ if *is_row => (declared_row(&routine), Derivation::Default),
+            result if result.facts.collation.is_some() => (result.facts.declared, result.collation()),
+            result => (result.facts.declared, bound.collation.clone()),
+        };
         let value = match routine.returns_set {
             true => self.set_in_expression(call, &bound.returned)?,
             false => match self.inline(&bound, &arguments, call) {
@@ -132,6 +136,7 @@ impl<'a> Binder<'a> {
                 None => node(bound, arguments),
             },
         };
+        self.operand_collations = collation;
         Ok(Typed { declared, ..value })
     }
 
@@ -161,10 +166,12 @@ impl<'a> Binder<'a> {
             ));
         }
         let (call, arguments) = self.routine_call(chosen, Shape::Rows, definitions)?;
-        let (Returned { columns, is_row, .. }, collation) = (call.returned.clone(), call.collation.weakened());
+        let Returned { mut columns, is_row, .. } = call.returned.clone();
         // A row's fields have collations of their own.
-        let collation = if is_row || !is_collatable(columns[0].ty) { Derivation::Default } else { collation };
-        Ok(TableFunction { rows: Typed { collation, ..node(call, arguments) }, columns, is_row })
+        if !is_row && columns[0].of.facts.collation.is_none() && is_collatable(columns[0].of.ty) {
+            columns[0].of.facts.collation = Some(call.collation.name()?.into());
+        }
+        Ok(TableFunction { rows: node(call, arguments), columns, is_row })
     }
 
     fn choose_routine(&mut self, written: &ObjectName, given: &[FunctionArg]) -> SqlResult<Chosen> {
@@ -214,7 +221,8 @@ impl<'a> Binder<'a> {
     ) -> SqlResult<()> {
         let (candidates, chosen) = (all.iter().map(|routine| routine.digest).collect(), choice.routine.clone());
         let (is_printed, executor) = (caller.is_printed, self.bound_calls.executor);
-        let used = RoutineUse { name: name.into_owned(), is_printed, executor, candidates, chosen };
+        let row_tables = row_tables(&chosen, caller.view)?;
+        let used = RoutineUse { name: name.into_owned(), is_printed, executor, candidates, chosen, row_tables };
         used.check_rights(caller.context, caller.view)?;
         let Routine { name, language, aggregate, .. } = &*used.chosen;
         if !matches!(language.as_str(), "sql" | "plpgsql") && aggregate.is_none() && stand_in(&used.chosen).is_none() {
@@ -273,6 +281,11 @@ impl<'a> Binder<'a> {
         let named: Arc<[Type]> = types.named().into();
         let mut defaults = Vec::new();
         for (place, parameter) in routine.inputs().enumerate().filter(|(place, _)| !choice.places.contains(place)) {
+            self.defaults += 1;
+            if self.defaults > DEFAULTS_MAX {
+                let message = format!("an expression uses more than {DEFAULTS_MAX} defaults of parameters");
+                return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+            }
             let default = parse_expression(parameter.default.as_deref().unwrap_or_default())?;
             let value = self.apart(&Origin::printed(routine), &named, |binder| binder.bind(&default))?;
             defaults.push((place, parameter.type_oid, value));
@@ -280,7 +293,6 @@ impl<'a> Binder<'a> {
         let polymorphism = choice.polymorphism(&open, defaults.iter().map(|(_, oid, value)| (*oid, value.ty)));
         types.polymorphism = polymorphism
             .ok_or_else(|| SqlError::new(SqlState::DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
-        let collation = Derivation::of_all(arguments.iter().map(|argument| &argument.collation))?;
 
         let mut inputs = Vec::new();
         let written =
@@ -290,6 +302,7 @@ impl<'a> Binder<'a> {
         }
         inputs.sort_by_key(|(place, _)| *place);
         let mut inputs = Vec::from_iter(inputs.into_iter().map(|(_, value)| value));
+        let collation = Derivation::of_all(inputs.iter().map(|input| &input.collation))?;
         if choice.gathers {
             let elements = inputs.split_off(routine.inputs().count() - 1);
             let ty = unbounded(types.of(choice.wanted[inputs.len()])?);
@@ -300,8 +313,18 @@ impl<'a> Binder<'a> {
                 None,
             )?);
         }
-        let (input_types, returned) =
-            (inputs.iter().filter_map(|it| it.ty).collect(), self.returned(&types, definitions)?);
+        let parameter = |(input, parameter): (&Typed, &Parameter)| {
+            let mut of = Descriptor::plain(input.ty.expect("it has been converted"));
+            of.facts.declared = input.declared;
+            of.facts.limit = types.describe(parameter.type_oid).map(|it| it.facts.limit).unwrap_or_default();
+            // In any other body, the collation of the arguments takes the place of a domain's.
+            let domain = routine.types.get(&parameter.type_oid).filter(|_| routine.has_standard_body());
+            of.facts.collation = domain.and_then(|it| it.collation.as_deref()).map(Into::into);
+            of
+        };
+        let input_types = Vec::from_iter(inputs.iter().zip(routine.inputs()).map(parameter));
+        check_rows_keep_their_zone(routine, &input_types)?;
+        let returned = self.returned(&types, &inputs, definitions)?;
         let mut call = RoutineCall::new(choice.routine.clone(), input_types, returned, shape, collation, named)?;
         call.is_volatile = self.may_differ(routine);
         self.draws += usize::from(call.is_volatile);
@@ -325,21 +348,48 @@ impl<'a> Binder<'a> {
 
     /// Converts an argument to the type with this oid.
     fn as_parameter(&mut self, value: Typed, oid: u32, types: &Types<'_>) -> SqlResult<Typed> {
-        let (ty, declared) = (types.of(oid)?, declared_as(types.routine, oid).unwrap_or(value.declared));
+        let of = types.describe(oid)?;
+        let (ty, declared) = (of.ty, if is_polymorphic(oid) { value.declared } else { of.facts.declared });
+        // As in `assign_collations_walker`, a conversion to a domain gives its collation, if it has one.
+        let takes_collation = of.facts.collation.is_some() && value.declared != declared;
+        let is_explicit = matches!(value.collation, Derivation::Explicit(_));
+        let collation = if takes_collation && !is_explicit { of.collation() } else { value.collation.clone() };
         let expr = match value.ty {
             // It is the same type, of which we now know the fields.
             Some(own @ Type::Opaque(_)) if own != ty && type_oid(own) == type_oid(ty) => {
                 Expr::Output(value.expr.into(), own)
             }
-            _ if oid == NAME => self.call("name", vec![value])?.expr,
+            _ if let limit @ (Limit::Name | Limit::Char) = &of.facts.limit => {
+                let (function, bytes_max) = if *limit == Limit::Name { ("name", 63) } else { ("\"char\"", 1) };
+                let value = Typed::new(self.coerce(value, ty, Coercion::Implicit)?, ty);
+                match element_type(ty) {
+                    Some(_) => {
+                        self.call("array of names", vec![value, Typed::constant(Value::Int(bytes_max), Type::Int4)])?
+                            .expr
+                    }
+                    None => self.call(function, vec![value])?.expr,
+                }
+            }
             _ => self.coerce(value, ty, Coercion::Implicit)?,
         };
-        Ok(Typed { declared, ..Typed::new(expr, ty) })
+        Ok(Typed { declared, collation, ..Typed::new(expr, ty) })
     }
 
-    fn returned(&mut self, types: &Types<'_>, definitions: &[ast::TableAliasColumnDef]) -> SqlResult<Returned> {
+    fn returned(
+        &mut self,
+        types: &Types<'_>,
+        inputs: &[Typed],
+        definitions: &[ast::TableAliasColumnDef],
+    ) -> SqlResult<Returned> {
         let routine = types.routine;
-        let outputs = routine.outputs().map(|it| Ok((it.name.clone(), types.of(it.type_oid)?)));
+        let describe = |oid| {
+            let mut of = types.describe(oid)?;
+            if is_polymorphic(oid) {
+                of.facts.declared = declared_polymorphic(routine, oid, inputs);
+            }
+            SqlResult::Ok(of)
+        };
+        let outputs = routine.outputs().map(|it| Ok(Member { name: it.name.clone(), of: describe(it.type_oid)? }));
         let mut outputs = outputs.collect::<SqlResult<Vec<_>>>()?;
         let is_open = outputs.is_empty() && routine.returns == RECORD;
         if is_open != definitions.iter().any(|it| it.data_type.is_some()) {
@@ -352,19 +402,24 @@ impl<'a> Binder<'a> {
             let data_type =
                 definition.data_type.as_ref().ok_or_else(|| syntax_error("a column definition has no type"))?;
             self.check_type_name(data_type)?;
-            outputs.push((identifier(&definition.name).into_owned(), self.type_of(data_type)?));
+            let of = Descriptor::plain(self.type_of(data_type)?);
+            outputs.push(Member { name: identifier(&definition.name).into_owned(), of });
         }
-        let ty = if routine.returns == RECORD {
-            let unnamed = outputs.iter_mut().zip(1..).filter(|((name, _), _)| name.is_empty());
-            unnamed.for_each(|((name, _), number)| *name = format!("column{number}"));
-            composite_type(None, outputs.clone())
+        let mut whole = if routine.returns == RECORD {
+            let unnamed = outputs.iter_mut().zip(1..).filter(|(output, _)| output.name.is_empty());
+            unnamed.for_each(|(output, number)| output.name = format!("column{number}"));
+            Descriptor::plain(record_type(&outputs)?)
         } else {
-            types.of(routine.returns)?
+            describe(routine.returns)?
         };
-        let only = || vec![(outputs.pop().map(|(name, _)| name).unwrap_or_default(), ty)];
-        let columns =
-            fields_of(ty).map_or_else(only, <[_]>::to_vec).into_iter().map(|(name, ty)| OutputColumn { name, ty });
-        Ok(Returned { ty, columns: columns.collect(), is_row: fields_of(ty).is_some() })
+        let ty = whole.ty;
+        if let Some(columns) = members_of(ty) {
+            return Ok(Returned { ty, columns, is_row: true });
+        }
+        // A result has its domain's collation only if no argument has any to pass on.
+        whole.facts.collation.take_if(|_| inputs.iter().any(|input| input.ty.is_some_and(is_collatable)));
+        let name = outputs.pop().map(|output| output.name).unwrap_or_default();
+        Ok(Returned { ty, columns: vec![Member { name, of: whole }], is_row: false })
     }
 
     /// A function that returns a set is bound as `unnest` of its rows, wherever that may stand.
@@ -372,7 +427,7 @@ impl<'a> Binder<'a> {
         let rows = called(&[ROWS_OF], call, Some(call.clone()));
         let row = self.bind(&ast::Expr::Function(called(&[PG_CATALOG, "unnest"], call, Some(rows))))?;
         let fields =
-            returned.columns.iter().enumerate().map(|(at, column)| self.field_of_row(row.clone(), at, column.ty));
+            returned.columns.iter().enumerate().map(|(at, column)| self.field_of_row(row.clone(), at, &column.of));
         let mut fields = fields.collect::<SqlResult<Vec<_>>>()?;
         if returned.is_row { self.composite(fields, returned.ty) } else { Ok(fields.remove(0)) }
     }
@@ -394,10 +449,10 @@ impl<'a> Binder<'a> {
             Typed::new(self.coerce(group, array, Coercion::Implicit)?, array),
             Typed::constant(Value::Null, state),
         ];
-        let (returned, named) = (self.returned(&types, &[])?, types.named().into());
+        let (returned, named) = (self.returned(&types, &arguments, &[])?, types.named().into());
         let mut bound = RoutineCall::new(
             choice.routine.clone(),
-            vec![array, state],
+            [array, state].map(Descriptor::plain).into(),
             returned,
             Shape::Value,
             collation.clone(),
@@ -447,18 +502,30 @@ fn called(name: &[&str], like: &ast::Function, argument: Option<ast::Function>) 
     call
 }
 
-/// What the source takes a value of this type for. `None` if that is up to the arguments.
-fn declared_as(routine: &Routine, oid: u32) -> Option<Declared> {
-    let kind = |oid| routine.types.get(&oid).map(|it| (it.kind, it.inner));
-    match kind(oid)? {
-        ('d', _) => Some(Declared::Domain(oid)),
-        ('a', element) if matches!(kind(element), Some(('d', _))) => Some(Declared::Unknown),
-        ('p', _) => None,
-        _ => Some(Declared::Base),
-    }
+/// What the source takes the row that a function returns for.
+fn declared_row(routine: &Routine) -> Declared {
+    let is_domain = routine.types.get(&routine.returns).is_some_and(|it| it.kind == 'd');
+    if is_domain { Declared::Domain(routine.returns) } else { Declared::Base }
 }
 
-fn declared_result(routine: &Routine, arguments: &[Typed]) -> Declared {
-    declared_as(routine, routine.returns)
-        .unwrap_or_else(|| Declared::through_array(arguments.iter().map(|it| it.declared)))
+/// What the source takes the polymorphic type with this oid for, given a call's inputs.
+fn declared_polymorphic(routine: &Routine, oid: u32, inputs: &[Typed]) -> Declared {
+    let polymorphic = || routine.inputs().zip(inputs).filter(|(parameter, _)| is_polymorphic(parameter.type_oid));
+    let all = polymorphic().map(|(_, input)| input.declared);
+    let is_same_scalar =
+        |(it, input): (&Parameter, &Typed)| it.type_oid == oid && input.ty.and_then(element_type).is_none();
+    if polymorphic().all(is_same_scalar) { Declared::common(all) } else { Declared::through_array(all) }
+}
+
+/// A row is held as it prints for the caller, and a body in SQL would take that text as it is.
+fn check_rows_keep_their_zone(routine: &Routine, inputs: &[Descriptor]) -> SqlResult<()> {
+    let sets_zone = routine.settings.iter().any(|it| it.to_ascii_lowercase().starts_with("timezone="));
+    let mut fields = inputs.iter().filter_map(|input| fields_of(input.ty)).flatten();
+    if sets_zone
+        && routine.language == "sql"
+        && fields.any(|&(_, ty)| element_type(ty).unwrap_or(ty) == Type::TimestampTz)
+    {
+        return Err(SqlError::unsupported("passing a row with a timestamptz to a function that sets its time zone"));
+    }
+    Ok(())
 }

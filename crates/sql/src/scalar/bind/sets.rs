@@ -50,6 +50,17 @@ pub enum SubqueryUse {
     Members(Expr),
 }
 
+impl SetSource {
+    /// The expressions that the set is made from, unless it is a query's.
+    pub fn members(&self) -> &[Expr] {
+        match self {
+            SetSource::List(members) => members,
+            SetSource::Elements(array, _) => std::slice::from_ref(array),
+            SetSource::Query(..) => &[],
+        }
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> SqlResult<Expr> {
         let (before, draws, value) = (self.nodes, self.draws, self.bind(value)?);

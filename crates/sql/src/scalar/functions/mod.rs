@@ -28,6 +28,7 @@ mod text;
 mod text_search;
 mod time;
 
+pub(crate) use self::json::build::json_of_fields;
 use std::cmp::Reverse;
 use std::fmt;
 

@@ -149,7 +149,7 @@ pub fn read(a: Arguments<'_>) -> SqlResult<Value> {
     let fits = whole.len() <= layout.whole.len() && fraction.len() <= layout.fraction.len() && !source.ends_with('.');
     if rest.next().is_some() || !fits {
         let message = format!("\"{source:.80}\" does not fit the template '{template:.80}'");
-        return Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message));
+        return Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message).in_doubt());
     }
     parse_text(&digits, NUMERIC, Locale::c())
 }

@@ -38,6 +38,7 @@ pub fn read(a: Arguments<'_>) -> SqlResult<Value> {
             format!("\"{source:.80}\" does not fit the template '{template:.80}'"),
         )
         .with_hint("Here the text must have the template's punctuation, and nothing more.")
+        .in_doubt()
     };
     let (mut fields, mut rest) = (Fields::default(), source.trim_ascii());
     let pieces = template::of_time(template, a.context.locale.conventions.major_version)?;

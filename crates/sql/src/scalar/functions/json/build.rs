@@ -59,6 +59,10 @@ fn json_of(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
             return nested(&array.dimensions, &array.elements, *element, locale);
         }
         (Value::Text(text), Type::Opaque(_)) => return opaque_as_json(text, ty, locale),
+        // PostgreSQL's `json_categorize_type` looks for a cast of any type that is not built in.
+        (_, Type::Enum(_) | Type::Citext(_)) => {
+            locale.overrides.check_cast(ty, Json, Coercion::Explicit).and_then(|()| output(value, ty, locale))?
+        }
         _ => output(value, ty, locale)?,
     };
     Ok(match ty {
@@ -73,13 +77,20 @@ fn json_of(value: &Value, ty: Type, locale: &Locale) -> SqlResult<String> {
     })
 }
 
+/// The JSON of a row, from the name, the type and the value of each field.
+pub(crate) fn json_of_fields<'a>(
+    fields: impl Iterator<Item = (&'a str, Type, &'a Value)>,
+    locale: &Locale,
+) -> SqlResult<String> {
+    let members = fields.map(|(name, ty, value)| Ok(format!("{}:{}", quoted(name), json_of(value, ty, locale)?)));
+    Ok(format!("{{{}}}", members.collect::<SqlResult<Vec<_>>>()?.join(",")))
+}
+
 fn opaque_as_json(text: &str, ty: Type, locale: &Locale) -> SqlResult<String> {
     if let Some(fields) = fields_of(ty) {
-        let member = |(text, (name, ty)): (Option<String>, &(String, Type))| {
-            Ok(format!("{}:{}", quoted(name), json_of(&field_value(text.as_deref(), *ty)?, *ty, locale)?))
-        };
-        let members = field_texts(text)?.into_iter().zip(fields).map(member).collect::<SqlResult<Vec<_>>>()?;
-        return Ok(format!("{{{}}}", members.join(",")));
+        let values = field_texts(text)?.into_iter().zip(fields).map(|(text, it)| field_value(text.as_deref(), it.1));
+        let values = values.collect::<SqlResult<Vec<_>>>()?;
+        return json_of_fields(fields.iter().zip(&values).map(|((name, ty), value)| (&**name, *ty, value)), locale);
     }
     match Known::of(ty).filter(|_| !catalog_name(ty).starts_with('_')).ok_or_else(|| opaque(ty))? {
         Known::Hstore => Ok(Hstore::parse(text)?.to_json().to_text()),

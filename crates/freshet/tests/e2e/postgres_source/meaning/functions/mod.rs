@@ -1,7 +1,12 @@
 //! The source's functions, and the views and policies that call them, with the source as the judge.
 
 mod bound_names;
+mod bounds;
+mod declared_types;
 mod effects;
+mod handlers;
+mod hidden_values;
+mod kept_plans;
 
 use crate::harness::wait_for;
 use crate::postgres_source::Trio;
