@@ -2,7 +2,7 @@
 //!
 //! Keys and predicates are bound by the binder of queries, and a query uses a part only where it
 //! has the very same expression. So an operator class cannot make an answer wrong: at worst no
-//! query matches.
+//! query matches. Its uniqueness counts only under a class that has its type's own equality.
 
 use std::borrow::Cow;
 use std::fmt::Debug;
@@ -72,12 +72,13 @@ pub fn bind(
 
     let numbers: Vec<i16> = table.column_numbers().collect();
     let places: Vec<usize> = columns.iter().map(|&column| numbers[column] as usize - 1).collect();
+    let has_our_equality = definition.keys.iter().zip(&expressions.parts).all(|(key, part)| equates_as(key, part.ty));
     let mut index = KeptIndex {
         id: expressions.id(kind, &places, &inputs, &context.locale),
         name: definition.name.clone(),
         kind,
         // The source does not check its index again when a function is replaced.
-        is_unique: definition.is_unique && !expressions.calls_source,
+        is_unique: definition.is_unique && has_our_equality && !expressions.calls_source,
         parts: expressions.parts,
         predicate: expressions.predicate,
         columns,
@@ -101,6 +102,14 @@ pub fn bind(
         index.sets.push(ValueSet::new(values?));
     }
     Ok(index)
+}
+
+/// Whether values that are equal in `ty` are sure to be so by the key's operator class.
+fn equates_as(key: &KeyPart, ty: Type) -> bool {
+    match key.operator_class.rsplit_once('.') {
+        Some((_, class)) => matches!(ty, Type::Citext(_)) && matches!(class, "citext_ops" | "citext_pattern_ops"),
+        None => !matches!(ty, Type::Citext(_) | Type::Opaque(_)),
+    }
 }
 
 fn kind_of(definition: &SourceIndex) -> SqlResult<Kind> {
