@@ -146,6 +146,7 @@ impl Binder<'_> {
             if self.may_mean_excluded(&identifier(name))
                 || self.scope().attributes.iter().any(|column| !column.is_later && column.name == identifier(name)));
         let named = if is_column { None } else { named_output(expr, outputs, "GROUP BY")? };
+        let named = named.or_else(|| self.repeated_output(expr).filter(|&index| index < outputs.len()));
         all_named.extend(named);
         let value = match named {
             Some(index) => outputs[index].1.clone(),

@@ -47,7 +47,20 @@ pub fn bad_reference(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
 }
 
+fn without_parentheses(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
 impl Binder<'_> {
+    /// The output with a subquery that `expr` repeats. No two subqueries are bound alike, so their texts are compared.
+    pub fn repeated_output(&mut self, expr: &ast::Expr) -> Option<usize> {
+        let mut outputs = self.scope().subquery_outputs.iter();
+        outputs.find(|(_, written)| without_parentheses(written) == without_parentheses(expr)).map(|(index, _)| *index)
+    }
+
     pub fn sort(&mut self, value: Typed, item: &ast::OrderByExpr) -> SqlResult<SortExpr> {
         let descending = match &item.options.sort {
             None | Some(ast::OrderBySort::Asc) => false,

@@ -23,6 +23,7 @@ use super::domain::{is_correlated, is_key};
 use super::relation::{Attribute, build, extend};
 use super::scope::outer_columns_within;
 use super::shared::{NUMBERED, as_mark, kept_scan};
+use super::unnest::has_subquery;
 use super::window::row_number;
 use crate::error::Explained;
 
@@ -58,9 +59,7 @@ impl Binder<'_> {
 
     /// For a whole query: sorts the rows of a union back into their arms' order, if a subquery has shuffled them.
     pub fn with_arms_in_turn(&mut self, plan: LogicalPlan) -> SqlResult<LogicalPlan> {
-        let mut steps = successors(Some(&plan), |step| leading_input(step));
-        let reads_union = matches!(steps.find(|step| is_limit(step) || is_union(step)), Some(step) if is_union(step));
-        if reads_union && is_shuffled(&plan) { self.in_own_order(plan) } else { Ok(plan) }
+        if reads_union(&plan) && is_shuffled(&plan) { self.in_own_order(plan) } else { Ok(plan) }
     }
 
     fn numbered(&mut self, plan: &LogicalPlan, place: &Attribute) -> SqlResult<LogicalPlan> {
@@ -114,14 +113,27 @@ pub fn is_shuffled(plan: &LogicalPlan) -> bool {
         || leading_input(plan).is_some_and(is_shuffled)
 }
 
-/// Whether it calls an aggregate that lists its values. Those of its subqueries do not count.
-pub fn collects(select: &ast::Select) -> bool {
-    let mut find = FindCollecting { depth: 0 };
-    select.projection.visit(&mut find).is_break() || select.having.visit(&mut find).is_break()
+/// Whether `select` shows the order of the rows of `from`, and so must number them: it has an aggregate that lists its
+/// values, or a window over a union that a subquery may shuffle.
+pub fn shows_order(select: &ast::Select, from: &LogicalPlan) -> bool {
+    let mut find = FindCollecting::default();
+    let collects = select.projection.visit(&mut find).is_break() || select.having.visit(&mut find).is_break();
+    let _ = select.selection.visit(&mut find);
+    let mut steps = successors(Some(from), |step| leading_input(step));
+    let mut is_to_be_shuffled = || find.has_subquery || steps.any(|step| step.expressions().iter().any(has_subquery));
+    collects || find.has_window && reads_union(from) && (is_shuffled(from) || is_to_be_shuffled())
 }
 
+fn reads_union(plan: &LogicalPlan) -> bool {
+    let mut steps = successors(Some(plan), |step| leading_input(step));
+    steps.find(|step| is_limit(step) || is_union(step)).is_some_and(is_union)
+}
+
+#[derive(Default)]
 struct FindCollecting {
     depth: usize,
+    has_window: bool,
+    has_subquery: bool,
 }
 
 impl Visitor for FindCollecting {
@@ -129,6 +141,7 @@ impl Visitor for FindCollecting {
 
     fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
         self.depth += 1;
+        self.has_subquery = true;
         ControlFlow::Continue(())
     }
 
@@ -138,6 +151,7 @@ impl Visitor for FindCollecting {
     }
 
     fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        self.has_window |= self.depth == 0 && matches!(expr, ast::Expr::Function(call) if call.over.is_some());
         match expr {
             ast::Expr::Function(call)
                 if let Some(name) = name_in_schema(&call.name, PG_CATALOG)

@@ -48,6 +48,8 @@ pub struct Scope {
     /// The types that windows' definitions give to parameters. PostgreSQL reads those definitions
     /// last, so these count only where the rest of the query gives none.
     pub window_parameters: Vec<(usize, Type)>,
+    /// The outputs that have a subquery, by their places and as written.
+    pub subquery_outputs: Vec<(usize, ast::Expr)>,
 }
 
 impl Binder<'_> {
@@ -75,6 +77,7 @@ impl Binder<'_> {
             drawn_for_groups: Vec::new(),
             drawn_for_windows: Vec::new(),
             window_parameters: Vec::new(),
+            subquery_outputs: Vec::new(),
         });
         let bound = bind(self);
         for (index, ty) in std::mem::take(&mut self.scope().window_parameters) {

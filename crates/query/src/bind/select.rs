@@ -16,10 +16,11 @@ use super::effects::{acts, hold};
 use super::keys::GroupKeys;
 use super::lateral_guards::guard_laterals;
 use super::order::{bad_reference, named_output};
-use super::places::collects;
+use super::places::shows_order;
 use super::relation::{Attribute, Relation, Typed, build};
 use super::scope::{Clause, columns_of};
 use super::set_functions::unnested;
+use super::unnest::has_subquery;
 use super::window::{reorders, row_number, with_windows};
 use super::{Binder, refuse};
 use crate::error::Explained;
@@ -56,7 +57,7 @@ impl Binder<'_> {
         self.count_relations(select.named_window.len())?;
         let Relation { plan, attributes } = self.as_tables(true, |binder| binder.from(&select.from))?;
         let (mut plan, mut input_order) = self.with_sort_keys(plan)?;
-        if input_order.is_empty() && collects(select) {
+        if input_order.is_empty() && shows_order(select, &plan) {
             (plan, input_order) = self.with_places(plan)?;
         }
         self.in_scope(attributes, Clause::Output, |binder| {
@@ -185,6 +186,9 @@ impl Binder<'_> {
             if self.is_table && (self.calls.volatile > before.volatile || acts(&value.expr)) {
                 held.push(values.len());
             }
+            if has_subquery(&value.expr) {
+                self.scope().subquery_outputs.push((values.len(), expr.clone()));
+            }
             let bound_name = |query: &ast::Query| self.subquery_names.get(&std::ptr::from_ref(query).addr()).cloned();
             values.push((alias.unwrap_or_else(|| output_name_given(expr, &bound_name)), value));
         }
@@ -212,12 +216,20 @@ impl Binder<'_> {
         clause: &str,
     ) -> SqlResult<Vec<usize>> {
         let place = |expr| {
-            let index = match named_output(expr, &outputs.values[..outputs.shown], clause)? {
+            let index = match named_output(expr, &outputs.values[..outputs.shown], clause)?
+                .or_else(|| self.repeated_output(expr))
+            {
                 Some(index) => {
                     outputs.settle(index);
                     index
                 }
-                None => outputs.index_of(self.expr(expr)?),
+                None => {
+                    let index = outputs.index_of(self.expr(expr)?);
+                    if has_subquery(&outputs.values[index].1.expr) {
+                        self.scope().subquery_outputs.push((index, expr.clone()));
+                    }
+                    index
+                }
             };
             check_width(outputs.values.len()).map(|()| index)
         };
