@@ -1,6 +1,6 @@
 //! What a node holds or does between statements is within its budget too.
 
-use crate::harness::{Node, Shows, expect_failure, rows_or_refusal, take_turn};
+use crate::harness::{Node, Shows, expect_failure, rows_or_refusal, sql, take_turn, wait_for};
 
 #[tokio::test]
 async fn the_definitions_of_many_tables_fit_a_primary() {
@@ -22,4 +22,17 @@ async fn the_definitions_of_many_tables_fit_a_primary() {
         watch.during(define),
     )
     .await;
+}
+
+#[tokio::test]
+async fn cleaning_up_after_rows_with_long_keys_fits_a_primary() {
+    let _turn = take_turn().await;
+    let primary = Node::primary(&["--memory", "256MB", "--log", "freshet_store::vacuum=debug"]).await;
+    let (watch, client) = (primary.watch_memory().await, primary.connect().await);
+    sql(&client, "CREATE TABLE t (name text PRIMARY KEY)").await;
+    sql(&client, "INSERT INTO t SELECT repeat(md5(g::text), 250) FROM generate_series(1, 20000) g").await;
+    sql(&client, "DELETE FROM t").await;
+    let garbage_bytes = |line: &str| line.split_once("garbage_bytes=")?.1.split(' ').next()?.parse::<u64>().ok();
+    let vacuumed = async || primary.log().lines().filter_map(garbage_bytes).find(|&bytes| bytes > 100_000_000);
+    watch.during(wait_for("the vacuum", vacuumed)).await;
 }

@@ -50,6 +50,8 @@ const CUT_WEIGHT_BYTES: u64 = 4 << 10;
 const SLICE_BYTES: u64 = 512 << 20;
 /// One step reads about this many entries, through one cursor.
 const STEP_ENTRIES: usize = 16 << 10;
+/// A step also ends once it holds this much of keys to delete.
+const STEP_KEY_BYTES: usize = 2 << 20;
 /// A slice that gains this many tombstones is compacted, or scans would have to step over them.
 const TOMBSTONES_MAX: usize = 16 << 10;
 const BEHIND_PAUSE: Duration = Duration::from_millis(50);
@@ -184,7 +186,7 @@ fn delete_garbage(
         let Some(entry) = cursor.entry()? else { break };
         let version = Stored::decode(entry)?;
         if version.prefix != row.prefix {
-            if visited >= STEP_ENTRIES {
+            if visited >= STEP_ENTRIES || versions.bytes() + markers.bytes() >= STEP_KEY_BYTES {
                 version.prefix.clone_into(&mut rest.start);
                 break;
             }
@@ -220,7 +222,7 @@ fn delete_garbage(
             }
             Disposition::Keep | Disposition::Void | Disposition::Shadowed => {}
         }
-        if versions.len() == STEP_ENTRIES {
+        if versions.len() == STEP_ENTRIES || versions.bytes() >= 2 * STEP_KEY_BYTES {
             deleted.versions += versions.len();
             shared.engine.write(take(&mut versions))?;
         }
@@ -257,7 +259,8 @@ async fn retire(access: &TaskAccess) -> Result<(), Fault> {
 fn delete_rows(shared: &Shared, rest: &mut Span) -> Result<(), Fault> {
     let (mut cursor, mut batch) = (shared.engine.cursor(Access::Bulk(&rest.end)), Batch::default());
     cursor.seek(&rest.start);
-    while let Some((key, _)) = cursor.entry()?.filter(|_| batch.len() < STEP_ENTRIES) {
+    while let Some((key, _)) = cursor.entry()?.filter(|_| batch.len() < STEP_ENTRIES && batch.bytes() < STEP_KEY_BYTES)
+    {
         batch.delete(key);
         cursor.step();
     }
