@@ -59,10 +59,7 @@ fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
     let known = read("docs/known-issues.md");
     assert_eq!(&marked ^ &bugs_in(&known), BTreeSet::new(), "either marked in a test or a known issue, and not both");
 
-    // The README repeats the known issues that lose data or answer wrongly, and no others.
-    let is_grave = |section: &&str| section.starts_with("Lost data\n") || section.starts_with("Wrong answers\n");
-    let grave: String = known.split("\n## ").filter(is_grave).collect();
-    assert_eq!(bugs_in(&read("README.md")), bugs_in(&grave), "the README's known issues, and the gravest of the page");
+    assert_eq!(bugs_in(&read("README.md")), marked, "the README's known issues, and the open bugs");
 
     let index = read("journal/bugs.md");
     for path in documents_in("journal") {

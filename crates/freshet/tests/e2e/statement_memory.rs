@@ -91,7 +91,12 @@ async fn long_rows_that_follow_the_first_rows_of_an_answer_fit() {
     assert_eq!(watch.during(sql(&client, &filtered)).await.len(), 1);
     let joined = last_row("SELECT s FROM t JOIN kinds USING (kind)");
     assert_eq!(watch.with_a_quarter_more().during(sql(&client, &joined)).await.len(), 1);
-    expect_failure("join-of-long-rows-can-pass-the-least-budget", Shows::Sometimes, watch.during(async {})).await;
+    expect_failure(
+        "join-of-long-rows-can-pass-the-least-budget",
+        Shows::SometimesSaying("the node has held"),
+        watch.during(async {}),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -114,7 +119,7 @@ async fn long_values_that_are_computed_within_an_expression_fit() {
     pair.write("INSERT INTO t SELECT g, repeat(md5(g::text), 28) FROM generate_series(1, 5000) g").await;
     let query = "SELECT max(length(repeat(s, 34))) FROM t WHERE length(s) > 1";
     let fits = assert_fits(&pair.replica, query, "30464");
-    expect_failure("values-within-expressions-exceed-memory", Shows::Sometimes, fits).await;
+    expect_failure("values-within-expressions-exceed-memory", Shows::SometimesSaying("the node has held"), fits).await;
 }
 
 #[tokio::test]

@@ -12,6 +12,8 @@ use futures::FutureExt;
 pub enum Shows {
     /// Always, in a panic whose message has this text. The test fails on any other panic, and on none.
     Saying(&'static str),
+    /// As [`Shows::Saying`], for a race: the test also passes if the bug does not show.
+    SometimesSaying(&'static str),
     /// However busy the machine is. The test fails once the bug does not show.
     Always,
     /// It is a race, so the test never fails.
@@ -25,7 +27,7 @@ pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output
         return promise.await;
     }
     let outcome = AssertUnwindSafe(promise).catch_unwind().await;
-    if let (Err(panic), Shows::Saying(text)) = (&outcome, shows) {
+    if let (Err(panic), Shows::Saying(text) | Shows::SometimesSaying(text)) = (&outcome, shows) {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         assert!(
             message.is_some_and(|it| it.contains(text)),

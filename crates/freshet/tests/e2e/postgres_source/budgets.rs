@@ -358,7 +358,12 @@ async fn a_decoder_fits_its_least_budget_behind_thousands_of_tables() {
         sql(&source, &format!("CREATE TABLE p{day} PARTITION OF p FOR VALUES IN ({day})")).await;
     }
     let trio = follow(postgres, &with_memory(PGOUTPUT, "64MB")).await;
-    expect_failure("many-columns-overrun-decoder-memory", Shows::Sometimes, assert_fits(&trio.decoder, async {})).await;
+    expect_failure(
+        "many-columns-overrun-decoder-memory",
+        Shows::SometimesSaying("peak_bytes"),
+        assert_fits(&trio.decoder, async {}),
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -415,7 +420,8 @@ async fn a_replica_fits_as_it_catches_up_with_rows_of_15_mb() {
     trio.replica.resume();
     wait_for_answer(&trio.replica, "SELECT count(*) FROM files", "40").await;
     let fits = assert_fits(&trio.replica, async {});
-    expect_failure("replica-that-catches-up-with-wide-rows-exceeds-memory", Shows::Sometimes, fits).await;
+    expect_failure("replica-that-catches-up-with-wide-rows-exceeds-memory", Shows::SometimesSaying("peak_bytes"), fits)
+        .await;
 }
 
 #[tokio::test]
@@ -445,7 +451,7 @@ async fn a_decoder_fits_its_least_budget_beside_rows_of_15_mb() {
     let _turn = take_turn().await;
     let trio = after_rows_of_15_mb(&with_memory(PGOUTPUT, "64MB")).await;
     let fits = assert_fits(&trio.decoder, async {});
-    expect_failure("wide-rows-exceed-postgres-decoder-memory", Shows::Always, fits).await;
+    expect_failure("wide-rows-exceed-postgres-decoder-memory", Shows::Saying("peak_bytes"), fits).await;
 }
 
 #[tokio::test]
@@ -484,4 +490,21 @@ async fn a_replica_fits_while_a_large_enum_gains_labels() {
         }
     };
     assert_fits(&trio.replica, sell_new_products).await;
+}
+
+#[tokio::test]
+async fn a_replica_fits_as_it_makes_a_gin_index_of_a_long_document() {
+    let _turn = take_turn().await;
+    let trio = with_small_replica(
+        "CREATE TABLE series (id int PRIMARY KEY, document jsonb);
+         INSERT INTO series SELECT g, jsonb_build_object('sensor', md5(g::text)) FROM generate_series(1, 20000) g;
+         INSERT INTO series SELECT 0, jsonb_build_object('readings', jsonb_agg(g % 10)) FROM generate_series(1, 3000000) g",
+    )
+    .await;
+    trio.catch_up(&trio.replica).await;
+    let watch = trio.replica.watch_memory().await.with_a_quarter_more();
+    trio.run("CREATE INDEX readings ON series USING gin (document)").await;
+    let built = "SELECT count(*) FROM freshet_indexes WHERE index_name = 'readings' AND state <> 'building'";
+    let fits = watch.during(wait_for_answer(&trio.replica, built, "1"));
+    expect_failure("gin-index-takes-thirty-times-a-documents-size", Shows::Saying("the node has held"), fits).await;
 }

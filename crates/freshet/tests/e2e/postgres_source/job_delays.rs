@@ -34,7 +34,7 @@ async fn a_small_commit_does_not_wait_for_an_idle_job_after_a_reconnect() {
     trio.run(&format!("SELECT pg_terminate_backend(active_pid, 60000) {slot}")).await;
     trio.wait_on_source(&format!("active {slot}")).await;
     let after = lag(3).await;
-    expect_failure("reconnect-makes-small-commits-wait", Shows::Sometimes, async {
+    expect_failure("reconnect-makes-small-commits-wait", Shows::SometimesSaying("for the job"), async {
         assert!(after < before + job_time / 4, "{before:?} before, {after:?} after, and {job_time:?} for the job");
     })
     .await;
@@ -50,7 +50,8 @@ async fn a_lock_on_a_table_that_is_a_columns_type_holds_up_no_commit() {
     let migration = trio.begin("LOCK users").await;
     sql(&writer, "INSERT INTO orders VALUES (1); COMMIT").await;
     let shown = within(5, "the commit to show", trio.assert_same("orders"));
-    expect_failure("row-type-makes-commits-wait-for-a-lock", Shows::Always, shown).await;
+    expect_failure("row-type-makes-commits-wait-for-a-lock", Shows::Saying("waiting for the commit to show"), shown)
+        .await;
     sql(&migration, "COMMIT").await;
     trio.assert_same("history").await;
 }
@@ -132,7 +133,8 @@ async fn a_job_on_a_table_with_a_long_default_is_staged_while_it_is_open() {
     let _job = trio.begin("INSERT INTO t SELECT g, 'x' FROM generate_series(1, 30000) g").await;
     trio.catch_up(&trio.replica).await;
     let staged = within(3, "the job to be staged", trio.wait_for_staging());
-    expect_failure("long-default-ends-streaming", Shows::Sometimes, staged).await;
+    expect_failure("long-default-ends-streaming", Shows::SometimesSaying("waiting for the job to be staged"), staged)
+        .await;
 }
 
 /// The link needs minutes for the copy, and some seconds for the job.

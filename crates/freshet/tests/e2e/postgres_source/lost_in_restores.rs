@@ -785,7 +785,10 @@ async fn not_even_if_its_wal_cannot_be_read() {
     trio.run(HIDE_THE_WAL).await;
     trio.catch_up(&trio.replica).await;
     let copies = restart_the_standby(&trio, &mut standby).await;
-    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Always, async { assert_eq!(copies, 1) }).await;
+    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Saying("copies of all tables"), async {
+        assert_eq!(copies, 1, "copies of all tables")
+    })
+    .await;
 }
 
 /// The decoder may or may not have found a later commit by then.
@@ -794,8 +797,13 @@ async fn nor_if_it_restarts_just_after_the_copy() {
     let (trio, mut standby) = follow_a_standby(false).await;
     trio.catch_up(&trio.replica).await;
     let copies = restart_the_standby(&trio, &mut standby).await;
-    let is_kept = async { assert_eq!(copies, 1) };
-    expect_failure("restart-that-leaves-no-proof-costs-a-copy", Shows::Sometimes, is_kept).await;
+    let is_kept = async { assert_eq!(copies, 1, "copies of all tables") };
+    expect_failure(
+        "restart-that-leaves-no-proof-costs-a-copy",
+        Shows::SometimesSaying("copies of all tables"),
+        is_kept,
+    )
+    .await;
 }
 
 /// The backup is started as a primary. In the second case it has that commit, and the lost one came after it.
@@ -932,7 +940,12 @@ async fn lost_commits_are_withdrawn_while_the_decoder_is_down() {
     trio.restore(&backup).await;
 
     let withdrawn = within(3, "the lost order to go", until_lost_order_is_withdrawn(&trio.replica));
-    expect_failure("documented-lost-commits-after-restore", Shows::Always, withdrawn).await;
+    expect_failure(
+        "documented-lost-commits-after-restore",
+        Shows::Saying("waiting for the lost order to go"),
+        withdrawn,
+    )
+    .await;
 }
 
 /// Nobody may be connected to a database that is copied or renamed.

@@ -31,5 +31,5 @@ async fn the_end_of_a_copy_fails_no_vacuum_full_of_another_table() {
         sql(&migration, "CREATE PUBLICATION other FOR ALL TABLES; COMMIT").await;
     };
     let (vacuumed, ()) = tokio::join!(vacuum.batch_execute("VACUUM FULL letters"), end_the_copy);
-    expect_failure("copy-can-fail-a-vacuum-full", Shows::Sometimes, async { vacuumed.unwrap() }).await;
+    expect_failure("copy-can-fail-a-vacuum-full", Shows::SometimesSaying("chunk"), async { vacuumed.unwrap() }).await;
 }

@@ -15,6 +15,7 @@ mod drivers;
 mod dumps;
 mod failover;
 mod former_roles;
+mod forms;
 mod generated;
 mod growing_catalogs;
 mod harm;

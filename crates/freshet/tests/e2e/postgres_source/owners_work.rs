@@ -414,7 +414,8 @@ async fn a_table_that_has_lost_its_key_is_withdrawn_beside_a_trigger_that_runs_a
     let trio = lose_a_key_beside(&LOG_DDL.replace("ddl_command_end", "ddl_command_start")).await;
     wait_for_log(&trio.decoder, "DROP TABLE ONLY").await;
     let update = within(3, "an update", wait_for_an_update(&trio));
-    expect_failure("event-trigger-keeps-a-keyless-table-published", Shows::Always, update).await;
+    expect_failure("event-trigger-keeps-a-keyless-table-published", Shows::Saying("waiting for an update"), update)
+        .await;
     trio.run("ALTER FUNCTION log_ddl SET search_path = public").await;
     wait_for_an_update(&trio).await;
 }

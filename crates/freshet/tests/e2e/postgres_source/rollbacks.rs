@@ -125,7 +125,10 @@ async fn a_migration_that_is_rolled_back_vacuumed_and_done_again_costs_no_copy_o
     trio.assert_returns("orders").await;
 
     let copies = trio.copies().await;
-    expect_failure("migration-done-again-costs-a-copy-of-all", Shows::Sometimes, async { assert_eq!(copies, 1) }).await;
+    expect_failure("migration-done-again-costs-a-copy-of-all", Shows::SometimesSaying("copies of all tables"), async {
+        assert_eq!(copies, 1, "copies of all tables")
+    })
+    .await;
 }
 
 /// An open transaction that has written 80 MB.
@@ -271,8 +274,10 @@ async fn a_job_with_a_savepoint_for_each_long_value_is_streamed() {
     let open = trio.replica.status().await.open_transactions;
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
-    expect_failure("job-of-savepoints-and-long-values-is-not-streamed", Shows::Sometimes, async {
-        assert!(!open.is_empty(), "nothing of 4 MB had reached the replica before the commit")
-    })
+    expect_failure(
+        "job-of-savepoints-and-long-values-is-not-streamed",
+        Shows::SometimesSaying("nothing of 4 MB"),
+        async { assert!(!open.is_empty(), "nothing of 4 MB had reached the replica before the commit") },
+    )
     .await;
 }

@@ -405,7 +405,12 @@ async fn migrations_that_write_rows_and_are_overtaken_stop_no_replica_beside_com
     let migration = "DROP VIEW IF EXISTS early.view_$SESSION; CREATE VIEW early.view_$SESSION AS SELECT 1";
     beside_commits_out_of_order("pgoutput", [migration, ""], async |trio: &Trio| {
         let moves_on = within(10, "the replica to move on", assert_moves_on(trio));
-        expect_failure("overtaken-migrations-hold-replicas-back", Shows::Sometimes, moves_on).await;
+        expect_failure(
+            "overtaken-migrations-hold-replicas-back",
+            Shows::SometimesSaying("waiting for the replica to move on"),
+            moves_on,
+        )
+        .await;
     })
     .await;
 }

@@ -24,7 +24,7 @@ fn assert_not_spied_on(postgres: &Postgres) {
     let log = fs::read_to_string(postgres.data.with_file_name("stderr")).unwrap();
     let mut ways: Vec<_> = log.lines().filter_map(|line| Some(line.split_once("LOG:  spied through ")?.1)).collect();
     ways.dedup();
-    assert_eq!(ways, [""; 0]);
+    assert_eq!(ways, [""; 0], "the decoder was spied on");
 }
 
 #[tokio::test]
@@ -518,8 +518,10 @@ async fn an_index_that_is_made_just_before_a_query_does_not_get_our_rights_eithe
     wait_for_row(&source, waiting).await;
     sql(&owner, "COMMIT").await;
     decoder.wait_until("has copied", |status| status.totals.base_backups > 0).await;
-    expect_failure("planning-a-copy-runs-a-users-function", Shows::Sometimes, async { assert_not_spied_on(&postgres) })
-        .await;
+    expect_failure("planning-a-copy-runs-a-users-function", Shows::SometimesSaying("spied on"), async {
+        assert_not_spied_on(&postgres)
+    })
+    .await;
 }
 
 #[tokio::test]

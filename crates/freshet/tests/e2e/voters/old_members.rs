@@ -46,7 +46,7 @@ async fn removed_voters_elect_no_leader_of_their_own() {
     newcomers.iter().for_each(|&newcomer| group.voters[newcomer].pause());
     group.voters[..3].iter_mut().for_each(|voter| voter.start());
     let leader = tokio::time::timeout(Duration::from_secs(15), group.leader_among(0..3)).await.ok();
-    expect_failure("old-members-elect-a-second-leader", Shows::Sometimes, async {
+    expect_failure("old-members-elect-a-second-leader", Shows::SometimesSaying("lacks an acknowledged order"), async {
         assert_eq!(leader, None, "one that lacks an acknowledged order takes writes");
     })
     .await;

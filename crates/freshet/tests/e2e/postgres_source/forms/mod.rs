@@ -1,6 +1,7 @@
 //! A query means the same however it is spelt, wrapped or run.
 
 mod constants;
+mod differences;
 mod guards;
 mod orders;
 mod parameters;

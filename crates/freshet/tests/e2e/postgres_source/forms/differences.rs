@@ -1,0 +1,72 @@
+//! Rare statements on which a replica and its source disagree. Each test is of an open bug.
+
+use super::super::Trio;
+use super::super::right_or_refused::{Answers, ask, assert_right_or_refused};
+use crate::harness::{Shows, expect_failure, wait_for};
+
+const SPANS: &str = "CREATE TABLE spans (id int PRIMARY KEY, span interval);
+    INSERT INTO spans VALUES (1, '1 day'), (2, '24 hours')";
+
+/// Asks both servers, and returns the comparison of their answers.
+async fn agreement_on(queries: &[&str]) -> impl Future<Output = ()> + use<> {
+    let answers = Answers::to_each(&Trio::start(SPANS).await, queries).await;
+    async move { assert_right_or_refused(&answers) }
+}
+
+#[tokio::test]
+async fn a_condition_on_the_text_of_a_partitions_key_comes_before_the_window() {
+    let query =
+        "SELECT n FROM (SELECT span, count(*) OVER (PARTITION BY span) AS n FROM spans) s WHERE span::text = '1 day'";
+    let shows = Shows::Saying(r#"Ok(["2"]), and not ["1"]"#);
+    expect_failure("window-counts-equal-keys-that-print-otherwise", shows, agreement_on(&[query]).await).await;
+}
+
+#[tokio::test]
+async fn a_row_of_no_columns_can_be_selected() {
+    let agreement = agreement_on(&["SELECT z FROM (SELECT) z"]).await;
+    expect_failure("row-of-no-columns-does-not-exist", Shows::Saying("42703"), agreement).await;
+}
+
+#[tokio::test]
+async fn rare_syntax_is_not_called_a_mistake() {
+    let queries = [
+        "SELECT ((SELECT 1) UNION (SELECT 1))",
+        "SELECT count(*) FROM (TABLE spans) s",
+        r"SELECT E'\xc3\xb6'",
+        "SELECT id FROM spans WHERE id>/* */1",
+    ];
+    expect_failure("rare-syntax-is-called-a-mistake", Shows::Saying("42601"), agreement_on(&queries).await).await;
+}
+
+#[tokio::test]
+async fn a_date_past_all_timestamps_can_be_compared_with_one() {
+    let agreement = agreement_on(&["SELECT date '500000-01-01' > timestamp '2020-01-01'"]).await;
+    expect_failure("far-date-cannot-be-compared-with-a-timestamp", Shows::Saying("22008"), agreement).await;
+}
+
+#[tokio::test]
+async fn a_dozen_correlated_steps_are_within_the_limit_of_tables() {
+    let step = |rows, _| format!("SELECT (SELECT max(id) FROM spans WHERE id <= s.n) AS n FROM ({rows}) s");
+    let chain = (0..12).fold("SELECT o.id AS n".to_owned(), step);
+    let query = format!("SELECT (SELECT n FROM ({chain}) z) FROM spans o GROUP BY ROLLUP (o.id) ORDER BY 1");
+    let agreement = agreement_on(&[&query]).await;
+    expect_failure("chain-of-subqueries-from-an-outer-row-is-too-complex", Shows::Saying("54001"), agreement).await;
+}
+
+#[tokio::test]
+async fn what_the_source_rejects_is_not_answered() {
+    let (trio, mut answered) = (Trio::start(SPANS).await, Vec::new());
+    trio.catch_up(&trio.replica).await;
+    for query in [
+        "SELECT 1 < 2 < true",
+        "SELECT CASE WHEN true THEN generate_series(1, 2) END",
+        "(SELECT id FROM spans LIMIT 2) LIMIT 1",
+    ] {
+        assert!(ask(&trio.postgres.url(), &[query]).await.unwrap().is_err());
+        if wait_for(query, async || ask(&trio.replica.url(), &[query]).await).await.is_ok() {
+            answered.push(query);
+        }
+    }
+    let none = async { assert!(answered.is_empty(), "a replica answers {answered:?}") };
+    expect_failure("some-invalid-statements-are-answered", Shows::Saying("a replica answers"), none).await;
+}
