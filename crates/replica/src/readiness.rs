@@ -81,7 +81,7 @@ fn warn_of_loss(node: &Node) {
 async fn become_ready(node: &Node, stream: &Stream, store: &Store, doubts: u64, has_answered: &mut bool) -> Infallible {
     let (target, asked) = loop {
         let (asked, withdrawal) = (node.env.clock.moment(), node.source_history.standing_withdrawal());
-        if let Ok(target) = ask_position(node, stream, Reach::Source, || ()).await {
+        if let Ok(target) = ask_position(node, stream, Reach::NamedPrimary, || ()).await {
             let _ = store.watch_applied().wait_for(|&applied| applied >= target.lsn).await;
             if store.has_applied(target) && node.source_history.admit(target, withdrawal) {
                 break (target, asked);

@@ -91,6 +91,8 @@ pub enum Reach {
     Source,
     /// That of the standby's primary.
     Primary,
+    /// The primary's, unless the decoder's URL names only standbys.
+    NamedPrimary,
 }
 
 /// A decoder that asks for the primary's log.

@@ -20,6 +20,7 @@ use freshet_types::{Comparison, DatabaseId, Tip};
 use tokio::time::{Instant, timeout};
 
 use super::Node;
+use crate::connection::hosts;
 
 /// How long replicas must have asked in vain before the source is troubled. A donor may be restarting.
 const BASE_BACKUP_PATIENCE: Duration = Duration::from_secs(10);
@@ -119,7 +120,16 @@ impl Node {
     async fn catch_up_with(&self, moment: Instant, reach: Reach) {
         let (mut current_at, mut standby) = (self.current_at.subscribe(), self.status.slot.standby_lag.subscribe());
         let _ = current_at.wait_for(|&at| at >= Some(moment)).await;
-        if reach == Reach::Primary && standby.borrow().is_some() {
+        let is_standby = standby.borrow().is_some();
+        let asks_primary = is_standby
+            && match reach {
+                Reach::Source => false,
+                Reach::Primary => true,
+                Reach::NamedPrimary => {
+                    self.source.server.hosts().len() > 1 && !hosts::are_all_standbys(&self.source.server).await
+                }
+            };
+        if asks_primary {
             let _ = standby.wait_for(|lag| lag.is_none_or(|lag| lag.proved_through >= Some(moment))).await;
             let replayed_by = Instant::now();
             let _ = current_at.wait_for(|&at| at >= Some(replayed_by)).await;

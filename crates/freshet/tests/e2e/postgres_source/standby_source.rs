@@ -43,7 +43,10 @@ async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
     sleep(Duration::from_secs(2)).await;
     trio.decoder.resume();
     trio.decoder.wait_until("has read the catalog since", |status| status.lag_seconds > Some(5.0)).await;
-    trio.replica.restart().await;
+    // A replica that starts waits for the primary's commits, if the URL names that.
+    if !trio.decoder.flags[1].contains(&trio.postgres.address) {
+        trio.replica.restart().await;
+    }
     trio.replica.wait_until("shows the lag", |status| status.lag_seconds > Some(3.0)).await;
     let reader = trio.replica.connect().await;
     assert!(sql(&reader, "SELECT id FROM orders WHERE id = -1").await.is_empty());

@@ -117,3 +117,17 @@ async fn a_commit_shows_only_once_a_standby_has_it_or_has_been_given_up() {
     let promise = async { assert!(kept == ["2"], "the replica has shown a commit that the failover lost") };
     expect_failure("failover-loses-commits-that-replicas-showed", Shows::Saying("the failover lost"), promise).await;
 }
+
+#[tokio::test]
+async fn a_replica_that_starts_behind_a_standby_waits_for_the_primarys_commits() {
+    let (primary, standby) = servers(&[]).await;
+    let mut trio = follow(flags_for(&[&primary, &standby], ON_A_STANDBY), primary).await;
+    trio.replica.kill();
+    pause_replay(&standby).await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    trio.replica.start();
+    trio.decoder.wait_until("shows the lag", |status| status.lag_seconds > Some(6.0)).await;
+    assert_eq!(count_under(&trio.replica, "").await, None);
+    sql(&standby.connect().await, "SELECT pg_wal_replay_resume()").await;
+    assert_eq!(wait_for("an answer", async || count_under(&trio.replica, "").await).await, 2);
+}
