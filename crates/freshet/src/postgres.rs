@@ -5,6 +5,7 @@ use bytesize::ByteSize;
 use freshet_postgres::{Choice, ColumnName, FrontEnd, Interruption, Obstacle, Selection, Source};
 use freshet_types::TableName;
 
+const DEFAULT_SLOT: &str = "freshet";
 const SLOT_BYTES_MAX: usize = 63;
 
 #[derive(clap::Args, Default)]
@@ -55,7 +56,7 @@ pub struct PostgresArgs {
     copy_range: ByteSize,
 
     /// The name of the replication slot, which also begins that of the publication that Freshet makes
-    #[arg(long, value_name = "NAME", default_value = "freshet", value_parser = slot_name)]
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_SLOT, value_parser = slot_name)]
     slot: String,
 
     /// How to read the source's changes. To change it costs a fresh copy
@@ -126,6 +127,16 @@ impl PostgresArgs {
             collation_stand_ins,
             seen: Default::default(),
         })
+    }
+
+    /// For any other source, which would ignore them. `--read` may come from the environment of a whole machine.
+    pub fn check_are_absent(&self) -> anyhow::Result<()> {
+        let given: toml::Table = self.config("").parse()?;
+        let mut flags = given.keys().filter(|key| !["source", "read", "slot"].contains(&key.as_str()));
+        match flags.next().map(String::as_str).or((self.slot != DEFAULT_SLOT).then_some("slot")) {
+            Some(flag) => bail!("--{flag} is for a PostgreSQL source; give --source its URL, or leave the flag out"),
+            None => Ok(()),
+        }
     }
 
     /// At the host that a decoder would follow now.

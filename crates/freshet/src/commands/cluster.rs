@@ -80,6 +80,8 @@ async fn up(args: UpArgs) -> anyhow::Result<()> {
         if let Some(kept) = cluster::kept_source(&args.dir) {
             args.postgres.check_keep(url, &kept, args.layout.decoders() == 1)?;
         }
+    } else {
+        args.postgres.check_are_absent()?;
     }
 
     let mut signals = StopSignals::catch()?.and_hangup()?;

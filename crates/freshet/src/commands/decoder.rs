@@ -68,6 +68,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     process::free_huge_blocks_at_once();
     let mut source = postgres::is_url(&args.source).then(|| args.postgres.source(&args.source)).transpose()?;
     ensure!(source.is_some() || args.decoders.is_empty(), "--decoders is for a PostgreSQL source; leave it out");
+    if source.is_none() {
+        args.postgres.check_are_absent()?;
+    }
     ensure!(args.decoders.len() <= 2, "a slot has at most two decoders; name two in --decoders");
     let others = args.decoders.into_iter().filter(|address| *address != args.node.peer_listen).collect();
     let sources = match &source {

@@ -201,6 +201,7 @@ async fn server_problems(sql: &mut Connection, source: &Source) -> Result<Vec<St
         .replace("$OTHER_NAME", &publication_names::name_in_sql(source, known, &publication::is_ours_in_sql(source)))
         .replace("$SLOT", &escape_literal(&source.slot))
         .replace("$IS_PHYSICAL_SLOT", &slot_names::is_named_in_sql(source, FrontEnd::Wal))
+        .replace("$PHYSICAL_NAME", &slot_names::name_in_sql(source, FrontEnd::Wal))
         .replace("$IS_ORPHAN", &slot_names::is_orphan_in_sql(source))
         .replace("$IS_MARKED", &publication::is_marked_in_sql())
         .replace("$IS_NAMED_AS_STANDBY", prober::IS_NAMED_AS_STANDBY)

@@ -1,5 +1,5 @@
 -- What keeps the server from giving this user the slot $SLOT. $IS_OURS says whether we are to make the publication.
--- With $READS_WAL the slot is a physical one, and a copy takes another for a while.
+-- With $READS_WAL the slot is a physical one, and to make or rename it takes another for a while.
 SELECT to_json(ARRAY(SELECT advice
 FROM (SELECT current_setting('server_version_num')::int / 10000 AS major) AS version
 LEFT JOIN (VALUES (14, 19), (15, 14), (16, 10), (17, 6)) AS floors (major, least_minor) USING (major), LATERAL (VALUES
@@ -34,7 +34,8 @@ LEFT JOIN (VALUES (14, 19), (15, 14), (16, 10), (17, 6)) AS floors (major, least
         'max_wal_senders is 0: run ALTER SYSTEM SET max_wal_senders = 10, and restart the server'
     ), (
         (SELECT count(*) FROM pg_replication_slots WHERE NOT (slot_name = $SLOT OR $IS_PHYSICAL_SLOT OR $IS_ORPHAN))
-            + $READS_WAL::int >= current_setting('max_replication_slots')::int,
+            + ($READS_WAL AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $PHYSICAL_NAME))::int
+            >= current_setting('max_replication_slots')::int,
         'no replication slot is free: drop one that nothing needs, or raise max_replication_slots and restart the server'
     ), (
         EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $SLOT

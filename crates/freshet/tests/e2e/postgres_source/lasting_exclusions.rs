@@ -1,10 +1,12 @@
 //! An exclusion names something, and lasts through renames, moves and old disks until it is lifted.
 
+use freshet_net::status::Role;
+
 use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio};
-use crate::harness::{Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
+use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
 
 const AUDIT: &str = "
     CREATE SCHEMA attic;
@@ -145,4 +147,18 @@ async fn a_second_exclusion_outlasts_an_old_disk_while_every_replica_is_away() {
     trio.decoder.start();
     let shows = Shows::Saying("has gone on without the exclusion");
     expect_failure("old-disk-with-no-replica-forgets-a-second-exclusion", shows, assert_sends_nothing(&trio)).await;
+}
+
+#[tokio::test]
+async fn a_decoder_of_the_built_in_primary_refuses_an_exclusion() {
+    let primary = Node::primary(&[]).await;
+    for flag in ["--exclude-columns", "--exclude", "--tables"] {
+        let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address, flag, "secret"]);
+        decoder.start();
+        wait_for("it to start or end", async || {
+            (decoder.has_ended() || decoder.get("/health").await.is_some()).then_some(())
+        })
+        .await;
+        assert_mentions(&decoder.log(), &[&format!("{flag} is for a PostgreSQL source")]);
+    }
 }

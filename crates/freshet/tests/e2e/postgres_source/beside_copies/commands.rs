@@ -5,8 +5,8 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::super::promises::{PGOUTPUT, WAL, allow_for, follow, wait_for_log, wait_for_row};
-use super::super::{ORDERS, Trio};
-use crate::harness::{Postgres, freshet, output_of, sql, wait_for};
+use super::super::{ORDERS, Trio, source_with};
+use crate::harness::{Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 /// A migration is paused after its commit is in the WAL, and before `pg_xact` has it.
 #[tokio::test]
@@ -100,4 +100,27 @@ async fn a_publication_that_does_not_exist_takes_no_table_off_the_replicas() {
     assert!(!status.ready);
     wait_for_log(&trio.decoder, "there is no publication misspelt").await;
     assert_eq!(sql(&trio.replica.connect().await, "SELECT id FROM orders").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_decoder_that_has_its_slot_goes_on_when_all_others_are_taken() {
+    let mut trio = Trio::start_with(ORDERS, &WAL).await;
+    trio.run("SELECT pg_create_physical_replication_slot('other_' || n) FROM generate_series(1, 9) AS n").await;
+    trio.decoder.kill();
+    trio.decoder.start();
+    let status =
+        trio.decoder.wait_until("has decided", |it| it.ready || it.cause.iter().any(|it| it.contains("is free"))).await;
+    assert!(status.ready, "{:?}", status.cause);
+}
+
+#[tokio::test]
+async fn the_check_finds_closed_functions_whose_names_do_not_begin_with_pg() {
+    let functions = ["inet_server_addr()", "inet_server_port()", "to_regproc(text)", "to_regoper(text)"];
+    let postgres = source_with(&format!(
+        "CREATE ROLE app LOGIN REPLICATION; REVOKE ALL ON FUNCTION {} FROM PUBLIC",
+        functions.join(", ")
+    ))
+    .await;
+    let url = postgres.url().replace("freshet@", "app@");
+    assert_mentions(&error_of(freshet().args(["source", "check", "--source", &url])), &functions);
 }
