@@ -19,6 +19,7 @@ use super::table_copies::TableCopies;
 use super::wal_feed::WalFeed;
 use super::{Outlet, Session};
 use crate::Result;
+use crate::catalog::flood::FloodWatch;
 use crate::catalog::mirror::Mirrored;
 use crate::catalog::poller::Mailbox;
 use crate::walsender::prober::Probe;
@@ -79,7 +80,7 @@ impl Streaming<'_> {
         let (mut awaited, mut waiting_mirror, mut asked_at) = (None::<Probe>, None, Instant::now());
         let mut proofs =
             Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
-        let mut meter = CopyMeter::default();
+        let (mut meter, mut flood) = (CopyMeter::default(), FloodWatch::since(Instant::now()));
         let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
@@ -110,7 +111,7 @@ impl Streaming<'_> {
                     self.translate(&messages).await?;
                 }
                 Reader::Wal(feed) => {
-                    self.translate_wal(feed, batch).await?;
+                    self.translate_wal(feed, batch, &mut flood).await?;
                     self.join(feed).await?;
                 }
             }
@@ -138,6 +139,7 @@ impl Streaming<'_> {
                     outlet.current_at = Some(probe.instant);
                     translator.log.heartbeat(probe.time);
                 }
+                flood.note_current(probe.instant);
                 awaited = probed.try_recv().ok();
             }
             if awaited.as_ref().is_some_and(|probe| probe.lsn == translator.log.source_position().passed) {
@@ -187,10 +189,16 @@ impl Streaming<'_> {
         Ok(())
     }
 
-    async fn translate_wal(&mut self, feed: &mut WalFeed, messages: Vec<Bytes>) -> Result<()> {
+    async fn translate_wal(&mut self, feed: &mut WalFeed, messages: Vec<Bytes>, flood: &mut FloodWatch) -> Result<()> {
         let mut messages = messages.into_iter();
         loop {
-            match feed.reader.read(&mut self.translator) {
+            let (version, position) = (self.translator.log.catalog_version(), self.translator.log.position());
+            let need = feed.reader.read(&mut self.translator);
+            let log = &self.translator.log;
+            if need.is_ok() && log.catalog_version() != version && self.translator.is_following_catalog() {
+                flood.check(log.catalog_version() - version, log.position().0 - position.0)?;
+            }
+            match need {
                 Ok(WalNeed::Catalog(Awaited::Texts)) => feed.fetch_texts(&mut self.outlet.sql).await?,
                 Ok(WalNeed::Catalog(awaited)) => {
                     self.mailbox.has_catalog_changed.fetch_or(awaited == Awaited::Reading, Relaxed);
@@ -202,7 +210,10 @@ impl Streaming<'_> {
                     self.outlet.meanwhile(&mut self.translator.log, feed.await_backlog()).await??;
                 }
                 Ok(WalNeed::Bytes(WalLane::Live)) => match messages.next() {
-                    Some(message) => feed.reader.push(WalLane::Live, message)?,
+                    Some(message) => {
+                        flood.note_wal(message.len());
+                        feed.reader.push(WalLane::Live, message)?;
+                    }
                     None => return Ok(()),
                 },
                 Err(interruption) => return self.outlet.send(&mut self.translator.log).await.and(Err(interruption)),

@@ -1,6 +1,8 @@
 //! Catalogs that are wide, or that grow fast: what following them costs the source and the decoder.
 
-use super::promises::{assert_fits, wait_for_answer};
+use freshet_net::status::NodeStatus;
+
+use super::promises::{WAL, assert_fits, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
 
 /// A table of 1,200 columns with defaults, in 32 partitions.
@@ -58,4 +60,40 @@ async fn reading_the_functions_of_many_tenants_does_not_visit_each_ones_namesake
     let visits = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_sys_tables WHERE relname = 'pg_proc'";
     let visits: u32 = trio.run(visits).await[0].parse().unwrap();
     assert!(visits < TENANTS * TENANTS, "the source has read {visits} rows of pg_proc");
+}
+
+/// Commits the statement so many times, with the count for `%1$s`, while the decoder is behind. It must not then send
+/// replicas all that it has so far at each of those commits.
+async fn assert_is_taken_in_bulk(schema: &str, times: u32, statement: &str) {
+    let trio = Trio::start_with(&format!("{ORDERS} {schema}"), &WAL).await;
+    wait_for_log(&trio.decoder, "from the WAL from now on").await;
+    trio.decoder.pause();
+    trio.run(&format!(
+        "DO $$ BEGIN FOR n IN 1..{times} LOOP EXECUTE format('{statement}', n); COMMIT; END LOOP; END $$"
+    ))
+    .await;
+    trio.run("INSERT INTO orders VALUES (1); SELECT pg_sleep(2)").await;
+    trio.decoder.resume();
+    let is_flooded = |status: &NodeStatus| status.totals.commits > u64::from(times) * 3 / 4;
+    tokio::select! {
+        () = wait_for_answer(&trio.replica, "SELECT id FROM orders", "1") => {}
+        _ = trio.replica.wait_until("has had a commit for most migrations", is_flooded) => {}
+    }
+    assert!(!is_flooded(&trio.replica.status().await), "the migrations were sent one by one");
+}
+
+#[tokio::test]
+async fn thousands_of_new_roles_are_taken_in_bulk() {
+    assert_is_taken_in_bulk("", 6000, "CREATE ROLE user_%1$s LOGIN").await;
+}
+
+#[tokio::test]
+async fn thousands_of_new_partitions_are_taken_in_bulk() {
+    let partition = "CREATE TABLE events_%1$s PARTITION OF events FOR VALUES IN (%1$s)";
+    assert_is_taken_in_bulk("CREATE TABLE events (id int) PARTITION BY LIST (id)", 3000, partition).await;
+}
+
+#[tokio::test]
+async fn a_new_table_for_each_of_thousands_of_tenants_is_taken_in_bulk() {
+    assert_is_taken_in_bulk("", 3000, "CREATE SCHEMA tenant_%1$s CREATE TABLE notes (id int)").await;
 }
