@@ -3,7 +3,7 @@
 mod commands;
 
 use super::{ORDERS, Trio};
-use crate::harness::{freshet, output_of, sql, wait_for};
+use crate::harness::{Shows, expect_failure, freshet, output_of, sql, wait_for};
 
 const LETTERS: &str = "
     INSERT INTO orders VALUES (1);
@@ -40,4 +40,19 @@ async fn the_end_of_a_copy_fails_no_create_index_and_leaves_no_error_in_the_sour
     let log = trio.postgres.log();
     assert!(!log.contains("pg_stat_progress_cluster"), "{log}");
     trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn the_former_owner_of_a_table_can_be_dropped_during_its_copy() {
+    let trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1); CREATE ROLE old")).await;
+    trio.run("ALTER TABLE orders OWNER TO old").await;
+    trio.assert_returns("orders").await;
+    let _blocker = trio.begin("REINDEX INDEX orders_pkey").await;
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    trio.wait_on_source("count(*) > 0 FROM pg_stat_activity WHERE query LIKE '-- %orders%'").await;
+    // Whatever else the role owns makes DROP ROLE fail, once the table has another owner.
+    let owned = "SELECT pg_describe_object(classid, objid, 0) FROM pg_shdepend WHERE refobjid = 'old'::regrole";
+    let owned = trio.run(owned).await;
+    let promise = async { assert_eq!(owned, ["table orders"]) };
+    expect_failure("copy-leaves-a-procedure-that-fails-drop-role", Shows::Saying("freshet_reads_as"), promise).await;
 }

@@ -1,6 +1,7 @@
 //! An exclusion names something, and lasts through renames, moves and old disks until it is lifted.
 
 use freshet_net::status::Role;
+use freshet_postgres::Choices;
 
 use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
 use super::protections::assert_has_no_secret;
@@ -161,4 +162,13 @@ async fn a_decoder_of_the_built_in_primary_refuses_an_exclusion() {
         .await;
         assert_mentions(&decoder.log(), &[&format!("{flag} is for a PostgreSQL source")]);
     }
+}
+
+/// The source shows that something is kept off only if the stream's choices have a digest.
+#[tokio::test]
+async fn a_stream_that_keeps_tables_with_row_security_off_leaves_a_trace_of_that() {
+    let upgraded = Choices { heeds_row_security: true, follows_policies: false, ..Choices::default() };
+    assert!(upgraded.keeps_guarded_tables_off());
+    let promise = async { assert!(upgraded.digest().is_some(), "it leaves no trace") };
+    expect_failure("upgraded-decoder-forgets-row-security-with-its-disk", Shows::Saying("no trace"), promise).await;
 }

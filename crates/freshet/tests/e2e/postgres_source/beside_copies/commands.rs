@@ -5,7 +5,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::super::promises::{PGOUTPUT, WAL, allow_for, follow, wait_for_log, wait_for_row};
-use super::super::{ORDERS, Trio, source_with};
+use super::super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 /// A migration is paused after its commit is in the WAL, and before `pg_xact` has it.
@@ -123,4 +123,20 @@ async fn the_check_finds_closed_functions_whose_names_do_not_begin_with_pg() {
     .await;
     let url = postgres.url().replace("freshet@", "app@");
     assert_mentions(&error_of(freshet().args(["source", "check", "--source", &url])), &functions);
+}
+
+#[tokio::test]
+async fn damage_before_the_first_copy_leaves_the_choice_of_front_end_open() {
+    let postgres = source_with(ORDERS).await;
+    // The source's settings are read before the copy begins, and that reads the policies.
+    let blocker = postgres.connect().await;
+    sql(&blocker, "BEGIN; LOCK pg_policy").await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "auto"]);
+    decoder.start();
+    wait_for("a first frame", async || decoder.data.join("protections").exists().then_some(())).await;
+    decoder.kill();
+    std::fs::write(decoder.data.join("stream/catalog"), "").unwrap();
+    sql(&blocker, "COMMIT").await;
+    decoder.restart().await;
+    assert_eq!(sql(&blocker, "SELECT slot_type FROM pg_replication_slots").await, ["physical"]);
 }
