@@ -13,7 +13,7 @@ use crate::{Interruption, Result};
 /// A stream that is less late than this is left to catch up.
 const LAG_MIN: Duration = Duration::from_secs(2);
 /// Definitions are held against the WAL that has caused them whenever they come to so many bytes.
-const WEIGHED_BYTES: u64 = 8 << 20;
+const WEIGHED_BYTES: u64 = 2 << 20;
 const BYTES_PER_WAL_BYTE_MAX: u64 = 2;
 /// Fewer changes of the catalog are no flood, however large the rows that came between them.
 const CHANGES_MIN: u64 = 64;

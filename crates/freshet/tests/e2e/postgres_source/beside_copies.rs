@@ -2,6 +2,7 @@
 
 mod commands;
 
+use super::promises::wait_for_answer;
 use super::{ORDERS, Trio};
 use crate::harness::{Shows, expect_failure, freshet, output_of, sql, wait_for};
 
@@ -16,6 +17,8 @@ const LETTERS: &str = "
 #[tokio::test]
 async fn the_end_of_a_copy_fails_no_create_index_and_leaves_no_error_in_the_sources_log() {
     let trio = Trio::start(&format!("{ORDERS} {LETTERS}")).await;
+    // The mirror's first reading has a snapshot too, which would keep the deleted rows.
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM pg_class WHERE relname = 'letters'", "1").await;
     // The copy keeps its snapshot for as long as its table's index is locked.
     let blocker = trio.begin("ALTER INDEX orders_pkey SET TABLESPACE pg_default").await;
     output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));

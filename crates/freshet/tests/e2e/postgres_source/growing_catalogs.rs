@@ -1,9 +1,8 @@
 //! Catalogs that are wide, or that grow fast: what following them costs the source and the decoder.
 
-use freshet_net::status::NodeStatus;
-
 use super::promises::{WAL, assert_fits, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
+use crate::harness::{freshet, output_of};
 
 /// A table of 1,200 columns with defaults, in 32 partitions.
 fn features() -> String {
@@ -74,12 +73,9 @@ async fn assert_is_taken_in_bulk(schema: &str, times: u32, statement: &str) {
     .await;
     trio.run("INSERT INTO orders VALUES (1); SELECT pg_sleep(2)").await;
     trio.decoder.resume();
-    let is_flooded = |status: &NodeStatus| status.totals.commits > u64::from(times) * 3 / 4;
-    tokio::select! {
-        () = wait_for_answer(&trio.replica, "SELECT id FROM orders", "1") => {}
-        _ = trio.replica.wait_until("has had a commit for most migrations", is_flooded) => {}
-    }
-    assert!(!is_flooded(&trio.replica.status().await), "the migrations were sent one by one");
+    wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
+    let sent = output_of(freshet().arg("inspect").arg(&trio.decoder.data)).matches("the source's transaction").count();
+    assert!(sent < times as usize * 3 / 4, "{sent} migrations were sent one by one");
 }
 
 #[tokio::test]
