@@ -1,9 +1,13 @@
 -- The database's own functions that a query can call. Each has a digest that changes whenever its definition would, and the
 -- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
+-- A restored source gives out transaction ids again, so the row's xmin cannot stand for its contents.
 SELECT routine.oid, nspname AS schema, proname AS name,
     proname IN (SELECT proname FROM pg_proc WHERE oid < 16384) AS has_built_in_namesake,
-    1 | hashtextextended(concat_ws(' ', routine.xmin, nspname, types.described, types.checks, printed.names), routine.oid::int8)
-        AS digest,
+    1 | hashtextextended(concat_ws(' ',
+        routine.xmin, nspname, types.described, types.checks, printed.names,
+        prosrc, prosqlbody, proargdefaults, proconfig, prolang, provolatile, proisstrict, prosecdef, proowner, prorettype, proretset,
+        proargtypes, proallargtypes, proargmodes, proargnames, ARRAY(SELECT grantee FROM aclexplode(nullif(proacl, '{}')))
+    ), routine.oid::int8) AS digest,
     ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= 16384) AS uses
 FROM pg_proc AS routine
 JOIN pg_namespace ON pg_namespace.oid = pronamespace

@@ -15,7 +15,7 @@ use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
 use super::domain::is_correlated;
-use super::effects::{cut, hold};
+use super::effects::{check_acts_for_all, cut, hold, may_guard};
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
@@ -125,14 +125,17 @@ impl Binder<'_> {
             let relation = recursive.map_or_else(|| self.query(&cte.query), Ok)?.aliased(Some(&cte.alias))?;
             let relation = Relation { plan: share(self.unnest(relation.plan)?)?, ..relation };
             let is_materialized = match cte.materialized {
+                _ if self.calls.volatile > before.volatile => true,
                 Some(ast::CteAsMaterialized::Materialized) => true,
                 Some(ast::CteAsMaterialized::NotMaterialized) => is_volatile(&relation.plan),
                 None => mentions.get(&name).is_some_and(|&count| count > 1) || is_volatile(&relation.plan),
             };
-            // PostgreSQL computes all the columns of a materialized query.
-            let may_guard =
-                self.calls.all > before.all || cte.query.body.as_select().is_some_and(|it| it.from.is_empty());
-            let held = if is_materialized && may_guard { relation.attributes.len() } else { 0 };
+            // PostgreSQL computes all the columns of a materialized query. A recursion does so here too.
+            let held = if is_materialized && !is_recursive && may_guard(&relation.plan) {
+                relation.attributes.len()
+            } else {
+                0
+            };
             let relation = hold(relation, 0..held)?;
             // No condition moves into a recursion anyway.
             let relation = if is_materialized && !is_recursive { relation.fenced()? } else { relation };
@@ -287,6 +290,7 @@ impl Binder<'_> {
 
     /// The first rows, and those that its ORDER BY cannot tell from the last of them.
     fn with_ties(&mut self, relation: Relation, count: usize, keys: usize) -> SqlResult<Relation> {
+        check_acts_for_all(&relation.plan, Some(count))?;
         let (plan, order) = self.with_sort_keys(relation.plan)?;
         let rank = self.attribute("rank", Type::Int8);
         let (ranked, shown) =

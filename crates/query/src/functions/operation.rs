@@ -101,6 +101,18 @@ impl Operation {
         Some((node, self.returns))
     }
 
+    /// Whether the call changes a session, or is of a function whose body names one that does.
+    pub fn acts(&self) -> bool {
+        const SIGNALS: [&str; 2] = ["pg_cancel_backend", "pg_terminate_backend"];
+        match &self.node {
+            scalar::Expr::Call(function, _) => function.name == "set_config" || SIGNALS.contains(&function.name),
+            scalar::Expr::Routine(call, _) => {
+                call.is_volatile && SIGNALS.iter().any(|name| call.routine.body.to_ascii_lowercase().contains(name))
+            }
+            _ => false,
+        }
+    }
+
     pub fn is_coalesce(&self) -> bool {
         matches!(self.node, scalar::Expr::Coalesce(_))
     }

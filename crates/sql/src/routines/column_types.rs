@@ -4,8 +4,9 @@
 //! does, and finds them in the mirror of the catalog. They are read once after each migration.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_types::mirror::Mirror;
+use freshet_types::mirror::{Mirror, MirroredRelation};
 use freshet_types::{Lsn, SqlError, SqlResult};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -23,7 +24,13 @@ type Marked<T> = RwLock<Option<(Lsn, Arc<T>)>>;
 #[derive(Default)]
 pub struct ColumnTypes {
     modifiers: Marked<FxHashMap<String, i32>>,
-    domains: Marked<FxHashMap<u32, Arc<MirroredDomain>>>,
+    domains: Marked<MirroredDomains>,
+}
+
+struct MirroredDomains {
+    /// The mirror's `pg_constraint`, which can change with no new mark.
+    constraints: Option<MirroredRelation>,
+    by_oid: FxHashMap<u32, Arc<MirroredDomain>>,
 }
 
 /// A domain, together with those beneath it.
@@ -46,7 +53,18 @@ impl ColumnTypes {
 
     /// The domain with this oid.
     pub(super) fn domain(&self, oid: u32, context: &Context) -> SqlResult<Arc<MirroredDomain>> {
-        let found = current(&self.domains, context, |catalog| read_domains(catalog, context))?.get(&oid).cloned();
+        let constraints = || -> SqlResult<_> {
+            let mirror = context.frame.view().map(Mirror::read).transpose()?.flatten();
+            Ok(mirror.and_then(|mut it| it.relations.remove("pg_catalog.pg_constraint")))
+        };
+        if context.frame.calls.as_ref().is_some_and(|calls| !calls.has_checked_domains.swap(true, Relaxed)) {
+            let now = constraints()?;
+            self.domains.write().take_if(|(_, kept)| kept.constraints != now);
+        }
+        let read = |catalog: &Catalog| {
+            Ok(MirroredDomains { constraints: constraints()?, by_oid: read_domains(catalog, context)? })
+        };
+        let found = current(&self.domains, context, read)?.by_oid.get(&oid).cloned();
         found.ok_or_else(|| SqlError::unsupported("assigning to a domain whose constraints the source has not printed"))
     }
 }

@@ -1,8 +1,8 @@
 //! What the calls of one statement share, and where among them an expression is being evaluated.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicIsize};
 
 use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, TypeFacts, Value};
@@ -54,6 +54,8 @@ pub struct Calls {
     /// `None` if the calls may take as long as the statement may.
     steps_left: Option<AtomicIsize>,
     results: Mutex<Results>,
+    /// Whether the node's [domains](super::column_types) have been compared with this snapshot's mirror.
+    pub(super) has_checked_domains: AtomicBool,
     /// The bodies that there is no room to keep for longer than the statement.
     pub(super) programs: Programs,
 }
@@ -91,6 +93,7 @@ impl Frame {
             steps_left: Some(BRIEF_STEPS_MAX.into()),
             results: Mutex::default(),
             programs: Programs::default(),
+            has_checked_domains: false.into(),
         })
     }
 
@@ -103,6 +106,7 @@ impl Frame {
             steps_left: None,
             results: Mutex::default(),
             programs: Programs::default(),
+            has_checked_domains: false.into(),
         };
         (Frame::of(calls), CallsGuard(interrupt))
     }

@@ -54,9 +54,15 @@ impl Placement<'_> {
         }
         let is_cut = query.limit_clause.is_some() || query.fetch.is_some();
         let is_bare = is_one_row && select.selection.is_none() && select.having.is_none() && !is_cut;
-        let leading = select.projection.iter().filter(|_| is_bare).map_while(assignment).collect();
+        let is_in_turn = is_bare && !select.projection.iter().filter(|it| assignment(it).is_none()).any(may_aggregate);
+        let leading = select.projection.iter().filter(|_| is_in_turn).map_while(assignment).collect();
         Some(Placement { is_one_row, leading })
     }
+}
+
+/// Whether `item` may have an aggregate, whose arguments PostgreSQL computes before the select list.
+fn may_aggregate(item: &SelectItem) -> bool {
+    Calls::in_part(item).has_outer_nesting
 }
 
 /// The name and the value, if `item` is a call of `set_config`.
@@ -136,6 +142,8 @@ struct Calls {
     outer_reads: usize,
     /// As far as is known, for a setting's name may be computed.
     bears_on_values: bool,
+    /// Whether an outer call, other than of `coalesce`, has a subquery or a call among its arguments.
+    has_outer_nesting: bool,
     depth: usize,
 }
 
@@ -168,6 +176,15 @@ impl Visitor for Calls {
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
         self.depth += usize::from(is_computed_ahead(expr));
         let outer = usize::from(self.depth == 0);
+        if let (Expr::Function(call), 0, None) = (expr, self.depth, call_of(expr, "coalesce")) {
+            let find = |inner: &Expr| match inner {
+                Expr::Function(_) | Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => {
+                    ControlFlow::Break(())
+                }
+                _ => ControlFlow::Continue(()),
+            };
+            self.has_outer_nesting |= ast::visit_expressions(call, find).is_break();
+        }
         if let Some(arguments) = call_of(expr, SET) {
             let name = match arguments.first() {
                 Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(name)))) => {

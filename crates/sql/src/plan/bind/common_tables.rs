@@ -14,6 +14,7 @@ use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
 use crate::plan::tree::{Admits, Query, Source};
+use crate::routines::RoutineUse;
 use crate::scalar::{Expr, identifier};
 
 /// In one WITH. The mentions of each are counted by a walk over the whole query.
@@ -27,8 +28,6 @@ pub(super) struct CommonTable {
     /// While its own second arm is bound, the columns of the one row that it stands for there.
     last_row: Option<Vec<Item>>,
     admits: Admits,
-    /// Whether its columns are computed even if nothing reads them, since one may guard the query.
-    holds_outputs: bool,
     /// How many queries enclose its WITH.
     levels: usize,
     /// As it was bound where it stands, until its first mention takes that.
@@ -54,13 +53,12 @@ impl QueryBinder<'_> {
             let definition = Arc::new(definition.clone());
             let reads = self.reads.len();
             let first = self.definition(&definition, is_recursive)?;
-            let may_guard = first.query.tables.is_empty() || self.calls_since(reads).next().is_some();
+            let is_materialized = is_materialized || self.calls_since(reads).any(RoutineUse::must_run);
             self.common_tables.push(CommonTable {
                 definition,
                 is_recursive,
                 last_row: None,
                 admits: if is_materialized { Admits::Nothing } else { Admits::Any },
-                holds_outputs: is_materialized && may_guard,
                 levels: self.levels.len(),
                 first: Some(first),
             });
@@ -73,7 +71,7 @@ impl QueryBinder<'_> {
         let Some(index) = self.common_tables.iter().rposition(|table| table.is_named(name)) else { return Ok(None) };
         let table = &mut self.common_tables[index];
         let (definition, admits, levels) = (table.definition.clone(), table.admits, table.levels);
-        let (is_recursive, holds_outputs) = (table.is_recursive, table.holds_outputs);
+        let is_recursive = table.is_recursive;
         if let Some(items) = table.last_row.clone() {
             return Ok(Some((Source::Values(vec![items.iter().map(|item| item.value.expr.clone()).collect()]), items)));
         }
@@ -89,8 +87,12 @@ impl QueryBinder<'_> {
             }
         };
         super::names::rename(&mut items, &definition.alias)?;
-        if holds_outputs {
-            query.held_outputs = (0..items.len()).collect();
+        // PostgreSQL computes all the columns of a materialized query, and one may guard its reader.
+        if matches!(admits, Admits::Nothing) {
+            let stored = || query.tables.iter().filter(|joined| joined.source.table().is_some());
+            let is_stored =
+                |output: &Expr| matches!(output, Expr::Column(slot) if stored().any(|it| it.slots.contains(slot)));
+            query.held_outputs = (0..items.len()).filter(|&place| !is_stored(&query.outputs[place])).collect();
         }
         Ok(Some((Source::Queries { arms: vec![query], admits }, items)))
     }
@@ -121,7 +123,6 @@ impl QueryBinder<'_> {
             is_recursive: true,
             last_row: Some(items.clone()),
             admits: Admits::Nothing,
-            holds_outputs: false,
             levels: self.levels.len(),
             first: None,
         });

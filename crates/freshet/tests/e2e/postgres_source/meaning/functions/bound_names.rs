@@ -1,6 +1,7 @@
 //! A stored definition means the objects that the source bound it to.
 
 use super::Login;
+use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const DOCS: &str = "
@@ -150,4 +151,18 @@ async fn a_bound_name_needs_the_rights_that_it_needs_on_the_source() {
         "SELECT makers(n) FROM generate_series(2, 3) n",
     ];
     Login { trio: &trio, user: "alice" }.assert_alike(&queries, &[]).await;
+}
+
+#[tokio::test]
+async fn each_of_two_policies_calls_its_own_overload() {
+    let trio = Trio::start(&format!(
+        "{DOCS} CREATE FUNCTION may_see(anyelement) RETURNS bool LANGUAGE sql AS $$SELECT $1::text = '1'$$;
+         CREATE FUNCTION may_see(text) RETURNS bool RETURN $1 = 'open';
+         CREATE POLICY by_team ON docs USING (may_see(team)); CREATE POLICY by_body ON docs USING (may_see(body))"
+    ))
+    .await;
+    let login = Login { trio: &trio, user: "alice" };
+    login.assert_alike(&[], &["TABLE docs"]).await;
+    let promise = login.assert_alike(&["TABLE docs"], &[]);
+    expect_failure("two-policies-with-two-overloads-close-the-table", Shows::Saying("several forms of"), promise).await;
 }

@@ -1,6 +1,7 @@
 //! A type keeps its collation, its domain and its limit through parameters, variables and results.
 
 use super::Login;
+use crate::harness::wait_for;
 use crate::postgres_source::Trio;
 
 async fn assert_alike(schema: &str, everyday: &[&str], rare: &[&str]) {
@@ -38,6 +39,7 @@ async fn a_collation_passes_through_every_carrier() {
         "SELECT (a_card()).surname < 'N', surname < 'N' FROM a_card()",
         "SELECT somebody() < 'N', it < 'N' FROM somebody() it",
         "SELECT of_domain('de Vries'), of_bound('de Vries')",
+        "SELECT of_bound(it) FROM surnames() ORDER BY n",
         "SELECT of_row(people) FROM people ORDER BY id",
         "SELECT of_variables()",
     ];
@@ -99,6 +101,10 @@ async fn a_domain_passes_through_every_carrier() {
     let trio = Trio::start(schema).await;
     let login = Login { trio: &trio, user: "freshet" };
     login.assert_alike(&everyday, &[]).await;
+    trio.run("ALTER DOMAIN quantity ADD CHECK (VALUE <> 7)").await;
+    let is_followed =
+        async || login.answers("SELECT is_valid(7)").await.1.iter().all(|it| *it == Ok(vec!["f".to_owned()]));
+    wait_for("the mirror to bring the constraint", async || is_followed().await.then_some(())).await;
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! A call is dropped, copied or moved only where PostgreSQL may do so.
 
 use super::Login;
-use crate::harness::{connect, sql, wait_for};
+use crate::harness::{Shows, connect, expect_failure, rows_or_refusal, sql, wait_for};
 use crate::postgres_source::Trio;
 
 const TENANTS: &str = "
@@ -46,11 +46,13 @@ async fn nothing_after_set_config_sees_the_last_tenant() {
         "SELECT set_config('app.tenant', '2', false), tenant()",
         "SELECT set_config('app.tenant', id_of('core'), false);; SELECT body FROM docs",
         "SELECT set_config('app.tenant', (SELECT (id + 1)::text FROM docs), false);; SELECT body FROM docs",
+        "SELECT set_config('app.tenant', (SELECT max(id)::text FROM tenants), false) LIMIT 1;; SELECT body FROM docs",
         "SELECT set_config('app.other', body, false) FROM docs;; SHOW app.other",
     ];
     let rare = [
         "SELECT set_config('app.tenant', id_of('core'), false), (SELECT body FROM docs)",
         "SELECT set_config('app.tenant', id_of('core'), false), tenant()",
+        "SELECT set_config('app.tenant', '2', false), max((SELECT body FROM docs))",
         "SELECT set_config('app.tenant', lower('2'), false), '2' IN (tenant(), '7', '8')",
         "SELECT (SELECT body FROM docs), set_config('app.tenant', '2', false), (SELECT min(body) FROM docs)",
         "SELECT set_config('app.tenant', id::text, false), (SELECT body FROM docs) FROM tenants WHERE id = 2",
@@ -107,7 +109,13 @@ async fn a_guard_is_called_although_nothing_reads_its_result() {
         "SELECT id FROM (SELECT *, guard(id) FROM tenants WHERE lower(name) = 'core') ok",
         "WITH ok AS MATERIALIZED (SELECT stable_guard()) SELECT count(*) FROM ok, tenants",
         "WITH ok AS (SELECT stable_guard()) SELECT count(*) FROM ok, ok again, tenants",
+        "WITH ok AS (SELECT stable_guard() FROM tenants WHERE id = id_of('acme')::int) SELECT count(*) FROM ok, tenants",
+        "WITH first AS (SELECT stable_guard()), ok AS MATERIALIZED (SELECT * FROM first) SELECT count(*) FROM ok, tenants",
+        "WITH ok AS MATERIALIZED (SELECT 1 / count(*) FROM tenants WHERE id = 0) SELECT count(*) FROM ok, tenants",
+        "SELECT id FROM (SELECT id, guard(id) FROM tenants ORDER BY lower(name) LIMIT 2) page",
         // The source makes none of these calls.
+        "SELECT id FROM (SELECT id, guard(id) FROM tenants ORDER BY lower(name) LIMIT 1) page",
+        "WITH page AS (SELECT id, guard(id) FROM tenants ORDER BY id % 2 DESC, id LIMIT 2) SELECT * FROM page",
         "WITH ok AS (SELECT stable_guard()) SELECT count(*) FROM ok, tenants",
         "WITH ok AS (SELECT guard()) SELECT count(*) FROM tenants",
         "SELECT count(*) FROM (SELECT FROM tenants WHERE EXISTS (SELECT guard())) ok",
@@ -120,17 +128,23 @@ async fn a_guard_is_called_although_nothing_reads_its_result() {
 
 #[tokio::test]
 async fn a_query_ends_the_sessions_that_it_counts() {
-    let trio = Trio::start(TENANTS).await;
+    let wrapper =
+        "CREATE FUNCTION end_one(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN pg_terminate_backend($1); END'";
+    let trio = Trio::start(&format!("{TENANTS}; {wrapper}")).await;
     let operator = trio.catch_up(&trio.replica).await;
     let mut sessions = Vec::new();
-    for _ in 0..3 {
+    for _ in 0..4 {
         sessions.push(trio.replica.connect().await);
         sql(sessions.last().unwrap(), "SET application_name = dashboard").await;
     }
     let theirs = "FROM pg_stat_activity WHERE application_name = 'dashboard'";
-    for (cut, ended, left) in [("ORDER BY pid + 0 LIMIT 1", "1", "2"), ("", "2", "0")] {
-        let query =
-            format!("WITH ended AS (SELECT pg_terminate_backend(pid) {theirs} {cut}) SELECT count(*) FROM ended");
+    let outer_limit = format!("SELECT * FROM (SELECT pg_terminate_backend(pid) {theirs}) ended LIMIT 1");
+    assert!(rows_or_refusal(&operator, &outer_limit).await.unwrap_err().starts_with("0A000"));
+    let (first, built_in) = ("ORDER BY pid + 0 LIMIT 1", "pg_terminate_backend");
+    for (function, cut, ended, left) in
+        [("end_one", first, "1", "3"), (built_in, first, "1", "2"), (built_in, "", "2", "0")]
+    {
+        let query = format!("WITH ended AS (SELECT {function}(pid) {theirs} {cut}) SELECT count(*) FROM ended");
         assert_eq!(sql(&operator, &query).await, [ended]);
         let count = format!("SELECT count(*) {theirs}");
         wait_for("the sessions to end", async || (sql(&operator, &count).await == [left]).then_some(())).await;
@@ -156,4 +170,17 @@ async fn a_random_value_is_drawn_as_often_as_on_the_source() {
         "SELECT (SELECT all_of(choice ORDER BY choice) FROM offers WHERE person = n) FROM generate_series(1, 2) n",
     ];
     Login { trio: &trio, user: "freshet" }.assert_alike(&queries, &[]).await;
+}
+
+#[tokio::test]
+async fn an_unread_call_does_not_fail_for_a_row_that_the_source_never_reaches() {
+    let trio = Trio::start(
+        "CREATE TABLE imports (id int PRIMARY KEY, raw text); INSERT INTO imports VALUES (1, '1'), (2, 'x');
+         CREATE FUNCTION parse(it text) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN it::int; END';
+         CREATE VIEW parsed AS SELECT *, parse(raw) FROM imports",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let promise = login.assert_alike(&["SELECT EXISTS (SELECT FROM parsed)"], &[]);
+    expect_failure("unread-column-now-fails-for-rows-never-reached", Shows::Saying("22P02"), promise).await;
 }

@@ -1,8 +1,9 @@
 //! A kept plan of a call follows all that the call rests on.
 
 use super::Login;
-use crate::harness::{connect, sql};
+use crate::harness::{connect, sql, wait_for};
 use crate::postgres_source::Trio;
+use crate::postgres_source::right_or_refused::try_sql;
 
 #[tokio::test]
 async fn a_kept_call_follows_the_columns_of_the_table_whose_rows_it_returns() {
@@ -46,4 +47,34 @@ async fn a_short_query_waits_for_what_its_function_reads() {
         trio.catch_up(&trio.replica).await;
         assert_eq!(sql(&session, "SELECT look(0)").await, [factor.to_string()]);
     }
+}
+
+/// Replaces the function `net` in the transaction that has this id.
+async fn deploy(trio: &Trio, id: &str, factor: u32) {
+    let source = trio.postgres.connect().await;
+    while sql(&source, &format!("BEGIN; SELECT txid_current() < {id}")).await == ["t"] {
+        sql(&source, "ROLLBACK").await;
+    }
+    let function = format!("CREATE OR REPLACE FUNCTION net(n int) RETURNS int LANGUAGE sql AS 'SELECT n * {factor}'");
+    sql(&source, &format!("{function}; INSERT INTO deploys VALUES ({factor}); COMMIT")).await;
+}
+
+#[tokio::test]
+async fn a_kept_call_does_not_run_a_body_that_a_restore_has_lost() {
+    let mut trio =
+        Trio::start("CREATE TABLE deploys (factor int PRIMARY KEY); CREATE FUNCTION net(n int) RETURNS int RETURN n")
+            .await;
+    let backup = trio.back_up().await;
+    let id = trio.run("SELECT txid_current() + 50").await.remove(0);
+    deploy(&trio, &id, 666).await;
+    Login { trio: &trio, user: "freshet" }.assert_alike(&["SELECT net(factor) FROM deploys"], &[]).await;
+    let session = trio.replica.connect().await;
+    assert_eq!(sql(&session, "PREPARE one AS SELECT net(1); EXECUTE one").await, ["666"]);
+    trio.restore(&backup).await;
+    deploy(&trio, &id, 2).await;
+    trio.decoder.restart().await;
+    let answer = async |query| try_sql(&connect(&trio.replica.url()).await.ok()?, query).await.ok();
+    let fresh = "SELECT net(sum(factor)::int) FROM deploys";
+    wait_for("the fresh copy", async || answer(fresh).await.filter(|rows| rows == &["4"])).await;
+    assert_eq!(sql(&session, "EXECUTE one").await, ["2"]);
 }
