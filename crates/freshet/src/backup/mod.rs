@@ -58,6 +58,10 @@ pub struct Summary {
 
 /// Writes the whole script to `out`, and flushes it. Memory does not grow with the rows.
 pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
+    for limit in ["statement_timeout", "transaction_timeout", "idle_in_transaction_session_timeout"] {
+        // An earlier release may lack the setting.
+        let _ = client.batch_execute(&format!("SET {limit} = 0")).await;
+    }
     client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
     let catalog = Catalog::read(client).await?;
     let mut summary = Summary::default();

@@ -201,6 +201,24 @@ async fn a_view_of_whole_rows_keeps_their_later_columns() {
 }
 
 #[tokio::test]
+async fn the_nodes_statement_timeout_does_not_apply() {
+    let primary = Node::primary(&["--statement-timeout", "50ms"]).await;
+    let client = primary.connect().await;
+    wait_for("no limit", async || client.batch_execute("SET statement_timeout = 0").await.ok()).await;
+    sql(&client, "CREATE TABLE t (note text); INSERT INTO t SELECT md5(g::text) FROM generate_series(1, 1000000) g")
+        .await;
+    output_of(&mut backup(&primary, &tempdir().unwrap().path().join("backup.sql")));
+}
+
+/// Release 0.1.0 has stored such views.
+#[tokio::test]
+async fn a_view_may_have_a_column_that_is_called_variadic() {
+    let primary = Node::primary(&[]).await;
+    sql(&primary.connect().await, "CREATE VIEW v AS SELECT f.variadic FROM (SELECT true AS variadic ) AS f").await;
+    assert_round_trip(&primary, &["SELECT * FROM v"]).await;
+}
+
+#[tokio::test]
 async fn an_array_of_bpchar_keeps_its_type() {
     let primary = Node::primary(&[]).await;
     sql(&primary.connect().await, "CREATE TABLE t (countries bpchar[]); INSERT INTO t VALUES ('{DE,FR}')").await;

@@ -276,6 +276,7 @@ fn respell_arguments(tokens: &mut [TokenWithSpan]) {
             Token::Word(word)
                 if word.quote_style.is_none()
                     && word.value.eq_ignore_ascii_case("variadic")
+                    && begins_an_argument(&tokens[..index])
                     && let Some(Token::Whitespace(_)) = tokens.get(index + 1).map(|next| &next.token) =>
             {
                 let second = visible(tokens, index + 1).nth(1).map(|at| &tokens[at].token);
@@ -288,6 +289,12 @@ fn respell_arguments(tokens: &mut [TokenWithSpan]) {
             _ => {}
         }
     }
+}
+
+/// Whether the token after these may be the first of an argument. Elsewhere a reserved word is a label.
+fn begins_an_argument(before: &[TokenWithSpan]) -> bool {
+    let last = before.iter().rfind(|it| !matches!(it.token, Token::Whitespace(_)));
+    last.is_some_and(|it| matches!(it.token, Token::LParen | Token::Comma))
 }
 
 fn respell_trim(tokens: &mut [TokenWithSpan]) {

@@ -42,7 +42,8 @@ fn queries(context: &Context) -> SqlResult<Vec<(i64, String)>> {
     let tables: Tables = relations.relations().map(|it| (&*it.definition.name, &*it.definition)).collect();
     let views = relations.of_kind(Kind::View).filter(|it| !super::is_reserved(&it.name.schema));
     let views = views.filter_map(|it| Some((it.oid, it.definition.view.as_ref()?)));
-    views.map(|(oid, view)| Ok((oid, exact_query(view, &tables)?))).collect()
+    // One view that cannot be parsed must not cost a backup the others.
+    Ok(views.map(|(oid, view)| (oid, exact_query(view, &tables).unwrap_or_default())).collect())
 }
 
 fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
