@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use freshet_net::peer::{Reach, WhileBehind};
 use freshet_store::{Snapshot, Store};
-use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
+use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View, check_undoubted};
 use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp};
 use tokio::time::{Instant, sleep};
 
@@ -173,6 +173,10 @@ impl Database for Reads {
         }
     }
 
+    fn doubts(&self) -> u64 {
+        *self.0.doubts.borrow()
+    }
+
     fn check_silence(&self, bound: Duration) -> SqlResult<()> {
         self.0.check_silence(bound)
     }
@@ -200,18 +204,11 @@ impl ReadOnly for Reading {
         if self.isolation == Isolation::ReadCommitted {
             return Ok(Arc::new(self.reads.shown()?));
         }
-        let doubts = *self.reads.0.doubts.borrow();
-        match &self.view {
-            Some(view) if doubts == self.doubts => Ok(view.clone()),
-            // The code is that of a conflict with recovery on PostgreSQL's standbys, which clients retry.
-            Some(_) => Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "this transaction's snapshot is withdrawn")
-                .with_detail("The source may have lost commits that it shows.")
-                .with_hint("Begin the transaction again.")),
-            None => {
-                self.doubts = doubts;
-                Ok(self.view.insert(Arc::new(self.reads.shown()?)).clone())
-            }
+        if let Some(view) = &self.view {
+            return check_undoubted(&self.reads, self.doubts).map(|()| view.clone());
         }
+        self.doubts = self.reads.doubts();
+        Ok(self.view.insert(Arc::new(self.reads.shown()?)).clone())
     }
 
     fn forget_snapshot(&mut self, is_used: bool) -> bool {

@@ -12,7 +12,9 @@ use async_trait::async_trait;
 use crate::columnar::{ColumnScan, Wanted};
 use crate::index::{EntryRange, Index, IndexEstimate, IndexRead, IndexScan};
 use crate::memo::Memo;
-use crate::{Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, Table, TableId, TableState, Timestamp, WideRows};
+use crate::{
+    Checksum, KeyRange, Lsn, Malformed, SqlError, SqlResult, SqlState, Table, TableId, TableState, Timestamp, WideRows,
+};
 
 /// Gives each session, at its login, the [`Database`] that it keeps until it ends. A voter has another one for each
 /// term that it leads, because a position that one leader gave out and never committed is used again by the next.
@@ -96,10 +98,26 @@ pub trait Database: Send + Sync {
         Ok(())
     }
 
+    /// How often the node has learned that what it showed may be lost. See [`check_undoubted`].
+    fn doubts(&self) -> u64 {
+        0
+    }
+
     /// Returns once the node has left the role that this was opened for. Its sessions are then closed.
     async fn ended(&self) {
         std::future::pending().await
     }
+}
+
+/// Fails unless [`Database::doubts`] is still what it was just before a snapshot was taken. The code is that of
+/// a conflict with recovery on PostgreSQL's standbys, which clients retry.
+pub fn check_undoubted(database: &dyn Database, doubts: u64) -> SqlResult<()> {
+    if database.doubts() == doubts {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "this snapshot is withdrawn")
+        .with_detail("The source may have lost commits that it shows.")
+        .with_hint("Begin the transaction again."))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -68,7 +68,7 @@ impl Session<'_> {
             Command::Show(None) => held.rows(&self.shown_rows(None), Lsn::ZERO).await.map(|()| Tag::plain("SHOW"))?,
             _ => return Ok(()),
         };
-        portal.state = State::Open(Box::new(held.into_cursor(tag, Lsn::ZERO)));
+        portal.state = State::Open(Box::new(held.into_cursor(tag, Lsn::ZERO, self.context.database.doubts())));
         Ok(())
     }
 

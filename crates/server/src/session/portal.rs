@@ -18,7 +18,7 @@ use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
 use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX, is_change_of_result_type};
 use freshet_sql::statement::{Context, RowSink, Signature};
 use freshet_sql::table_wait::TableWait;
-use freshet_types::database::{ReadOnly, Transaction, View};
+use freshet_types::database::{ReadOnly, Transaction, View, check_undoubted};
 use freshet_types::rights::RoleId;
 use freshet_types::{Lsn, SqlError, SqlResult, SqlState, Value};
 use futures::future::BoxFuture;
@@ -231,6 +231,8 @@ impl Session<'_> {
 pub struct Cursor {
     rows: VecDeque<Vec<Value>>,
     rests_on: Lsn,
+    /// The database's doubts, just before the cursor took its snapshot.
+    doubts: u64,
     source: Source,
     /// Its query has it too, and begins only once it is known.
     first_rows: Arc<OnceLock<usize>>,
@@ -257,10 +259,11 @@ impl Cursor {
         transaction: &mut dyn Transaction,
         context: &Context,
     ) -> SqlResult<Cursor> {
+        let doubts = context.database.doubts();
         if !plan.only_reads() {
             let mut held = Held::new(&context.memory);
             let tag = plan.execute(&parameters, outset.as_ref(), transaction, context, &mut held).await?;
-            return Ok(held.into_cursor(tag, transaction.rests_on()));
+            return Ok(held.into_cursor(tag, transaction.rests_on(), doubts));
         }
         let mut frozen = Frozen(match &outset {
             Some(outset) => outset.view.clone(),
@@ -281,6 +284,7 @@ impl Cursor {
         Ok(Cursor {
             rows: VecDeque::new(),
             rests_on,
+            doubts,
             source,
             first_rows,
             bytes_if_stopped: 0,
@@ -306,6 +310,7 @@ impl Cursor {
 
     /// The tag, unless `limit` rows were sent. It counts only the rows of this call.
     async fn fetch(&mut self, limit: u64, sink: &mut dyn RowSink, context: &Context) -> SqlResult<Option<Tag>> {
+        check_undoubted(&*context.database, self.doubts)?;
         let (mut sent, session) = (0, self.held_in.clone().unwrap_or_else(|| SessionState::of(context)));
         while sent < limit {
             self.watched.iter().try_for_each(|watched| watched.check(&session))?;
@@ -367,11 +372,12 @@ impl Held<'_> {
         Held { rows: VecDeque::new(), tally: Tally::default(), memory }
     }
 
-    pub fn into_cursor(self, tag: Tag, rests_on: Lsn) -> Cursor {
+    pub fn into_cursor(self, tag: Tag, rests_on: Lsn, doubts: u64) -> Cursor {
         let Held { rows, tally, .. } = self;
         Cursor {
             rows,
             rests_on,
+            doubts,
             source: Source::Ended(tag),
             first_rows: Arc::default(),
             bytes_if_stopped: 0,

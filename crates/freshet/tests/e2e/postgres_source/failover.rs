@@ -6,10 +6,11 @@ use freshet_net::status::{Duty, Role};
 
 use super::load::{ACCOUNTS, Load};
 use super::promises::{WAL, wait_for_row};
-use super::right_or_refused::ask;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, only_pgoutput, output_of, sql, wait_for};
+use crate::harness::{
+    Node, Postgres, assert_mentions, connect, error_of, freshet, only_pgoutput, output_of, sql, wait_for,
+};
 
 /// A primary, and its standby.
 pub(super) async fn servers(version: u32) -> (Postgres, Postgres) {
@@ -104,13 +105,9 @@ async fn commits_that_the_standby_never_got_leave_the_replicas_too() {
     // It keeps the copy from beginning.
     let job = trio.begin("INSERT INTO orders VALUES (3)").await;
     trio.decoder.start();
-    // Between the withdrawal and the frame that follows it, the replica takes no query at all.
-    let read = async |query| wait_for("an answer", async || ask(&trio.replica.url(), &[query]).await).await.unwrap();
-    wait_for("the lost row to be withdrawn", async || {
-        (read("SELECT state FROM freshet_tables WHERE table_name = 'orders'").await != ["streaming"]).then_some(())
-    })
-    .await;
-    assert_eq!(read("SELECT pg_last_wal_replay_lsn()").await, ["0/0"]);
+    trio.replica.wait_until("has kept its rows", |status| !status.kept_copies.is_empty()).await;
+    let refusal = connect(&trio.replica.url()).await.unwrap_err();
+    assert_eq!(refusal.code().unwrap().code(), "57P03");
     sql(&job, "COMMIT").await;
     trio.assert_same("orders").await;
     assert_mentions(&trio.decoder.log(), &["has lost commits that it had sent"]);

@@ -1,27 +1,33 @@
 //! After a restore of the source, a replica shows nothing of the lost history, and none of that history's positions
 //! keeps it from answering.
 
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use freshet_net::status::Role;
 
 use super::lost_in_restores::LOST;
-use super::promises::drop_slots;
-use super::{ORDERS, Trio, many_orders};
+use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::{Link, State};
 use crate::harness::{Node, assert_right_or_refused, output_of, rows_or_refusal, sql, wait_for};
 
 #[tokio::test]
-async fn an_open_transaction_reads_no_lost_commit() {
+async fn an_open_transaction_or_cursor_reads_no_lost_commit() {
     let mut trio = Trio::start(ORDERS).await;
     let backup = trio.back_up().await;
     trio.run(LOST).await;
     let reader = trio.catch_up(&trio.replica).await;
     assert_eq!(sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT note FROM orders").await, ["lost"]);
+    let (pager, holder) = (trio.replica.connect().await, trio.replica.connect().await);
+    sql(&pager, "BEGIN; DECLARE notes CURSOR FOR SELECT note FROM orders").await;
+    sql(&holder, "DECLARE notes CURSOR WITH HOLD FOR SELECT note FROM orders").await;
     trio.restore(&backup).await;
     trio.decoder.restart().await;
     trio.replica.wait_until("has recovered", |status| !status.kept_copies.is_empty() && status.ready).await;
     assert_right_or_refused(rows_or_refusal(&reader, "SELECT note FROM orders").await, &[], &["40001"]);
+    for client in [pager, holder] {
+        assert_right_or_refused(rows_or_refusal(&client, "FETCH notes").await, &[], &["40001"]);
+    }
     assert_eq!(sql(&reader, "ROLLBACK; SELECT count(*) FROM orders").await, ["0"]);
 }
 
@@ -43,38 +49,45 @@ async fn a_lost_migration_does_not_show_during_the_fresh_copy() {
     assert_eq!(sql(&reader, "TABLE prices").await, ["10"]);
 }
 
-/// Loses a commit, and the decoder's disk. Once that starts, its positions begin again, lower than they were.
-async fn lose_the_stream(trio: &mut Trio, before: impl AsyncFnOnce(&Trio)) {
-    let backup = trio.back_up().await;
-    trio.run(&format!("SELECT pg_switch_wal(); {LOST}")).await;
-    trio.decoder.restart().await;
-    trio.assert_returns("orders").await;
-    before(trio).await;
-    trio.restore(&backup).await;
+/// A trio whose stream has begun well after the backup that is returned.
+async fn start_after_a_backup() -> (Trio, PathBuf) {
+    let mut postgres = source_with(ORDERS).await;
+    let backup = postgres.data.with_extension("backup");
+    postgres.stop().await;
+    output_of(Command::new("cp").arg("-a").args([&postgres.data, &backup]));
+    postgres.restart().await;
+    sql(&postgres.connect().await, &format!("SELECT pg_switch_wal(); {LOST}")).await;
+    let mut decoder = decoder_at(&postgres.address, &[]);
+    decoder.restart().await;
+    (Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }, backup)
+}
+
+/// Restores that backup, and loses the decoder's disk. Once that starts, its positions begin again, lower than they were.
+async fn lose_the_stream(trio: &mut Trio, backup: &Path) {
+    trio.restore(backup).await;
     trio.decoder.wipe();
-    // Or the decoder would take a replica's stream.
-    drop_slots(&trio.postgres).await;
 }
 
 #[tokio::test]
 async fn max_staleness_passes_again_after_a_refill_from_another_history() {
-    let mut trio = Trio::start(ORDERS).await;
+    let (mut trio, backup) = start_after_a_backup().await;
     let reader = trio.replica.connect().await;
     sql(&reader, "SET max_staleness = '1s'").await;
     let until_it_counts = async |wanted: &str| {
         let count = async || rows_or_refusal(&reader, "SELECT count(*) FROM orders").await.ok();
         wait_for("a fresh answer", async || count().await.filter(|rows| rows == &[wanted])).await;
     };
-    lose_the_stream(&mut trio, async |_| until_it_counts("1").await).await;
+    until_it_counts("1").await;
+    lose_the_stream(&mut trio, &backup).await;
     trio.decoder.restart().await;
     until_it_counts("0").await;
 }
 
 #[tokio::test]
 async fn an_upstream_that_wakes_on_the_lost_history_does_not_stop_a_sound_replica() {
-    let mut trio = Trio::start(ORDERS).await;
+    let (mut trio, backup) = start_after_a_backup().await;
     let far = Node::replica(&[&trio.replica, &trio.decoder], &[]).await;
-    lose_the_stream(&mut trio, async |trio| trio.assert_same_on(&far, "orders").await).await;
+    lose_the_stream(&mut trio, &backup).await;
     trio.replica.pause();
     trio.decoder.restart().await;
     far.wait_until("is filled again", |status| status.totals.base_backups == 2 && status.ready).await;
@@ -87,11 +100,11 @@ async fn an_upstream_that_wakes_on_the_lost_history_does_not_stop_a_sound_replic
 /// With the decoder out of reach, the replica has only the stale node's word, and must believe that for now.
 #[tokio::test]
 async fn a_withdrawal_on_such_an_upstreams_word_is_lifted_by_the_decoder() {
-    let mut trio = Trio::start(ORDERS).await;
+    let (mut trio, backup) = start_after_a_backup().await;
     let (stale_link, link) = (Link::to(&trio.decoder.peer_address).await, Link::to(&trio.decoder.peer_address).await);
     trio.replica.flags = vec!["--upstream".into(), stale_link.address.clone()];
     trio.replica.restart().await;
-    lose_the_stream(&mut trio, async |_| ()).await;
+    lose_the_stream(&mut trio, &backup).await;
     stale_link.set(State::Reset);
     trio.decoder.restart().await;
     let upstreams = format!("{},{}", link.address, trio.replica.peer_address);
@@ -109,17 +122,15 @@ async fn a_withdrawal_on_such_an_upstreams_word_is_lifted_by_the_decoder() {
 
 #[tokio::test]
 async fn a_replica_leaves_an_upstream_that_is_cut_off_on_the_lost_history() {
-    let mut trio = Trio::start(ORDERS).await;
+    let (mut trio, backup) = start_after_a_backup().await;
     let link = Link::to(&trio.decoder.peer_address).await;
     trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
     trio.replica.restart().await;
     let far = Node::replica(&[&trio.replica, &trio.decoder], &[]).await;
-    lose_the_stream(&mut trio, async |trio| {
-        trio.assert_same_on(&far, "orders").await;
-        far.wait_until("follows the relay", |status| status.upstream.as_ref() == Some(&trio.replica.peer_address))
-            .await;
-    })
-    .await;
+
+    trio.assert_same_on(&far, "orders").await;
+    far.wait_until("follows the relay", |status| status.upstream.as_ref() == Some(&trio.replica.peer_address)).await;
+    lose_the_stream(&mut trio, &backup).await;
     link.set(State::Reset);
     trio.decoder.restart().await;
     far.wait_until("is filled again", |status| status.totals.base_backups == 2 && status.ready).await;

@@ -171,6 +171,6 @@ async fn with_credentials_a_role_keeps_its_grants_and_a_new_user_reads_all() {
     let mut reader = as_kept_copy(&replica, secrets.node(Role::Replica, &["--salvage"]));
     reader.restart().await;
     assert_mentions(&denial(&reader).await, &["42501"]);
-    let rescuer = secrets.log_in(&reader, "rescuer", &secrets.run("user set rescuer")).await.unwrap();
+    let rescuer = secrets.log_in(&reader, "rescuer", &secrets.run("user set rescuer --without-role")).await.unwrap();
     assert_eq!(sql(&rescuer, "SELECT note FROM orders").await, ["lost"]);
 }
