@@ -75,7 +75,7 @@ async fn assert_is_taken_in_bulk(schema: &str, times: u32, statement: &str) {
     trio.decoder.resume();
     wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
     let sent = output_of(freshet().arg("inspect").arg(&trio.decoder.data)).matches("the source's transaction").count();
-    assert!(sent < times as usize * 3 / 4, "{sent} migrations were sent one by one");
+    assert!(sent < times as usize / 2, "{sent} migrations were sent one by one");
 }
 
 #[tokio::test]

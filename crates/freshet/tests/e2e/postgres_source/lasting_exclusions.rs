@@ -87,6 +87,8 @@ async fn a_new_exclusion_must_match_a_table() {
 
     *trio.decoder.flags.last_mut().unwrap() = "--exclude=app.pay".into();
     trio.decoder.restart().await;
+    // An entry may outlast its table once the stream has it.
+    trio.catch_up(&trio.replica).await;
     trio.run("DROP TABLE app.pay").await;
     trio.decoder.restart().await;
 }
