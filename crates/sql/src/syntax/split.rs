@@ -4,26 +4,33 @@
 use freshet_types::{SqlError, SqlResult, SqlState};
 
 const TOKENS_MAX: usize = 1 << 20;
-/// The tree of a query takes as much memory as so many other tokens do.
-const TOKENS_PER_QUERY: usize = 32;
+/// The tree of a subquery takes as much memory as so many other tokens do.
+const TOKENS_PER_SUBQUERY: usize = 32;
 /// A syntax error anywhere means that nothing runs. A longer text than this is therefore parsed
 /// twice, so as not to hold all of its trees at once.
 pub const PARSED_ONCE_BYTES_MAX: usize = 16 << 10;
 
 /// The statements that are not empty, without their semicolons.
 pub fn statements(text: &str) -> impl Iterator<Item = SqlResult<&str>> {
-    counted(text).map(|(statement, tokens)| if tokens <= TOKENS_MAX { Ok(statement) } else { Err(too_long()) })
+    counted(text).map(|it| if it.tokens <= TOKENS_MAX { Ok(it.statement) } else { Err(too_long()) })
 }
 
 /// About the most tokens that the text's statements will hold together.
 pub fn tokens_at_once(text: &str) -> usize {
-    let tokens = counted(text).map(|(_, tokens)| tokens).filter(|&tokens| tokens <= TOKENS_MAX);
+    let weight = |it: Counted<'_>| it.tokens + it.queries.saturating_sub(1) * TOKENS_PER_SUBQUERY;
+    let tokens = counted(text).filter(|it| it.tokens <= TOKENS_MAX).map(weight);
     if text.len() <= PARSED_ONCE_BYTES_MAX { tokens.sum() } else { tokens.max().unwrap_or(0) }
 }
 
-fn counted(mut text: &str) -> impl Iterator<Item = (&str, usize)> {
+struct Counted<'a> {
+    statement: &'a str,
+    tokens: usize,
+    queries: usize,
+}
+
+fn counted(mut text: &str) -> impl Iterator<Item = Counted<'_>> {
     std::iter::from_fn(move || {
-        let (mut start, mut at, mut tokens) = (None, 0, 0);
+        let (mut start, mut at, mut tokens, mut queries) = (None, 0, 0, 0);
         while at < text.len() {
             let (length, kind) = lexeme(&text.as_bytes()[at..]);
             match (kind, start) {
@@ -33,12 +40,13 @@ fn counted(mut text: &str) -> impl Iterator<Item = (&str, usize)> {
             }
             let word = &text.as_bytes()[at..at + length];
             let begins_query = word.eq_ignore_ascii_case(b"select") || word.eq_ignore_ascii_case(b"values");
-            tokens += if begins_query { TOKENS_PER_QUERY } else { usize::from(start.is_some()) };
+            queries += usize::from(begins_query);
+            tokens += usize::from(start.is_some());
             at += length;
         }
         let statement = &text[start?..at];
         text = &text[at..];
-        Some((statement, tokens))
+        Some(Counted { statement, tokens, queries })
     })
 }
 
