@@ -15,6 +15,13 @@ pub struct Tap {
 }
 
 impl Tap {
+    /// A tap whose allowance goes to a copy. A physical slot begins at the last checkpoint, so the WAL of a test's
+    /// set-up would otherwise use it up.
+    pub async fn after_checkpoint(postgres: &super::Postgres) -> Tap {
+        super::sql(&postgres.connect().await, "CHECKPOINT").await;
+        Tap::to(&postgres.address).await
+    }
+
     pub async fn to(target: &str) -> Tap {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let tap = Tap { address: listener.local_addr().unwrap().to_string(), allowance: Arc::new(Semaphore::new(0)) };

@@ -16,7 +16,7 @@ pub(super) const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", 
 async fn an_interrupted_copy_starts_over_and_writes_made_meanwhile_lie_above_it() {
     let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
     let postgres = source_with(&format!("{ORDERS} {wide}")).await;
-    let tap = Tap::to(&postgres.address).await;
+    let tap = Tap::after_checkpoint(&postgres).await;
     let mut decoder = decoder_at(&tap.address, &[]);
     let mut replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
     decoder.start();

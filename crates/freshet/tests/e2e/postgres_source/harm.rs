@@ -12,7 +12,7 @@ async fn a_migration_does_not_wait_for_a_copy_which_then_goes_on() {
     let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
     let small = "CREATE TABLE users (id int PRIMARY KEY, name text); INSERT INTO users VALUES (1, 'ann')";
     let postgres = source_with(&format!("{ORDERS} {wide}; {small}")).await;
-    let tap = Tap::to(&postgres.address).await;
+    let tap = Tap::after_checkpoint(&postgres).await;
     let mut decoder = decoder_at(&tap.address, &[]);
     decoder.start();
     tap.allow(5_000_000);

@@ -54,7 +54,7 @@ async fn swap_during_a_copy(swap: &str) {
         "CREATE TABLE orders (id int PRIMARY KEY, note text, size int GENERATED ALWAYS AS (length(note)) STORED)";
     let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
     let postgres = source_with(&format!("{SPY} {table}; {wide}")).await;
-    let tap = Tap::to(&postgres.address).await;
+    let tap = Tap::after_checkpoint(&postgres).await;
     let mut decoder = decoder_at(&tap.address, &[]);
     decoder.start();
     tap.allow(5_000_000);
@@ -225,7 +225,7 @@ async fn nor_does_one_who_swaps_the_cursor_or_calls_another_owners_procedure() {
 async fn nor_does_one_who_alters_the_procedure() {
     let wide = "ALTER TABLE orders ADD pad text DEFAULT repeat('x', 1000); INSERT INTO orders (id) SELECT generate_series(5001, 40000)";
     let postgres = source_with(&format!("{} GRANT pg_read_all_data TO app; {wide}", climber())).await;
-    let tap = Tap::to(&postgres.address).await;
+    let tap = Tap::after_checkpoint(&postgres).await;
     let mut decoder = decoder_at(&tap.address, &[]);
     decoder.start();
     tap.allow(5_000_000);
@@ -505,7 +505,7 @@ async fn an_index_that_is_made_just_before_a_query_does_not_get_our_rights_eithe
     let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
     let app = "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app";
     let postgres = source_with(&format!("{app}; {SPY} {ORDERS} {wide}; RESET ROLE; {READER}")).await;
-    let tap = Tap::to(&postgres.address).await;
+    let tap = Tap::after_checkpoint(&postgres).await;
     let mut decoder = decoder_as("ann", &tap.address, &REPORTS);
     decoder.start();
     tap.allow(5_000_000);

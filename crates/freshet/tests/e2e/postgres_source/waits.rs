@@ -45,7 +45,7 @@ async fn so_does_one_that_waits_for_an_index() {
 async fn lock_during_the_first_copy(lock: &str) -> (Postgres, Node, Tap, Client) {
     let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
     let postgres = source_with(&format!("{ORDERS} {OTHER} {wide}")).await;
-    let tap = Tap::to(&postgres.address).await;
+    let tap = Tap::after_checkpoint(&postgres).await;
     let mut decoder = decoder_at(&tap.address, &[]);
     decoder.start();
     tap.allow(5_000_000);

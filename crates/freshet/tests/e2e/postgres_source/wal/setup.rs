@@ -20,8 +20,8 @@ async fn a_type_or_a_server_that_cannot_be_read_is_named_and_pgoutput_takes_over
     assert_mentions(&output_of(&mut check("postgres")), &["places, because its key has the column at"]);
     assert_mentions(&error_of(&mut check("latin")), &["LATIN1", "--read pgoutput"]);
 
-    let by_default = output_of(freshet().args(["source", "check", "--running", "--source", &trio.postgres.url()]));
-    assert_mentions(&by_default, &["would read pgoutput", "would set more tables aside"]);
+    let by_pgoutput = ["source", "check", "--running", "--read", "pgoutput", "--source", &trio.postgres.url()];
+    assert_mentions(&output_of(freshet().args(by_pgoutput)), &["would read pgoutput", "would set more tables aside"]);
 
     *trio.decoder.flags.last_mut().unwrap() = "pgoutput".into();
     trio.decoder.restart().await;
