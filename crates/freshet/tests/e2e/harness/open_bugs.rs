@@ -36,7 +36,7 @@ pub async fn expect_failure(bug: &str, shows: Shows, promise: impl Future<Output
     }
     let is_kept = outcome.is_ok();
     assert!(
-        !is_kept || shows == Shows::Sometimes,
+        !is_kept || matches!(shows, Shows::Sometimes | Shows::SometimesSaying(_)),
         "{bug} did not show. If it is mended, take this marker off, and the bug out of docs/known-issues.md"
     );
 }
