@@ -63,7 +63,10 @@ impl Node {
         }
         if self.decoders.is_empty() && !files.is_behind(confirmed) {
             // The slot lags, and stands still beside an open job. So after a start it does not prove that our disk is the latest.
-            if confirmed.is_some() && files.is_usable() && self.term.lock().is_none() {
+            // But a source that has restarted may have been restored with it, and replicas then hold only lost commits.
+            let followed = files.catalog.1.lineage.as_ref().map(|lineage| lineage.server_start.clone());
+            let is_same_server = followed.is_some() && followed == self.status.met.lock().0;
+            if is_same_server && confirmed.is_some() && files.is_usable() && self.term.lock().is_none() {
                 self.go_on_from_replicas(files).await?;
             }
             return Ok(Verdict::GoOn);

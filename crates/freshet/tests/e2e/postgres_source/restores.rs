@@ -210,8 +210,10 @@ async fn a_replica_gives_up_a_history_that_both_the_source_and_the_decoder_have_
         }
         trio.run(&format!("INSERT INTO orders VALUES ({id} + 1, 'in its place')")).await;
         let copies = trio.replica.status().await.totals.base_backups;
-        // Or the decoder would take its stream.
-        trio.replica.pause();
+        // Or an emptied decoder would take its stream.
+        if !is_decoder_restored {
+            trio.replica.pause();
+        }
         trio.decoder.restart().await;
         trio.replica.resume();
         trio.replica.wait_until("fills itself", |status| status.totals.base_backups > copies).await;
