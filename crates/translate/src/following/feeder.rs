@@ -184,6 +184,7 @@ impl Feeder {
                 _ => {}
             }
         }
+        objects.extend(touched.loosened.iter().any(|oid| known.tables.contains_key(oid)).then_some(Object::Unnamed));
         if namesakes::may_have_changed(&touched) {
             let mut later = overrides.clone();
             // With the physical WAL the decoder has no publication of its own.

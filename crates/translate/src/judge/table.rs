@@ -105,7 +105,10 @@ impl Judging<'_> {
         table.key = table.find_key();
 
         let key_oid = table.key.as_ref().map_or(0, |key| {
-            constraints.iter().find(|it| it.conindid == key.indexrelid).map_or(key.indexrelid, |it| it.oid)
+            constraints
+                .iter()
+                .find(|it| it.contype != b'f' && it.conindid == key.indexrelid)
+                .map_or(key.indexrelid, |it| it.oid)
         });
         let mut schema = TableSchema { children, key_oid, ..self.describe(&table, &rows) };
         if !matches!(self.judge.facts.encoding, Encoding::Utf8) {

@@ -138,7 +138,7 @@ system_tables! {
         indpred: IsSet,
     }
 
-    /// A primary key, a unique constraint, or a `NOT NULL` that is not valid.
+    /// A table's constraint. A `NOT NULL` is kept only while it is not valid.
     PgConstraint = "pg_constraint", oid 2606, key (conrelid, oid) {
         conrelid: Oid,
         oid: Oid,
@@ -344,7 +344,10 @@ impl Row {
             Row::PgNamespace(it) => !it.nspname.starts_with("pg_temp_") && !it.nspname.starts_with("pg_toast_temp_"),
             Row::PgClass(it) => it.relpersistence != b't' && (it.relnamespace != PG_TOAST || it.relkind != b'i'),
             Row::PgAttribute(it) => it.attnum > 0,
-            Row::PgConstraint(it) => matches!((it.contype, it.convalidated), (b'p' | b'u', _) | (b'n', false)),
+            Row::PgConstraint(it) => {
+                it.conrelid != 0
+                    && matches!((it.contype, it.convalidated), (b'p' | b'u' | b'c' | b'f' | b'x', _) | (b'n', false))
+            }
             Row::PgProc(it) => {
                 matches!(it.prolang, INTERNAL_LANGUAGE | C_LANGUAGE)
                     && (it.prorettype == CSTRING || it.proname == "citextin")

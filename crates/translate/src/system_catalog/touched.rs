@@ -30,6 +30,8 @@ pub struct Touched {
     pub schemas: BTreeSet<Oid>,
     /// The relations that a publication has begun or ceased to list.
     pub published: BTreeSet<Oid>,
+    /// The relations that have lost a constraint, and so may get rows which an earlier mirror forbids.
+    pub loosened: BTreeSet<Oid>,
     pub has_renamed_schema: bool,
     /// A type or a label that was there before has changed.
     pub has_altered_type: bool,
@@ -55,6 +57,7 @@ impl Touched {
         self.schemas.extend(later.schemas);
         self.type_names.extend(later.type_names);
         self.published.extend(later.published);
+        self.loosened.extend(later.loosened);
         self.has_renamed_schema |= later.has_renamed_schema;
         self.has_altered_type |= later.has_altered_type;
         self.has_changed_routine |= later.has_changed_routine;
@@ -74,6 +77,14 @@ impl Touched {
             (Some(Row::PgNamespace(old)), Some(Row::PgNamespace(new))) => old.nspname == new.nspname,
             _ => false,
         };
+        self.loosened.extend(match (old, new) {
+            (Some(Row::PgConstraint(old)), None) => Some(old.conrelid),
+            (Some(Row::PgIndex(old)), None) if old.indisunique => Some(old.indrelid),
+            (Some(Row::PgAttribute(old)), Some(Row::PgAttribute(new))) if old.attnotnull && !new.attnotnull => {
+                Some(old.attrelid)
+            }
+            _ => None,
+        });
         for row in old.into_iter().chain(new) {
             let (table, owner) = (row.key().table, row.key().parts[0]);
             self.catalogs.insert(table);

@@ -5,7 +5,8 @@ use std::process::Command;
 use super::Trio;
 use super::promises::follow;
 use crate::harness::{
-    Postgres, assert_mentions, assert_right_or_refused, error_of, output_of, rows_or_refusal, sql, wait_for,
+    Postgres, Shows, assert_mentions, assert_right_or_refused, error_of, expect_failure, output_of, rows_or_refusal,
+    sql, wait_for,
 };
 
 const PAGE: &str = include_str!("../../../../../docs/tools.md");
@@ -128,4 +129,46 @@ async fn a_dump_has_grants_on_built_in_functions() {
     let schema = "CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE backups;
         GRANT EXECUTE ON FUNCTION pg_switch_wal, pg_sleep_for TO backups";
     assert_dumps_agree(&Trio::start(schema).await).await;
+}
+
+/// A dump reads the catalog and the rows in one snapshot, as this does.
+#[tokio::test]
+async fn no_snapshot_has_a_row_beside_a_dropped_constraint_that_forbade_it() {
+    let trio = Trio::start(
+        "CREATE TABLE teams (id int PRIMARY KEY);
+         CREATE TABLE users (id int PRIMARY KEY, email text CONSTRAINT one UNIQUE, age int CONSTRAINT adult CHECK (age > 17),
+             team int CONSTRAINT member REFERENCES teams);
+         INSERT INTO users VALUES (0, 'a')",
+    )
+    .await;
+    let replica = trio.catch_up(&trio.replica).await;
+    for (name, row) in [("one", "1, 'a'"), ("adult", "2, 'b', 3"), ("member", "3, 'c', 30, 7")] {
+        let listed = format!("SELECT count(*) FROM pg_constraint WHERE conname = '{name}'");
+        assert_eq!(sql(&replica, &listed).await, ["1"]);
+        trio.run(&format!("ALTER TABLE users DROP CONSTRAINT {name}; INSERT INTO users VALUES ({row})")).await;
+        trio.assert_same("users").await;
+        assert_eq!(
+            sql(&replica, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {listed}; COMMIT")).await,
+            ["0"],
+            "{name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_sequence_that_was_restarted_after_a_snapshot_gives_that_no_value_behind_its_rows() {
+    let trio = Trio::start(
+        "CREATE TABLE imports (id serial PRIMARY KEY); INSERT INTO imports SELECT FROM generate_series(1, 9)",
+    )
+    .await;
+    let (replica, value) = (trio.catch_up(&trio.replica).await, "SELECT last_value FROM imports_id_seq");
+    assert_eq!(sql(&replica, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {value}")).await, ["9"]);
+    trio.run("TRUNCATE imports RESTART IDENTITY").await;
+    assert_eq!(trio.read(value).await, ["1"]);
+    let answer = rows_or_refusal(&replica, value).await;
+    let promise = async { assert_right_or_refused(answer, &["9"], &["55006", "40001"]) };
+    expect_failure("dump-has-old-rows-and-a-restarted-sequence", Shows::Saying(r#"left: ["1"]"#), promise).await;
+
+    trio.run("ALTER SEQUENCE imports_id_seq RESTART WITH 50").await;
+    assert_eq!(trio.read(value).await, ["50"]);
 }

@@ -10,6 +10,7 @@ SELECT owner, hashint8extended(version::text::int8, owner::int8 << 24 # member) 
     SELECT oid, 0::int8, xmin FROM class
     UNION ALL SELECT attrelid, attnum, xmin FROM pg_attribute WHERE attrelid = ANY ((TABLE typed)::oid[]) AND attnum > 0
     UNION ALL SELECT indrelid, indexrelid::int8, xmin FROM pg_index WHERE indrelid = ANY ((TABLE typed)::oid[])
+    UNION ALL SELECT conrelid, oid::int8, xmin FROM pg_constraint WHERE conrelid = ANY ((TABLE typed)::oid[]) AND contype = 'f'
     UNION ALL SELECT prrelid, oid::int8, xmin FROM pg_publication_rel WHERE prrelid BETWEEN low AND high
     UNION ALL SELECT polrelid, oid::int8, xmin FROM pg_policy WHERE polrelid = ANY ((TABLE typed)::oid[])
     -- Sessions may be told of a link's change under either of its tables.

@@ -124,6 +124,8 @@ pub(crate) struct CatalogPoller<'a> {
     rights: RightsWatch,
     /// How the rights differ from those of the last reading that was delivered.
     undelivered_rights: RightsChange,
+    /// A table has lost a constraint since the last change was delivered.
+    has_loosened: bool,
     parents: ParentWatch,
     stirrings: Stirrings,
     large_objects: LargeObjects,
@@ -200,6 +202,7 @@ impl<'a> CatalogPoller<'a> {
             override_watch: OverrideWatch::default(),
             rights: RightsWatch::default(),
             undelivered_rights: RightsChange::default(),
+            has_loosened: false,
             parents,
             stirrings,
             large_objects: LargeObjects::default(),
@@ -391,6 +394,7 @@ impl<'a> CatalogPoller<'a> {
         }
         let view = self.rows.view();
         let affected = judge.affected(view, &touched);
+        self.has_loosened |= touched.loosened.iter().any(|oid| self.tables.schemas.borrow().contains_key(oid));
         self.undelivered_rights.extend(self.rights.compare(judge, view, &touched, &affected));
         let overrides =
             self.override_watch.read_changed(sql, source, view, &self.overrides, &touched, &affected).await?;
@@ -422,6 +426,7 @@ impl<'a> CatalogPoller<'a> {
         let is_of_paths_alone = self.tables.undelivered.is_empty()
             && overrides.is_none()
             && self.undelivered_rights.is_empty()
+            && !self.has_loosened
             && !has_been_away;
         if !is_of_paths_alone || !self.tables.undelivered_paths.is_empty() {
             let until = wal::inserted(&mut self.sql).await?;
@@ -432,6 +437,7 @@ impl<'a> CatalogPoller<'a> {
                 (std::mem::take(&mut self.tables.undelivered), overrides.map(OverridesChange::to));
             let (since, access_paths) = (self.moment.clone(), std::mem::take(&mut self.tables.undelivered_paths));
             let rights = std::mem::take(&mut self.undelivered_rights);
+            self.has_loosened = false;
             change = Some(SchemaChange {
                 since,
                 until,
