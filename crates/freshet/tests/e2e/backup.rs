@@ -219,6 +219,24 @@ async fn a_view_may_have_a_column_that_is_called_variadic() {
 }
 
 #[tokio::test]
+async fn a_column_that_is_named_as_a_table_is_no_whole_row() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE customer (id int); CREATE TABLE orders (customer int);
+        INSERT INTO customer VALUES (1); INSERT INTO orders VALUES (1);
+        CREATE VIEW report AS SELECT orders.* FROM orders JOIN customer ON id = customer;
+        ALTER TABLE customer ADD COLUMN age int DEFAULT 7";
+    let client = primary.connect().await;
+    sql(&client, statements).await;
+    assert_round_trip(&primary, &["SELECT * FROM report"]).await;
+
+    let by_place = "CREATE VIEW renamed AS SELECT orders, c FROM (orders JOIN customer ON true) AS j (orders, c);
+        ALTER TABLE orders ADD COLUMN total int";
+    sql(&client, by_place).await;
+    let directory = tempdir().unwrap();
+    assert_mentions(&error_of(&mut backup(&primary, &directory.path().join("backup.sql"))), &["renamed"]);
+}
+
+#[tokio::test]
 async fn an_array_of_bpchar_keeps_its_type() {
     let primary = Node::primary(&[]).await;
     sql(&primary.connect().await, "CREATE TABLE t (countries bpchar[]); INSERT INTO t VALUES ('{DE,FR}')").await;

@@ -9,7 +9,7 @@ use freshet_sql::access::Readable;
 use freshet_sql::hidden::is_restricted;
 use freshet_sql::lookup::Allowed;
 use freshet_sql::namespace::Reference;
-use freshet_sql::syntax::parse_query;
+use freshet_sql::system::parse_view;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 
 use super::Binder;
@@ -51,7 +51,7 @@ impl Binder<'_> {
         let (query, unlisted_before) = (Arc::new(query), self.unlisted_tables);
         let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
         self.views.push(query.clone());
-        let bound = parse_query(&query.sql)
+        let bound = parse_view(&query)
             .and_then(|query| self.query(&query))
             .map_err(|error| refusal(format_args!("view {name}"), error));
         self.views.pop();

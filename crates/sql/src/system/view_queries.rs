@@ -20,6 +20,7 @@ use sqlparser::ast::{
     Visit, VisitMut, Visitor, VisitorMut,
 };
 
+use super::old_views::parse_view;
 use super::{Kind, SystemTable};
 use crate::namespace::{Reference, SearchPath};
 use crate::plan::each_relation_named_in;
@@ -47,7 +48,7 @@ fn queries(context: &Context) -> SqlResult<Vec<(i64, String)>> {
 }
 
 fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
-    let (mut query, path) = (parse_query(&view.sql)?, SearchPath::of(view.search_path.clone()));
+    let (mut query, path) = (parse_view(view)?, SearchPath::of(view.search_path.clone()));
     let was_meant = |name: &TableName<'_>| {
         super::computed(name).is_some() || view.reads.iter().any(|(read, _)| *read == name.spelled())
     };
@@ -75,7 +76,7 @@ struct Uses {
     bare_names: BTreeSet<String>,
     /// The tables that have `.*` within an expression.
     starred: BTreeSet<String>,
-    /// A `*` or a natural join stands for columns that it does not name.
+    /// A `*`, a natural join or a join's alias stands for columns that it does not name.
     spans_all_columns: bool,
 }
 
@@ -91,6 +92,11 @@ impl Visitor for Uses {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
         let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
         self.spans_all_columns |= select.projection.iter().any(is_star);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<()> {
+        self.spans_all_columns |= matches!(factor, TableFactor::NestedJoin { alias: Some(_), .. });
         ControlFlow::Continue(())
     }
 
@@ -142,7 +148,11 @@ impl Narrowing<'_> {
         let Uses { bare_names, starred, spans_all_columns } = &self.uses;
         let known_as = given_alias.as_ref().map_or(name.table.clone(), |alias| identifier(&alias.name));
         let (earlier, later) = table.columns.split_at(*width);
-        let is_column = earlier.iter().any(|column| column.name == known_as);
+        // A column of any table goes before a table of the same name.
+        let is_column = self.view.reads.iter().any(|(read, width)| {
+            let columns = self.tables.get(&**read).into_iter().flat_map(|table| &table.columns);
+            columns.take(*width).any(|column| column.name == known_as)
+        });
         if starred.contains(&*known_as) || bare_names.contains(&*known_as) && !is_column {
             self.is_exact &= !spans_all_columns && !later.iter().any(|column| bare_names.contains(&column.name));
             return Ok(());

@@ -96,6 +96,13 @@ struct ViewQuery {
     reads: Vec<(String, usize)>,
     is_security_invoker: bool,
     is_security_barrier: bool,
+    /// No part of the stored bytes. It tells the present type where they came from.
+    #[serde(skip_deserializing, default = "yes")]
+    is_of_format_7: bool,
+}
+
+fn yes() -> bool {
+    true
 }
 
 /// The parameter keeps bad bytes from nesting arrays without end.

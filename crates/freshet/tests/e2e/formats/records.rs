@@ -104,7 +104,8 @@ fn every_catalog_row_reads_as_it_did() {
         let text = fs::read_to_string(path).unwrap();
         let (json, rows) = text.split_once('\n').unwrap();
         let read = rows.lines().map(|hex| Table::from_catalog_row(&bytes_of(hex)).unwrap());
-        let tables: Vec<Table> = serde_json::from_str(json).unwrap();
+        let mut tables: Vec<Table> = serde_json::from_str(json).unwrap();
+        tables.iter_mut().flat_map(|table| &mut table.view).for_each(|view| view.is_of_format_7 = version == 7);
         assert_eq!(Vec::from_iter(read), tables, "in version {version}");
         for table in tables {
             assert_eq!(Table::from_catalog_row(&table.to_catalog_row()), Ok(table));

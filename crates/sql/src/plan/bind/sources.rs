@@ -20,7 +20,7 @@ use crate::plan::refuse;
 use crate::plan::simple_query::Named;
 use crate::plan::tree::{Admits, Joined, Query, Slot, Source};
 use crate::scalar::{Expr, TableFunction, Typed, identifier, name_in_schema, set_columns};
-use crate::syntax::parse_query;
+use crate::system::parse_view;
 
 /// In a whole statement. Choosing their order takes time by the square of this.
 const SOURCES_MAX: usize = 48;
@@ -160,7 +160,7 @@ impl QueryBinder<'_> {
 
     /// A view is its query, which sees none of the names around it.
     fn view(&mut self, name: TableName<'static>, query: ViewQuery, alias: Option<&TableAlias>) -> SqlResult<Meaning> {
-        let (text, query) = (parse_query(&query.sql)?, Arc::new(query));
+        let (text, query) = (parse_view(&query)?, Arc::new(query));
         let outer = (take(&mut self.levels), take(&mut self.common_tables), self.within.replace(query.clone()));
         let Block { query: arm, mut items } = self.deeper(0, |binder| binder.settled_query(&text))?;
         (self.levels, self.common_tables, self.within) = outer;

@@ -1,0 +1,98 @@
+//! The built-in primary stores a view as text, which each release binds afresh. Where a later release would
+//! read a name in that text otherwise, this spells out what it meant.
+
+use std::ops::ControlFlow;
+
+use freshet_types::{SqlResult, TableName, ViewQuery};
+use sqlparser::ast::{self, VisitMut, VisitorMut};
+
+use crate::namespace::{Reference, SearchPath};
+use crate::plan::each_relation_named_in;
+use crate::scalar::output_name;
+use crate::syntax::parse_query;
+
+/// A view's query, whose names mean what they meant when it was made.
+pub fn parse_view(view: &ViewQuery) -> SqlResult<ast::Query> {
+    let mut query = parse_query(&view.sql)?;
+    if view.is_of_format_7 {
+        let _ = query.visit(&mut NamesOfFormat7);
+        qualify_tables(&mut query, view);
+    }
+    Ok(query)
+}
+
+/// A system table that is newer than the view would else hide the user's table of that name.
+fn qualify_tables(query: &mut ast::Query, view: &ViewQuery) {
+    let path = SearchPath::of(view.search_path.clone());
+    let was_read = |name: &TableName<'_>| view.reads.iter().any(|(read, _)| *read == name.spelled());
+    each_relation_named_in(query, |name| {
+        let qualify = |it: TableName<'_>| [it.schema, it.table].map(|part| ast::Ident::with_quote('"', part)).to_vec();
+        if let Some(parts) = Reference::of(name).ok().and_then(|it| it.candidates(&path).find(was_read).map(qualify)) {
+            *name = ast::ObjectName::from(parts);
+        }
+    });
+}
+
+/// Gives output columns their names of that time, since another could capture one in ORDER BY or GROUP BY.
+/// Release 0.1.0 took no name from OVERLAPS, or from a subquery unless that was a plain SELECT with no leading `*`.
+struct NamesOfFormat7;
+
+impl VisitorMut for NamesOfFormat7 {
+    type Break = ();
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+        let was_nameless = |expr: &ast::Expr| match expr {
+            ast::Expr::Subquery(query) if !matches!(*query.body, ast::SetExpr::Values(_)) => {
+                let first = query.body.as_select().and_then(|select| select.projection.first());
+                !matches!(first, Some(UnnamedExpr(_) | ExprWithAlias { .. }))
+            }
+            other => matches!(other, ast::Expr::BinaryOp { op: ast::BinaryOperator::Overlaps, .. }),
+        };
+        for item in &mut select.projection {
+            let UnnamedExpr(expr) = item else { continue };
+            let (mut as_it_was, mut differs) = (expr.clone(), false);
+            let _ = ast::visit_expressions_mut(&mut as_it_was, |part| {
+                if was_nameless(part) {
+                    (*part, differs) = (ast::Expr::value(ast::Value::Null), true);
+                }
+                ControlFlow::<()>::Continue(())
+            });
+            if differs {
+                *item =
+                    ExprWithAlias { expr: expr.clone(), alias: ast::Ident::with_quote('"', output_name(&as_it_was)) };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_types::Table;
+
+    use super::*;
+
+    #[test]
+    fn a_view_of_format_7_still_reads_a_table_whose_name_a_system_view_has_taken() {
+        let view = ViewQuery {
+            sql: "SELECT 1 FROM freshet_partitions, pg_class".into(),
+            search_path: vec!["public".into()],
+            reads: vec![(TableName::new("public", "freshet_partitions").spelled().to_string(), 1)],
+            is_of_format_7: true,
+            ..ViewQuery::default()
+        };
+        assert_eq!(parse_view(&view).unwrap().to_string(), r#"SELECT 1 FROM "public"."freshet_partitions", pg_class"#);
+    }
+
+    #[test]
+    fn a_view_of_format_7_still_orders_by_its_tables_column() {
+        let sql = "SELECT (SELECT id FROM a UNION SELECT 1), (SELECT id FROM a) AS b FROM t ORDER BY id";
+        // By `postcard`: the id, the name, three empty lists, the state, and the view with its text.
+        let row = [&[9, 1, b'v', 0, 0, 0, 0, 1, sql.len() as u8], sql.as_bytes(), &[0; 4]].concat();
+        let written_again = Table::from_catalog_row(&row).unwrap().to_catalog_row();
+        let view = Table::from_catalog_row(&written_again).unwrap().view.unwrap();
+        assert_eq!(parse_view(&view).unwrap().to_string(), sql.replace("1),", r#"1) AS "?column?","#));
+        assert_eq!(parse_view(&ViewQuery { is_of_format_7: false, ..view }).unwrap().to_string(), sql);
+    }
+}
