@@ -9,5 +9,4 @@
 - **Fix:** The variable's descriptor names its column. When a value might need rounding, the modifier is taken from the mirror of
   `pg_attribute`. Refusing every such variable would have refused each `%ROWTYPE` with a timestamp.
 - **Test:** `a_variable_has_its_columns_precision`.
-- **Cost:** After a migration, the first such assignment waits for the mirror and reads `pg_attribute` once. An interval that must
-  be cut is `0A000`.
+- **Cost:** After a migration, the first such assignment waits for the mirror and reads `pg_attribute` once.

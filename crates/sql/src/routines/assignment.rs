@@ -1,7 +1,7 @@
 //! Makes a value fit a variable, a field or a result: its type, then its limit, then its domain.
 
 use freshet_types::row::Field;
-use freshet_types::{Declared, Limit, SqlError, SqlResult, Type, Value};
+use freshet_types::{Declared, Interval, Limit, SqlError, SqlResult, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, output};
 use freshet_value::format::{parse_text, type_oid, with_modifier};
@@ -93,12 +93,7 @@ pub fn limited(value: Value, ty: Type, limit: &Limit, context: &Context) -> SqlR
         (Limit::Name, _) => call("name", &[Some(Type::Text)], &[value]),
         (Limit::Char, _) => call("\"char\"", &[Some(Type::Text)], &[value]),
         (&Limit::Modifier(modifier), Value::Interval(interval)) => {
-            // The upper half has a bit for each field: these are second, minute, hour and day.
-            let units =
-                [(12, MICROS_PER_SECOND), (11, 60 * MICROS_PER_SECOND), (10, 3600 * MICROS_PER_SECOND), (3, i64::MAX)];
-            let is_whole =
-                units.iter().any(|(bit, unit)| modifier >> 16 & 1 << bit != 0 && interval.micros % unit == 0);
-            if is_whole { Ok(value) } else { Err(SqlError::unsupported("rounding an interval to its column's fields")) }
+            Ok(Value::Interval(fitted_interval(*interval, modifier)))
         }
         (&Limit::Modifier(modifier), _) => match ty {
             Type::Timestamp | Type::TimestampTz | Type::Time => {
@@ -106,5 +101,23 @@ pub fn limited(value: Value, ty: Type, limit: &Limit, context: &Context) -> SqlR
             }
             _ => convert(value, ty, with_modifier(ty, modifier), &context.locale),
         },
+    }
+}
+
+/// See PostgreSQL's `AdjustIntervalForTypmod`.
+fn fitted_interval(interval: Interval, modifier: i32) -> Interval {
+    // The upper half has a bit for each field, and the lower half is the precision.
+    let [month, day, hour, minute, second] = [1, 3, 10, 11, 12].map(|bit| modifier >> 16 & 1 << bit != 0);
+    let cut = |micros: i64, unit: i64| Interval { micros: micros / unit * unit, ..interval };
+    match () {
+        () if !interval.is_finite() => interval,
+        () if second => {
+            let unit = 10_i64.pow(6_u32.saturating_sub(modifier as u32 & 0xffff));
+            cut(interval.micros.saturating_add(interval.micros.signum() * (unit / 2)), unit)
+        }
+        () if minute => cut(interval.micros, 60 * MICROS_PER_SECOND),
+        () if hour => cut(interval.micros, 3600 * MICROS_PER_SECOND),
+        () if day => Interval { micros: 0, ..interval },
+        () => Interval { months: if month { interval.months } else { interval.months / 12 * 12 }, days: 0, micros: 0 },
     }
 }

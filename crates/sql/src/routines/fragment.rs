@@ -23,7 +23,7 @@ const PLANS_MAX: usize = 4;
 const NESTED_REPORTS_MAX: u32 = 32;
 /// A plan by row may fail on a row that PostgreSQL would not have looked at, so a report gets the
 /// last word. Below this depth it does not, or one error would double the work at every level.
-const RETRY_DEPTH_MAX: u32 = 3;
+pub const RETRY_DEPTH_MAX: u32 = 3;
 
 /// A query whose parameters are a function's variables.
 pub struct Fragment {
@@ -61,6 +61,16 @@ impl Fragment {
             query.limit_clause = Some(ast::LimitClause::LimitOffset { limit, offset: None, limit_by: Vec::new() });
             self.is_stopped = true;
         }
+    }
+
+    /// The same query for only its first row, if it can be stopped there.
+    pub fn first_row(&self) -> Option<Fragment> {
+        let ast::Statement::Query(query) = &self.statement else { return None };
+        let mut query = ast::Query::clone(query);
+        query.limit_clause.take_if(|it| matches!(it, ast::LimitClause::LimitOffset { offset: None, .. }));
+        let mut first = Fragment::new(query, self.origin.clone());
+        first.stop_after(1);
+        first.is_stopped.then_some(first)
     }
 
     /// The type of the first column of a fragment that has no parameters. It is not run.

@@ -51,6 +51,11 @@ pub fn is_polymorphic(oid: u32) -> bool {
     matches!(oid, ANY_ARRAY | ANY_ELEMENT | ANY_NON_ARRAY | ANY_ENUM | ANY_COMPATIBLE..=ANY_COMPATIBLE_NON_ARRAY)
 }
 
+/// Whether the type with this oid stands for any array. A domain over one gives way to its base type.
+pub fn is_polymorphic_array(oid: u32) -> bool {
+    matches!(oid, ANY_ARRAY | ANY_COMPATIBLE_ARRAY)
+}
+
 /// The type of a function that returns nothing. Its one value is the empty text.
 pub fn void() -> Type {
     Type::Opaque(Interned::new(OpaqueType { name: built_in_name(VOID, "void"), ..OpaqueType::default() }))

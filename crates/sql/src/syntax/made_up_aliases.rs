@@ -13,7 +13,9 @@ pub fn check_whole_rows(text: &str) -> SqlResult<()> {
     }
     let words = Vec::from_iter(lexemes(text).filter(|word| !word.trim().is_empty()));
     let is_made_up = |alias: &&str| {
-        alias.trim_end_matches('"').rsplit_once('_').is_some_and(|(_, number)| number.parse::<u32>().is_ok())
+        alias.trim_end_matches('"').rsplit_once('_').is_some_and(|(stem, number)| {
+            number.parse::<u32>().is_ok() && words.iter().any(|word| word.trim_matches('"') == stem.trim_matches('"'))
+        })
     };
     for row in words.windows(3).filter(|it| it[1..] == [".", "*"]).map(|it| it[0]) {
         let lists = (0..words.len()).filter_map(|at| words[at..].strip_prefix(&[row, "("]));

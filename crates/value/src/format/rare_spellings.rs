@@ -15,12 +15,15 @@ pub(super) fn may_be_valid(text: &str, ty: Type, error: &SqlError) -> bool {
     match ty {
         Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Uuid | Type::Enum(_) | Type::Bytea => false,
         // Older versions read an exponent with `strtol`, which skips blanks.
-        Type::Numeric(_) => has_digit && text.contains("e "),
+        Type::Numeric(_) => text.split_once("e ").is_some_and(|(digits, _)| digits.trim().parse::<f64>().is_ok()),
         // These are left to `strtod`.
-        Type::Float4 | Type::Float8 => text.contains("0x") || text.contains("nan("),
+        Type::Float4 | Type::Float8 => {
+            ["0x", "nan("].iter().any(|start| text.trim_start().trim_start_matches(['+', '-']).starts_with(start))
+        }
         Type::Date | Type::Timestamp | Type::TimestampTz | Type::Time => {
             error.state != SqlState::DATETIME_FIELD_OVERFLOW
-                && (has_digit || TIME_WORDS.iter().any(|word| text.contains(word)))
+                && (has_digit
+                    || text.split(|it: char| !it.is_ascii_alphabetic()).any(|word| TIME_WORDS.contains(&word)))
         }
         Type::Inet | Type::Cidr => {
             let is_plain = |part: &str| part.parse::<u32>().is_ok_and(|number| number.to_string() == part);

@@ -20,7 +20,7 @@ use super::tree::{
 use crate::error::syntax_error;
 use crate::memory::Tally;
 use crate::routines::descriptor::Descriptor;
-use crate::routines::fragment::{Fragment, Rows, charge};
+use crate::routines::fragment::{Fragment, RETRY_DEPTH_MAX, Rows, charge};
 use crate::routines::origin::Origin;
 use crate::routines::output::Output;
 use crate::routines::sql_body::parse_read;
@@ -51,9 +51,11 @@ struct Call<'a, 'o> {
     variables: Variables<'a>,
     output: &'a mut Output<'o>,
     row_count: usize,
+    /// How many of the blocks that are running have handlers.
+    guarded_blocks: usize,
     /// The errors whose handlers are running, innermost last.
     handled: Vec<SqlError>,
-    /// The variables `SQLERRM` whose words may not be the source's. Only a `RAISE` may read them.
+    /// The variables with a message whose words may not be the source's. Only a `RAISE` may read them.
     reworded: Vec<usize>,
     /// While a `RAISE` makes its message, whether it has read one of those.
     raise_is_reworded: Cell<Option<bool>>,
@@ -85,7 +87,17 @@ pub fn run(
     }
     variables.declare_as(routine.parameters.len(), whole.clone(), Value::Null)?;
     let (handled, reworded, raise_is_reworded) = Default::default();
-    let mut call = Call { routine, context, variables, output, row_count: 0, handled, reworded, raise_is_reworded };
+    let mut call = Call {
+        routine,
+        context,
+        variables,
+        output,
+        row_count: 0,
+        guarded_blocks: 0,
+        handled,
+        reworded,
+        raise_is_reworded,
+    };
     call.set_found(false)?;
     match call.block(&function.body)? {
         Flow::Return => Ok(()),
@@ -104,7 +116,11 @@ fn null_not_allowed(message: &str) -> SqlError {
 impl Call<'_, '_> {
     fn block<'t>(&mut self, block: &'t Block) -> SqlResult<Flow<'t>> {
         block.declarations.iter().try_for_each(|declaration| self.declare(declaration))?;
-        let flow = self.statements(&block.body).or_else(|error| self.handle(block, error))?;
+        let guarded = usize::from(!block.handlers.is_empty());
+        self.guarded_blocks += guarded;
+        let flow = self.statements(&block.body);
+        self.guarded_blocks -= guarded;
+        let flow = flow.or_else(|error| self.handle(block, error))?;
         let is_own = matches!(flow, Flow::Leave { label: Some(label), .. } if Some(label) == block.label.as_deref());
         Ok(if is_own { Flow::Next } else { flow })
     }
@@ -121,12 +137,11 @@ impl Call<'_, '_> {
         for (variable, text) in handler.variables.into_iter().zip([error.state.code(), &error.message]) {
             self.variables.declare(variable, Some(Datum::plain(Type::Text, Value::Text(text.to_owned()))))?;
         }
-        let outer_reworded = self.reworded.len();
         self.reworded.extend((!conditions::has_sources_words(&error)).then_some(handler.variables[1]));
         self.handled.push(error);
         let flow = self.statements(&handler.body);
         self.handled.pop();
-        self.reworded.truncate(outer_reworded);
+        self.reworded.retain(|&variable| variable != handler.variables[1]);
         flow
     }
 
@@ -208,7 +223,12 @@ impl Call<'_, '_> {
                 return Err(SqlError { cause: ErrorCause::Raised, ..error });
             }
             Statement::Diagnostics(items) => {
-                items.iter().try_for_each(|(target, item)| self.variables.assign(target, self.diagnostic(item)?))?;
+                for (target, item) in items {
+                    self.variables.assign(target, self.diagnostic(item)?)?;
+                    if item == "message_text" && !conditions::has_sources_words(self.handled_error()?) {
+                        self.note_reworded(target.variable)?;
+                    }
+                }
             }
             Statement::Null => {}
             Statement::Refused(error) => return Err(error.clone()),
@@ -341,8 +361,23 @@ impl Call<'_, '_> {
         })
     }
 
+    /// Whether a query is known to have `error` before it gives any row.
+    fn fails_at_once(&self, source: &Source, error: &SqlError) -> bool {
+        let Source::Static(query @ Query { fragment: Ok(fragment), .. }) = source else { return false };
+        // Deeper calls do not ask, or one error would double the work at every level.
+        let first = (self.context.frame.depth <= RETRY_DEPTH_MAX).then(|| fragment.first_row()).flatten();
+        first.is_some_and(|first| self.rows_by(&first, query, 1).is_err_and(|again| again == *error))
+    }
+
     fn give_rows(&mut self, source: &Source) -> SqlResult<()> {
-        let mut answer = self.rows_ahead(source)?;
+        // On the source, a handler of this call would keep the rows that came before the error.
+        let may_lose_rows = |error: &SqlError| {
+            self.guarded_blocks > 0
+                && conditions::may_be_caught(error, self.context)
+                && !self.fails_at_once(source, error)
+        };
+        let mut answer =
+            self.rows_of(source, usize::MAX).map_err(|it| if may_lose_rows(&it) { it.in_doubt() } else { it })?;
         let wanted = self.output.returned.columns.iter().map(|column| type_oid(column.of.ty));
         if !answer.types().map(|it| type_oid(it.ty)).eq(wanted) {
             return Err(SqlError::new(
@@ -414,7 +449,7 @@ impl Call<'_, '_> {
         let is_own = error.cause == ErrorCause::Raised;
         let text = match item {
             "returned_sqlstate" => error.state.code(),
-            "message_text" if conditions::has_sources_words(error) => &error.message,
+            "message_text" => &error.message,
             "pg_exception_detail" if is_own => error.detail.as_deref().unwrap_or_default(),
             "pg_exception_hint" if is_own => error.hint.as_deref().unwrap_or_default(),
             _ => return Err(SqlError::unsupported(format_args!("GET DIAGNOSTICS of {item}"))),
@@ -424,12 +459,28 @@ impl Call<'_, '_> {
 
     fn rows(&self, query: &Query, rows_max: usize) -> SqlResult<Rows> {
         let fragment = query.fragment.as_ref().map_err(|error| self.lacking(error))?;
+        self.rows_by(fragment, query, rows_max)
+    }
+
+    /// Runs `fragment` with the parameters of `query`.
+    fn rows_by(&self, fragment: &Fragment, query: &Query, rows_max: usize) -> SqlResult<Rows> {
         self.check_words(query)?;
         let parameters = query.parameters.iter().zip(&query.is_for_json).map(|(place, &is_for_json)| {
             if is_for_json { self.variables.read_for_json(place) } else { self.variables.read(place) }
         });
         let (types, values): (Vec<_>, Vec<_>) = parameters.collect::<SqlResult<_>>()?;
         fragment.run(&types, &values, rows_max, self.context)
+    }
+
+    /// Notes that a variable has been given a message in a replica's own words.
+    fn note_reworded(&mut self, variable: usize) -> SqlResult<()> {
+        if self.routine.parameters.get(variable).is_some_and(|parameter| parameter.is_output()) {
+            return Err(SqlError::unsupported("returning a message that the source may word differently"));
+        }
+        if !self.reworded.contains(&variable) {
+            self.reworded.push(variable);
+        }
+        Ok(())
     }
 
     /// Fails if the answer could come to depend on the words of an error that are only a replica's.

@@ -8,7 +8,7 @@ use freshet_value::format::{source_name, type_name};
 use sqlparser::ast::{self, Ident};
 
 use super::{Binder, Typed};
-use crate::routines::{Descriptor, Member, members_of};
+use crate::routines::{Descriptor, Member, composite_type, members_of};
 use crate::scalar::Expr;
 
 impl Binder<'_> {
@@ -42,16 +42,17 @@ impl Binder<'_> {
     /// `ROW(…)::ty`.
     pub(super) fn cast_of_row(&mut self, fields: &[&ast::Expr], ty: Type) -> SqlResult<Typed> {
         let cannot = || SqlError::new(SqlState::CANNOT_COERCE, format!("cannot cast type record to {}", type_name(ty)));
-        let wanted = members_of(ty).filter(|wanted| wanted.len() == fields.len()).ok_or_else(cannot)?;
+        let mut wanted = members_of(ty).filter(|wanted| wanted.len() == fields.len()).ok_or_else(cannot)?;
         let mut values = Vec::new();
-        for (field, Member { of, .. }) in fields.iter().zip(wanted) {
+        for (field, Member { of, .. }) in fields.iter().zip(&mut wanted) {
             let value = self.bind(field)?;
-            if of.facts.declared != Declared::Base && of.facts.declared != value.declared {
-                return Err(SqlError::unsupported("a cast to a row that has a field of a domain"));
+            // Such a field is held to its domain once the row is assigned or returned.
+            if of.facts.declared != value.declared {
+                of.facts.declared = Declared::Base;
             }
             values.push(Typed::new(self.coerce(value, of.ty, Coercion::Explicit)?, of.ty));
         }
-        self.composite(values, ty)
+        self.composite(values, source_name(ty).map_or(ty, |name| composite_type(name.clone(), &wanted)))
     }
 
     /// `(row).name`.

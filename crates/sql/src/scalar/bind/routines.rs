@@ -18,8 +18,8 @@ use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
     Argument, Caller, Choice, Descriptor, Member, Origin, Returned, RoutineCall, RoutineUse, Shape, Types, candidates,
-    choose, choose_beside_built_in, is_polymorphic, is_printed_alike, may_reach_further, members_of, names_built_in,
-    parse_expression, record_type, row_tables,
+    choose, choose_beside_built_in, is_polymorphic, is_polymorphic_array, is_printed_alike, may_reach_further,
+    members_of, names_built_in, parse_expression, record_type, row_tables,
 };
 use crate::scalar::{Expr, Volatility, identifier};
 use crate::syntax::SPREAD_ARGUMENT;
@@ -169,7 +169,8 @@ impl<'a> Binder<'a> {
         let Returned { mut columns, is_row, .. } = call.returned.clone();
         // A row's fields have collations of their own.
         if !is_row && columns[0].of.facts.collation.is_none() && is_collatable(columns[0].of.ty) {
-            columns[0].of.facts.collation = Some(call.collation.name()?.into());
+            // A conflict is an error only where the collation is needed, and so is a name that none has.
+            columns[0].of.facts.collation = Some(call.collation.name().unwrap_or("of two that conflict").into());
         }
         Ok(TableFunction { rows: node(call, arguments), columns, is_row })
     }
@@ -511,10 +512,11 @@ fn declared_row(routine: &Routine) -> Declared {
 /// What the source takes the polymorphic type with this oid for, given a call's inputs.
 fn declared_polymorphic(routine: &Routine, oid: u32, inputs: &[Typed]) -> Declared {
     let polymorphic = || routine.inputs().zip(inputs).filter(|(parameter, _)| is_polymorphic(parameter.type_oid));
-    let all = polymorphic().map(|(_, input)| input.declared);
-    let is_same_scalar =
-        |(it, input): (&Parameter, &Typed)| it.type_oid == oid && input.ty.and_then(element_type).is_none();
-    if polymorphic().all(is_same_scalar) { Declared::common(all) } else { Declared::through_array(all) }
+    let all = polymorphic().map(|(it, input)| match input.declared {
+        Declared::Domain(_) if is_polymorphic_array(it.type_oid) => Declared::Base,
+        declared => declared,
+    });
+    if polymorphic().all(|(it, _)| it.type_oid == oid) { Declared::common(all) } else { Declared::through_array(all) }
 }
 
 /// A row is held as it prints for the caller, and a body in SQL would take that text as it is.

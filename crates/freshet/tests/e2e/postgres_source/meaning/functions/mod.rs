@@ -4,6 +4,7 @@ mod bound_names;
 mod bounds;
 mod declared_types;
 mod effects;
+mod everyday_forms;
 mod handlers;
 mod hidden_values;
 mod kept_plans;

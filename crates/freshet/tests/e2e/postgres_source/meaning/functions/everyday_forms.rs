@@ -1,0 +1,67 @@
+//! Everyday forms that lie close to a refused one are answered.
+
+use super::Login;
+use crate::harness::{Shows, expect_failure};
+use crate::postgres_source::Trio;
+
+async fn assert_answered(schema: &str, queries: &[&str]) {
+    let trio = Trio::start(&format!("CREATE ROLE web LOGIN IN ROLE pg_read_all_data; {schema}")).await;
+    Login { trio: &trio, user: "web" }.assert_alike(queries, &[]).await;
+}
+
+#[tokio::test]
+async fn an_error_that_the_source_has_too_is_caught_or_keeps_its_code() {
+    let schema = "
+        CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE t (id int PRIMARY KEY, m mood); INSERT INTO t VALUES (1);
+        CREATE FUNCTION find(x text) RETURNS SETOF int LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN RETURN QUERY SELECT id FROM t WHERE id = x::int; END';
+        CREATE FUNCTION mine() RETURNS SETOF int LANGUAGE plpgsql AS $$
+            BEGIN RETURN QUERY SELECT id FROM t WHERE id = current_setting('app.id')::int; EXCEPTION WHEN OTHERS THEN END $$;
+        CREATE FUNCTION parse(x text, ty text) RETURNS bool LANGUAGE plpgsql AS $$
+            DECLARE m text;
+            BEGIN EXECUTE 'SELECT $1::' || ty USING x; RETURN true;
+            EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS m = MESSAGE_TEXT; RAISE NOTICE '%', m; RETURN false; END $$";
+    let queries = [
+        "SELECT * FROM find('abc')",
+        "SELECT * FROM mine()",
+        "SELECT parse('abc', 'mood')",
+        "SELECT parse('unknown', 'date'), parse('price 5', 'numeric'), parse('10x20', 'float8')",
+    ];
+    assert_answered(schema, &queries).await;
+}
+
+#[tokio::test]
+async fn values_of_ordinary_types_pass_through_functions_and_views() {
+    let schema = r#"
+        CREATE DOMAIN tags AS text[]; CREATE DOMAIN email AS text CHECK (VALUE ~ '@'); CREATE TYPE contact AS (id int, mail email);
+        CREATE TABLE t (name text COLLATE "und-x-icu" PRIMARY KEY, code text COLLATE "C", a tags, took interval(1), term interval year);
+        INSERT INTO t VALUES ('a', 'B', '{a}', '1.5 s', '1 year');
+        CREATE FUNCTION later() RETURNS SETOF t LANGUAGE sql AS $$SELECT name, code, a, took * -1.11, term * 1.6 FROM t$$;
+        CREATE FUNCTION both_of(a text, b text) RETURNS SETOF text LANGUAGE sql AS 'SELECT a UNION ALL SELECT b';
+        CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN a; END';
+        CREATE FUNCTION more(a anyarray) RETURNS anyarray LANGUAGE plpgsql AS $$BEGIN RETURN a || 'z'::text; END$$;
+        CREATE FUNCTION made(text) RETURNS contact LANGUAGE plpgsql AS 'BEGIN RETURN (1, $1)::contact; END';
+        CREATE VIEW report AS WITH s (id, sales_2024) AS (SELECT 1, 2) SELECT row_to_json(s) FROM s"#;
+    let queries = [
+        "SELECT * FROM later()",
+        "SELECT both_of(name, code) FROM t",
+        "SELECT same(a), more(a) FROM t",
+        "SELECT * FROM made('a@x')",
+        "SELECT * FROM made('a')",
+        "TABLE report",
+    ];
+    assert_answered(schema, &queries).await;
+}
+
+#[tokio::test]
+async fn a_variable_takes_a_domain_over_citext() {
+    let trio = Trio::start(
+        "CREATE EXTENSION citext; CREATE DOMAIN email AS citext CHECK (VALUE ~* '^.+@.+$');
+         CREATE TABLE users (id int PRIMARY KEY, mail email);
+         CREATE FUNCTION tidy(x text) RETURNS text LANGUAGE plpgsql AS 'DECLARE v users.mail%TYPE := trim(x); BEGIN RETURN v; END'",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let promise = login.assert_alike(&["SELECT tidy(' a@x')"], &[]);
+    expect_failure("variable-of-a-citext-domain-is-refused", Shows::Saying("0A000"), promise).await;
+}
