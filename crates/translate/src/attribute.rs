@@ -49,6 +49,12 @@ impl Attribute {
         self.is_excluded || self.unreadable_type.is_some()
     }
 
+    /// Whether the types within the column have kept their fields, and their labels' names.
+    pub(crate) fn prints_as(&self, later: &Attribute) -> bool {
+        let version_of = |it: &SourceType| later.types.iter().find(|later| later.name.oid == it.name.oid);
+        self.types.iter().all(|it| version_of(it).is_none_or(|later| it.prints_as(later)))
+    }
+
     /// The column's type on a replica.
     pub fn ty(&self) -> Type {
         column_type(self.type_oid, self.type_modifier, &self.types)

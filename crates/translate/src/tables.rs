@@ -650,7 +650,9 @@ fn adopt(table: &mut Replicated, schema: TableSchema, feeders_doubt: Option<Stri
     }
     table.missing.retain(|&number, _| after.column(number).is_some());
     let (old_labels, new_labels) = (labels(&before), labels(after));
-    if new_labels.difference(&old_labels).any(|(_, name)| table.former_labels.contains(name)) {
+    // The physical WAL has labels' oids. Only `pgoutput` and copies have their names.
+    let goes_by_names = after.storage.is_none() || table.rows != Rows::Current;
+    if goes_by_names && new_labels.difference(&old_labels).any(|(_, name)| table.former_labels.contains(name)) {
         return Some("the name of an enum's label has passed to another".into());
     }
     table.former_labels.extend(old_labels.difference(&new_labels).map(|(_, name)| name.clone()));

@@ -14,7 +14,7 @@ use tracing::{info, warn};
 
 use super::joining::{Circumstances, Joining, Step};
 use super::{Session, SessionStatus};
-use crate::catalog::texts;
+use crate::catalog::{SNAPSHOT, texts};
 use crate::connection::{Connection, wal};
 use crate::slot::Slot;
 use crate::walsender::gatherer::Gatherer;
@@ -84,6 +84,12 @@ impl WalFeed {
         }
         let mut reader = WalReader::new(wal::format(sql).await?, position, needed_from, backlog_start);
         reader.resume(resumed);
+        // A standby's snapshots do not list the open transactions.
+        if reader.has_backlog()
+            && let Some(snapshot) = sql.ask(&format!("SELECT {SNAPSHOT} WHERE NOT pg_is_in_recovery()")).await?
+        {
+            reader.narrow_backlog(snapshot, wal::inserted(sql).await?);
+        }
         let circumstances = Circumstances { timeline: slot.timeline, currency: currency.into() };
         let sender = slot.start_physical(reader.live_from()).await?;
         Ok((

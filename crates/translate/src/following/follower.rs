@@ -113,6 +113,11 @@ impl Follower {
         Some((self.transactions.version_of(top)?, self.transactions.view_of(top)?))
     }
 
+    /// Whether a column's stored default is known only as a text that is no longer right.
+    pub(crate) fn has_outdated_defaults(&self) -> bool {
+        !self.view().with_outdated_defaults().is_empty()
+    }
+
     /// Whether [`Follower::view_of`] is `Some` for any transaction.
     pub fn has_open_changes(&self) -> bool {
         self.transactions.has_open_changes()

@@ -53,7 +53,8 @@ impl Meanings {
                 new.relkind == b'v' || is_renamed && is_used(&new.oid)
             }
             (Some(Row::PgAttribute(old)), Some(Row::PgAttribute(new))) => {
-                old.attname != new.attname && is_used(&new.attrelid)
+                let [old_type, new_type] = [old, new].map(|it| (it.atttypid, it.atttypmod, it.attcollation));
+                (old.attname != new.attname || old_type != new_type) && is_used(&new.attrelid)
             }
             (Some(Row::PgType(old)), Some(Row::PgType(new))) => {
                 // A function is described by its arguments' types, which no view need use itself.

@@ -8,7 +8,7 @@ use freshet_types::Type;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::schema::{Attribute, TableSchema};
-use crate::types::{SourceType, enum_of};
+use crate::types::enum_of;
 
 /// Why rows that were right for the table `before` may be wrong `after`, if they may.
 pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
@@ -99,9 +99,7 @@ fn column_doubt(before: &TableSchema, column: &Attribute, is_rewritten: bool) ->
 /// passed from one label to another. Renames in several transactions could hide that, as could one that was undone.
 fn keeps_meaning(old: &Attribute, new: &Attribute) -> bool {
     let Some((before, after)) = enum_of(old.ty()).zip(enum_of(new.ty())) else {
-        let later = |it: &SourceType| new.types.iter().find(|later| later.name.oid == it.name.oid);
-        return old.type_parts.iter().all(|part| new.type_parts.contains(part))
-            && old.types.iter().all(|it| later(it).is_none_or(|later| it.prints_as(later)));
+        return old.type_parts.iter().all(|part| new.type_parts.contains(part)) && old.prints_as(new);
     };
     let old_writers: FxHashMap<_, _> = old.type_parts.iter().map(|(name, writer)| (name, writer)).collect();
     let rewritten = new.type_parts.iter().filter(|part| old_writers.get(&part.0).is_some_and(|&old| *old != part.1));

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_pgwal::Error;
-use freshet_pgwal::event::{Ending, Event, invalidated_by_command};
+use freshet_pgwal::event::{Edit, Ending, Event, invalidated_by_command};
 use freshet_pgwal::pages::Pages;
 use freshet_pgwal::record::{File, Record};
 use freshet_types::{CommitRecord, Lsn, Malformed};
@@ -19,9 +19,9 @@ use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
 use crate::{Interruption, Result};
-use crate::{Rows, Sequencer, Translator, failover};
+use crate::{Rows, Sequencer, SourceSnapshot, Translator, failover};
 
-/// Files with lower numbers are catalogs.
+/// Files with lower numbers are catalogs, or tables that `postgres --single` has made after `initdb`.
 const FIRST_OWN_FILE: u32 = 16384;
 
 pub(super) struct Cursor {
@@ -35,6 +35,8 @@ pub(super) struct Cursor {
     pages: Pages,
     database: Oid,
     scope: Scope,
+    /// The transactions that have ended for this snapshot are [passed over](Cursor::pass_over).
+    past: Option<SourceSnapshot>,
     readers: RowReaders,
     /// The commits before this have been dealt with, by an earlier session or by the other cursor.
     commits_from: Lsn,
@@ -107,6 +109,7 @@ impl Cursor {
             pages,
             database,
             scope,
+            past: None,
             readers: RowReaders::new(format.version),
             commits_from: Lsn::MAX,
             awaited,
@@ -124,6 +127,15 @@ impl Cursor {
 
     pub fn commit_from(&mut self, lsn: Lsn) {
         self.commits_from = lsn;
+    }
+
+    /// Drops the transactions that have ended for this snapshot. None of them may have a new commit.
+    pub fn pass_over(&mut self, snapshot: SourceSnapshot, translator: &mut Translator) {
+        let ended = self.open.iter().map(|(xid, _)| xid).filter(|&xid| translator.has_ended_by(&snapshot, xid));
+        for xid in Vec::from_iter(ended) {
+            self.open.discard(xid, translator);
+        }
+        self.past = Some(snapshot);
     }
 
     pub fn has_found_last_commit(&self) -> bool {
@@ -239,7 +251,19 @@ impl Cursor {
             translator.note_subtransaction(top_xid, record.xid, record.start);
         }
         let is_new = record.start >= self.commits_from;
-        let is_ours = |file: File| file.database == self.database && file.number >= FIRST_OWN_FILE;
+        let mut is_ours = |file: File, log: &Sequencer| {
+            file.database == self.database
+                && (file.number >= FIRST_OWN_FILE
+                    || self.readers.table_in((file.tablespace, file.number), log).is_some())
+        };
+        let is_of_our_file = match event {
+            // No catalog logs its chunks for decoding.
+            Some(Event::Edit(file, Edit::InsertChunk(_), _)) => file.database == self.database,
+            Some(Event::Edit(file, ..) | Event::FileCreated(file) | Event::PagesWritten(file)) => {
+                is_ours(file, &translator.log)
+            }
+            _ => false,
+        };
         if let Some(oids) = invalidated_by_command(&record, self.database) {
             self.open.note_invalidations(record.xid, record.start, oids, &translator.log)?;
         }
@@ -264,17 +288,18 @@ impl Cursor {
         let Some(event) = event else { return Ok(None) };
         if let Event::PagesWritten(file) = event
             && is_new
-            && is_ours(file)
+            && is_of_our_file
             && matches!(self.scope, Scope::All | Scope::After(_))
         {
             check_pages(&record, file, &mut self.readers, translator)?;
         }
         match event {
-            Event::Edit(file, ..) | Event::FileCreated(file) | Event::PagesWritten(file) if !is_ours(file) => {}
+            Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) if !is_of_our_file => {}
             Event::Truncated(database, _) if database != self.database => {}
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) | Event::Truncated(..) => {
                 let top = self.open.top_of(record.xid)?;
-                if record.xid != 0 && self.scope.has(top) {
+                let is_past = self.past.as_ref().is_some_and(|snapshot| translator.has_ended_by(snapshot, top));
+                if record.xid != 0 && self.scope.has(top) && !is_past {
                     let mut catalog =
                         self.feeder.as_deref().filter(|it| it.is_feeding()).map(|feeder| SeenBy { feeder, top });
                     let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
@@ -357,7 +382,11 @@ fn follow(
     match event {
         Some(Event::Commit(ending)) => {
             follower.drop_files(ending.dropped_files());
-            return feeder.commit(ending.xid, translator.log.catalog());
+            let migration = feeder.commit(ending.xid, translator.log.catalog())?;
+            if migration.is_some() && feeder.follower.has_outdated_defaults() {
+                return Err(Interruption::Reconnect("a column's default now prints otherwise".into()));
+            }
+            return Ok(migration);
         }
         Some(Event::Abort(ending)) => {
             follower.drop_files(ending.dropped_files());

@@ -57,7 +57,7 @@ pub use resuming::{Resumed, ResumingJobs};
 
 use super::Translator;
 use super::pgoutput::{Message, Oid, SourceXid};
-use super::snapshot::precedes;
+use super::snapshot::{SourceSnapshot, precedes};
 use crate::following::{Feeder, Follower};
 use crate::{Interruption, Result};
 
@@ -102,6 +102,8 @@ pub struct WalReader {
     is_live_held: bool,
     /// How a session could start, once the source position has passed this place.
     next_restart: Option<(Lsn, Restart)>,
+    /// See [`WalReader::narrow_backlog`].
+    ended_by: Option<(Lsn, SourceSnapshot)>,
 }
 
 impl WalReader {
@@ -128,7 +130,16 @@ impl WalReader {
         let mut live = Cursor::new(format, live_from, old.map_or(Scope::All, |(.., xid)| Scope::After(xid)));
         live.resume_after(position.last_commit);
         let backlog = old.map(|(from, _, xid)| Cursor::new(format, from, Scope::Through(xid)));
-        WalReader { format, is_joining: false, live, backlog, live_from, is_live_held: false, next_restart: None }
+        WalReader {
+            format,
+            is_joining: false,
+            live,
+            backlog,
+            live_from,
+            is_live_held: false,
+            next_restart: None,
+            ended_by: None,
+        }
     }
 
     /// Takes up these jobs, if there are any, and leaves bookmarks from now on. Call this before reading.
@@ -138,6 +149,22 @@ impl WalReader {
             cursor.open.resume(xid, open, place.read_through);
         }
         self.live.bookmarker = Some(Bookmarker::new(server_start));
+    }
+
+    /// Spares the backlog the transactions that have ended for a primary's snapshot, and so before `lsn`.
+    /// Only once the live cursor has come there is it known that none of them has a new commit. So the
+    /// backlog waits for that, unless a commit waits for the backlog.
+    pub fn narrow_backlog(&mut self, snapshot: SourceSnapshot, lsn: Lsn) {
+        self.ended_by = Some((lsn, snapshot));
+    }
+
+    fn pass_over_ended(&mut self, translator: &mut Translator) {
+        let (end, is_held) = (self.live.end(), self.is_live_held);
+        if let Some(backlog) = self.backlog.as_mut().filter(|backlog| !backlog.is_amid_rows())
+            && let Some((_, snapshot)) = self.ended_by.take_if(|(lsn, _)| *lsn < end || *lsn == end && !is_held)
+        {
+            backlog.pass_over(snapshot, translator);
+        }
     }
 
     pub fn live_from(&self) -> Lsn {
@@ -150,7 +177,7 @@ impl WalReader {
 
     /// The backlog's cursor must stop at the end of a record that the other has read, so that one must have begun.
     pub fn takes_backlog(&self) -> bool {
-        self.has_backlog() && self.live.end() > self.live_from
+        self.has_backlog() && self.live.end() > self.live_from && (self.ended_by.is_none() || self.is_live_held)
     }
 
     /// Begins to follow the catalog. If the redo point has gone by, there is then a backlog, whose bytes must come from there.
@@ -196,7 +223,7 @@ impl WalReader {
                     Stop::Room => return Ok(WalNeed::Room),
                     Stop::Limit => {
                         self.live.take_over(self.backlog.take().expect("it has just been read"), translator)?;
-                        self.is_live_held = false;
+                        (self.is_live_held, self.ended_by) = (false, None);
                     }
                     _ if self.is_live_held => return Ok(WalNeed::Bytes(WalLane::Backlog)),
                     _ => {}
@@ -212,10 +239,12 @@ impl WalReader {
                 Stop::OthersCommit(start) => {
                     self.backlog.as_mut().expect("only that narrows the scope").commit_from(start);
                     self.is_live_held = true;
+                    self.pass_over_ended(translator);
                 }
                 Stop::Bytes | Stop::Limit => break,
             }
         }
+        self.pass_over_ended(translator);
         translator.take(&Message::Keepalive(self.live.end()))?;
         if self.backlog.is_none() && self.live.has_found_last_commit() {
             self.move_restart(translator);
@@ -259,6 +288,12 @@ impl WalReader {
 }
 
 impl Translator {
+    /// Whether a primary's snapshot proves that a transaction has ended. It lists no savepoint, and one
+    /// that is older than the slot is taken for a transaction.
+    fn has_ended_by(&self, snapshot: &SourceSnapshot, xid: SourceXid) -> bool {
+        snapshot.has_ended(xid) && !self.may_predate_slot(xid)
+    }
+
     /// Whether the transaction may have logged something before the slot was made.
     fn may_predate_slot(&self, xid: SourceXid) -> bool {
         self.first_whole_xid().is_some_and(|first| precedes(xid, first))

@@ -411,7 +411,8 @@ impl OpenTransactions {
         Some(open)
     }
 
-    fn discard(&mut self, xid: SourceXid, translator: &mut Translator) {
+    /// Forgets a transaction, and has replicas drop what they have of it.
+    pub fn discard(&mut self, xid: SourceXid, translator: &mut Translator) {
         if self.end(xid).is_some_and(|open| open.is_streamed) {
             translator.abort_whole(xid);
         }

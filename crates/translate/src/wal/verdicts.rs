@@ -22,6 +22,7 @@ use crate::pgoutput::{Oid, SourceXid};
 use crate::polling::proof::doubt_of_values;
 use crate::schema::{Attribute, TableSchema};
 use crate::tables::table_mut;
+use crate::types::enum_of;
 use crate::{NewRows, Object, RowsAfter, Sequencer, Tables};
 
 /// Gives its verdict to each table of a change that lies in the committing transaction `xid`. A
@@ -143,8 +144,20 @@ fn check_fit(earlier: &TableSchema, later: &TableSchema, is_moved: bool) -> Resu
         Err(format!("it has been rewritten with the default of its column {}", column.name))
     } else {
         // Unlike a rewrite of an unknown kind, a move changes no value.
-        doubt_of_values(earlier, later, false).map_or(Ok(()), Err)
+        doubt_of_values(&renumbered(earlier, later), later, false).map_or(Ok(()), Err)
     }
+}
+
+/// The earlier schema, with the later rows of each enum that has kept all its labels' names. To make
+/// room for a new label, PostgreSQL may write them all. Only between two readings could that hide a rename.
+fn renumbered(earlier: &TableSchema, later: &TableSchema) -> TableSchema {
+    let mut schema = earlier.clone();
+    schema.edit_all_columns(|old| {
+        if let Some(new) = later.column(old.number).filter(|new| enum_of(old.ty()).is_some() && old.prints_as(new)) {
+            old.type_parts = new.type_parts.clone();
+        }
+    });
+    schema
 }
 
 /// A table that is to get the rows which the committing transaction has brought.

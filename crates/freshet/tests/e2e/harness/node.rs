@@ -236,6 +236,9 @@ impl Drop for Node {
             let lines: Vec<&str> = log.lines().collect();
             let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
             eprintln!("---- log of the {} at {} ----\n{last}", self.role, self.http_address);
+        } else if self.role == Role::Decoder {
+            // The copy that follows would hide the bug from the test.
+            assert_eq!(self.log().lines().find(|line| line.contains("was not sent as the WAL has it")), None);
         }
     }
 }

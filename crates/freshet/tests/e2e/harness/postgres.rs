@@ -165,6 +165,16 @@ impl Postgres {
         wait_for("the standby to catch up", async || sql(&standby, &query).await.pop()).await;
     }
 
+    /// Restarts the server around `postgres --single`, which runs a statement on each line.
+    pub async fn run_alone(&mut self, statements: &str) {
+        self.stop().await;
+        self.install("statements", format!("{statements}\n").as_bytes());
+        let (mut single, input) =
+            (program(&self.programs.join("postgres"), self.directory.path()), self.data.join("statements"));
+        output_of(single.args(["--single", "-D"]).arg(&self.data).arg("postgres").stdin(File::open(input).unwrap()));
+        self.restart().await;
+    }
+
     /// A clean shutdown, in which standbys are sent all the WAL.
     pub async fn stop(&mut self) {
         let process = self.process.as_mut().expect("it is running");

@@ -1,7 +1,7 @@
 //! A table's rows are right whatever is done around their load, and whatever the source holds for their key.
 
 use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Postgres, freshet, output_of, sql};
+use crate::harness::{Node, Postgres, Shows, expect_failure, freshet, output_of, sql, wait_for};
 
 impl Trio {
     /// Gives the source the tablespace `cold`.
@@ -73,9 +73,11 @@ async fn an_index_that_is_switched_off_for_a_load_is_no_key() {
 async fn a_move_continues_the_file_that_the_table_had_just_before() {
     let trio = Trio::following(&format!("{ORDERS} INSERT INTO orders SELECT generate_series(1, 100)")).await;
     trio.create_tablespace().await;
+    trio.assert_returns("orders").await;
     trio.run(
         "BEGIN; ALTER TABLE orders SET UNLOGGED; TRUNCATE orders; ALTER TABLE orders SET LOGGED;
-         SAVEPOINT load; INSERT INTO orders VALUES (1); ROLLBACK TO load; ALTER TABLE orders SET TABLESPACE cold; COMMIT",
+         SAVEPOINT load; INSERT INTO orders VALUES (1); ROLLBACK TO load; RELEASE load;
+         ALTER TABLE orders SET TABLESPACE cold; COMMIT",
     )
     .await;
     trio.assert_returns("orders").await;
@@ -109,8 +111,53 @@ async fn a_load_is_not_read_with_the_schema_of_a_later_rewrite() {
     ])
     .await;
     trio.catch_up(&trio.replica).await;
-    crate::harness::wait_for("the copy", async || (trio.copies_of("people") > 0).then_some(())).await;
+    wait_for("the copy", async || (trio.copies_of("people") > 0).then_some(())).await;
     assert_eq!(trio.read("SELECT count(*), min(pad) FROM people").await, ["20000|abc"]);
     let stream = output_of(freshet().args(["inspect", "--rows"]).arg(&trio.decoder.data));
     assert!(stream.contains("abc") && !stream.contains("hunter"));
+}
+
+#[tokio::test]
+async fn a_table_that_was_made_in_single_user_mode_is_followed() {
+    let mut postgres = source_with("").await;
+    postgres.run_alone(ORDERS).await;
+    let trio = Trio::reading_wal_of(postgres).await;
+    assert_eq!(trio.run("SELECT pg_relation_filenode('orders') < 16384").await, ["t"]);
+    trio.assert_returns("orders").await;
+    trio.run("INSERT INTO orders SELECT 1, string_agg(md5(g::text), '') FROM generate_series(1, 1000) g").await;
+    trio.assert_streamed("orders").await;
+}
+
+#[tokio::test]
+async fn a_function_has_the_fields_of_its_type_from_the_commit_that_alters_them() {
+    let trio = Trio::following(
+        "CREATE TABLE price (id int PRIMARY KEY, amount numeric); INSERT INTO price VALUES (1, 0.123456);
+         CREATE TYPE quote AS (id int, amount numeric(20, 0));
+         CREATE FUNCTION quotes() RETURNS SETOF quote LANGUAGE sql AS 'SELECT * FROM price'",
+    )
+    .await;
+    for scale in 1..6 {
+        trio.run(&format!("ALTER TYPE quote ALTER ATTRIBUTE amount TYPE numeric(20, {scale})")).await;
+        let (replica, query) = (trio.catch_up(&trio.replica).await, format!("SELECT amount FROM quotes() AS q{scale}"));
+        wait_for("an answer", async || replica.simple_query(&query).await.ok()).await;
+        assert_eq!(sql(&replica, &query).await, trio.run(&query).await);
+    }
+}
+
+#[tokio::test]
+async fn a_row_is_no_longer_too_large_once_its_long_column_is_dropped() {
+    let trio = Trio::following(
+        "CREATE TABLE files (id int PRIMARY KEY, old text, new text);
+         ALTER TABLE files ALTER old SET STORAGE EXTERNAL, ALTER new SET STORAGE EXTERNAL",
+    )
+    .await;
+    trio.assert_returns("files").await;
+    let grow = ["INSERT INTO files VALUES (1, repeat('a', 9000000))", "UPDATE files SET new = repeat('b', 9000000)"];
+    trio.run_each(&grow).await;
+    trio.run("ALTER TABLE files DROP old").await;
+    let answer = trio.catch_up(&trio.replica).await.query_one("SELECT length(new) FROM files", &[]).await;
+    expect_failure("row-stays-too-large-after-its-column-is-dropped", Shows::Saying("53200"), async {
+        assert_eq!(answer.unwrap().get::<_, i32>(0), 9_000_000);
+    })
+    .await;
 }

@@ -108,9 +108,9 @@ async fn a_job_that_resumes_twice_while_the_source_position_stands_still_repeats
         sql(&job, &events(last + 1, last + rows)).await;
         last += rows;
         // Once a later job shows, the reader has come to the end of this one.
-        let later = trio.begin(&format!("{} SELECT pg_switch_wal()", events(0, 1000))).await;
+        let later = trio.begin(&events(0, 1000)).await;
         trio.decoder.wait_until("has both jobs", |status| status.open_transactions.len() == 2).await;
-        sql(&later, "ROLLBACK; SELECT pg_switch_wal()").await;
+        sql(&later, "ROLLBACK").await;
         trio.decoder.wait_until("has one job", |status| status.open_transactions.len() == 1).await;
     }
     trio.run_each(&["ALTER SYSTEM RESET synchronized_standby_slots", "SELECT pg_reload_conf()"]).await;
@@ -136,11 +136,12 @@ async fn a_restart_while_catching_up_with_a_restored_source_loses_no_new_transac
 
     let writer = trio.begin("INSERT INTO orders SELECT generate_series(1, 1000)").await;
     let pad = "SELECT pg_logical_emit_message(false, 'test', repeat('x', 1000000)) FROM generate_series(1, 120)";
-    trio.run_each(&[&events(12, 12), pad, "CHECKPOINT"]).await;
+    trio.run(&events(12, 12)).await;
+    let _later = trio.begin(&events(100, 1600)).await;
+    trio.run_each(&[pad, "CHECKPOINT"]).await;
     link.set(State::Thin(2_000_000));
     trio.decoder.start();
-    let reader = trio.replica.connect().await;
-    wait_for("the new commit", async || reader.query_one("SELECT n FROM events WHERE n = 12", &[]).await.ok()).await;
+    trio.replica.wait_until("is past the new commit", |status| !status.open_transactions.is_empty()).await;
     trio.decoder.terminate().await;
     link.set(State::Open);
     trio.decoder.restart().await;
@@ -195,4 +196,56 @@ async fn a_savepoint_that_has_logged_nothing_is_not_believed_to_have_aborted() {
     };
     tokio::join!(sql(&job, "UPDATE orders SET note = 'kept'; COMMIT"), meanwhile);
     trio.assert_streamed("orders").await;
+}
+
+/// COPY logs both long values before their rows, so each fills a frame as the transaction commits. After
+/// the second the decoder asks about the savepoint, and this source holds its answer back.
+#[tokio::test]
+async fn a_restart_amid_the_commit_of_a_reload_loses_no_row() {
+    let mut trio = Trio::reading_wal(&format!(
+        "{ORDERS} CREATE FUNCTION scan() RETURNS text RETURN (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 99000) g);
+         ALTER TABLE orders ALTER note SET DEFAULT scan()"
+    ))
+    .await;
+    trio.assert_returns("orders").await;
+    trio.decoder.terminate().await;
+    trio.run(
+        "BEGIN; TRUNCATE orders; COPY orders (id) FROM PROGRAM 'seq 2';
+         SAVEPOINT last; INSERT INTO orders VALUES (3, ''), (4, ''); COMMIT",
+    )
+    .await;
+    let savepoint = trio.run("SELECT xmin FROM orders WHERE id = 3").await.remove(0);
+    trio.run(&format!(
+        "ALTER FUNCTION pg_xact_status RENAME TO true_status;
+         CREATE FUNCTION pg_catalog.pg_xact_status(xid8) RETURNS text
+             RETURN concat(CASE $1 WHEN '{savepoint}' THEN pg_advisory_xact_lock_shared(7)::text END, true_status($1))"
+    ))
+    .await;
+    let holder = trio.begin("SELECT pg_advisory_xact_lock(7)").await;
+    trio.decoder.start();
+    trio.wait_on_source("EXISTS (SELECT FROM pg_locks WHERE objid = 7 AND NOT granted)").await;
+    trio.replica.wait_until("has a row", |it| it.open_transactions.iter().any(|job| job.received_bytes > 0)).await;
+    trio.decoder.kill();
+    sql(&holder, "COMMIT").await;
+    trio.decoder.restart().await;
+    trio.assert_streamed("orders").await;
+}
+
+#[tokio::test]
+async fn a_load_that_has_committed_is_not_sent_again_with_the_transactions_around_it() {
+    let trio = Trio::reading_wal(&format!("{ORDERS} {EVENTS}")).await;
+    trio.assert_returns("events").await;
+    let first = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.run(&events(1, 20_000)).await;
+    let second = trio.begin("SAVEPOINT a; INSERT INTO orders VALUES (2)").await;
+    trio.pass_rounds(2).await;
+    let sent_bytes = async || trio.decoder.status().await.totals.chunk_change_bytes;
+    let before = sent_bytes().await;
+    assert!(before > 15_000_000);
+    trio.reconnect().await;
+    sql(&first, "COMMIT").await;
+    sql(&second, "COMMIT").await;
+    trio.assert_streamed("orders").await;
+    assert!(trio.decoder.log().contains("beside new commits"));
+    assert!(sent_bytes().await - before < 5_000_000, "the load was sent again");
 }

@@ -1,6 +1,28 @@
 //! Migrations that the manual says cost no copy, in the circumstances that make that hard.
 
-use super::super::{ORDERS, Trio, many_orders};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
+use crate::harness::{Node, Shows, expect_failure, sql, wait_for};
+
+const TASKS: &str = "CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE tasks (id int PRIMARY KEY, state state);
+                     INSERT INTO tasks VALUES (1, 'done');";
+
+impl Trio {
+    /// A trio that follows the catalog, and whose first copy of the table has ended.
+    async fn settled(schema: &str, table: &str) -> Trio {
+        let trio = Trio::following(schema).await;
+        trio.assert_returns(table).await;
+        trio
+    }
+
+    async fn assert_spared(&self, table: &str) {
+        self.assert_returns(table).await;
+        assert_eq!(self.copies_of(table), 0, "needless copies");
+    }
+}
 
 #[tokio::test]
 async fn a_table_moves_beside_a_load_of_another() {
@@ -10,4 +32,107 @@ async fn a_table_moves_beside_a_load_of_another() {
     trio.run(&format!("{load} ALTER TABLE orders SET TABLESPACE cold; ALTER TABLE tiers SET TABLESPACE cold")).await;
     trio.assert_streamed("orders").await;
     trio.assert_streamed("tiers").await;
+}
+
+#[tokio::test]
+async fn a_label_gets_its_first_name_again() {
+    let trio = Trio::settled(TASKS, "tasks").await;
+    for names in ["'done' TO 'closed'", "'closed' TO 'done'"] {
+        trio.run(&format!("ALTER TYPE state RENAME VALUE {names}")).await;
+        trio.assert_spared("tasks").await;
+    }
+}
+
+#[tokio::test]
+async fn so_many_labels_are_added_in_one_place_that_all_are_renumbered() {
+    let trio = Trio::settled(TASKS, "tasks").await;
+    for step in 0..30 {
+        trio.run(&format!("ALTER TYPE state ADD VALUE 'step {step}' BEFORE 'done'")).await;
+    }
+    trio.run("INSERT INTO tasks VALUES (2, 'step 29'), (3, 'step 3')").await;
+    trio.assert_spared("tasks").await;
+    assert_eq!(trio.read("SELECT id FROM tasks ORDER BY state").await, ["3", "2", "1"]);
+}
+
+#[tokio::test]
+async fn a_label_is_renamed_within_the_default_that_old_rows_have() {
+    let users =
+        "CREATE TABLE users (id int); ALTER TABLE users REPLICA IDENTITY FULL; INSERT INTO users VALUES (1), (2);
+                 ALTER TABLE users ADD states state[] DEFAULT '{done}'";
+    let trio = Trio::settled(&format!("{TASKS} {users}"), "users").await;
+    trio.run_each(&["ALTER TYPE state RENAME VALUE 'done' TO 'closed'", "UPDATE users SET id = 3 WHERE id = 1"]).await;
+    trio.assert_spared("users").await;
+}
+
+#[tokio::test]
+async fn one_of_two_unique_indexes_is_rebuilt() {
+    let schema = "CREATE TABLE users (id int NOT NULL CONSTRAINT by_id UNIQUE, email text NOT NULL UNIQUE);
+                  ALTER TABLE users REPLICA IDENTITY FULL; INSERT INTO users VALUES (1, 'a')";
+    let trio = Trio::settled(schema, "users").await;
+    trio.run("REINDEX INDEX CONCURRENTLY by_id").await;
+    expect_failure("reindex-concurrently-costs-a-copy", Shows::Saying("needless copies"), trio.assert_spared("users"))
+        .await;
+}
+
+#[tokio::test]
+async fn a_table_is_rewritten_beside_a_transaction_that_idles_in_another_database() {
+    let mut trio = Trio::settled(TASKS, "tasks").await;
+    trio.postgres.create_database("other").await;
+    let idle = super::super::promises::log_in(&trio.postgres, "freshet", "other").await;
+    sql(&idle, "BEGIN; SELECT pg_current_xact_id()").await;
+    trio.decoder.restart().await;
+    expect_failure("idle-transaction-makes-every-migration-cost-a-copy", Shows::Saying("polling to end"), async {
+        crate::harness::within(5, "polling to end", trio.wait_for_hand_overs(2)).await;
+        trio.run("ALTER TABLE tasks ALTER id TYPE bigint").await;
+        trio.assert_spared("tasks").await;
+    })
+    .await;
+}
+
+/// Some minor versions let a checkpoint remove the WAL at the place where it has saved a slot. Here the test does.
+#[tokio::test]
+async fn a_crash_puts_the_slot_back_into_wal_that_is_gone_and_not_needed() {
+    let mut trio = Trio::settled(ORDERS, "orders").await;
+    let job = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.pass_rounds(1).await;
+    trio.run("CHECKPOINT").await;
+    let segment = trio.run("SELECT pg_walfile_name(restart_lsn) FROM pg_replication_slots").await.remove(0);
+    let end = sql(&job, "COMMIT; SELECT pg_current_wal_lsn()").await.remove(0);
+    trio.wait_on_source(&format!("restart_lsn >= '{end}' FROM pg_replication_slots")).await;
+    trio.postgres.crash();
+    std::fs::remove_file(trio.postgres.data.join("pg_wal").join(segment)).unwrap();
+    trio.postgres.restart().await;
+    expect_failure("crash-after-a-checkpoint-costs-a-copy-of-all-tables", Shows::Saying("asked for WAL"), async {
+        let refusal = wait_for("a refusal", async || trio.postgres.log().find("has already been removed"));
+        tokio::select! {
+            _ = refusal => panic!("the decoder has asked for WAL that it does not need"),
+            _ = trio.catch_up(&trio.replica) => assert_eq!(trio.copies().await, 1),
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_copy_meets_a_new_label_before_the_stream_does() {
+    let postgres = source_with(TASKS).await;
+    let (writer, source) = (postgres.connect().await, postgres.connect().await);
+    sql(&writer, "BEGIN; INSERT INTO tasks VALUES (2, 'open')").await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "wal", "--copy-range", "8MB"]);
+    decoder.start();
+    decoder.wait_until("waits", |it| it.cause.as_ref().is_some_and(|cause| cause.contains("tasks waits"))).await;
+    let sender = sql(&source, "SELECT active_pid FROM pg_replication_slots").await[0].parse().unwrap();
+    let sender = Pid::from_raw(sender).unwrap();
+    kill_process(sender, Signal::STOP).unwrap();
+    sql(&source, "ALTER TYPE state ADD VALUE 'late'").await;
+    sql(&source, "INSERT INTO tasks VALUES (3, 'late')").await;
+    sql(&writer, "COMMIT").await;
+    let warning = wait_for("a warning", async || decoder.log().find("tasks is set aside"));
+    let warning = tokio::time::timeout(Duration::from_secs(30), warning).await;
+    kill_process(sender, Signal::CONT).unwrap();
+    expect_failure("new-label-sets-a-table-aside-during-its-copy", Shows::Saying("set aside"), async {
+        assert!(warning.is_err(), "a sound table was set aside");
+    })
+    .await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    trio.assert_returns("tasks").await;
 }
