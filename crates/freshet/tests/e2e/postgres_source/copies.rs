@@ -12,11 +12,13 @@ use crate::harness::{Node, Tap, assert_mentions, connect, error_of, only_pgoutpu
 /// So little that the stream soon no longer goes back to the copy.
 pub(super) const FORGETFUL: [&str; 4] = ["--retain", "100kB", "--segment-size", "20kB"];
 
+/// With the physical WAL, a copy can need further answers through the tap before it has staged a row.
 #[tokio::test]
 async fn an_interrupted_copy_starts_over_and_writes_made_meanwhile_lie_above_it() {
+    let _front_end = only_pgoutput();
     let wide = "INSERT INTO orders SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 40000) g";
     let postgres = source_with(&format!("{ORDERS} {wide}")).await;
-    let tap = Tap::after_checkpoint(&postgres).await;
+    let tap = Tap::to(&postgres.address).await;
     let mut decoder = decoder_at(&tap.address, &[]);
     let mut replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address]);
     decoder.start();

@@ -70,3 +70,10 @@ async fn what_the_source_rejects_is_not_answered() {
     let none = async { assert!(answered.is_empty(), "a replica answers {answered:?}") };
     expect_failure("some-invalid-statements-are-answered", Shows::Saying("a replica answers"), none).await;
 }
+
+#[tokio::test]
+async fn a_subquery_that_is_a_key_can_be_repeated_in_having() {
+    let key = "(SELECT max(id) FROM spans WHERE id <= s.id)";
+    let agreement = agreement_on(&[&format!("SELECT count(*) FROM spans s GROUP BY {key} HAVING {key} > 1")]).await;
+    expect_failure("subquery-key-is-found-only-in-the-select-list", Shows::Saying("42803"), agreement).await;
+}

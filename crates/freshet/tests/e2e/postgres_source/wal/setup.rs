@@ -8,7 +8,10 @@ async fn a_type_or_a_server_that_cannot_be_read_is_named_and_pgoutput_takes_over
     let places = "CREATE EXTENSION isn; CREATE TABLE places (id int, at ean13, PRIMARY KEY (id, at))";
     let mut trio = Trio::reading_wal(&format!("{ORDERS} {places}")).await;
     trio.run("INSERT INTO places VALUES (1, '9780393040029'); INSERT INTO orders VALUES (1)").await;
-    assert_mentions(&trio.wait_until_set_aside("places").await, &["the column at", "the type ean13", "--read pgoutput"]);
+    assert_mentions(
+        &trio.wait_until_set_aside("places").await,
+        &["the column at", "the type ean13", "--read pgoutput"],
+    );
     trio.assert_streamed("orders").await;
 
     trio.run("CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0").await;
