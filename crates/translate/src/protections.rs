@@ -25,7 +25,7 @@ pub struct Protections {
 /// An excluded column has the name under which it was excluded. An empty name, which no column can have, marks
 /// a column that is replicated although the flags exclude one of its name from another table.
 ///
-/// An excluded table is listed as its column 0, with the entry of `--exclude` that has named it.
+/// An excluded table is listed as its column 0, with its [`Exclusion`] as text.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptOff(pub BTreeMap<(Oid, ColumnNumber), String>);
 
@@ -40,16 +40,46 @@ pub struct ExcludedTables(Mutex<Remembered>);
 
 #[derive(Default)]
 struct Remembered {
-    flags: BTreeMap<Oid, String>,
+    tables: BTreeMap<Oid, Exclusion>,
     is_saved: bool,
+}
+
+/// So many of a table's latest marks are kept.
+const MARKS_MAX: usize = 16;
+/// A restore may bring a dropped table back, so the latest of those are remembered too.
+const DROPPED_MAX: usize = 1000;
+
+/// What is remembered of one excluded table.
+#[derive(Clone, PartialEq)]
+struct Exclusion {
+    /// The entry of `--exclude` that has named it.
+    flag: String,
+    /// Digests of the names and the first columns that it has been seen with.
+    marks: Vec<u32>,
+    /// It has been dropped, or the source has lost commits. Its oid may now be a stranger's, which has none of the marks.
+    is_in_doubt: bool,
+}
+
+impl Exclusion {
+    /// The flag, a NUL, which no name has, and then the marks, after a question mark if it is in doubt.
+    fn to_text(&self) -> String {
+        let marks = String::from_iter(self.marks.iter().map(|mark| format!(" {mark}")));
+        format!("{}\0{}{marks}", self.flag, if self.is_in_doubt { "?" } else { "" })
+    }
+
+    fn from_text(text: &str) -> Exclusion {
+        let (flag, rest) = text.split_once('\0').unwrap_or((text, ""));
+        let marks = rest.split(' ').filter_map(|mark| mark.parse().ok()).collect();
+        Exclusion { flag: flag.into(), marks, is_in_doubt: rest.starts_with('?') }
+    }
 }
 
 impl ExcludedTables {
     /// Goes back to what a stream has saved.
     pub fn restore(&self, saved: &KeptOff) {
         let tables = saved.0.iter().filter(|((_, column), _)| *column == WHOLE_TABLE);
-        let flags = tables.map(|(&(oid, _), flag)| (oid, flag.clone())).collect();
-        *self.0.lock() = Remembered { flags, is_saved: true };
+        let tables = tables.map(|(&(oid, _), text)| (oid, Exclusion::from_text(text))).collect();
+        *self.0.lock() = Remembered { tables, is_saved: true };
     }
 
     /// Whether anything has changed since they were last restored or saved.
@@ -60,27 +90,58 @@ impl ExcludedTables {
     /// Replaces the tables in `kept_off`, and leaves its columns.
     pub fn save_in(&self, kept_off: &mut KeptOff) {
         let mut remembered = self.0.lock();
+        // A judge has ended the doubt of every table that exists.
+        let dropped = remembered.tables.iter().filter(|(_, it)| it.is_in_doubt).map(|(&oid, _)| oid);
+        if let Some(newest_forgotten) = dropped.rev().nth(DROPPED_MAX) {
+            remembered.tables.retain(|&oid, it| !it.is_in_doubt || oid > newest_forgotten);
+        }
         kept_off.0.retain(|&(_, column), _| column != WHOLE_TABLE);
-        kept_off.0.extend(remembered.flags.iter().map(|(&oid, flag)| ((oid, WHOLE_TABLE), flag.clone())));
+        kept_off.0.extend(remembered.tables.iter().map(|(&oid, it)| ((oid, WHOLE_TABLE), it.to_text())));
         remembered.is_saved = true;
     }
 
-    /// Forgets the tables that have been dropped, since their oids may be given out again.
-    pub fn retain(&self, exists: impl Fn(Oid) -> bool) {
-        let mut remembered = self.0.lock();
-        let dropped = remembered.flags.extract_if(.., |&oid, _| !exists(oid)).count();
-        remembered.is_saved &= dropped == 0;
+    /// Retains trust in only some oids. The others may have been given out again, so their tables must show a mark too.
+    pub fn retain(&self, is_trusted: impl Fn(Oid) -> bool) {
+        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        for (_, table) in tables.iter_mut().filter(|(oid, it)| !it.is_in_doubt && !is_trusted(**oid)) {
+            (table.is_in_doubt, *is_saved) = (true, false);
+        }
     }
 
-    pub(crate) fn flag_of(&self, table: Oid) -> Option<String> {
-        self.0.lock().flags.get(&table).cloned()
+    /// The entry of `--exclude` that has once named the table with this oid and these marks.
+    pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> [u32; 2]) -> Option<String> {
+        let known = self.0.lock().tables.get(&table).cloned()?;
+        (!known.is_in_doubt || marks().iter().any(|mark| known.marks.contains(mark))).then_some(known.flag)
     }
 
-    pub(crate) fn set(&self, table: Oid, flag: Option<String>) {
+    /// Notes that a table is excluded. Returns whether its first mark is new.
+    pub(crate) fn note(&self, table: Oid, flag: &str, marks: [u32; 2]) -> bool {
         let mut remembered = self.0.lock();
-        let former = remembered.flags.remove(&table);
-        remembered.is_saved &= former == flag;
-        remembered.flags.extend(flag.map(|flag| (table, flag)));
+        let former = remembered.tables.remove(&table);
+        let mut all = former.as_ref().map(|it| it.marks.clone()).unwrap_or_default();
+        let is_new = !all.contains(&marks[0]);
+        all.retain(|mark| !marks.contains(mark));
+        all.extend(marks);
+        all.drain(..all.len().saturating_sub(MARKS_MAX));
+        let now = Exclusion { flag: flag.into(), marks: all, is_in_doubt: false };
+        remembered.is_saved &= former.as_ref() == Some(&now);
+        remembered.tables.insert(table, now);
+        is_new
+    }
+
+    /// Notes that a relation is not excluded, or no longer exists.
+    pub(crate) fn note_absence(&self, relation: Oid, exists: bool) {
+        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        if exists {
+            *is_saved &= tables.remove(&relation).is_none();
+        } else if let Some(table) = tables.get_mut(&relation) {
+            *is_saved &= std::mem::replace(&mut table.is_in_doubt, true);
+        }
+    }
+
+    pub(crate) fn clear(&self) {
+        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        *is_saved &= std::mem::take(tables).is_empty();
     }
 }
 

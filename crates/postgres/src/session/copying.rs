@@ -43,6 +43,10 @@ pub(super) async fn begin(
     }
     let (source, is_first) = (&session.source, log.catalog().origin.is_none());
     publication::recall(&mut slot.connection, source, log.catalog().publication).await?;
+    if log.catalog().lineage.is_none() && log.catalog().disowned_after.is_some() {
+        // A source that has lost commits gives their oids out again.
+        source.seen.excluded_tables.retain(|_| false);
+    }
     let precedent = Precedent::of(log.catalog());
     let checking = async {
         // First, so that the source keeps nothing for us while we wait for a person.

@@ -392,17 +392,16 @@ pub async fn remove(source: &Source) -> Result<Vec<String>> {
     );
     let has_read_wal = Connection::for_sql(&source.server).await?.ask(&has_read_wal).await?;
     let source = &if has_read_wal && source.read.is_none() { source.reading(FrontEnd::Wal) } else { source.clone() };
-    let dropped = Slot::claim(source).await?.clear(Witness::Person).await?;
+    // First, since a second run could no longer tell which front end the decoder had.
     for other in hosts::others(&source.server) {
         if let Err(why) = Connection::for_sql(&other).await {
-            let done =
-                if dropped.is_empty() { String::new() } else { format!("dropped {}, but ", dropped.join(" and ")) };
             return Err(Interruption::Setup(format!(
-                "{done}{other} may still have a slot, and keep its WAL; run this again once that host answers ({why})"
+                "{other} may still have a slot, and does not answer ({why}), so nothing has been dropped; \
+                 start it, or if it is gone for good, take it out of the URL"
             )));
         }
     }
-    Ok(dropped)
+    Slot::claim(source).await?.clear(Witness::Person).await
 }
 
 fn fields(row: Vec<String>) -> Result<[String; 4]> {

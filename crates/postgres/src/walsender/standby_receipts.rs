@@ -2,11 +2,13 @@
 //! replicas have shown. Each standby is asked itself, since the primary tells that only to privileged users.
 //!
 //! Invariant: the stream passes no place that an *awaited* standby lacks. A standby is awaited from when it has all
-//! that the stream had passed, until it has owed something, and received nothing, for [`PATIENCE`].
+//! that the stream had passed, until it has owed anything for [`PATIENCE`]. Progress does not extend that, or a job's
+//! WAL on a thin link would hold up every later commit.
 //!
 //! A standby that is cut off cannot be told from one that is gone, and may yet be promoted. Only the source's
 //! `synchronized_standby_slots` makes the stream wait for that.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -72,12 +74,13 @@ impl StandbyReceipts {
             if let Some(mut has) = answer.filter(|&has| has >= needed) {
                 info!("commits wait until {host} has received them");
                 note(Some(has));
-                while let Some(more) = self.await_more(host, &mut sql, has).await {
+                let mut owed = VecDeque::new();
+                while let Some(more) = self.await_more(host, &mut sql, has, &mut owed).await {
                     has = more;
                     note(Some(has));
                 }
                 warn!(
-                    "commits no longer wait for {host}, which receives nothing; a failover to it would lose some that replicas show"
+                    "commits no longer wait for {host}, which is away or behind; a failover to it would lose some that replicas show"
                 );
             }
             note(None);
@@ -88,9 +91,23 @@ impl StandbyReceipts {
     }
 
     /// Waits until the standby owes something beyond what it `has`, and then until it has more. `None` if that takes too long.
-    async fn await_more(&self, host: &Server, sql: &mut Option<Connection>, has: Lsn) -> Option<Lsn> {
-        let _ = self.wanted.subscribe().wait_for(|&wanted| wanted > has).await;
+    /// `owed` has the places that it has yet to reach, each with the time from which that was wanted.
+    async fn await_more(
+        &self,
+        host: &Server,
+        sql: &mut Option<Connection>,
+        has: Lsn,
+        owed: &mut VecDeque<(Lsn, Instant)>,
+    ) -> Option<Lsn> {
+        owed.retain(|&(lsn, _)| lsn > has);
+        // A standby that makes steady progress must not be asked without a pause either.
+        if let Some((_, since)) = owed.front() {
+            sleep((since.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX)).await;
+        }
+        let wanted = *self.wanted.subscribe().wait_for(|&wanted| wanted > has).await.ok()?;
         let began = Instant::now();
+        owed.push_back((wanted, began));
+        let deadline = Some(owed[0].1 + PATIENCE).filter(|&deadline| began < deadline)?;
         let asking = async {
             loop {
                 if let Some(more) = ask(host, sql).await.ok().flatten().filter(|&now| now > has) {
@@ -99,7 +116,7 @@ impl StandbyReceipts {
                 sleep((began.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX)).await;
             }
         };
-        timeout_at(began + PATIENCE, asking).await.ok()
+        timeout_at(deadline, asking).await.ok()
     }
 }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshet_types::TableName;
+use tracing::warn;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Judge, Judging};
 use crate::choices::ColumnName;
@@ -70,15 +72,34 @@ pub(super) fn schema_of_candidate(view: View, class: &PgClass) -> Option<PgNames
     (!matches!(&*schema.nspname, "pg_catalog" | "information_schema")).then_some(schema)
 }
 
+/// Digests of a table's name and of its first column's row. One migration seldom changes both.
+fn marks(view: View, class: &PgClass) -> [u32; 2] {
+    let first = view.of::<PgAttribute>(class.oid).into_iter().next().unwrap_or_default();
+    let column = format!("{} {} {} {}", first.xmin, first.atttypid, first.attnotnull, first.attname);
+    [format!("{} {}", class.relnamespace, class.relname), column].map(|text| xxh3_64(text.as_bytes()) as u32)
+}
+
 impl Judge {
     /// Notes which of these relations are excluded in the committed catalog, so that they stay so.
     pub(super) fn remember_exclusions(&self, view: View, relations: &BTreeSet<Oid>) {
         if self.rules.excluded.is_empty() {
-            return self.rules.once_excluded.retain(|_| false);
+            return self.rules.once_excluded.clear();
         }
         let mut judging = self.at(view);
         for &oid in relations {
-            self.rules.once_excluded.set(oid, judging.candidate(oid).and_then(|table| table.excluded_as.clone()));
+            let table = judging.candidate(oid);
+            let Some((table, flag)) = table.as_ref().and_then(|it| Some((it, it.excluded_as.as_ref()?))) else {
+                self.rules.once_excluded.note_absence(oid, view.get::<PgClass>(oid).is_some());
+                continue;
+            };
+            let name = TableName::new(table.schema.nspname.clone(), table.class.relname.clone()).to_string();
+            let is_renamed = self.rules.once_excluded.note(oid, flag, marks(view, &table.class));
+            if is_renamed && name != *flag && !table.class.relispartition {
+                warn!(
+                    "table {name} is kept off the replicas, because it was excluded as {flag}; \
+                     if they may show it, give the decoder --lift exclude={name}"
+                );
+            }
         }
     }
 }
@@ -124,7 +145,12 @@ impl Judging<'_> {
         let is_in_force = |flag: &String| TableName::parse(flag).is_some_and(|it| rules.excluded.contains(&it));
         let excluded_as = (rules.excluded.get(&name).map(TableName::to_string))
             .or_else(|| above.find_map(|it| it.excluded_as.clone()))
-            .or_else(|| rules.once_excluded.flag_of(oid).filter(|flag| !is_lifted && is_in_force(flag)));
+            .or_else(|| {
+                rules
+                    .once_excluded
+                    .flag_of(oid, || marks(self.view, &class))
+                    .filter(|flag| !is_lifted && is_in_force(flag))
+            });
         let is_excluded = excluded_as.is_some();
         let is_selected = match &rules.tables {
             Some(tables) => tables.contains(&name),

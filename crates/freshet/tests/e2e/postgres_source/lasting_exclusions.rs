@@ -174,3 +174,33 @@ async fn a_stream_that_keeps_tables_with_row_security_off_leaves_a_trace_of_that
     let promise = async { assert!(upgraded.digest().is_some(), "it leaves no trace") };
     expect_failure("upgraded-decoder-forgets-row-security-with-its-disk", Shows::Saying("no trace"), promise).await;
 }
+
+#[tokio::test]
+async fn an_excluded_table_that_a_restore_brings_back_is_still_excluded() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
+    trio.run("ALTER TABLE audit RENAME TO audit_old").await;
+    let backup = trio.back_up().await;
+    trio.run("DROP TABLE audit_old; INSERT INTO orders VALUES (1)").await;
+    assert_kept_off(&trio, &[]).await;
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM orders", "0").await;
+    assert_kept_off(&trio, &["audit_old"]).await;
+    assert_mentions(&trio.decoder.log(), &["--lift exclude=audit_old"]);
+}
+
+#[tokio::test]
+async fn a_table_that_gets_the_oid_of_a_lost_excluded_one_is_replicated() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
+    let backup = trio.back_up().await;
+    let lost = trio.run("CREATE TABLE pay_2 PARTITION OF pay FOR VALUES IN (2); SELECT 'pay_2'::regclass::oid").await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    assert_kept_off(&trio, &["pay_2"]).await;
+    trio.restore(&backup).await;
+    assert_eq!(
+        trio.run("CREATE TABLE invoices (number int PRIMARY KEY); SELECT 'invoices'::regclass::oid").await,
+        lost
+    );
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM invoices", "0").await;
+}

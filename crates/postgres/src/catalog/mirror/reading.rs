@@ -35,7 +35,8 @@ const HANG_UP_IF_LOCKING: &str = "SET LOCAL idle_in_transaction_session_timeout 
 const RELATIONS_AT_ONCE: usize = 32;
 /// A statement keeps the locks of all its relations until it ends. A batch that takes longer is split.
 const BATCH_TIMEOUT: &str = "SET LOCAL statement_timeout = '1s'";
-const RELATION_TIMEOUT: &str = "SET LOCAL statement_timeout = '3s'";
+/// One relation cannot be split, and holds up only its own migrations.
+const RELATION_TIMEOUT: &str = "SET LOCAL statement_timeout = '25s'";
 /// Texts can be checked only once their snapshot has ended. With this much of them, a reading ends early.
 const UNCHECKED_BYTES_MAX: usize = 4 << 20;
 /// A fetch must cross a slow link within that second. Its number of rows follows from the size of the last one's.

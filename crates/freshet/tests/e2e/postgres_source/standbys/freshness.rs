@@ -5,6 +5,7 @@ use std::fs;
 use super::super::Trio;
 use super::super::promises::{wait_for_answer, wait_for_log, wait_for_row};
 use super::{ON_A_STANDBY, another, flags_for, follow, servers};
+use crate::harness::link::{Link, State};
 use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
@@ -130,4 +131,19 @@ async fn a_replica_that_starts_behind_a_standby_waits_for_the_primarys_commits()
     assert_eq!(count_under(&trio.replica, "").await, None);
     sql(&standby.connect().await, "SELECT pg_wal_replay_resume()").await;
     assert_eq!(wait_for("an answer", async || count_under(&trio.replica, "").await).await, 2);
+}
+
+#[tokio::test]
+async fn a_commit_does_not_wait_for_a_standby_to_receive_a_jobs_wal_through_a_thin_link() {
+    let (primary, mut standby) = servers(&[]).await;
+    let link = Link::to(&primary.address).await;
+    standby.restart_with(&format!("primary_conninfo=postgres://freshet@{}/postgres", link.address)).await;
+    let trio = follow(flags_for(&[&primary, &standby], ""), primary).await;
+    wait_for_log(&trio.decoder, "commits wait until").await;
+    // The standby would need five minutes.
+    link.set(State::Thin(200_000));
+    trio.run("SELECT count(pg_logical_emit_message(false, 'job', repeat('x', 1000000))) FROM generate_series(1, 60)")
+        .await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, COUNT, "2").await;
 }

@@ -38,7 +38,11 @@ async fn a_standby_that_is_taken_out_of_the_url_loses_our_slot() {
 #[tokio::test]
 async fn source_remove_names_a_host_that_it_cannot_reach() {
     let (primary, mut standby) = servers(&[]).await;
+    let mut trio = follow(wal_flags(&[&primary, &standby], ""), primary).await;
+    trio.decoder.kill();
     standby.crash();
-    let complaint = error_of(freshet().args(["source", "remove"]).args(wal_flags(&[&primary, &standby], "")));
+    trio.wait_on_source("count(*) = 0 FROM pg_stat_replication").await;
+    let complaint = error_of(freshet().args(["source", "remove"]).args(&trio.decoder.flags));
+    wait_for_slots(&trio.postgres, 1).await;
     assert_mentions(&complaint, &[&standby.address, "may still have a slot"]);
 }
