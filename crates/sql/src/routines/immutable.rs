@@ -42,12 +42,12 @@ pub fn is_same_everywhere(node: &Expr, locale: &Locale) -> bool {
     }
 }
 
-/// Whether a cast is the same under any time zone, `DateStyle`, `IntervalStyle` and `bytea_output`.
+/// Whether a cast is the same under any time zone, `IntervalStyle` and `bytea_output`. A date that
+/// depends on `DateStyle` is not read in an index's locale at all.
 pub fn converts_alike_everywhere(from: Type, to: Type) -> bool {
     let [inner_from, inner_to] = [from, to].map(|ty| element_type(ty).unwrap_or(ty));
-    let reads_date = is_string(inner_from) && matches!(inner_to, Type::Date | Type::Timestamp);
     let prints_interval = inner_from == Type::Interval && is_string(inner_to);
-    prints_alike(&from) && !varies(&to) && !reads_date && !prints_interval
+    prints_alike(&from) && !varies(&to) && !prints_interval
 }
 
 fn varies(ty: &Type) -> bool {

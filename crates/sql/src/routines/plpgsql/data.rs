@@ -208,7 +208,16 @@ impl<'a> Variables<'a> {
         columns: &Arc<[Member]>,
         values: Option<Vec<Value>>,
     ) -> SqlResult<()> {
-        // With no row the fields are NULL, and the row itself is not.
+        // With no row the fields are NULL, and the row itself is not. As in `exec_move_row`, a row of a
+        // declared type is then emptied with no look at its domains.
+        let columns = match (targets, &values) {
+            ([Place { variable, field: None }], None)
+                if let Variable { datum: Datum::Row { columns, .. }, is_record: false, .. } = &self.all[*variable] =>
+            {
+                columns
+            }
+            _ => columns,
+        };
         let row = Datum::Row {
             ty: None,
             columns: columns.clone(),

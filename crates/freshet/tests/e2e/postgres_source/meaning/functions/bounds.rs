@@ -57,6 +57,21 @@ async fn an_index_on_a_function_does_not_assume_a_time_zone() {
 }
 
 #[tokio::test]
+async fn an_index_that_reads_dates_is_kept_and_assumes_no_order_of_their_fields() {
+    let trio = Trio::start(
+        "ALTER DATABASE postgres SET datestyle = 'ISO, DMY'; SET datestyle = 'ISO, DMY';
+         CREATE TABLE events (id int PRIMARY KEY, day text); INSERT INTO events VALUES (0, '02/03/2024');
+         INSERT INTO events SELECT n, date '2020-01-01' + n FROM generate_series(1, 20000) n;
+         CREATE FUNCTION parsed(text) RETURNS date IMMUTABLE LANGUAGE sql AS 'SELECT $1::date';
+         CREATE INDEX ON events (parsed(day))",
+    )
+    .await;
+    until_index_is_ready(&trio).await;
+    let query = "SELECT id FROM events WHERE parsed(day) = '2024-03-02' ORDER BY id";
+    Login { trio: &trio, user: "freshet" }.assert_alike(&[query], &[]).await;
+}
+
+#[tokio::test]
 async fn nested_defaults_and_long_messages_stay_within_the_budget() {
     let step = |n: usize, default: String| {
         format!(

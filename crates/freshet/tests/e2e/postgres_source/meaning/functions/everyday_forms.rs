@@ -41,6 +41,9 @@ async fn values_of_ordinary_types_pass_through_functions_and_views() {
         CREATE FUNCTION same(a anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN RETURN a; END';
         CREATE FUNCTION more(a anyarray) RETURNS anyarray LANGUAGE plpgsql AS $$BEGIN RETURN a || 'z'::text; END$$;
         CREATE FUNCTION made(text) RETURNS contact LANGUAGE plpgsql AS 'BEGIN RETURN (1, $1)::contact; END';
+        CREATE DOMAIN required AS text NOT NULL; CREATE TABLE users (id int PRIMARY KEY, name required);
+        CREATE FUNCTION has_user() RETURNS bool LANGUAGE plpgsql
+            AS 'DECLARE r users%ROWTYPE; BEGIN SELECT id, lower(name) INTO r FROM users; RETURN FOUND; END';
         CREATE VIEW report AS WITH s (id, sales_2024) AS (SELECT 1, 2) SELECT row_to_json(s) FROM s"#;
     let queries = [
         "SELECT * FROM later()",
@@ -48,6 +51,7 @@ async fn values_of_ordinary_types_pass_through_functions_and_views() {
         "SELECT same(a), more(a) FROM t",
         "SELECT * FROM made('a@x')",
         "SELECT * FROM made('a')",
+        "SELECT has_user()",
         "TABLE report",
     ];
     assert_answered(schema, &queries).await;
