@@ -69,3 +69,41 @@ async fn a_variable_takes_a_domain_over_citext() {
     let promise = login.assert_alike(&["SELECT tidy(' a@x')"], &[]);
     expect_failure("variable-of-a-citext-domain-is-refused", Shows::Saying("0A000"), promise).await;
 }
+
+#[tokio::test]
+async fn a_views_frame_may_have_an_offset_of_any_type() {
+    let trio = Trio::start(
+        "CREATE TABLE t (id int PRIMARY KEY, at timestamp); INSERT INTO t VALUES (1, '2024-01-01');
+         CREATE VIEW sums AS SELECT sum(id) OVER (ORDER BY at RANGE interval '2' day PRECEDING) FROM t",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let promise = login.assert_alike(&["TABLE sums"], &[]);
+    expect_failure("frame-offset-of-a-longer-type-is-not-read", Shows::Saying("0A000"), promise).await;
+}
+
+#[tokio::test]
+async fn an_unset_setting_that_a_policy_names_through_a_helper_is_null() {
+    let schema = "
+        CREATE ROLE web LOGIN IN ROLE pg_read_all_data; CREATE ROLE reader LOGIN REPLICATION;
+        GRANT CREATE ON DATABASE postgres TO reader; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+        CREATE FUNCTION setting(name text) RETURNS text STABLE LANGUAGE sql AS 'SELECT current_setting(name, true)';
+        ALTER TABLE t OWNER TO reader, ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (setting('app.user') IS NULL)";
+    let trio = Trio::start_as("reader", schema, &[]).await;
+    let login = Login { trio: &trio, user: "web" };
+    let (promise, shows) = (login.assert_alike(&["TABLE t"], &[]), Shows::Saying("0A000 reading app.user"));
+    expect_failure("policy-with-a-settings-helper-is-refused", shows, promise).await;
+}
+
+#[tokio::test]
+async fn a_function_may_use_the_star_of_a_table_that_has_no_excluded_column() {
+    let schema = "
+        CREATE TABLE users (id int PRIMARY KEY, password text); CREATE TABLE orders (id int PRIMARY KEY, buyer int);
+        INSERT INTO users VALUES (1, 'x'); INSERT INTO orders VALUES (7, 1);
+        CREATE FUNCTION starred() RETURNS SETOF orders STABLE LANGUAGE sql
+            AS 'SELECT o.* FROM orders o JOIN users u ON u.id = buyer'";
+    let trio = Trio::start_with(schema, &["--exclude-columns", "users.password"]).await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let (promise, shows) = (login.assert_alike(&["SELECT * FROM starred()"], &[]), Shows::Saying("excluded column"));
+    expect_failure("star-of-another-table-is-refused-in-a-function", shows, promise).await;
+}
