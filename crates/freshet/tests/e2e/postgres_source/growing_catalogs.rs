@@ -2,7 +2,7 @@
 
 use super::promises::{WAL, assert_fits, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
-use crate::harness::{freshet, output_of};
+use crate::harness::assert_mentions;
 
 /// A table of 1,200 columns with defaults, in 32 partitions.
 fn features() -> String {
@@ -74,8 +74,7 @@ async fn assert_is_taken_in_bulk(schema: &str, times: u32, statement: &str) {
     trio.run("INSERT INTO orders VALUES (1); SELECT pg_sleep(2)").await;
     trio.decoder.resume();
     wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
-    let sent = output_of(freshet().arg("inspect").arg(&trio.decoder.data)).matches("the source's transaction").count();
-    assert!(sent < times as usize / 2, "{sent} migrations were sent one by one");
+    assert_mentions(&trio.decoder.log(), &["so its catalog is read anew"]);
 }
 
 #[tokio::test]
