@@ -112,7 +112,7 @@ pub struct ViewQuery {
     /// Its reader's conditions must not see the rows that it leaves out.
     pub is_security_barrier: bool,
     /// Release 0.1.0 stored it, which gave some output columns other names. Its text may refer to those.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_of_format_7: bool,
     /// The oid of a source's view. Those are never stored in this form.
     #[serde(skip)]
