@@ -37,7 +37,6 @@ use freshet_sql::indexes::Indexes;
 use freshet_sql::memory::{Backlogs, Memory};
 use freshet_sql::plan::{Helpers, Plans};
 use freshet_sql::rights::MirroredGrants;
-use freshet_sql::scalar::truncated;
 use freshet_sql::statement::{Cluster, Context, User};
 use freshet_types::database::{Database, Sessions};
 use freshet_types::{Fault, SqlError, SqlResult, SqlState};
@@ -178,9 +177,7 @@ impl Server {
     async fn run_session(&self, client: &mut Client, mut login: Login, peer: &str) -> SqlResult<()> {
         let (settings, slot) = login.admit(client, self, peer).await?;
         let _claim = self.memory.for_connection()?;
-        if login.user.role.is_some() {
-            login.user.name = truncated(&login.user.name).into();
-        }
+        login.user.name = slot.activity.user.clone();
         let context = self.context(login.user, login.database.clone(), slot.activity.clone());
         // In a set of its own it is polled only when it is woken, and not with each of the session's messages.
         let mut ended = FuturesUnordered::from_iter([async {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshet_sql::activity::Activity;
 use freshet_sql::error::syntax_error;
+use freshet_sql::scalar::truncated;
 use freshet_sql::statement::User;
 use freshet_types::database::Database;
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -65,7 +66,9 @@ impl Login {
         }
         let requested = [server.limits.settings(), self.settings.clone()].concat();
         let settings = Settings::at_login(&self.user, self.database.is_replica(), source, &requested)?;
-        let (user, peer, started) = (self.user.name.clone(), peer.to_owned(), server.env.clock.now());
+        // From here on a role goes by its own name, which PostgreSQL has cut.
+        let name = if self.user.role.is_some() { truncated(&self.user.name) } else { &self.user.name };
+        let (user, peer, started) = (name.into(), peer.to_owned(), server.env.clock.now());
         let slot = server.registry.admit(
             &*server.env.random,
             &self.user,

@@ -2,22 +2,24 @@
 //!
 //! The rights are those of the statement's snapshot. A transaction that keeps one snapshot goes by the node's latest
 //! instead, as it would on the source. Relations are known by oid and columns by number, so those fit the older tables
-//! however names have been swapped. Policies are text, and would not: if they have changed, the transaction must start again.
+//! however names have been swapped. Policies, views and functions are text, and would not. They are part of a right, so if
+//! one that a statement uses has changed, the transaction must start again.
 
 use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::rights::{READ_ALL_DATA, RelationRights, RoleId, SourceRights};
 use freshet_types::roles::SourceRoles;
-use freshet_types::routine::Routine;
+use freshet_types::routine::{Routine, RoutineEntry};
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
+use freshet_value::locale::SourceOverrides;
 
 use crate::namespace::{SearchPath, is_reserved};
 use crate::policies;
-use crate::rights::{BoundRole, Privileges, rights_are_changing};
+use crate::rights::{BoundRole, Privileges, later_view, rights_are_changing};
 use crate::scalar::truncated;
 use crate::statement::Context;
-use crate::system::current_mirror;
+use crate::system::{Age, current_mirror};
 
 /// Which columns of a relation a statement may use.
 #[derive(Clone, Default)]
@@ -54,28 +56,53 @@ pub(crate) struct Request<'a> {
     pub within: Option<&'a ViewQuery>,
 }
 
-/// The rights that count for one statement of a bound login.
-struct RightsInForce<'a> {
-    rights: Arc<SourceRights>,
+/// The rights that count for one statement.
+pub(crate) struct RightsInForce<'a> {
+    pub rights: Arc<SourceRights>,
     snapshot: &'a dyn View,
     /// The view that `rights` are of, if that is later than the snapshot.
     latest: Option<Arc<dyn View>>,
 }
 
 impl<'a> RightsInForce<'a> {
-    /// `None` if the login is no role, or the store has no rights yet.
-    fn of(context: &Context, snapshot: &'a dyn View) -> SqlResult<Option<RightsInForce<'a>>> {
-        let Some(login) = &context.user.role else { return Ok(None) };
-        let may_be_old = context.in_transaction && context.isolation == "repeatable read";
-        let latest = may_be_old.then(|| login.latest_view()).transpose()?.filter(|it| it.lsn() > snapshot.lsn());
+    /// `None` if there is no source, or the store has no rights yet.
+    pub fn of(context: &Context, snapshot: &'a dyn View) -> SqlResult<Option<RightsInForce<'a>>> {
+        let latest = if context.may_have_old_snapshot() { later_view(&*context.database, snapshot)? } else { None };
         let rights = SourceRights::read(latest.as_deref().unwrap_or(snapshot))?;
         Ok(rights.map(|rights| RightsInForce { rights, snapshot, latest }))
+    }
+
+    /// The rights on a relation, unless there is none with this oid.
+    pub fn find(&self, oid: u32) -> SqlResult<Option<Arc<RelationRights>>> {
+        RelationRights::read(oid, self.latest.as_deref().unwrap_or(self.snapshot))
+    }
+
+    /// Fails unless the snapshot's definition of an object `is_among` the latest ones.
+    fn check_definition(
+        &self,
+        kind: &str,
+        name: &str,
+        context: &Context,
+        is_among: impl FnOnce(&SourceOverrides) -> bool,
+    ) -> SqlResult<()> {
+        let Some(latest) = &self.latest else { return Ok(()) };
+        // A superuser who has taken on no other role could read what any definition shows.
+        let reads_all = context.user.assumed_role.is_none()
+            && context.user.current_role().is_some_and(|role| self.rights.roles.is_superuser(role))
+            && context.user.tables.is_none();
+        if reads_all
+            || context.locale.overrides.are_those_of(&**latest)?
+            || is_among(&SourceOverrides::read(&**latest)?)
+        {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::OBJECT_IN_USE, format!("{kind} {name} has been altered on the source")))
     }
 
     fn on(&self, relation: Option<u32>) -> SqlResult<Arc<RelationRights>> {
         let oid =
             relation.filter(|oid| !self.rights.changing.relations.contains(oid)).ok_or_else(rights_are_changing)?;
-        RelationRights::read(oid, self.latest.as_deref().unwrap_or(self.snapshot))?.ok_or_else(rights_are_changing)
+        self.find(oid)?.ok_or_else(rights_are_changing)
     }
 
     /// A view that has been dropped since the snapshot keeps the owner that it had there.
@@ -96,14 +123,36 @@ impl Request<'_> {
         context: &Context,
         view: &dyn View,
     ) -> SqlResult<Permit> {
-        let Some((login, current)) = context.user.role.as_ref().zip(context.user.current_role()) else {
-            if context.has_source() && !context.user.bypasses_row_security && !is_reserved(&self.name.schema) {
-                self.check_unguarded(oid()?, view)?;
-            }
+        if !context.has_source() || context.user.bypasses_row_security {
             return Ok(Permit::default());
+        }
+        let in_force = RightsInForce::of(context, view)?;
+        let permit = match (&context.user.role, &in_force) {
+            (Some(login), Some(in_force)) => self.check_grants(oid, login, in_force, context)?,
+            (None, _) if is_reserved(&self.name.schema) => Permit::default(),
+            (None, Some(in_force)) => self.check_unguarded(oid()?, in_force).map(|()| Permit::default())?,
+            // A store that only 0.1.0 has filled has no rows that it must hide.
+            (None, None) if SourceRoles::read(view)?.is_none() => Permit::default(),
+            (_, None) => return Err(rights_are_changing()),
         };
+        if let Some(in_force) = in_force.filter(|_| self.kind == "view") {
+            let TableName { schema, table } = self.name;
+            in_force.check_definition(self.kind, table, context, |latest| {
+                latest.view_digests(schema, table).eq(context.locale.overrides.view_digests(schema, table))
+            })?;
+        }
+        Ok(permit)
+    }
+
+    fn check_grants(
+        &self,
+        oid: impl FnOnce() -> SqlResult<Option<u32>>,
+        login: &BoundRole,
+        in_force: &RightsInForce<'_>,
+        context: &Context,
+    ) -> SqlResult<Permit> {
         note_use_in_function(context);
-        let in_force = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?;
+        let (view, current) = (in_force.snapshot, context.user.current_role().unwrap_or(login.oid));
         let reader = match self.within {
             Some(ViewQuery { reader: Some(reader), .. }) => *reader,
             Some(within) if !within.is_security_invoker => in_force.owner_of(within.source_oid)?,
@@ -125,7 +174,7 @@ impl Request<'_> {
         let (oid, reads_all_data) = (oid()?, roles.is_among(reader, &[READ_ALL_DATA]));
         if is_reserved(&self.name.schema) {
             let readable =
-                if reads_all_data { Readable::All } else { self.of_catalog(login, reader, oid, context, view)? };
+                if reads_all_data { Readable::All } else { self.of_catalog(login, reader, oid, in_force, context)? };
             return Ok(Permit { readable, policy: None });
         }
         let relation = in_force.on(oid)?;
@@ -143,13 +192,10 @@ impl Request<'_> {
     }
 
     /// No policy says which rows a login may see that is no role, so it sees none, even through a view.
-    fn check_unguarded(&self, oid: Option<u32>, view: &dyn View) -> SqlResult<()> {
-        let Some(rights) = SourceRights::read(view)? else {
-            // A store that only 0.1.0 has filled has no rows that it must hide.
-            return SourceRoles::read(view)?.map_or(Ok(()), |_| Err(rights_are_changing()));
-        };
-        let oid = oid.filter(|oid| !rights.changing.guards.contains(oid)).ok_or_else(rights_are_changing)?;
-        if !RelationRights::read(oid, view)?.ok_or_else(rights_are_changing)?.is_guarded {
+    fn check_unguarded(&self, oid: Option<u32>, in_force: &RightsInForce<'_>) -> SqlResult<()> {
+        let oid = oid.filter(|oid| !in_force.rights.changing.guards.contains(oid)).ok_or_else(rights_are_changing)?;
+        let in_snapshot = RelationRights::read(oid, in_force.snapshot)?.ok_or_else(rights_are_changing)?;
+        if !in_snapshot.is_guarded && !in_force.find(oid)?.is_some_and(|latest| latest.is_guarded) {
             return Ok(());
         }
         Err(denied(self.kind, &self.name.table)
@@ -163,15 +209,17 @@ impl Request<'_> {
         login: &BoundRole,
         reader: RoleId,
         oid: Option<u32>,
+        in_force: &RightsInForce<'_>,
         context: &Context,
-        view: &dyn View,
     ) -> SqlResult<Readable> {
+        let view = in_force.snapshot;
         let grants = login.mirrored_grants.of(&current_mirror(view, context)?, context.database_name(), view)?;
         let oid = oid.ok_or_else(rights_are_changing)?;
-        if grants.on_relation(reader, oid).is_some_and(|it| it.has_any(Privileges::SELECT)) {
+        let roles = &in_force.rights.roles;
+        if grants.on_relation(roles, reader, oid).is_some_and(|it| it.has_any(Privileges::SELECT)) {
             return Ok(Readable::All);
         }
-        self.only(grants.columns_with(reader, oid, Privileges::SELECT)).map_err(|denial| match grants.lacking {
+        self.only(grants.columns_with(roles, reader, oid, Privileges::SELECT)).map_err(|denial| match grants.lacking {
             Some(table) => {
                 denial.with_detail(format!("This replica lacks the source's {table}. `freshet status` says why."))
             }
@@ -187,7 +235,7 @@ impl Request<'_> {
 
 /// The session's search path without the schemas that its role may not use, if it has any such. PostgreSQL skips those.
 ///
-/// Fails if the session has set a role that its login may set no longer.
+/// Fails if the session has set a role that its login may set no longer, or goes by a name that its role has lost.
 pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Option<SearchPath>> {
     let user = &context.user;
     let (Some(RightsInForce { rights, .. }), Some(login), Some(role)) =
@@ -195,7 +243,9 @@ pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Opt
     else {
         return check_is_no_role(context, view).map(|()| None);
     };
+    check_name(login.oid, &user.name, &rights)?;
     if let Some(assumed) = user.assumed_role.as_ref().filter(|it| !it.is_definer) {
+        check_name(assumed.oid, &assumed.name, &rights)?;
         let hint = "The source has withdrawn it from this login since. Run SET ROLE NONE.";
         login.check_may_set(assumed, &rights).map_err(|error| error.with_hint(hint))?;
     }
@@ -211,7 +261,15 @@ pub(crate) fn narrower_path(context: &Context, view: &dyn View) -> SqlResult<Opt
 pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context, view: &dyn View) -> SqlResult<()> {
     let Some(role) = context.user.current_role() else { return Ok(()) };
     note_use_in_function(context);
-    let rights = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?.rights;
+    let in_force = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?;
+    // The digest covers the function's grants and its owner too.
+    in_force.check_definition("function", &routine.name, context, |latest| {
+        let digests = || latest.routines_named(&routine.name).map(|entry| entry.digest);
+        digests().any(|digest| digest == routine.digest) && !digests().any(|digest| digest == RoutineEntry::CHANGING)
+    })?;
+    // The function may read tables.
+    context.catalog.iter().try_for_each(|catalog| catalog.note_reading(Age::Tables))?;
+    let rights = in_force.rights;
     check_settled(role, &rights)?;
     if is_named {
         check_schema(&routine.schema, role, &rights)?;
@@ -221,6 +279,15 @@ pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context
     } else {
         Err(denied("function", &routine.name))
     }
+}
+
+/// Fails if the role has another name by now. A policy could take `current_user` for the next role that has this one.
+fn check_name(role: RoleId, name: &str, rights: &SourceRights) -> SqlResult<()> {
+    if rights.roles.get(role).is_none_or(|role| role.name == name) {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, format!("role \"{name}\" has been renamed"))
+        .with_hint("Use its new name, in SET ROLE or to connect again."))
 }
 
 /// Fails if a login that was no role has the name of one by now. Its session ends soon, and must read nothing until then.
@@ -248,7 +315,7 @@ fn note_use_in_function(context: &Context) {
 }
 
 /// Fails if the role is changing, or not known. A login hears of a new role by another way, which may be the quicker.
-fn check_settled(role: RoleId, rights: &SourceRights) -> SqlResult<()> {
+pub(crate) fn check_settled(role: RoleId, rights: &SourceRights) -> SqlResult<()> {
     if rights.roles.get(role).is_none() || rights.is_changing(role) { Err(rights_are_changing()) } else { Ok(()) }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
-use freshet_types::{SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
+use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 
 use crate::access::{Permit, Readable, Request};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
@@ -80,23 +80,35 @@ impl Reference<'_> {
                 return Ok(Some(found));
             }
         }
-        Ok(None)
+        // Only a report reads sequences.
+        if context.catalog.is_some() { self.find_sequence_within(Some(within), context) } else { Ok(None) }
     }
 
-    /// If the name means one of the source's sequences, a view that reads it. Its functions check the reader's rights.
+    /// If the name means one of the source's sequences, a view that reads it. It needs the rights that a table does.
     pub fn find_sequence(&self, context: &Context) -> SqlResult<Option<Allowed>> {
+        self.find_sequence_within(None, context)
+    }
+
+    fn find_sequence_within(&self, within: Option<&ViewQuery>, context: &Context) -> SqlResult<Option<Allowed>> {
         // Only the mirror can find a sequence, and a mistyped table must not wait for that.
         let may_be_one = context.locale.overrides.may_have_sequence(&self.table);
         let kind = kind_of_relation(self, context).or_else(|error| if may_be_one { Err(error) } else { Ok(None) })?;
         let found = kind.filter(|kind| kind == "S").map(|_| RELATIONS.find(self, context)).transpose()?;
         let Some((schema, oid)) = found.flatten() else { return Ok(None) };
         let name = TableName::new(schema, self.table.to_string());
+        let (catalog, oid) =
+            (context.catalog()?, oid.to_string().parse().map_err(|_| Malformed("a sequence's oid does not parse"))?);
+        let request = Request { name: &name, kind: "sequence", within };
+        check_listed(&request, context)?;
+        let Permit { readable, .. } = request.check(|| Ok(Some(oid)), context, catalog.view())?;
+        let ticket = (context.random.next_u64() >> 1) as i64;
+        catalog.sequence_tickets.lock().insert(ticket, oid);
         let sql = format!(
-            r#"SELECT "sequence value"({oid}) AS last_value, 0::int8 AS log_cnt, "sequence is called"({oid}) AS is_called"#
+            r#"SELECT "sequence value"({ticket}) AS last_value, 0::int8 AS log_cnt, "sequence is called"({ticket}) AS is_called"#
         );
         Ok(Some(Allowed {
             found: Found::View(name, ViewQuery { sql, ..ViewQuery::default() }),
-            readable: Readable::All,
+            readable,
             policy: None,
         }))
     }
@@ -132,15 +144,11 @@ fn find_exactly(
     let found = if is_system { find_in_system(name, context, view)? } else { find_in_catalog(name, context, view)? };
     let Some(found) = found else { return Ok(None) };
     let kind = if matches!(found, Found::View(..)) { "view" } else { "table" };
+    let request = Request { name, kind, within };
     if !is_system {
-        if within.is_none_or(|within| within.is_security_invoker) && !context.user.may_read(name) {
-            let message = format!("permission denied for {kind} {}", name.table);
-            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
-                .with_hint("An operator can allow it, with `freshet user set --tables`."));
-        }
+        check_listed(&request, context)?;
         context.catalog.as_ref().map_or(Ok(()), |catalog| catalog.note_reading(Age::Tables))?;
     }
-    let request = Request { name, kind, within };
     let Permit { readable, policy } = match &found {
         Found::Stored(table) => {
             let permit = request.check(|| Mirror::table_oid(table.id, view), context, view)?;
@@ -149,10 +157,28 @@ fn find_exactly(
         }
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
         Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
+        // It stands in for a view of the source's, whose columns have other numbers.
+        Found::System(_) if name.table.starts_with("pg_") => {
+            let reference = Reference { schema: Some(name.schema.clone()), table: name.table.clone() };
+            let oid = || Ok(RELATIONS.find(&reference, context)?.and_then(|(_, oid)| oid.to_string().parse().ok()));
+            match request.check(oid, context, view)?.readable {
+                Readable::All => Permit::default(),
+                Readable::Columns { denial, .. } => return Err(SqlError::clone(&denial)),
+            }
+        }
         // It describes this node, and the source has no say in that.
         Found::System(_) => Permit::default(),
     };
     Ok(Some(Allowed { found, readable, policy }))
+}
+
+/// Fails if the user is held to a list of tables, which lacks this one.
+fn check_listed(&Request { name, kind, within }: &Request<'_>, context: &Context) -> SqlResult<()> {
+    if within.is_some_and(|within| !within.is_security_invoker) || context.user.may_read(name) {
+        return Ok(());
+    }
+    Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for {kind} {}", name.table))
+        .with_hint("An operator can allow it, with `freshet user set --tables`."))
 }
 
 fn find_in_catalog(name: &TableName<'_>, context: &Context, view: &dyn View) -> SqlResult<Option<Found>> {

@@ -3,10 +3,14 @@
 use std::fs;
 use std::process::Command;
 
+use bytes::BytesMut;
 use freshet_net::status::Role;
+use postgres_protocol::message::frontend;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use crate::cluster::Site;
-use crate::harness::{Node, connect, error_of, freshet, output_of};
+use crate::harness::{Node, connect, error_of, freshet, output_of, sql, wait_for};
 
 #[tokio::test]
 async fn a_mistake_in_a_config_file_does_not_print_the_password() {
@@ -74,4 +78,22 @@ async fn a_space_after_a_comma_hides_no_address() {
     decoder.restart().await;
     replica.restart().await;
     assert!(replica.status().await.ready);
+}
+
+#[tokio::test]
+async fn transaction_timeout_ends_a_client_that_reads_no_replies() {
+    let primary = Node::primary(&[]).await;
+    let other = primary.connect().await;
+    sql(&other, "CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, repeat('x', 1000))").await;
+    let mut requests = BytesMut::new();
+    frontend::startup_message([("user", "freshet")], &mut requests).unwrap();
+    let start = ["INSERT INTO t VALUES (2)", "SET transaction_timeout = '3s'", "BEGIN"];
+    for query in start.into_iter().chain(std::iter::repeat_n("SELECT * FROM t WHERE id = 1", 30_000)) {
+        frontend::query(query, &mut requests).unwrap();
+    }
+    let mut stalled = TcpStream::connect(&primary.sql_address).await.unwrap();
+    let _keeps_it_open = tokio::spawn(async move { (stalled.write_all(&requests).await, stalled) });
+    wait_for("its first statement", async || sql(&other, "SELECT id FROM t WHERE id = 2").await.pop()).await;
+    let is_alone = async || sql(&other, "SELECT count(*) FROM pg_stat_activity").await == ["1"];
+    wait_for("its session to end", async || is_alone().await.then_some(())).await;
 }

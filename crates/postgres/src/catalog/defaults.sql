@@ -46,7 +46,7 @@ SELECT json_build_object(
             SELECT json_object_agg(rolname, json_build_object(
                 'oid', oid::int8,
                 'is_superuser', rolsuper,
-                'can_login', rolcanlogin,
+                'can_login', rolcanlogin AND (rolconnlimit <> 0 OR rolsuper),
                 'may_connect', coalesce(has_database_privilege(oid, current_database(), 'CONNECT'), false),
                 'settings', coalesce(settings, '{}')
             ))

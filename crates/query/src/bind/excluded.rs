@@ -21,9 +21,9 @@ impl Binder<'_> {
         self.excluded_columns.iter().any(|excluded| excluded == name)
     }
 
-    /// Fails if a whole row may lack an excluded column where a policy could rest on it: beneath one, or in a function.
+    /// Fails if a whole row may lack an excluded column in the source's own text: a view, a policy or a function.
     pub fn check_row_may_be_partial(&self) -> SqlResult<()> {
-        let may_guard = self.context.frame.depth > 0 || self.views.iter().any(|text| text.reader.is_some());
+        let may_guard = self.context.frame.depth > 0 || !self.views.is_empty();
         refuse(may_guard && !self.excluded_columns.is_empty(), "a whole row here, beside an excluded column,")
     }
 

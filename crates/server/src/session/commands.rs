@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use freshet_sql::memory::out_of_memory;
 use freshet_sql::plan;
 use freshet_sql::setting::switch;
 use freshet_sql::statement::{OutputColumn, RowSink};
@@ -104,9 +105,17 @@ impl Session<'_> {
                 let read_only = value.map_or(Ok(defaults.default_read_only()), switch)?;
                 Modes { isolation: None, read_only: Some(read_only) }
             }
-            _ => return self.settings.set(name, value, local),
+            _ => return self.settings.set(name, value, local).and_then(|()| self.count_settings()),
         };
         self.set_modes(modes)
+    }
+
+    fn count_settings(&mut self) -> SqlResult<()> {
+        let more = self.settings.counted_bytes().saturating_sub(self.settings_tally.bytes());
+        if more == 0 || self.settings_tally.try_add(more, &self.context.memory) {
+            return Ok(());
+        }
+        Err(out_of_memory("to keep this setting", "Give it a shorter value"))
     }
 
     fn set_default_modes(&mut self, Modes { isolation, read_only }: Modes) -> SqlResult<()> {

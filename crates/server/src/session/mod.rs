@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use freshet_env::Clock;
 use freshet_sql::activity::State;
-use freshet_sql::memory::Claim;
+use freshet_sql::memory::{Claim, Tally};
 use freshet_sql::placement::step_aside;
 use freshet_sql::statement::Context;
 use freshet_types::database::View;
@@ -48,6 +48,8 @@ pub struct Session<'a> {
     clock: Arc<dyn Clock>,
     context: Context,
     settings: Scoped,
+    /// The most that the settings have taken, if that is much. A rollback may bring any of them back.
+    settings_tally: Tally,
     source_defaults: &'a SourceDefaultsCache,
     /// When to look for new collations, if the database has a source.
     next_refresh: Option<Instant>,
@@ -89,6 +91,7 @@ impl<'a> Session<'a> {
             next_refresh: settings.source().map(|_| Instant::now() + REFRESH_PERIOD),
             reported: settings.clone(),
             settings: Scoped::new(settings),
+            settings_tally: Tally::default(),
             block: None,
             last_mark: 0,
             statements: FxHashMap::default(),
@@ -260,6 +263,9 @@ impl<'a> Session<'a> {
     }
 
     fn ready(&mut self) {
+        if self.block.is_none() && self.settings_tally.bytes() > 0 {
+            self.settings_tally.shrink_to(self.settings.counted_bytes().min(self.settings_tally.bytes()));
+        }
         if !self.settings.now().is_same(&self.reported) {
             let known: Vec<_> = std::mem::replace(&mut self.reported, self.settings.now().clone()).reported().collect();
             let changed = self.reported.reported().filter(|status| !known.contains(status));

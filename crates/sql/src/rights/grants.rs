@@ -119,28 +119,28 @@ impl Grants {
     /// What `role` has on the schema, if there is one of this name.
     pub fn on_schema(&self, role: RoleId, schema: &str) -> Option<Privileges> {
         let Owned { owner, grants } = self.schemas.get(schema)?;
-        let by_role = self.of_built_in_roles(role, &[(READ_ALL_DATA, "U"), (WRITE_ALL_DATA, "U")]);
+        let by_role = Grants::of_built_in_roles(&self.roles, role, &[(READ_ALL_DATA, "U"), (WRITE_ALL_DATA, "U")]);
         Some(privileges(&self.roles, role, *owner, grants) | by_role)
     }
 
     /// What `role` has on the whole of the relation, if there is one with this oid. See `pg_class_aclmask` in PostgreSQL.
-    pub fn on_relation(&self, role: RoleId, relation: u32) -> Option<Privileges> {
+    pub fn on_relation(&self, roles: &Roles, role: RoleId, relation: u32) -> Option<Privileges> {
         let RelationGrants { whole, is_catalog, .. } = self.relations.get(&relation)?;
         let writes = if *is_catalog { "" } else { "awd" };
-        let by_role = self.of_built_in_roles(role, &[(READ_ALL_DATA, "r"), (WRITE_ALL_DATA, writes), (MAINTAIN, "m")]);
-        Some(privileges(&self.roles, role, whole.owner, &whole.grants) | by_role)
+        let by_role =
+            Grants::of_built_in_roles(roles, role, &[(READ_ALL_DATA, "r"), (WRITE_ALL_DATA, writes), (MAINTAIN, "m")]);
+        Some(privileges(roles, role, whole.owner, &whole.grants) | by_role)
     }
 
     /// The numbers of the columns on which `role` has been granted any of `wanted`, beside what it has on the whole relation.
-    pub fn columns_with(&self, role: RoleId, relation: u32, wanted: Privileges) -> Vec<i16> {
+    pub fn columns_with(&self, roles: &Roles, role: RoleId, relation: u32, wanted: Privileges) -> Vec<i16> {
         let Some(RelationGrants { whole, columns, .. }) = self.relations.get(&relation) else { return Vec::new() };
-        let granted =
-            columns.iter().filter(|it| privileges(&self.roles, role, whole.owner, &it.grants).has_any(wanted));
+        let granted = columns.iter().filter(|it| privileges(roles, role, whole.owner, &it.grants).has_any(wanted));
         granted.map(|column| column.number).collect()
     }
 
-    fn of_built_in_roles(&self, role: RoleId, letters: &[(RoleId, &str)]) -> Privileges {
-        let held = letters.iter().filter(|(built_in, _)| self.roles.relates(role, Relationship::Usage, *built_in));
+    fn of_built_in_roles(roles: &Roles, role: RoleId, letters: &[(RoleId, &str)]) -> Privileges {
+        let held = letters.iter().filter(|(built_in, _)| roles.relates(role, Relationship::Usage, *built_in));
         held.fold(Privileges::default(), |all, (_, letters)| all | Privileges::of_letters(letters))
     }
 }

@@ -50,7 +50,7 @@ impl BoundRole {
 
     /// The role that `SET ROLE` names, if the login may take it on.
     pub fn assume(&self, name: &str) -> SqlResult<AssumedRole> {
-        let rights = SourceRights::read(&*self.latest_view()?)?.ok_or_else(rights_are_changing)?;
+        let rights = SourceRights::read(&*latest_view(&*self.database)?)?.ok_or_else(rights_are_changing)?;
         let missing = || SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("role \"{name}\" does not exist"));
         let role = AssumedRole::new(rights.roles.named(name).ok_or_else(missing)?, false, &rights)?;
         self.check_may_set(&role, &rights).map(|()| role)
@@ -64,21 +64,26 @@ impl BoundRole {
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied to set role \"{}\"", role.name)))
     }
 
-    /// The last commit that the node shows. Only a replica binds logins, and it never waits for a view.
-    pub(crate) fn latest_view(&self) -> SqlResult<Arc<dyn View>> {
-        let mut transaction = self.database.begin(Isolation::default())?;
-        transaction.view(Lsn::ZERO).now_or_never().unwrap_or_else(|| Err(rights_are_changing()))
-    }
-
     /// Whether `role` may see and end the sessions of this login, as in `pg_signal_backend`. Not if that is in doubt.
     pub(crate) fn is_overseen_by(&self, role: RoleId) -> bool {
-        let Ok(Some(rights)) = self.latest_view().and_then(|view| SourceRights::read(&*view)) else {
+        let Ok(Some(rights)) = latest_view(&*self.database).and_then(|view| SourceRights::read(&*view)) else {
             return false;
         };
         let roles = &rights.roles;
         roles.relates(role, Relationship::Usage, self.oid)
             && (roles.is_superuser(role) || !roles.is_superuser(self.oid))
     }
+}
+
+/// The last commit that a replica shows. It never waits for a view.
+pub(crate) fn latest_view(database: &dyn Database) -> SqlResult<Arc<dyn View>> {
+    let mut transaction = database.begin(Isolation::default())?;
+    transaction.view(Lsn::ZERO).now_or_never().unwrap_or_else(|| Err(rights_are_changing()))
+}
+
+/// The [`latest_view`], if that is later than `snapshot`.
+pub(crate) fn later_view(database: &dyn Database, snapshot: &dyn View) -> SqlResult<Option<Arc<dyn View>>> {
+    Ok(Some(latest_view(database)?).filter(|latest| latest.lsn() > snapshot.lsn()))
 }
 
 impl AssumedRole {

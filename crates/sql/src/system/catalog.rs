@@ -21,7 +21,11 @@ pub struct Catalog {
     pub(super) indexes: Mutex<FxHashMap<Index, Arc<Entries>>>,
     pub(super) age: OnceLock<Age>,
     pub(crate) sequences: OnceLock<SqlResult<Sequences>>,
+    /// The oid of each sequence that the statement may read as a relation, by a random ticket that no client can name.
+    pub(crate) sequence_tickets: Mutex<FxHashMap<i64, u32>>,
     pub(super) grants: OnceLock<SqlResult<Arc<Grants>>>,
+    /// The node's latest catalog, if the source's has changed since an old snapshot.
+    pub(super) later: OnceLock<Option<Box<Catalog>>>,
 }
 
 /// One statement never reads both.
@@ -82,12 +86,19 @@ impl Catalog {
             indexes: Mutex::default(),
             age: OnceLock::new(),
             sequences: OnceLock::new(),
+            sequence_tickets: Mutex::default(),
             grants: OnceLock::new(),
+            later: OnceLock::new(),
         }
     }
 
     pub fn view(&self) -> &dyn View {
         &*self.view
+    }
+
+    /// Whether the statement names any of the database's own tables, views or functions.
+    pub(crate) fn reads_tables(&self) -> bool {
+        self.age.get() == Some(&Age::Tables)
     }
 
     /// The tables that this node holds.

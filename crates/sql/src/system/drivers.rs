@@ -17,7 +17,9 @@ pub struct TypeLookup {
     columns: &'static [(&'static str, CatalogType)],
 }
 
-static LOOKUPS: [TypeLookup; 4] = [
+const SCALAR_LOOKUP: &str = "SELECT t.oid, t.typelem AS elemtype, t.typtype AS kind FROM pg_catalog.pg_type AS t";
+
+static LOOKUPS: [TypeLookup; 6] = [
     // tokio-postgres.
     TypeLookup {
         phrases: &[
@@ -46,7 +48,22 @@ static LOOKUPS: [TypeLookup; 4] = [
         parameter: None,
         columns: &[],
     },
-    // It is told of no domain, range or composite type, so only an array leads to another type.
+    // Before it takes a codec, it asks whether the type is a scalar.
+    TypeLookup {
+        phrases: &[SCALAR_LOOKUP, "WHERE t.oid = $1"],
+        equivalent: "SELECT oid, typelem AS elemtype, typtype::text AS kind FROM pg_catalog.pg_type WHERE oid = $1::text::oid",
+        parameter: Some(Oid),
+        columns: &[("kind", Char)],
+    },
+    TypeLookup {
+        phrases: &[SCALAR_LOOKUP, "INNER JOIN pg_catalog.pg_namespace ns", "WHERE t.typname = $1 AND ns.nspname = $2"],
+        equivalent: "SELECT t.oid, typelem AS elemtype, typtype::text AS kind
+                     FROM pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace
+                     WHERE typname = $1::text AND nspname = $2::text",
+        parameter: None,
+        columns: &[("kind", Char)],
+    },
+    // It is told of no domain or composite type, so only an array or a range leads to another type.
     TypeLookup {
         phrases: &[
             "WITH RECURSIVE typeinfo_tree( oid, ns, name, kind, basetype, elemtype, elemdelim, range_subtype,",
@@ -55,11 +72,13 @@ static LOOKUPS: [TypeLookup; 4] = [
             "FROM typeinfo_tree ORDER BY depth DESC",
         ],
         equivalent: "SELECT DISTINCT t.oid::text AS oid, nspname AS ns, t.typname AS name, t.typtype AS kind, NULL AS basetype,
-                         t.typelem::text AS elemtype, element.typdelim AS elemdelim, NULL AS range_subtype,
+                         t.typelem::text AS elemtype, element.typdelim AS elemdelim, own.rngsubtype::text AS range_subtype,
                          NULL AS attrtypoids, NULL AS attrnames, (t.oid <> asked.oid)::int AS depth, NULL AS basetype_name,
-                         t.typelem::regtype::text AS elemtype_name, NULL AS range_subtype_name
+                         t.typelem::regtype::text AS elemtype_name, own.rngsubtype::regtype::text AS range_subtype_name
                      FROM pg_catalog.pg_type asked
-                         JOIN pg_catalog.pg_type t ON t.oid = asked.oid OR t.oid = asked.typelem
+                         LEFT JOIN pg_catalog.pg_range r ON r.rngtypid = asked.oid
+                         JOIN pg_catalog.pg_type t ON t.oid = asked.oid OR t.oid = asked.typelem OR t.oid = r.rngsubtype
+                         LEFT JOIN pg_catalog.pg_range own ON own.rngtypid = t.oid
                          JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace
                          LEFT JOIN pg_catalog.pg_type element ON element.oid = t.typelem
                      WHERE asked.oid = ANY ($1::text::oid[]) ORDER BY depth DESC",
@@ -100,7 +119,10 @@ impl TypeLookup {
                 column.ty = ty.into();
             }
         }
-        Signature { parameters: self.parameter.into_iter().map(Type::from).collect(), columns }
+        Signature {
+            parameters: self.parameter.map_or_else(|| of_equivalent.parameters.clone(), |ty| vec![ty.into()]),
+            columns,
+        }
     }
 }
 

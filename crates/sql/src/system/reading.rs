@@ -1,6 +1,7 @@
 //! Reads a system table, from the mirror or by computing it, and looks things up in one.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use freshet_types::database::View;
 use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation};
@@ -14,15 +15,19 @@ use freshet_value::locale::Locale;
 use super::SystemTable;
 use super::catalog::{Age, Catalog, Entries, Index};
 use super::verifiers::Verifiers;
-use crate::rights::Grants;
+use crate::rights::{Grants, latest_view};
 use crate::statement::Context;
 
+const LATER_MIRROR_WAIT_MAX: Duration = Duration::from_secs(10);
+const LATER_MIRROR_PAUSE: Duration = Duration::from_millis(20);
+
 /// Fails, in a way that waiting will mend, while the mirror is older than the tables were when the statement began. If
-/// the statement reads tables too, the mirror must be as new as those.
+/// the statement reads tables too, the mirror must be as new as those. A function cannot tell whether its caller does.
 pub(crate) fn current_mirror(view: &dyn View, context: &Context) -> SqlResult<Mirror> {
     let (last, mut awaited) = (Mirror::last_mark(view)?, context.awaited_mark.0.lock());
     awaited.take_if(|(statement, _)| *statement != context.statement_time);
     let (_, mark) = *awaited.get_or_insert((context.statement_time, last));
+    let mark = if context.frame.depth > 0 { last } else { mark };
     let mirror = Mirror::read(view)?.filter(|mirror| mirror.covers > mark).ok_or_else(being_read)?;
     if let Some(catalog) = context.catalog.as_ref().filter(|_| mirror.covers <= last) {
         catalog.note_reading(Age::OlderMirror)?;
@@ -45,6 +50,33 @@ impl Catalog {
     pub fn mirror(&self, context: &Context) -> SqlResult<Option<&Mirror>> {
         let read = || self.mirror.get_or_init(|| current_mirror(&*self.view, context)).as_ref().map_err(Clone::clone);
         context.has_source().then(read).transpose()
+    }
+
+    /// The catalog whose grants count. As on the source, in an old snapshot that is the latest, which may need a wait.
+    pub(crate) fn in_force(&self, context: &Context) -> SqlResult<&Catalog> {
+        if self.later.get().is_none() && context.may_have_old_snapshot() {
+            let later = self.await_later(context)?;
+            self.later.get_or_init(|| later.map(Box::new));
+        }
+        Ok(self.later.get().and_then(Option::as_deref).unwrap_or(self))
+    }
+
+    /// A catalog with every change that the stream has marked so far, unless this one has them all.
+    fn await_later(&self, context: &Context) -> SqlResult<Option<Catalog>> {
+        let (mark, began) = (Mirror::last_mark(&*latest_view(&*context.database)?)?, Instant::now());
+        if mark == Mirror::last_mark(&*self.view)? {
+            return Ok(None);
+        }
+        while began.elapsed() < LATER_MIRROR_WAIT_MAX {
+            let later = Catalog::new(latest_view(&*context.database)?);
+            if let Some(mirror) = Mirror::read(&*later.view)?.filter(|mirror| mirror.covers > mark) {
+                later.mirror.get_or_init(|| Ok(mirror));
+                return Ok(Some(later));
+            }
+            context.frame.check_may_wait()?;
+            std::thread::sleep(LATER_MIRROR_PAUSE);
+        }
+        Err(being_read())
     }
 
     /// The source's grants, for a function that asks about them. They are no older than the statement's mirror.

@@ -1,5 +1,6 @@
 //! The few opaque types whose binary form we work out from their text: those of the catalog, with which drivers look
-//! up types, and those that JDBC asks for in binary once it has run a statement five times.
+//! up types, and those that JDBC asks for in binary once it has run a statement five times. A built-in range
+//! can be read as a parameter, but not written.
 
 use freshet_types::{Interned, OpaqueType, SqlResult, Type, TypeName, Value};
 
@@ -9,11 +10,15 @@ use crate::locale::Locale;
 use crate::typing;
 
 const CHAR: u32 = 18;
+const INT2VECTOR: u32 = 22;
 const OID: u32 = 26;
+const OIDVECTOR: u32 = 30;
 const POINT: u32 = 600;
 const BOX: u32 = 603;
 const OID_ARRAY: u32 = 1028;
 const TIMETZ: u32 = 1266;
+/// The oid of each built-in range, and that of its bounds.
+const RANGES: [(u32, u32); 6] = [(3904, 23), (3906, 1700), (3908, 1114), (3910, 1184), (3912, 1082), (3926, 20)];
 
 #[derive(Clone, Copy)]
 pub enum CatalogType {
@@ -37,7 +42,7 @@ impl From<CatalogType> for Type {
 /// Whether values of the type can be sent in the binary format.
 pub fn has_binary_form(ty: Type) -> bool {
     let Type::Opaque(it) = ty else { return true };
-    [CHAR, OID, POINT, BOX, OID_ARRAY, TIMETZ].contains(&it.name.oid)
+    [CHAR, INT2VECTOR, OID, OIDVECTOR, POINT, BOX, OID_ARRAY, TIMETZ].contains(&it.name.oid)
 }
 
 pub fn parse(bytes: &[u8], ty: Type) -> SqlResult<Value> {
@@ -51,8 +56,39 @@ pub fn parse(bytes: &[u8], ty: Type) -> SqlResult<Value> {
             write_text(&oids, Type::array_of(Type::Int8), &mut text, Locale::c());
             Ok(Value::Text(super::utf8(&text)?.to_owned()))
         }
-        _ => Err(typing::opaque(ty)),
+        own => {
+            let bound =
+                RANGES.iter().find(|(range, _)| *range == own).and_then(|&(_, bound)| super::type_of_oid(bound));
+            parse_range(bytes, ty, bound.ok_or_else(|| typing::opaque(ty))?)
+        }
     }
+}
+
+/// Reads what `range_send` writes: a byte of flags, and then each finite bound with its length.
+fn parse_range(bytes: &[u8], ty: Type, bound_type: Type) -> SqlResult<Value> {
+    let (&flags, mut rest) = bytes.split_first().ok_or_else(|| invalid_binary(ty))?;
+    let [is_empty, has_lower, has_upper, lacks_lower, lacks_upper] = [1, 2, 4, 8, 16].map(|flag| flags & flag != 0);
+    let mut text = vec![if has_lower { b'[' } else { b'(' }];
+    for (is_infinite, end) in [(lacks_lower, b','), (lacks_upper, if has_upper { b']' } else { b')' })] {
+        if !is_empty && !is_infinite {
+            let counted = rest
+                .split_first_chunk()
+                .and_then(|(length, rest)| rest.split_at_checked(u32::from_be_bytes(*length) as usize));
+            let (bound, after) = counted.ok_or_else(|| invalid_binary(ty))?;
+            write_text(
+                &super::Format::Binary.parse(bound, bound_type, Locale::c())?,
+                bound_type,
+                &mut text,
+                Locale::c(),
+            );
+            rest = after;
+        }
+        text.push(end);
+    }
+    if !rest.is_empty() {
+        return Err(invalid_binary(ty));
+    }
+    parse_text(if is_empty { "empty" } else { super::utf8(&text)? }, ty, Locale::c())
 }
 
 /// `None` if the type has no binary form here, or PostgreSQL would not have printed this text.
@@ -64,6 +100,16 @@ pub fn write(text: &str, ty: &OpaqueType, out: &mut Vec<u8>) -> Option<()> {
             _ => u8::from_str_radix(text.strip_prefix('\\')?, 8).ok()?,
         }),
         OID => out.extend(text.parse::<u32>().ok()?.to_be_bytes()),
+        // As `array_send` writes one dimension that begins at zero.
+        INT2VECTOR | OIDVECTOR => {
+            let (element, size) = if ty.name.oid == OIDVECTOR { (OID, 4) } else { (super::type_oid(Type::Int2), 2) };
+            let count = text.split_ascii_whitespace().count() as u32;
+            out.extend([1, 0, element, count, 0].into_iter().flat_map(u32::to_be_bytes));
+            for number in text.split_ascii_whitespace() {
+                out.extend((size as u32).to_be_bytes());
+                out.extend(&number.parse::<i64>().ok()?.to_be_bytes()[8 - size..]);
+            }
+        }
         POINT | BOX => {
             for coordinate in text.split(',') {
                 out.extend(coordinate.trim_matches(['(', ')']).parse::<f64>().ok()?.to_be_bytes());

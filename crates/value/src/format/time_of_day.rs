@@ -5,9 +5,9 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use super::{MICROS_PER_DAY, put};
 use crate::interval::MICROS_PER_SECOND;
 
-/// Reads `HH:MM[:SS[.fraction]]`, which `AM` or `PM` may follow.
+/// Reads `HH:MM[:SS[.fraction]]`, which `AM` or `PM` may follow. As in PostgreSQL, an offset from UTC after that is dropped.
 pub fn parse(text: &str) -> SqlResult<i64> {
-    let lowercase = text.trim_ascii().to_ascii_lowercase();
+    let lowercase = without_offset(text.trim_ascii()).trim_ascii_end().to_ascii_lowercase();
     let halves =
         [("am", 0), ("pm", 12)].into_iter().find_map(|(word, hours)| Some((lowercase.strip_suffix(word)?, hours)));
     let clock = halves.map_or(&*lowercase, |(clock, _)| clock.trim_ascii_end());
@@ -22,6 +22,20 @@ pub fn parse(text: &str) -> SqlResult<i64> {
     (is_valid && micros <= MICROS_PER_DAY).then_some(micros).ok_or_else(|| {
         SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, format!("date/time field value out of range: \"{text}\""))
     })
+}
+
+/// Takes `Z`, `+02`, `-0330` or `+05:45:00` off the end.
+fn without_offset(text: &str) -> &str {
+    let is_below = |digits: &str, limit| digits.len() <= 2 && digits.parse::<u8>().is_ok_and(|number| number < limit);
+    let is_offset =
+        |offset: &str| match offset.split_once(':').or(offset.split_at_checked(2).filter(|_| offset.len() == 4)) {
+            Some((hours, rest)) => is_below(hours, 16) && rest.splitn(2, ':').all(|part| is_below(part, 60)),
+            None => is_below(offset, 16),
+        };
+    match text.rsplit_once(['+', '-']) {
+        Some((clock, offset)) if is_offset(offset) => clock,
+        _ => text.strip_suffix(['Z', 'z']).unwrap_or(text),
+    }
 }
 
 fn read_clock(text: &str) -> Option<(i64, i64, i64, f64)> {

@@ -1,6 +1,7 @@
 //! A login that has the name of a source's role reads what that role may read on the source, and nothing else.
 
 mod cursors;
+mod in_force;
 mod logins;
 
 use tokio_postgres::{Client, Config, NoTls};

@@ -32,7 +32,10 @@ use crate::source_defaults::SourceDefaults;
 /// Stands for a default that the source would not say.
 const UNKNOWN: &str = "(unknown)";
 
-const CUSTOM_BYTES_MAX: usize = 8192;
+/// For the names and values of a session's own settings.
+const CUSTOM_BYTES_MAX: usize = 1 << 20;
+/// For the names alone, which no rollback takes away.
+const CUSTOM_NAME_BYTES_MAX: usize = 8192;
 /// What a setting takes beyond its text, and so does each member of a list.
 const ENTRY_BYTES: usize = 96;
 
@@ -275,10 +278,12 @@ impl Settings {
         let value = value.or(at_login.custom.get(&name).map(String::as_str)).unwrap_or_default();
         let settings = self.with_others(|others| drop(others.custom.insert(name.clone(), value.to_owned())));
         let mut placeholders = self.0.others.placeholders.lock();
-        let has_room =
-            placeholders.contains(&name) || placeholders.iter().map(String::len).sum::<usize>() < CUSTOM_BYTES_MAX;
+        let has_room = placeholders.contains(&name)
+            || placeholders.iter().map(String::len).sum::<usize>() + name.len() <= CUSTOM_NAME_BYTES_MAX;
         if !has_room || settings.0.others.custom_bytes() > at_login.custom_bytes() + CUSTOM_BYTES_MAX {
-            let message = format!("a session's own settings may take {CUSTOM_BYTES_MAX} bytes");
+            let message = format!(
+                "a session's own settings may take {CUSTOM_BYTES_MAX} bytes, and their names {CUSTOM_NAME_BYTES_MAX}"
+            );
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         placeholders.insert(name);
@@ -489,6 +494,12 @@ impl Scoped {
     pub fn bytes_beyond(&self, other: Option<&Scoped>) -> usize {
         let is_shared = |settings: &Settings| other.is_some_and(|other| other.both().any(|it| it.is_same(settings)));
         self.both().filter(|settings| !is_shared(settings)).map(Settings::bytes).sum()
+    }
+
+    /// What these and the copy that a rollback needs are counted at, beyond what every connection is allowed.
+    pub fn counted_bytes(&self) -> usize {
+        const UNCOUNTED_BYTES_MAX: usize = 16 << 10;
+        2 * self.bytes_beyond(None).saturating_sub(UNCOUNTED_BYTES_MAX)
     }
 
     fn both(&self) -> impl Iterator<Item = &Settings> {

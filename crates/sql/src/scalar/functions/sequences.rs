@@ -24,12 +24,12 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub(super) static FUNCTIONS: &[Function] = &[
     Function { arguments: &[CLASS], ..volatile("pg_sequence_last_value", Type::Int8, last_value_if_called) },
     Function {
-        arguments: &[CLASS],
-        ..volatile("sequence value", Type::Int8, |a| Ok(Value::Int(state(a, "SELECT")?.last_value)))
+        arguments: &[Type::Int8],
+        ..volatile("sequence value", Type::Int8, |a| Ok(Value::Int(by_ticket(a)?.last_value)))
     },
     Function {
-        arguments: &[CLASS],
-        ..volatile("sequence is called", Type::Bool, |a| Ok(Value::Bool(state(a, "SELECT")?.is_called)))
+        arguments: &[Type::Int8],
+        ..volatile("sequence is called", Type::Bool, |a| Ok(Value::Bool(by_ticket(a)?.is_called)))
     },
 ];
 
@@ -63,8 +63,18 @@ fn state(a: Arguments<'_>, privileges: &str) -> SqlResult<SequenceState> {
     if !may_read(a, privileges)? {
         return Err(denied());
     }
-    let message = format!("the decoder could not read the sequence with oid {}", a.integer(0)?);
-    known_state(a)?.ok_or_else(|| {
+    or_unread(known_state(a)?, a.integer(0)? as u32)
+}
+
+/// The state of a sequence that is read as a relation. Its rights were checked when its name was looked up.
+fn by_ticket(a: Arguments<'_>) -> SqlResult<SequenceState> {
+    let oid = a.context.catalog()?.sequence_tickets.lock().get(&a.integer(0)?).copied().ok_or_else(denied)?;
+    or_unread(last_read(oid, a.context)?, oid)
+}
+
+fn or_unread(state: Option<SequenceState>, oid: u32) -> SqlResult<SequenceState> {
+    let message = format!("the decoder could not read the sequence with oid {oid}");
+    state.ok_or_else(|| {
         SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(
             "Grant its user SELECT on the sequence. A superuser cannot safely read an unused one in another's schema.",
         )
@@ -76,12 +86,15 @@ fn denied() -> SqlError {
 }
 
 fn known_state(a: Arguments<'_>) -> SqlResult<Option<SequenceState>> {
-    let (catalog, oid) = (a.context.catalog()?, a.integer(0)? as u32);
-    let user = &a.context.user;
+    let (user, oid) = (&a.context.user, a.integer(0)? as u32);
     if user.tables.is_some() && !RELATIONS.name(&oid.to_string(), a.context)?.is_some_and(|name| user.may_read(&name)) {
         return Err(denied().with_hint("An operator can allow it, with `freshet user set --tables`."));
     }
-    let sequences = catalog.sequences.get_or_init(|| await_reading(a.context));
+    last_read(oid, a.context)
+}
+
+fn last_read(oid: u32, context: &Context) -> SqlResult<Option<SequenceState>> {
+    let sequences = context.catalog()?.sequences.get_or_init(|| await_reading(context));
     Ok(sequences.as_ref().map_err(Clone::clone)?.by_oid.get(&oid).copied())
 }
 

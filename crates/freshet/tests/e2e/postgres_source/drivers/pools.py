@@ -86,5 +86,34 @@ def prepare_before_set_role():
             print((result.error_field(ord("C")) or result.get_value(0, 0)).decode(), end=" ")
 
 
+async def codecs():
+    session = await asyncpg.connect(url)
+    await session.set_type_codec("jsonb", schema="pg_catalog", encoder=str, decoder=len)
+    await session.set_type_codec("citext", encoder=str, decoder=len)
+    print(await session.fetchval("SELECT '[1]'::jsonb"))
+
+
+async def vectors():
+    query = "SELECT indkey, indoption, indclass FROM pg_index WHERE indexrelid = 'entries_pkey'::regclass"
+    print(*await (await asyncpg.connect(url)).fetchrow(query))
+
+
+async def ranges():
+    session = await asyncpg.connect(url)
+    for it in asyncpg.Range(1, 5, upper_inc=True), asyncpg.Range(None, 3), asyncpg.Range(empty=True):
+        print(await session.fetchval("SELECT count(*) FROM entries WHERE int4range(id, id + 1) && $1", it), end=" ")
+
+
+def times():
+    for it in "10:00:00+00", "10:00:00.5-03:30", "10:00 PM +0545":
+        print(connect().execute("SELECT %s::time::text", [it]).fetchone()[0], end=" ")
+
+
+def long_setting():
+    session = connect()
+    session.execute("SELECT set_config('app.projects', %s, false)", ["x" * 100_000])
+    print(session.execute("SELECT length(current_setting('app.projects'))").fetchone()[0])
+
+
 if coroutine := globals()[story]():
     asyncio.run(asyncio.wait_for(coroutine, 120))

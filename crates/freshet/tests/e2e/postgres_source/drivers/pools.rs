@@ -60,6 +60,31 @@ async fn a_statement_is_prepared_with_no_grant_and_runs_only_with_one() {
 }
 
 #[tokio::test]
+async fn asyncpg_takes_a_codec() {
+    assert_both_print("codecs", "3").await;
+}
+
+#[tokio::test]
+async fn asyncpg_reads_the_catalogs_vectors_as_lists() {
+    assert_both_print("vectors", "[1] [0] [1978]").await;
+}
+
+#[tokio::test]
+async fn asyncpg_passes_a_range() {
+    assert_both_print("ranges", "5 2 0").await;
+}
+
+#[tokio::test]
+async fn a_time_may_come_with_an_offset() {
+    assert_both_print("times", "10:00:00 10:00:00.5 22:00:00").await;
+}
+
+#[tokio::test]
+async fn a_tenants_setting_may_be_long() {
+    assert_both_print("long_setting", "100000").await;
+}
+
+#[tokio::test]
 async fn a_query_that_is_not_prepared_does_not_fail_beside_a_migration() {
     let trio = Trio::start(SCHEMA).await;
     trio.assert_returns("entries").await;

@@ -50,7 +50,7 @@ async fn a_role_is_locked_out_while_the_source_takes_no_more_connections() {
     decoder.restart().await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     trio.assert_returns("orders").await;
-    trio.run("ALTER ROLE first NOLOGIN").await;
+    trio.run("ALTER ROLE first CONNECTION LIMIT 0").await;
     trio.wait_for_refusal("first", "not permitted to log in").await;
 
     trio.run("ALTER ROLE reader CONNECTION LIMIT 0; ALTER ROLE leaver NOLOGIN; CREATE ROLE newcomer LOGIN").await;

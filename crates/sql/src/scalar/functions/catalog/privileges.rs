@@ -2,19 +2,23 @@
 //!
 //! Of a source's role they say what the source would, by its [grants](crate::rights). A login that is no such role is a
 //! member of none, and has what `users.toml` gives it. Either way a session has no privilege on a table that it cannot read
-//! here, so tools leave that out of their lists.
+//! here, so tools leave that out of their lists. A statement that reads tables gets the source's answer, since a policy may rest on it.
+
+use std::sync::Arc;
 
 use freshet_types::Type::{Bool, Int2, Text};
-use freshet_types::rights::{RelationRights, SourceRights};
+use freshet_types::rights::SourceRights;
 use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::oid::OID;
 
 use super::names::existing_oid;
 use super::{Arguments, CLASS, Function, reader};
+use crate::access::{RightsInForce, check_settled};
+use crate::rights::rights_are_changing;
 use crate::rights::{Grant, Grants, PUBLIC, Privileges, Relationship, RoleId, parse_acl, privileges, unrecognized};
 use crate::statement::Context;
 use crate::system::names::{RELATIONS, look_up, schema_name};
-use crate::system::{Cell, Index, is_reserved};
+use crate::system::{Catalog, Cell, Index, is_reserved};
 
 /// Each function asks about the session's user, or about a role that its first argument gives by name or by oid.
 macro_rules! readers {
@@ -95,7 +99,7 @@ struct Question<'a> {
     /// Whether it asks about the session's user.
     is_own: bool,
     /// `None` if that user is no role of a source.
-    role: Option<(RoleId, std::sync::Arc<Grants>)>,
+    role: Option<(RoleId, Arc<SourceRights>)>,
 }
 
 impl<'a> Question<'a> {
@@ -110,14 +114,30 @@ impl<'a> Question<'a> {
         if is_own && own.is_none() {
             return Ok(Question { a, first, is_own, role: None });
         }
-        let grants = context.catalog()?.grants(context)?;
+        let rights = RightsInForce::of(context, context.catalog()?.view())?.map(|in_force| in_force.rights);
+        let rights = rights.ok_or_else(|| match context.has_source() {
+            true => rights_are_changing(),
+            false => SqlError::unsupported("asking for another user's privileges"),
+        })?;
         let role = match (own, &a.values[0]) {
             (Some(own), _) if is_own => own,
             (_, Value::Text(name)) if name == "public" => PUBLIC,
-            (_, Value::Text(name)) => grants.roles.named(name).ok_or_else(|| undefined("role", name))?,
+            (_, Value::Text(name)) => rights.roles.named(name).ok_or_else(|| undefined("role", name))?,
             _ => a.integer(0)? as RoleId,
         };
-        Ok(Question { a, first, is_own, role: Some((role, grants)) })
+        Ok(Question { a, first, is_own, role: Some((role, rights)) })
+    }
+
+    /// The role that is asked about, with the grants in force.
+    fn grants(&self) -> SqlResult<Option<(RoleId, Arc<Grants>)>> {
+        self.role.as_ref().map(|(role, _)| Ok((*role, self.catalog()?.grants(self.a.context)?))).transpose()
+    }
+
+    /// The catalog that has the grants in force. A superuser needs none, so a dump waits for no later one.
+    fn catalog(&self) -> SqlResult<&'a Catalog> {
+        let (context, catalog) = (self.a.context, self.a.context.catalog()?);
+        let is_superuser = self.role.as_ref().is_some_and(|(role, rights)| rights.roles.is_superuser(*role));
+        if is_superuser { Ok(catalog) } else { catalog.in_force(context) }
     }
 
     fn privileges(&self) -> SqlResult<&str> {
@@ -189,36 +209,40 @@ fn on_column(q: Question<'_>) -> SqlResult<Option<bool>> {
 fn on_relation(q: &Question<'_>, wanted: Privileges, counts: impl Fn(i16) -> bool) -> SqlResult<Option<bool>> {
     let (context, oid) = (q.a.context, q.oid()?);
     let Some(name) = RELATIONS.name(&oid.to_string(), context)? else { return Ok(None) };
-    if q.is_own && !is_reserved(&name.schema) {
+    let may_guard_rows = q.role.is_some() && (context.frame.depth > 0 || context.catalog()?.reads_tables());
+    if q.is_own && !may_guard_rows && !is_reserved(&name.schema) {
         let is_view = context.locale.overrides.view_digests(&name.schema, &name.table).next().is_some();
-        let is_here = is_view || context.catalog()?.view().table(&name.spelled())?.is_some();
+        let is_here =
+            is_view || context.catalog()?.view().table(&name.spelled())?.is_some() || is_sequence(oid, context)?;
         if !(is_here && context.user.may_read(&name)) {
             return Ok(Some(false));
         }
     }
-    let Some((role, grants)) = &q.role else { return Ok(Some(q.by_access(wanted))) };
-    let on_a_column = || grants.columns_with(*role, oid, wanted).into_iter().any(&counts);
-    Ok(grants.on_relation(*role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
+    let Some((role, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let on_a_column = || grants.columns_with(&grants.roles, *role, oid, wanted).into_iter().any(&counts);
+    Ok(grants.on_relation(&grants.roles, *role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
 }
 
 /// `row_security_active`. A login that is no role passes no policy.
 fn is_under_policies(a: Arguments<'_>) -> SqlResult<bool> {
-    let view = a.context.catalog()?.view();
-    let Some((rights, relation)) = SourceRights::read(view)?.zip(RelationRights::read(a.integer(0)? as u32, view)?)
-    else {
-        return Ok(false);
-    };
-    Ok(relation.binds(a.context.user.current_role().unwrap_or(PUBLIC), &rights.roles))
+    a.context.user.note_reading_role();
+    let Some(in_force) = RightsInForce::of(a.context, a.context.catalog()?.view())? else { return Ok(false) };
+    let role = a.context.user.current_role().unwrap_or(PUBLIC);
+    Ok(in_force.find(a.integer(0)? as u32)?.is_some_and(|relation| relation.binds(role, &in_force.rights.roles)))
+}
+
+fn is_sequence(oid: u32, context: &Context) -> SqlResult<bool> {
+    Ok(look_up(Index::of("pg_class", &["oid"], "relkind"), &oid.to_string(), context)?.as_deref() == Some("S"))
 }
 
 fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
     let (context, oid, wanted) = (q.a.context, q.oid()?, q.wanted("rwU")?);
     let Some(name) = RELATIONS.name(&oid.to_string(), context)? else { return Ok(None) };
-    if look_up(Index::of("pg_class", &["oid"], "relkind"), &oid.to_string(), context)?.as_deref() != Some("S") {
+    if !is_sequence(oid, context)? {
         return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", name.table)));
     }
-    Ok(match &q.role {
-        Some((role, grants)) => grants.on_relation(*role, oid).map(|it| it.has_any(wanted)),
+    Ok(match &q.grants()? {
+        Some((role, grants)) => grants.on_relation(&grants.roles, *role, oid).map(|it| it.has_any(wanted)),
         // Were this false for one who reads everything, `pg_sequences` would show NULL for a value, and not refuse.
         None => Some(context.user.tables.is_none()),
     })
@@ -226,7 +250,7 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
 
 fn on_schema(q: Question<'_>) -> SqlResult<Option<bool>> {
     let wanted = q.wanted("UC")?;
-    let Some((role, grants)) = &q.role else { return Ok(Some(q.by_access(wanted))) };
+    let Some((role, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
     let privileges = match q.name() {
         Some(name) => Some(grants.on_schema(*role, name).ok_or_else(|| undefined("schema", name))?),
         None => schema_name(&q.oid()?.to_string(), q.a.context)?.and_then(|name| grants.on_schema(*role, &name)),
@@ -262,10 +286,10 @@ fn oid_or_named(q: &Question<'_>, kind: OidKind) -> SqlResult<String> {
 
 fn by_list(q: &Question<'_>, kind: &Kind, oid: impl FnOnce() -> SqlResult<String>) -> SqlResult<Option<bool>> {
     let wanted = q.wanted(kind.all)?;
-    let Some((role, grants)) = &q.role else { return Ok(Some(q.by_access(wanted))) };
-    let oid = oid()?;
-    let [owner, list] =
-        [kind.owner, kind.list].map(|it| look_up(Index::of(kind.table, &["oid"], it), &oid, q.a.context));
+    let Some((role, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let (oid, catalog) = (oid()?, q.catalog()?);
+    let [owner, list] = [kind.owner, kind.list]
+        .map(|it| catalog.look_up(Index::of(kind.table, &["oid"], it), &oid, q.a.context).map(Option::flatten));
     let Some(owner) = owner?.and_then(|owner| owner.parse().ok()) else { return Ok(None) };
     let list = match list? {
         Some(list) => parse_acl(&list, |name| grants.roles.named(name))?,
@@ -290,7 +314,7 @@ fn has_role(q: Question<'_>) -> SqlResult<Option<bool>> {
         Ok(if option.is_some() { Relationship::Admin } else { plain })
     };
     let wanted = q.privileges()?.split(',').map(relationship).collect::<SqlResult<Vec<_>>>()?;
-    let Some((member, grants)) = &q.role else {
+    let Some((member, rights)) = &q.role else {
         let of_role = |key, value, given: &str| look_up(Index::of("pg_roles", key, value), given, context);
         let name = match q.name() {
             Some(name) if *name == *context.user.name => Some(name.to_owned()),
@@ -306,6 +330,9 @@ fn has_role(q: Question<'_>) -> SqlResult<Option<bool>> {
         return Err(undefined("role", "public"));
     }
     let role =
-        q.name().map_or_else(|| q.oid(), |name| grants.roles.named(name).ok_or_else(|| undefined("role", name)))?;
-    Ok(Some(wanted.into_iter().any(|relationship| grants.roles.relates(*member, relationship, role))))
+        q.name().map_or_else(|| q.oid(), |name| rights.roles.named(name).ok_or_else(|| undefined("role", name)))?;
+    if rights.roles.get(*member).is_some() {
+        check_settled(*member, rights)?;
+    }
+    Ok(Some(wanted.into_iter().any(|relationship| rights.roles.relates(*member, relationship, role))))
 }
