@@ -85,11 +85,13 @@ pub fn bind(
     let refused = |message| SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message);
     let name = &*user.name;
     match source.role(name) {
-        None if server.source_defaults.has_been_a_role(name) => Err(refused(format!("role \"{name}\" does not exist"))
-            .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name.")),
+        None if server.source_defaults.has_been_a_role(name) || is_listed_as_bound(name, server)? => {
+            Err(refused(format!("role \"{name}\" does not exist"))
+                .with_hint("The source has dropped or renamed it. Make it again there, or log in under another name."))
+        }
         None if user.needs_no_role => Ok(None),
         None => Err(refused(format!("role \"{name}\" does not exist"))
-            .with_hint("Make it on the source, or let this user read without one: `freshet user set --without-role`.")),
+            .with_hint("Make it on the source, or run `freshet user allow-without-role`.")),
         Some(SourceRole { can_login: false, .. }) => {
             Err(refused(format!("role \"{name}\" is not permitted to log in"))
                 .with_hint("This login has the name of a role of the source. Give that LOGIN, or use another name."))
@@ -106,4 +108,13 @@ pub fn bind(
             database: database.clone(),
         }))),
     }
+}
+
+/// Whether the credentials list the user as a role's. Fails if they cannot tell.
+fn is_listed_as_bound(name: &str, server: &Server) -> SqlResult<bool> {
+    let Some(logins) = &server.logins else { return Ok(false) };
+    logins.bound_users().map(|bound| bound.contains(name)).map_err(|why| {
+        tracing::warn!("a login was refused: {why:#}");
+        SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this node cannot read its roles.txt; its log says why")
+    })
 }

@@ -3,6 +3,7 @@
 //! A task of its own ends the sessions of a user
 //! who has been removed from `users.toml` or has less there now, and of a login whose name no longer means the same role.
 //! A node that has been unable to read that file for some seconds ends every session.
+//! It also notes among the credentials which users are roles, for when every data directory has been lost.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,7 +30,7 @@ pub struct Revocations {
 impl Revocations {
     /// Runs until it is dropped.
     pub async fn run(self) -> Result<(), Fault> {
-        let (mut may_have_source, mut last_lockout) = (true, None);
+        let (mut may_have_source, mut last_lockout, mut last_trouble) = (true, None, None);
         loop {
             tokio::time::sleep(PAUSE).await;
             // Sessions are listed first, so that none is held against a state from before its login.
@@ -43,6 +44,15 @@ impl Revocations {
             let users = self.logins.as_ref().and_then(|logins| logins.users().ok());
             // A node that can take no snapshot answers no query either.
             let source = source.unwrap_or_default().filter(|source| source.roles.is_some());
+            if let Some(users) = users.as_ref().filter(|_| source.is_some()) {
+                let trouble = self.note_bound_users(users).err();
+                if let Some(why) = trouble.as_ref().filter(|_| trouble != last_trouble) {
+                    tracing::warn!(
+                        "{why}; list them there, so that they stay bound to their roles if all data is lost"
+                    );
+                }
+                last_trouble = trouble;
+            }
             let lockout = self.logins.as_ref().and_then(|logins| logins.lockout());
             if let Some(why) = lockout.as_ref().filter(|_| lockout != last_lockout) {
                 tracing::warn!("{why}");
@@ -59,6 +69,16 @@ impl Revocations {
                 }
             }
         }
+    }
+
+    /// Lists among the credentials each of the `users` who needs no role, and whose name a role has had.
+    fn note_bound_users(&self, users: &Users) -> Result<(), String> {
+        let bound = users
+            .list()
+            .map(|(name, _)| name)
+            .filter(|name| users.needs_no_role(name) && self.source_defaults.has_been_a_role(name));
+        let noted = self.logins.as_ref().map_or(Ok(()), |logins| logins.bound_users()?.append(bound));
+        noted.map_err(|why| format!("{why:#}"))
     }
 
     /// The source's roles, if there is a source.

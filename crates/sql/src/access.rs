@@ -5,6 +5,7 @@
 //! however names have been swapped. Policies, views and functions are text, and would not. They are part of a right, so if
 //! one that a statement uses has changed, the transaction must start again.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use freshet_types::database::View;
@@ -19,6 +20,7 @@ use crate::policies;
 use crate::rights::{BoundRole, Privileges, later_view, rights_are_changing};
 use crate::scalar::truncated;
 use crate::statement::Context;
+use crate::syntax::lexemes;
 use crate::system::{Age, current_mirror};
 
 /// Which columns of a relation a statement may use.
@@ -267,6 +269,12 @@ pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context
         let digests = || latest.routines_named(&routine.name).map(|entry| entry.digest);
         digests().any(|digest| digest == routine.digest) && !digests().any(|digest| digest == RoutineEntry::CHANGING)
     })?;
+    check_built_ins(
+        &routine.body,
+        Some(if routine.is_security_definer { routine.owner } else { role }),
+        context,
+        view,
+    )?;
     // The function may read tables.
     context.catalog.iter().try_for_each(|catalog| catalog.note_reading(Age::Tables))?;
     let rights = in_force.rights;
@@ -278,6 +286,37 @@ pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context
         Ok(())
     } else {
         Err(denied("function", &routine.name))
+    }
+}
+
+/// Fails if `text` may call a built-in function that the source has revoked from `role`. Ours do not match the source's
+/// overload by overload, so any call of such a name is refused, and not denied.
+pub(crate) fn check_built_ins(
+    text: &dyn Display,
+    role: Option<RoleId>,
+    context: &Context,
+    view: &dyn View,
+) -> SqlResult<()> {
+    let overrides = &*context.locale.overrides;
+    let may_be_closed = !overrides.closed_functions().is_empty() || context.may_have_old_snapshot();
+    let Some(role) = role.filter(|_| may_be_closed && !only_describes(context)) else { return Ok(()) };
+    let Some(RightsInForce { rights, latest, .. }) = RightsInForce::of(context, view)? else { return Ok(()) };
+    let later = match latest {
+        Some(latest) if !overrides.are_those_of(&*latest)? => Some(SourceOverrides::read(&*latest)?),
+        _ => None,
+    };
+    let closed = later.as_ref().unwrap_or(overrides).closed_functions().iter();
+    let denied = Vec::from_iter(closed.filter(|(_, executors)| !rights.roles.is_among(role, executors)));
+    if denied.is_empty() {
+        return Ok(());
+    }
+    let text = text.to_string();
+    let is_blank = |word: &&str| word.trim().is_empty() || word.starts_with("--") || word.starts_with("/*");
+    let words = Vec::from_iter(lexemes(&text).filter(|word| !is_blank(word)));
+    let mut called = words.windows(2).filter(|pair| pair[1] == "(").map(|pair| pair[0].trim_matches('"'));
+    match called.find(|word| denied.iter().any(|(name, _)| name.eq_ignore_ascii_case(word))) {
+        Some(name) => Err(SqlError::unsupported(format_args!("{name}, which the source has revoked from this role,"))),
+        None => Ok(()),
     }
 }
 

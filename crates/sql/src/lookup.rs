@@ -7,7 +7,7 @@ use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 
-use crate::access::{Permit, Readable, Request};
+use crate::access::{Permit, Readable, Request, check_built_ins};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::policies;
 use crate::statement::Context;
@@ -100,7 +100,17 @@ impl Reference<'_> {
             (context.catalog()?, oid.to_string().parse().map_err(|_| Malformed("a sequence's oid does not parse"))?);
         let request = Request { name: &name, kind: "sequence", within };
         check_listed(&request, context)?;
-        let Permit { readable, .. } = request.check(|| Ok(Some(oid)), context, catalog.view())?;
+        let Permit { readable, .. } = match request.check(|| Ok(Some(oid)), context, catalog.view()) {
+            // The stream does not follow those grants, and the mirror may be behind a REVOKE.
+            Err(denial)
+                if denial.state == SqlState::INSUFFICIENT_PRIVILEGE
+                    && catalog.grants(context)?.are_on_columns_of(oid) =>
+            {
+                return Err(SqlError::unsupported("a grant on a sequence's column")
+                    .with_hint("Grant SELECT on the whole sequence."));
+            }
+            permit => permit?,
+        };
         let ticket = (context.random.next_u64() >> 1) as i64;
         catalog.sequence_tickets.lock().insert(ticket, oid);
         let sql = format!(
@@ -169,6 +179,10 @@ fn find_exactly(
         // It describes this node, and the source has no say in that.
         Found::System(_) => Permit::default(),
     };
+    let own_text = if let Found::View(_, query) = &found { Some(query) } else { None };
+    for text in own_text.into_iter().chain(policy.as_deref()) {
+        check_built_ins(&text.sql, context.user.current_role(), context, view)?;
+    }
     Ok(Some(Allowed { found, readable, policy }))
 }
 

@@ -23,7 +23,7 @@ use crate::interrupt::Interrupt;
 use crate::memory::{Memory, RowReservation};
 use crate::namespace::{DATABASE, SearchPath};
 use crate::plan::{Helpers, Plans, SessionKey};
-use crate::rights::{AssumedRole, BoundRole, rights_are_changing};
+use crate::rights::{AssumedRole, BoundRole, Oversight, rights_are_changing};
 use crate::routines::{Frame, Member};
 use crate::scalar::{LiteralLabels, StoredLiterals};
 use crate::setting::{SettingChange, SettingValues};
@@ -121,15 +121,16 @@ impl User {
         self.tables.as_ref().is_none_or(|tables| tables.iter().filter_map(|it| TableName::parse(it)).any(covers))
     }
 
-    /// Whether they may see what the session is doing, and end it.
-    pub fn may_oversee(&self, session: &Activity) -> bool {
+    /// Whether they may see what the session is doing, or end it.
+    pub fn may_oversee(&self, session: &Activity, oversight: Oversight) -> bool {
+        self.note_reading_role();
         let is_superuser = self.role.as_ref().is_none_or(|role| role.is_superuser())
             && self.assumed_role.as_ref().is_none_or(|role| role.is_superuser);
         let has_logins_rights = || {
             self.role
                 .as_ref()
                 .zip(self.assumed_role.as_ref())
-                .is_none_or(|(login, role)| login.is_overseen_by(role.oid))
+                .is_none_or(|(login, role)| login.is_overseen_by(role.oid, oversight))
         };
         self.may_write && is_superuser || self.name == session.user && has_logins_rights()
     }
@@ -297,6 +298,13 @@ impl Context {
     /// Whether an earlier statement has taken the snapshot, so that the source's rights may have changed since.
     pub fn may_have_old_snapshot(&self) -> bool {
         self.has_source() && self.in_transaction && self.isolation == "repeatable read"
+    }
+
+    /// The search path, for a function that answers by it. A cursor is told so, and its role decides what `$user` means.
+    pub(crate) fn read_search_path(&self) -> &SearchPath {
+        self.user.note_reading_role();
+        self.setting("search_path");
+        &self.search_path
     }
 
     pub fn has_source(&self) -> bool {

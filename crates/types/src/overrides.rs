@@ -51,6 +51,8 @@ pub struct OtherNames {
     pub altered_text_search: BTreeSet<String>,
     /// The sequences, but for those that [look like one](looks_like_sequence).
     pub sequences: BTreeSet<String>,
+    /// The built-in functions that have been revoked from `PUBLIC`, each with the roles that may still call it.
+    pub closed_functions: BTreeSet<(String, Vec<u32>)>,
 }
 
 impl OtherNames {
@@ -90,6 +92,7 @@ impl Overrides {
     pub fn extend(&mut self, other: Overrides) {
         self.relations.extend(other.relations);
         self.shared_names.extend(other.shared_names);
+        self.other_names.closed_functions.extend(other.other_names.closed_functions);
         self.other_names.sequences.extend(other.other_names.sequences);
         self.other_names.altered_text_search.extend(other.other_names.altered_text_search);
         self.types.extend(other.types);

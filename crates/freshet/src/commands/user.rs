@@ -1,4 +1,4 @@
-//! `freshet user set`, `freshet user remove` and `freshet user list`
+//! `freshet user set`, `freshet user allow-without-role`, `freshet user remove` and `freshet user list`
 
 use std::path::PathBuf;
 
@@ -18,6 +18,7 @@ Examples:
   freshet user set billing --credentials secrets
   freshet user set analyst --credentials secrets --read-only --password-stdin < password.txt
   freshet user set sales --credentials secrets --tables 'orders,reports.*'
+  freshet user allow-without-role sales --credentials secrets
   freshet user list --credentials secrets
   freshet user remove analyst --credentials secrets";
 
@@ -48,6 +49,15 @@ pub enum Command {
         /// Take the password from the first line of standard input instead
         #[arg(long)]
         password_stdin: bool,
+    },
+    /// Gives a user --without-role, and keeps the password and the limits
+    #[command(after_help = EXAMPLES)]
+    AllowWithoutRole {
+        /// The name that was given to `user set`
+        name: String,
+
+        #[command(flatten)]
+        directory: Directory,
     },
     /// Removes a user, whose sessions end on each node that has the new file
     #[command(after_help = EXAMPLES)]
@@ -86,10 +96,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
                 println!("{password}");
             }
         }
-        Command::Remove { name, directory } => Users::change(&directory.credentials, |users| {
-            ensure!(users.remove(&name), "there is no user {name}; see `freshet user list`");
-            Ok(())
-        })?,
+        Command::AllowWithoutRole { name, directory } => {
+            change_user(&name, &directory, |users| users.allow_without_role(&name))?
+        }
+        Command::Remove { name, directory } => change_user(&name, &directory, |users| _ = users.remove(&name))?,
         Command::List(directory) => {
             let users = Users::read(&directory.credentials)?;
             let tables = |name| users.tables_of(name).map_or("all".to_owned(), |tables| tables.join(","));
@@ -98,6 +108,16 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn change_user(name: &str, directory: &Directory, change: impl FnOnce(&mut Users)) -> anyhow::Result<()> {
+    // A mistyped directory must be named as such, and not be made.
+    Users::read(&directory.credentials)?;
+    Users::change(&directory.credentials, |users| {
+        ensure!(users.access_of(name).is_some(), "there is no user {name}; see `freshet user list`");
+        change(users);
+        Ok(())
+    })
 }
 
 fn table_pattern(given: &str) -> Result<String, &'static str> {

@@ -6,8 +6,10 @@
 //! node.crt     names the nodes' hosts, for SQL clients
 //! node.key     whoever holds it is a node, and can read all the data and change the voters
 //! users.toml   who may log in to SQL
+//! roles.txt    the users who may log in only as the source's role of their name
 //! ```
 
+mod bound_users;
 mod certificates;
 mod files;
 mod network;
@@ -20,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+pub use bound_users::BoundUsers;
 pub use certificates::certify;
 use freshet_env::Env;
 use parking_lot::Mutex;
@@ -143,6 +146,11 @@ impl Logins {
         let since = failure.as_ref().map_or_else(Instant::now, |(since, _)| *since);
         *failure = users.as_ref().err().map(|why| (since, format!("{why:#}")));
         users
+    }
+
+    /// The users who are bound to a source's role, as the file has them now.
+    pub fn bound_users(&self) -> Result<BoundUsers> {
+        BoundUsers::read(&self.dir)
     }
 
     /// Why the node must serve nobody, if it has been unable to read its users for too long.

@@ -94,10 +94,16 @@ async fn read_overloads(sql: &mut Connection, overrides: &mut Overrides) -> Resu
         include_str!("casts.sql"),
         include_str!("own-collations.sql"),
         include_str!("altered-text-search.sql"),
+        include_str!("closed-functions.sql"),
     ];
     let query = format!("SELECT json_build_array(({}))", parts.join("), ("));
-    (overrides.overloads, overrides.casts, overrides.collations, overrides.other_names.altered_text_search) =
-        sql.ask_names(&query).await?;
+    (
+        overrides.overloads,
+        overrides.casts,
+        overrides.collations,
+        overrides.other_names.altered_text_search,
+        overrides.other_names.closed_functions,
+    ) = sql.ask_names(&query).await?;
     Ok(())
 }
 

@@ -7,14 +7,17 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_log::names::KeptNames;
 use freshet_types::roles::SourceRoles;
 use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::{Collations, Encoding};
+use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::{collations, currency, hidden_defaults, passwords, zones};
@@ -27,6 +30,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(30);
 /// The same for a source that has no connection to spare.
 const FULL_PAUSE: Duration = Duration::from_secs(5);
+const ROLES_UNREAD_MAX: Duration = Duration::from_secs(20);
 
 /// Of the defaults with the roles and all that may ask for a setting, the collations with their schemas, and the zones. The source's machine may get new libraries
 /// and rules at any time, so those are read every day.
@@ -67,6 +71,39 @@ struct Defaults {
     /// A default is hidden that the source may show later.
     #[serde(skip)]
     is_worth_retrying: bool,
+}
+
+/// Notices a stream that goes on while the roles cannot be read. It outlasts sessions, since each may fail in its turn.
+#[derive(Default)]
+pub(crate) struct RolesDeadline {
+    /// When the stream first advanced after the last reading.
+    unread_since: Mutex<Option<Instant>>,
+    has_passed: AtomicBool,
+}
+
+impl RolesDeadline {
+    /// Tells replicas that their roles are overdue whenever the `stream` advances too long after their reading.
+    pub async fn enforce<T>(
+        &self,
+        mut stream: watch::Receiver<T>,
+        changes: mpsc::Sender<DatabaseSettings>,
+    ) -> Infallible {
+        while stream.changed().await.is_ok() {
+            let since = *self.unread_since.lock().get_or_insert_with(Instant::now);
+            if since.elapsed() > ROLES_UNREAD_MAX {
+                let _ = changes.send(DatabaseSettings { are_roles_overdue: true, ..DatabaseSettings::default() }).await;
+                self.has_passed.store(true, Relaxed);
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Notes that the roles have been read. Returns whether replicas must be told so.
+    fn meet(&self) -> bool {
+        *self.unread_since.lock() = None;
+        self.has_passed.swap(false, Relaxed)
+    }
 }
 
 pub(crate) struct SettingsWatch {
@@ -169,6 +206,7 @@ impl SettingsWatch {
         mut self,
         source: &Source,
         currency: &str,
+        deadline: &RolesDeadline,
         changes: mpsc::Sender<DatabaseSettings>,
     ) -> Result<Infallible> {
         let mut sql = Connection::for_sql(&source.server).await?;
@@ -185,7 +223,8 @@ impl SettingsWatch {
             if matches!(self.settings.defaults.get(currency::SETTING), Some(Some(default)) if default != currency) {
                 return Err(Interruption::Reconnect("its lc_monetary has changed".into()));
             }
-            if let Some(settings) = changed {
+            let was_overdue = deadline.meet();
+            if let Some(settings) = changed.or_else(|| was_overdue.then(|| self.settings.clone())) {
                 let _ = changes.send(settings).await;
             }
             tokio::time::sleep(PAUSE).await;

@@ -47,7 +47,7 @@ use tracing::warn;
 
 use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
 use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
-use crate::catalog::settings::SettingsWatch;
+use crate::catalog::settings::{RolesDeadline, SettingsWatch};
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
 use crate::copy::Site;
@@ -101,6 +101,7 @@ pub(crate) struct SessionStatus {
     pub budget: Budget,
     /// The names of the source's roles, past and present.
     pub role_names: Arc<KeptNames>,
+    roles_deadline: RolesDeadline,
     sender_failures: SenderFailures,
     judge: passing::Judge,
 }
@@ -461,7 +462,8 @@ impl Session {
             ended = reading_catalog => ended,
             never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             never = leftovers.keep_dropping() => match never {},
-            ended = settings.run(&self.source, &currency, changes) => ended,
+            never = self.status.roles_deadline.enforce(self.durable.clone(), changes.clone()) => match never {},
+            ended = settings.run(&self.source, &currency, &self.status.roles_deadline, changes) => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))
             }

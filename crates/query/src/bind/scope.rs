@@ -127,6 +127,14 @@ impl Binder<'_> {
                 }
                 (Some(found), None) => return Ok(seen_from(depth, found.if_granted()?)),
                 _ if let Some(table) = table.as_ref().filter(|_| !visible.is_empty()) => {
+                    // `t.name` is taken for `name(t)` if there is no such column.
+                    if self.may_mean_excluded(&name)
+                        && self.context.locale.overrides.routines_named(&name).next().is_some()
+                    {
+                        return Err(SqlError::unsupported(format_args!(
+                            "{name}, which may be an excluded column or a function,"
+                        )));
+                    }
                     return Err(undefined_column(&name, format_args!("{}.{name}", table.table)));
                 }
                 _ => {}

@@ -118,6 +118,7 @@ impl Session<'_> {
     ) -> SqlResult<Prepared> {
         let claim = self.client.requests.memory.for_prepared(
             &wording.text,
+            body.signature().columns.as_ref().map_or(0, Vec::len),
             is_named,
             self.statements.len() + self.portals.len(),
         )?;
@@ -348,7 +349,9 @@ impl Session<'_> {
             }
             Body::Empty(_) => None,
         };
-        self.note_executed();
+        if !matches!(portal.statement.body, Body::Empty(_)) {
+            self.note_executed();
+        }
         self.apply_set_config()?;
         self.hold_replies();
         match (outcome, &portal.statement.body) {

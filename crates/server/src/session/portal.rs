@@ -166,6 +166,10 @@ impl Session<'_> {
                     if outset.is_none() || !plan.only_reads() {
                         *mark = self.last_mark;
                     }
+                    // A DECLARE runs in the view that it was planned in, since no later error can be tried again.
+                    if let Some(view) = parsed_in.take_if(|_| limit == Some(0) && plan.only_reads()) {
+                        *outset = Some(Box::pin(plan.outset(&mut Frozen(view), context)).await?);
+                    }
                     let open =
                         Cursor::open(plan.clone(), parameters.clone(), outset.take(), *role, transaction, context);
                     let mut cursor = Box::new(Box::pin(open).await?);
@@ -275,7 +279,7 @@ impl Cursor {
         context.has_cursors = true;
         let first_rows = Arc::new(OnceLock::new());
         context.first_rows = Some(first_rows.clone());
-        let watched = Some(Watched::begin(&mut context, role));
+        let watched = Some(Watched::begin(plan.clone(), &mut context, role));
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await

@@ -294,7 +294,12 @@ impl Session<'_> {
     async fn commit(&mut self) -> SqlResult<()> {
         self.hold_replies();
         self.portals.retain(|_, portal| portal.is_held);
-        self.portals.values_mut().for_each(|portal| portal.outlast_commit(&self.context));
+        for portal in self.portals.values_mut() {
+            // The last statement may have changed these.
+            self.settings.now().show_to(&mut self.context.settings);
+            self.context.user.assumed_role = self.settings.now().assumed_role().cloned();
+            portal.outlast_commit(&self.context);
+        }
         let Some(Block { transaction: Some(transaction), start, .. }) = self.block.take() else { return Ok(()) };
         let lsn = transaction.commit().await.inspect_err(|_| {
             self.portals.retain(|_, portal| portal.mark < start.number);

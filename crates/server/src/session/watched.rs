@@ -15,6 +15,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use freshet_sql::plan::Plan;
 use freshet_sql::setting::SettingValues;
 use freshet_sql::statement::{Context, Fetcher};
 use freshet_types::rights::RoleId;
@@ -28,6 +29,7 @@ const ALWAYS_READ: [&str; 4] = ["TimeZone", "DateStyle", "IntervalStyle", "bytea
 
 /// The settings and the role that a query runs with, and which of them it has read.
 pub struct Watched {
+    plan: Arc<Plan>,
     declared: Arc<dyn SettingValues>,
     first_fetched: OnceLock<Arc<dyn SettingValues>>,
     role: Option<RoleId>,
@@ -38,8 +40,9 @@ pub struct Watched {
 
 impl Watched {
     /// Begins to watch the query that will run in `context`, with the rights of `role`.
-    pub fn begin(context: &mut Context, role: Option<RoleId>) -> Arc<Watched> {
+    pub fn begin(plan: Arc<Plan>, context: &mut Context, role: Option<RoleId>) -> Arc<Watched> {
         let watched = Arc::new(Watched {
+            plan,
             first_fetched: OnceLock::new(),
             declared: context.settings.take().expect("a session has settings"),
             role,
@@ -78,7 +81,8 @@ impl Watched {
             used.get(name) != now.settings.get(name)
         };
         let names = self.names_read.lock();
-        names.iter().map(String::as_str).chain(ALWAYS_READ).find(differs).map_or(Ok(()), refusal)
+        let format = || ALWAYS_READ.into_iter().find(differs).filter(|_| !self.plan.has_only_plain_values());
+        names.iter().map(String::as_str).find(differs).or_else(format).map_or(Ok(()), refusal)
     }
 
     fn settings(&self) -> &dyn SettingValues {

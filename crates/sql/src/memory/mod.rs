@@ -133,11 +133,18 @@ impl Memory {
 
     /// For the tree of a statement that its session keeps beside `others`. An ordinary one with no name soon makes way
     /// for the next.
-    pub fn for_prepared(self: &Arc<Self>, text: &str, is_named: bool, others: usize) -> SqlResult<Claim> {
+    pub fn for_prepared(
+        self: &Arc<Self>,
+        text: &str,
+        columns: usize,
+        is_named: bool,
+        others: usize,
+    ) -> SqlResult<Claim> {
         if !is_named && text.len() <= ORDINARY_TEXT_BYTES_MAX {
             return Ok(Claim::default());
         }
-        let bytes = syntax::tokens_at_once(text) * TOKEN_BYTES + text.len();
+        // A `*` is one token, and its plan has every column.
+        let bytes = syntax::tokens_at_once(text).max(columns) * TOKEN_BYTES + text.len();
         let claim = if is_named { self.keep(bytes, others) } else { self.hold(bytes, Use::Statement) };
         claim.ok_or_else(|| out_of_memory("to keep this prepared statement", "Close some that are no longer needed"))
     }

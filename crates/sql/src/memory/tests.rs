@@ -37,10 +37,10 @@ fn connections_take_from_the_queries_and_are_refused_before_they_take_it_all() {
     assert_eq!(connections.len(), 20 * MB / CONNECTION_BYTES);
     assert_eq!(pool.size(), connections.len() * CONNECTION_BYTES);
     assert_eq!(
-        memory.for_prepared(&format!("SELECT 1{}", ", 1".repeat(30)), true, 0).err().unwrap().state,
+        memory.for_prepared(&format!("SELECT 1{}", ", 1".repeat(30)), 1, true, 0).err().unwrap().state,
         SqlState::OUT_OF_MEMORY
     );
-    assert!(memory.for_prepared("SELECT 1", false, 0).is_ok() && memory.for_parsing("SELECT 1", true).is_none());
+    assert!(memory.for_prepared("SELECT 1", 1, false, 0).is_ok() && memory.for_parsing("SELECT 1", true).is_none());
     drop(connections);
     assert_eq!(pool.size(), 0);
 }

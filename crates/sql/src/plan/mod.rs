@@ -158,6 +158,25 @@ impl Plan {
         self.labels.as_ref().zip(later.labels.as_ref()).map_or(Ok(()), |(ours, later)| ours.check_all(later))
     }
 
+    /// Whether it is sure to meet no value that a time zone or an output style bears on: it reads only plain columns of
+    /// tables, and has no call, cast, string or clock from which another could come.
+    pub fn has_only_plain_values(&self) -> bool {
+        use freshet_types::Type::{self, Bool, Int2, Int4, Int8, Text, Uuid};
+        let is_plain = |ty: &Type| matches!(ty, Bool | Int2 | Int4 | Int8 | Text | Uuid);
+        let reads_plain = |read: &reads::TableRead| {
+            let are_plain = |table: &Arc<Table>| {
+                table.columns.iter().zip(&read.is_used).all(|(it, is_used)| !is_used || is_plain(&it.ty))
+            };
+            read.policy.is_none() && read.table().is_some_and(are_plain)
+        };
+        let (text, latest) = (self.statement.to_string().to_ascii_lowercase(), self.latest.lock());
+        let reads = latest.as_deref().unwrap_or(&self.first).reads();
+        !reads.is_empty()
+            && reads.iter().all(reads_plain)
+            && self.signature.parameters.iter().all(is_plain)
+            && !["(", "'", "$$", "::", "current_", "localtime"].iter().any(|mark| text.contains(mark))
+    }
+
     /// Whether it neither writes nor locks.
     pub fn only_reads(&self) -> bool {
         syntax::only_reads(&self.statement)

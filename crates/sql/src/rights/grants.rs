@@ -139,6 +139,11 @@ impl Grants {
         granted.map(|column| column.number).collect()
     }
 
+    /// Whether any column of the relation has grants of its own.
+    pub fn are_on_columns_of(&self, relation: u32) -> bool {
+        self.relations.get(&relation).is_some_and(|grants| !grants.columns.is_empty())
+    }
+
     fn of_built_in_roles(roles: &Roles, role: RoleId, letters: &[(RoleId, &str)]) -> Privileges {
         let held = letters.iter().filter(|(built_in, _)| roles.relates(role, Relationship::Usage, *built_in));
         held.fold(Privileges::default(), |all, (_, letters)| all | Privileges::of_letters(letters))

@@ -22,6 +22,16 @@ use parking_lot::Mutex;
 pub(crate) use self::acl::{Grant, Privileges, parse as parse_acl, privileges, unrecognized};
 pub(crate) use self::grants::Grants;
 
+const READ_ALL_STATS: RoleId = 3375;
+const SIGNAL_BACKEND: RoleId = 4200;
+
+/// What one session may do to another.
+#[derive(Clone, Copy)]
+pub enum Oversight {
+    See,
+    Signal,
+}
+
 /// The source's role that a session's login is bound to.
 pub struct BoundRole {
     pub oid: RoleId,
@@ -65,13 +75,16 @@ impl BoundRole {
     }
 
     /// Whether `role` may see and end the sessions of this login, as in `pg_signal_backend`. Not if that is in doubt.
-    pub(crate) fn is_overseen_by(&self, role: RoleId) -> bool {
+    pub(crate) fn is_overseen_by(&self, role: RoleId, oversight: Oversight) -> bool {
         let Ok(Some(rights)) = latest_view(&*self.database).and_then(|view| SourceRights::read(&*view)) else {
             return false;
         };
         let roles = &rights.roles;
-        roles.relates(role, Relationship::Usage, self.oid)
-            && (roles.is_superuser(role) || !roles.is_superuser(self.oid))
+        match oversight {
+            Oversight::See => roles.is_among(role, &[self.oid, READ_ALL_STATS]),
+            Oversight::Signal if roles.is_superuser(self.oid) => roles.is_superuser(role),
+            Oversight::Signal => roles.is_among(role, &[self.oid, SIGNAL_BACKEND]),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use freshet_types::{SqlResult, Timestamp};
 
 use super::SystemTable;
 use crate::activity::{Activity, Doing, OpenCursor, State};
+use crate::rights::Oversight;
 use crate::setting::duration;
 use crate::statement::Context;
 
@@ -74,7 +75,7 @@ struct Seen<'a> {
 
 fn sessions(context: &Context) -> SqlResult<Vec<Seen<'_>>> {
     let seen = |session: Arc<Activity>| {
-        let (doing, is_shown) = (session.doing.lock().clone(), context.user.may_oversee(&session));
+        let (doing, is_shown) = (session.doing.lock().clone(), context.user.may_oversee(&session, Oversight::See));
         let (application, peer) = (doing.application.clone(), session.peer.parse().ok().filter(|_| is_shown));
         Seen { session, database: context.database_name(), application, doing: is_shown.then_some(doing), peer }
     };

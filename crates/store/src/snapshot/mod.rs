@@ -2,6 +2,7 @@
 
 mod columns;
 mod copies;
+mod decoded;
 mod marks;
 mod probe;
 mod scan;
@@ -17,6 +18,7 @@ use freshet_types::{Fault, KeyRange, Lsn, Op, SqlResult, Table, TableId, WideRow
 
 use self::columns::{SnapshotColumns, UnorderedColumns};
 pub(crate) use self::copies::{Copies, tables_being_copied};
+use self::decoded::decode_shared;
 pub(crate) use self::marks::{Marks, keep_marking};
 use self::probe::{Prober, Sources};
 use self::scan::RowScan;
@@ -210,10 +212,18 @@ impl View for Snapshot {
         self.pin.lsn
     }
 
+    fn tables(&self) -> SqlResult<Vec<Arc<Table>>> {
+        let (mut scan, mut tables) = (View::scan(self, TableId::CATALOG, &KeyRange::default())?, Vec::new());
+        while let Some((_, row)) = scan.next()? {
+            tables.push(decode_shared(row)?);
+        }
+        Ok(tables)
+    }
+
     fn table(&self, name: &str) -> SqlResult<Option<Arc<Table>>> {
         let read = || {
             let row = self.row(TableId::CATALOG, &Table::catalog_key(name))?;
-            Ok(row.map(|row| Table::from_catalog_row(&row).map(Arc::new)).transpose()?)
+            Ok(row.map(|row| decode_shared(&row)).transpose()?)
         };
         let has_own_catalog = self.own.as_ref().is_some_and(|own| own.transaction.writes_catalog);
         Ok(if has_own_catalog { read()? } else { self.pin.definitions.get_or_read(name, read)? })

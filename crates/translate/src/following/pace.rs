@@ -125,6 +125,7 @@ impl Translator {
         let before = self.tables.last_overrides(&self.log);
         let mut later = Overrides { overloads, casts, collations, views, routines, ..before.clone() };
         later.other_names.altered_text_search = other_names.altered_text_search;
+        later.other_names.closed_functions = other_names.closed_functions;
         later.relations.remove(&(LARGE_OBJECTS.0.into(), LARGE_OBJECTS.1.into()));
         later.relations.extend(relations);
         if later != *before {

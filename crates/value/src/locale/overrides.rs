@@ -40,6 +40,11 @@ impl SourceOverrides {
         self.listed.may_lack_tables
     }
 
+    /// The built-in functions that have been revoked from `PUBLIC`, each with the roles that may still call it.
+    pub fn closed_functions(&self) -> &std::collections::BTreeSet<(String, Vec<u32>)> {
+        &self.listed.other_names.closed_functions
+    }
+
     pub fn have_overloads(&self) -> bool {
         !self.listed.overloads.is_empty()
     }

@@ -89,12 +89,14 @@ async fn a_standby_decoder_that_alone_survives_has_the_name() {
 #[tokio::test]
 async fn the_credentials_refuse_it_when_every_data_directory_is_lost() {
     let (postgres, secrets) = (source_with(&format!("{ORDERS} {ANN}")).await, Secrets::new());
-    let [ann, bob, eve] = ["ann", "bob", "eve --without-role"].map(|user| secrets.run(&format!("user set {user}")));
+    let [ann, bob, eve] = ["ann", "bob", "eve"].map(|user| secrets.run(&format!("user set {user} --without-role")));
+    fs::write(secrets.file("roles.txt"), " bob\r").unwrap();
     let mut decoder = decoder_at(&postgres.address, &["--credentials", secrets.dir()]);
     let mut replica = secrets.node(Role::Replica, &["--upstream", &decoder.peer_address]);
     decoder.restart().await;
     replica.restart().await;
-    secrets.log_in(&replica, "ann", &ann).await.unwrap();
+    let is_noted = || fs::read_to_string(secrets.file("roles.txt")).unwrap().lines().any(|line| line == "ann");
+    wait_for("the user to be noted", async || is_noted().then_some(())).await;
 
     replica.wipe();
     decoder.wipe();

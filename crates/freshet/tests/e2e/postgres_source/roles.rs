@@ -294,4 +294,5 @@ async fn a_name_that_postgresql_cuts_to_a_roles_is_that_role_and_oversees_no_oth
     let pid = sql(&other, "SELECT pg_backend_pid()").await.remove(0);
     let seen = format!("SELECT query FROM pg_stat_activity WHERE pid = {pid}");
     assert_eq!(sql(&bound, &seen).await, ["<insufficient privilege>"]);
+    assert_eq!(sql(&bound, "SELECT state FROM pg_stat_activity WHERE pid = pg_backend_pid()").await, ["active"]);
 }

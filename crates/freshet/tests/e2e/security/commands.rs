@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::process::Stdio;
 
 use super::Secrets;
-use crate::harness::{assert_mentions, error_of, wait_for};
+use crate::harness::{assert_mentions, error_of, freshet, wait_for};
 
 #[test]
 fn changes_of_users_that_are_made_at_once_all_count() {
@@ -13,6 +13,8 @@ fn changes_of_users_that_are_made_at_once_all_count() {
     let changes = (0..20).map(|number| format!("user set u{number}")).chain(["user remove analyst".to_owned()]);
     let running = Vec::from_iter(changes.map(|words| secrets.command(&words).stdout(Stdio::null()).spawn().unwrap()));
     running.into_iter().for_each(|mut command| assert!(command.wait().unwrap().success()));
+    let mistyped = error_of(freshet().args(["user", "remove", "ann", "--credentials"]).arg(secrets.file("typo")));
+    assert_mentions(&mistyped, &["typo has no users"]);
     let listed = secrets.run("user list");
     assert_eq!(listed.lines().filter(|line| line.starts_with('u')).count(), 20, "{listed}");
     assert!(!listed.contains("analyst"), "{listed}");

@@ -5,6 +5,7 @@ SELECT json_object_agg(kind, digest) FROM (
         SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid >= $FIRST_SCANNED AND nspname !~ '^pg_(toast_)?temp'
         UNION ALL SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid < 16384
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_proc WHERE oid >= $FIRST_SCANNED
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_proc WHERE $FIRST_SCANNED::oid <= 16384 AND oid < 16384 AND proacl IS NOT NULL
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_operator WHERE oid >= $FIRST_SCANNED
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_extension

@@ -8,6 +8,7 @@ use crate::setting::SettingChange;
 use crate::statement::Context;
 
 const CHANGES_MAX: usize = 1024;
+const CHANGED_BYTES_MAX: usize = 4 << 20;
 
 pub(super) static FUNCTIONS: &[Function] = &[
     function("current_setting", &[Text], Volatility::Stable, current),
@@ -64,7 +65,8 @@ fn change(a: Arguments<'_>) -> SqlResult<Value> {
     }
     let (name, value) = (a.text(0)?.to_ascii_lowercase(), (!a.values[1].is_null()).then(|| a.text(1)).transpose()?);
     let mut changes = a.context.setting_changes.lock();
-    let settings = a.context.settings.as_ref().filter(|_| changes.len() < CHANGES_MAX);
+    let bytes: usize = changes.iter().filter_map(|change| change.value.as_ref()).map(String::len).sum();
+    let settings = a.context.settings.as_ref().filter(|_| changes.len() < CHANGES_MAX && bytes < CHANGED_BYTES_MAX);
     let shown = settings.ok_or_else(|| SqlError::unsupported("set_config here"))?.checked(&name, value)?;
     changes.push(SettingChange { name, value: value.map(str::to_owned), is_local: a.values[2] == Value::Bool(true) });
     text(shown)

@@ -5,6 +5,7 @@ use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
 use crate::activity::Activity;
+use crate::rights::Oversight;
 use crate::system::{SERVER_VERSION, server_version};
 use crate::wait::{Target, parse_lsn};
 
@@ -41,7 +42,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
 fn signal(a: Arguments<'_>, send: fn(&Activity)) -> SqlResult<Value> {
     let (pid, sessions) = (a.integer(0)?, (a.context.activities)());
     let Some(session) = sessions.iter().find(|it| i64::from(it.pid) == pid) else { return Ok(Value::Bool(false)) };
-    if !a.context.user.may_oversee(session) {
+    if !a.context.user.may_oversee(session, Oversight::Signal) {
         return Err(SqlError::new(
             SqlState::INSUFFICIENT_PRIVILEGE,
             "permission denied to signal another user's session",

@@ -1,6 +1,7 @@
 //! A driver that meets a type that it does not know asks the catalog. It must read from a replica what it reads from
 //! the source.
 
+mod kept_definitions;
 mod pools;
 
 use std::process::Command;

@@ -19,6 +19,7 @@ def discard_all():
     session = connect(user="web")
     session.execute("SET ROLE admin; SET app.tenant = 1")
     with contextlib.suppress(psycopg.DataError), session.pipeline():
+        session.execute("-- ping")
         session.execute("DISCARD ALL")
         session.execute("SELECT %s::int", ["no number"])
     state = session.execute("SELECT current_user, current_setting('app.tenant')").fetchone()
@@ -113,6 +114,12 @@ def long_setting():
     session = connect()
     session.execute("SELECT set_config('app.projects', %s, false)", ["x" * 100_000])
     print(session.execute("SELECT length(current_setting('app.projects'))").fetchone()[0])
+
+
+def described():
+    session = connect(application_name="PostgreSQL JDBC Driver")
+    session.pgconn.prepare(b"devices", b"SELECT active FROM devices")
+    print(session.pgconn.describe_prepared(b"devices").ftype(0))
 
 
 if coroutine := globals()[story]():

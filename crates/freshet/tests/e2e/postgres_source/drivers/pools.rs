@@ -5,10 +5,11 @@ use tokio_postgres::types::Type;
 
 use super::DIRECTORY;
 use crate::clients::python;
-use crate::harness::{output_of, sql};
+use crate::harness::{Shows, expect_failure, output_of, sql, wait_for};
 use crate::postgres_source::Trio;
 
 const SCHEMA: &str = "
+    CREATE EXTENSION citext;
     CREATE ROLE admin; CREATE ROLE web LOGIN NOINHERIT IN ROLE admin;
     CREATE TABLE entries (id int PRIMARY KEY, debit int, credit int);
     INSERT INTO entries SELECT g, 5, 0 FROM generate_series(1, 1000) g;
@@ -107,4 +108,44 @@ async fn a_query_that_is_not_prepared_does_not_fail_beside_a_migration() {
     };
     let queries = ["SELECT * FROM entries WHERE id = $1", "SELECT * FROM entries WHERE id + 0 = $1"];
     tokio::join!(join_all(queries.map(read)), migrate);
+}
+
+#[tokio::test]
+async fn a_described_statement_gives_a_driver_that_reads_text_the_sources_types() {
+    let trio = Trio::start("CREATE TABLE devices (id int PRIMARY KEY, active bit(1))").await;
+    trio.assert_returns("devices").await;
+    let told = |url: String| output_of(python().args([&format!("{DIRECTORY}/pools.py"), "described", &url, &url]));
+    let (wanted, given) = (told(trio.postgres.url()), told(trio.replica.url()));
+    expect_failure("jdbc-values-change-type-at-the-fifth-run", Shows::Saying("another type"), async {
+        assert_eq!(given, wanted, "the column has another type");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_temporary_table_on_the_source_leaves_no_index_without_its_definition() {
+    let trio = Trio::start(SCHEMA).await;
+    let job = trio.postgres.connect().await;
+    sql(&job, "CREATE TEMPORARY TABLE staging (id int PRIMARY KEY); CREATE TABLE later (id int PRIMARY KEY)").await;
+    wait_for("the catalog", async || trio.read("SELECT 1 FROM pg_class WHERE relname = 'later'").await.pop()).await;
+    let undefined = trio.read("SELECT indexname FROM pg_indexes WHERE indexdef IS NULL").await;
+    expect_failure("temporary-table-on-the-source-fails-jdbc-metadata", Shows::Saying("staging_pkey"), async {
+        assert!(undefined.is_empty(), "{undefined:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_statement_that_is_parsed_and_run_in_one_transaction_outlasts_a_migration() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("entries").await;
+    let replica = trio.replica.connect().await;
+    sql(&replica, "BEGIN").await;
+    let statement = replica.prepare("SELECT * FROM entries WHERE id = 1").await.unwrap();
+    trio.run("ALTER TABLE entries ADD COLUMN note text").await;
+    trio.assert_returns("entries").await;
+    expect_failure("uncached-asyncpg-fails-beside-a-migration", Shows::Saying("cached plan"), async {
+        assert_eq!(replica.query_one(&statement, &[]).await.unwrap().len(), 3);
+    })
+    .await;
 }

@@ -22,6 +22,8 @@ async fn a_cursor_is_refused_after_a_change_of_what_it_reads_and_only_then() {
         ("SELECT * FROM docs", "FETCH 1 FROM rows; SELECT set_config('app.tenant', '2', true)"),
         ("SELECT current_user FROM tenants", "FETCH 1 FROM rows; SET ROLE bolt"),
         (by_role, "SET ROLE bolt"),
+        ("SELECT query FROM pg_stat_activity", "SET ROLE bolt"),
+        ("SELECT current_schema() FROM tenants", "SET search_path = pg_catalog"),
     ] {
         let start = format!("BEGIN; SET ROLE acme; SET app.tenant = 1; DECLARE rows CURSOR FOR {query}; {change}");
         sql(&sessions.replica, &start).await;
@@ -29,6 +31,9 @@ async fn a_cursor_is_refused_after_a_change_of_what_it_reads_and_only_then() {
         sql(&sessions.replica, "ROLLBACK").await;
     }
     let unaffected = "
+        SET app.tenant = 1; DECLARE final CURSOR WITH HOLD FOR SELECT id FROM docs; SET app.tenant = 2
+        FETCH ALL FROM final
+        BEGIN; DECLARE plain CURSOR FOR SELECT * FROM tenants; SET TIME ZONE 'Asia/Tokyo'; FETCH ALL FROM plain; ROLLBACK
         BEGIN; SET app.tenant = 1; DECLARE late CURSOR FOR SELECT id, current_user FROM docs
         SET app.tenant = 2; SET ROLE bolt; FETCH ALL FROM late; ROLLBACK
         BEGIN; SET LOCAL app.tenant = 1; DECLARE held CURSOR WITH HOLD FOR SELECT * FROM docs ORDER BY id; COMMIT

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 
-use crate::harness::{assert_mentions, sql};
+use crate::harness::{Shows, assert_mentions, expect_failure, sql};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 
@@ -80,11 +80,16 @@ async fn a_policys_function_goes_by_the_rights_of_the_rows_own_commit() {
         assert_eq!(sql(&ann, "SELECT body FROM notes").await, ["open"]);
     };
     let change = async {
-        for _ in 0..40 {
-            trio.run("REVOKE auditors FROM ann; INSERT INTO notes VALUES (2, 'private')").await;
-            trio.catch_up(&trio.replica).await;
-            trio.run("DELETE FROM notes WHERE id = 2; GRANT auditors TO ann").await;
-            trio.catch_up(&trio.replica).await;
+        let source = trio.postgres.connect().await;
+        // The commits come at uneven times, so that some fall just after a reading of the mirror.
+        for round in 0..150 {
+            for change in [
+                "REVOKE auditors FROM ann; INSERT INTO notes VALUES (2, 'private')",
+                "DELETE FROM notes WHERE id = 2; GRANT auditors TO ann",
+            ] {
+                let pause_max = [0.01, 0.06, 0.06, 0.2][round % 4];
+                sql(&source, &format!("SELECT pg_sleep(random() * {pause_max}); {change}")).await;
+            }
         }
         has_ended.set(true);
     };
@@ -93,7 +98,8 @@ async fn a_policys_function_goes_by_the_rights_of_the_rows_own_commit() {
 
 #[tokio::test]
 async fn a_role_that_was_set_lends_its_old_name_to_no_query_and_oversees_no_session_of_the_pool() {
-    let trio = with_notes("CREATE ROLE pool LOGIN NOINHERIT; CREATE ROLE acme ROLE pool", &[]).await;
+    let trio =
+        with_notes("CREATE ROLE pool LOGIN NOINHERIT; CREATE ROLE acme ROLE pool; GRANT pg_monitor TO pool", &[]).await;
     let (session, other) = (trio.replica_as("pool").await, trio.replica_as("pool").await);
     let pid = sql(&other, "SELECT pg_backend_pid()").await.remove(0);
     let seen = format!("SELECT query FROM pg_stat_activity WHERE pid = {pid}");
@@ -105,6 +111,7 @@ async fn a_role_that_was_set_lends_its_old_name_to_no_query_and_oversees_no_sess
     let name = answer(&session, "SELECT current_user").await;
     assert_eq!((&*texts[0], &*texts[1], name.ok()), ("SELECT pg_backend_pid()", "<insufficient privilege>", None));
     assert_mentions(&ended.unwrap_err(), &["42501"]);
+    assert_eq!(sql(&session, &format!("SET ROLE pg_monitor; {seen}")).await, ["SELECT pg_backend_pid()"]);
     assert_eq!(sql(&session, "SET ROLE former; SELECT current_user").await, ["former"]);
 }
 
@@ -119,12 +126,13 @@ async fn sequences_and_the_views_of_sessions_have_the_rules_of_other_relations()
         SELECT last_value FROM closed.invoices
         SELECT last_value FROM orders
         TABLE last_order
-        SELECT last_value FROM tickets
-        SELECT is_called FROM tickets
         SELECT has_table_privilege(oid, 'SELECT'), has_any_column_privilege(oid, 'SELECT') FROM pg_class WHERE relkind = 'S' ORDER BY oid
         SELECT count(*) FROM pg_stat_activity
         SET app.key = 'secret'; SELECT setting FROM pg_settings WHERE name = 'app.key'";
-    with_notes(schema, &[]).await.sessions_of("ann").await.assert_same(queries).await;
+    let trio = with_notes(schema, &[]).await;
+    let sessions = trio.sessions_of("ann").await;
+    sessions.assert_same(queries).await;
+    assert_mentions(&answer(&sessions.replica, "SELECT last_value FROM tickets").await.unwrap_err(), &["0A000"]);
 }
 
 #[tokio::test]
@@ -138,5 +146,40 @@ async fn what_is_excluded_does_not_pass_for_absent_in_a_view() {
     let trio = with_notes(schema, &["--exclude-columns=people.sealed_by", "--exclude=marker"]).await;
     let sessions = trio.sessions_of("ann").await;
     assert_mentions(&answer(&sessions.replica, "TABLE directory").await.unwrap_err(), &["0A000"]);
-    sessions.assert_same("SELECT id, documents.* FROM people, documents \n TABLE for_outsiders").await;
+    sessions.assert_same("TABLE documents \n TABLE for_outsiders").await;
+}
+
+#[tokio::test]
+async fn an_excluded_column_is_not_taken_for_a_function() {
+    let schema = "CREATE FUNCTION body(notes) RETURNS text LANGUAGE sql STABLE AS $$SELECT 'other'$$";
+    let trio = Trio::start_with(&format!("{NOTES} {schema}"), &["--exclude-columns=notes.body"]).await;
+    trio.assert_returns("marker").await;
+    let refusal = answer(&trio.replica.connect().await, "SELECT notes.body FROM notes").await.unwrap_err();
+    assert_mentions(&refusal, &["0A000", "excluded"]);
+}
+
+#[tokio::test]
+async fn a_revoked_built_in_function_runs_only_for_those_who_keep_it() {
+    let trio =
+        with_notes("CREATE VIEW hashed AS SELECT md5(body) FROM notes; GRANT SELECT ON hashed TO ann", &[]).await;
+    let sessions = trio.sessions_of("ann").await;
+    let queries = "SELECT md5('a') \n SELECT pg_catalog.md5('a') FROM pg_am LIMIT 1 \n TABLE hashed";
+    sessions.assert_same(queries).await;
+    trio.run("REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC; INSERT INTO marker VALUES (1)").await;
+    trio.assert_returns("marker").await;
+    for query in queries.lines() {
+        assert_mentions(&answer(&sessions.replica, query).await.expect_err(query), &["0A000", "revoked"]);
+    }
+    trio.sessions_of("freshet").await.assert_same(queries).await;
+}
+
+#[tokio::test]
+async fn a_revoked_built_in_function_does_not_run_behind_its_operator() {
+    let trio = with_notes("REVOKE EXECUTE ON FUNCTION textcat FROM PUBLIC", &[]).await;
+    let (sessions, query) = (trio.sessions_of("ann").await, "SELECT 'a'::text || 'b'::text");
+    assert_mentions(&answer(&sessions.source, query).await.unwrap_err(), &["42501"]);
+    expect_failure("revoked-built-in-function-runs-where-it-is-not-named", Shows::Saying("it has run"), async {
+        assert!(answer(&sessions.replica, query).await.is_err(), "it has run");
+    })
+    .await;
 }

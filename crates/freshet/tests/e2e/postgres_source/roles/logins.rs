@@ -3,6 +3,7 @@
 use std::fs;
 
 use freshet_net::status::Role;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
 use crate::postgres_source::roles::log_in;
@@ -26,14 +27,15 @@ async fn a_new_role_reads_no_later_commit_without_a_grant() {
 #[tokio::test]
 async fn with_credentials_a_user_needs_a_role_unless_the_operator_says_otherwise() {
     let (postgres, secrets) = (source_with(ORDERS).await, Secrets::new());
-    let (ann, eve) = (secrets.run("user set ann"), secrets.run("user set eve --without-role"));
-    // An earlier release went by this list, and misread its first name.
-    fs::write(secrets.file("roles.txt"), "\u{feff}ann\r\n").unwrap();
+    let [ann, bob, eve] = ["ann", "bob --without-role", "eve"].map(|user| secrets.run(&format!("user set {user}")));
+    secrets.run("user allow-without-role eve");
+    fs::write(secrets.file("roles.txt"), "\u{feff}bob\r\n").unwrap();
     let mut decoder = decoder_at(&postgres.address, &["--credentials", secrets.dir()]);
     let mut replica = secrets.node(Role::Replica, &["--upstream", &decoder.peer_address]);
     decoder.restart().await;
     replica.restart().await;
     assert_mentions(&refusal(secrets.log_in(&replica, "ann", &ann).await), &["28000", "does not exist"]);
+    assert_mentions(&refusal(secrets.log_in(&replica, "bob", &bob).await), &["28000", "does not exist"]);
     let unbound = secrets.log_in(&replica, "eve", &eve).await.unwrap();
     assert_eq!(sql(&unbound, "SELECT count(*) FROM orders").await, ["0"]);
     secrets.run("user set eve");
@@ -56,4 +58,24 @@ async fn a_role_is_locked_out_while_the_source_takes_no_more_connections() {
     trio.run("ALTER ROLE reader CONNECTION LIMIT 0; ALTER ROLE leaver NOLOGIN; CREATE ROLE newcomer LOGIN").await;
     trio.wait_for_refusal("leaver", "not permitted to log in").await;
     log_in(&trio.replica.sql_address, "newcomer", "postgres").await.unwrap();
+}
+
+#[tokio::test]
+async fn nobody_logs_in_while_commits_arrive_and_the_roles_cannot_be_read() {
+    let trio = Trio::start(ORDERS).await;
+    trio.assert_returns("orders").await;
+    let (source, mut stopped) = (trio.postgres.connect().await, Vec::new());
+    let watchers = "SELECT pid FROM pg_stat_activity WHERE query ~ 'pg_conf_load_time' AND pid <> pg_backend_pid()";
+    let hinder = wait_for("nothing", async || {
+        for pid in sql(&source, watchers).await {
+            stopped.push(Pid::from_raw(pid.parse().unwrap()).unwrap());
+            let _ = kill_process(stopped[stopped.len() - 1], Signal::STOP);
+        }
+        sql(&source, "INSERT INTO orders SELECT count(*) FROM orders").await.pop()
+    });
+    let refused = wait_for("a refusal", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.err());
+    let said = tokio::select! { said = refused => said, said = hinder => said };
+    stopped.into_iter().for_each(|pid| _ = kill_process(pid, Signal::CONT));
+    assert_mentions(&said, &["57P03", "roles"]);
+    wait_for("a login", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.ok()).await;
 }

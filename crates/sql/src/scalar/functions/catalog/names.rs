@@ -66,7 +66,7 @@ pub(super) static READERS: &[Function] = &[
 ];
 
 fn existing_schemas(context: &Context) -> SqlResult<Vec<&str>> {
-    context.search_path.check_known()?;
+    context.read_search_path().check_known()?;
     let mut found = Vec::new();
     for schema in context.search_path.named() {
         if !found.contains(&schema) && schema_oid(schema, context)?.is_some() {
@@ -103,7 +103,7 @@ fn name_of(oid: i64, kind: OidKind, context: &Context) -> SqlResult<String> {
 /// where the path is empty.
 fn function_name(oid: i64, printed: String, context: &Context) -> SqlResult<String> {
     let Some(name) = FUNCTIONS.name(&oid.to_string(), context)? else { return Ok(printed) };
-    context.search_path.check_known()?;
+    context.read_search_path().check_known()?;
     let mut prefixes = Vec::new();
     for schema in context.search_path.searched() {
         let prefix = format!("{} {}", schema_oid(schema, context)?.unwrap_or_default(), name.table);
@@ -197,7 +197,7 @@ fn is_visible(a: Arguments<'_>, objects: Objects) -> SqlResult<Value> {
 fn function_is_visible(a: Arguments<'_>) -> SqlResult<Value> {
     let (oid, context) = (a.integer(0)?.to_string(), a.context);
     let Some(name) = FUNCTIONS.name(&oid, context)? else { return Ok(Value::Null) };
-    context.search_path.check_known()?;
+    context.read_search_path().check_known()?;
     let arguments = look_up(Index::of("pg_proc", &["oid"], "proargtypes"), &oid, context)?.unwrap_or_default();
     for schema in context.search_path.searched() {
         let namespace = schema_oid(schema, context)?.unwrap_or_default();

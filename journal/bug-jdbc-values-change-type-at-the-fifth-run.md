@@ -1,0 +1,11 @@
+# JDBC's values of opaque types become strings once it describes a statement
+
+**Open.**
+
+- **Kind:** Clients and tools
+- **Found by:** an independent model-run test of clients and connectors.
+- **How it showed:** `hstore`, `bit(1)` and `macaddr[]` gave a `Map`, a `Boolean` and an `Array` four times, and then strings.
+- **Cause:** A described statement calls such columns `text`, since the driver may yet ask for them in binary.
+- **What a fix needs:** Binary forms of those types, or a sure way to know that a driver will ask for text.
+- **Test:** `a_described_statement_gives_a_driver_that_reads_text_the_sources_types`, in [postgres_source/drivers/pools.rs](../crates/freshet/tests/e2e/postgres_source/drivers/pools.rs).
+- **Cost:** None.
