@@ -117,10 +117,10 @@ impl Grants {
     }
 
     /// What `role` has on the schema, if there is one of this name.
-    pub fn on_schema(&self, role: RoleId, schema: &str) -> Option<Privileges> {
+    pub fn on_schema(&self, roles: &Roles, role: RoleId, schema: &str) -> Option<Privileges> {
         let Owned { owner, grants } = self.schemas.get(schema)?;
-        let by_role = Grants::of_built_in_roles(&self.roles, role, &[(READ_ALL_DATA, "U"), (WRITE_ALL_DATA, "U")]);
-        Some(privileges(&self.roles, role, *owner, grants) | by_role)
+        let by_role = Grants::of_built_in_roles(roles, role, &[(READ_ALL_DATA, "U"), (WRITE_ALL_DATA, "U")]);
+        Some(privileges(roles, role, *owner, grants) | by_role)
     }
 
     /// What `role` has on the whole of the relation, if there is one with this oid. See `pg_class_aclmask` in PostgreSQL.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use freshet_types::Type::{Bool, Int2, Text};
-use freshet_types::rights::SourceRights;
+use freshet_types::rights::{Roles, SourceRights};
 use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Value};
 use freshet_value::format::oid::OID;
 
@@ -128,9 +128,13 @@ impl<'a> Question<'a> {
         Ok(Question { a, first, is_own, role: Some((role, rights)) })
     }
 
-    /// The role that is asked about, with the grants in force.
-    fn grants(&self) -> SqlResult<Option<(RoleId, Arc<Grants>)>> {
-        self.role.as_ref().map(|(role, _)| Ok((*role, self.catalog()?.grants(self.a.context)?))).transpose()
+    /// The role that is asked about, with the memberships and the grants in force. The mirror's own memberships may be
+    /// of a moment between two readings of a polled catalog, which no mark outdates.
+    fn grants(&self) -> SqlResult<Option<(RoleId, &Roles, Arc<Grants>)>> {
+        self.role
+            .as_ref()
+            .map(|(role, rights)| Ok((*role, &rights.roles, self.catalog()?.grants(self.a.context)?)))
+            .transpose()
     }
 
     /// The catalog that has the grants in force. A superuser needs none, so a dump waits for no later one.
@@ -218,9 +222,9 @@ fn on_relation(q: &Question<'_>, wanted: Privileges, counts: impl Fn(i16) -> boo
             return Ok(Some(false));
         }
     }
-    let Some((role, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
-    let on_a_column = || grants.columns_with(&grants.roles, *role, oid, wanted).into_iter().any(&counts);
-    Ok(grants.on_relation(&grants.roles, *role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
+    let Some((role, roles, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let on_a_column = || grants.columns_with(roles, *role, oid, wanted).into_iter().any(&counts);
+    Ok(grants.on_relation(roles, *role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
 }
 
 /// `row_security_active`. A login that is no role passes no policy.
@@ -242,7 +246,7 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
         return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", name.table)));
     }
     Ok(match &q.grants()? {
-        Some((role, grants)) => grants.on_relation(&grants.roles, *role, oid).map(|it| it.has_any(wanted)),
+        Some((role, roles, grants)) => grants.on_relation(roles, *role, oid).map(|it| it.has_any(wanted)),
         // Were this false for one who reads everything, `pg_sequences` would show NULL for a value, and not refuse.
         None => Some(context.user.tables.is_none()),
     })
@@ -250,10 +254,10 @@ fn on_sequence(q: Question<'_>) -> SqlResult<Option<bool>> {
 
 fn on_schema(q: Question<'_>) -> SqlResult<Option<bool>> {
     let wanted = q.wanted("UC")?;
-    let Some((role, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let Some((role, roles, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
     let privileges = match q.name() {
-        Some(name) => Some(grants.on_schema(*role, name).ok_or_else(|| undefined("schema", name))?),
-        None => schema_name(&q.oid()?.to_string(), q.a.context)?.and_then(|name| grants.on_schema(*role, &name)),
+        Some(name) => Some(grants.on_schema(roles, *role, name).ok_or_else(|| undefined("schema", name))?),
+        None => schema_name(&q.oid()?.to_string(), q.a.context)?.and_then(|name| grants.on_schema(roles, *role, &name)),
     };
     Ok(privileges.map(|it| it.has_any(wanted)))
 }
@@ -286,7 +290,7 @@ fn oid_or_named(q: &Question<'_>, kind: OidKind) -> SqlResult<String> {
 
 fn by_list(q: &Question<'_>, kind: &Kind, oid: impl FnOnce() -> SqlResult<String>) -> SqlResult<Option<bool>> {
     let wanted = q.wanted(kind.all)?;
-    let Some((role, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let Some((role, roles, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
     let (oid, catalog) = (oid()?, q.catalog()?);
     let [owner, list] = [kind.owner, kind.list]
         .map(|it| catalog.look_up(Index::of(kind.table, &["oid"], it), &oid, q.a.context).map(Option::flatten));
@@ -297,7 +301,7 @@ fn by_list(q: &Question<'_>, kind: &Kind, oid: impl FnOnce() -> SqlResult<String
             .map(|(grantee, letters)| Grant { grantee, privileges: Privileges::of_letters(letters) })
             .into(),
     };
-    Ok(Some(privileges(&grants.roles, *role, owner, &list).has_any(wanted)))
+    Ok(Some(privileges(roles, *role, owner, &list).has_any(wanted)))
 }
 
 fn has_role(q: Question<'_>) -> SqlResult<Option<bool>> {
