@@ -149,3 +149,24 @@ async fn a_statement_that_is_parsed_and_run_in_one_transaction_outlasts_a_migrat
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_cursor_that_is_declared_beside_a_migration_can_be_fetched() {
+    let (trio, has_ended) = (Trio::start(SCHEMA).await, std::cell::Cell::new(false));
+    trio.assert_returns("entries").await;
+    let read = async |()| {
+        let replica = trio.replica.connect().await;
+        while !has_ended.get() {
+            let outcome = replica.simple_query("DECLARE c CURSOR FOR SELECT * FROM entries; FETCH 1 FROM c").await;
+            outcome.err().iter().for_each(|error| assert_eq!(error.code().unwrap().code(), "55006", "{error:?}"));
+        }
+    };
+    let migrate = async {
+        for number in 0..60 {
+            trio.run(&format!("ALTER TABLE entries ADD COLUMN c{number} int")).await;
+            trio.read("SELECT * FROM entries WHERE id = 1").await;
+        }
+        has_ended.set(true);
+    };
+    tokio::join!(join_all([(); 6].map(read)), migrate);
+}
