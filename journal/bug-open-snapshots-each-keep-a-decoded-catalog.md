@@ -8,4 +8,4 @@
 - **Cause:** Each decoded every definition for itself.
 - **Fix:** A process keeps one decoded copy of each catalog row that is in use.
 - **Test:** `open_snapshots_and_listings_share_the_definitions`, in [postgres_source/drivers/kept_definitions.rs](../crates/freshet/tests/e2e/postgres_source/drivers/kept_definitions.rs).
-- **Cost:** Each such row is kept once more, as the key. The first use of a table after DDL takes a lock.
+- **Cost:** The first use of a table after DDL takes a lock, and hashes its row. Keeping whole rows as keys overran the budget beside a large enum.
