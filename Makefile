@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build dist test test-default test-pgoutput deny simulate faults differential upheaval front-ends upgrade fuzz demo
+.PHONY: build dist test deny simulate faults differential upheaval front-ends upgrade fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -32,17 +32,8 @@ test:
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
-	cargo test $(CARGO_FLAGS) --no-run
-	$(MAKE) --jobs 2 --keep-going test-default test-pgoutput
-
-test-default:
 	cargo test $(CARGO_FLAGS) --no-fail-fast
-
-# These tests mostly wait, so they run beside the others, on a thread for every two processors.
-test-pgoutput: SHELL := bash -o pipefail
-test-pgoutput:
-	READ=pgoutput cargo test $(CARGO_FLAGS) --test e2e -- postgres_source:: --skip postgres_source::wal:: \
-		--test-threads $$((($$(nproc) + 1) / 2)) 2>&1 | sed --unbuffered 's/^/pgoutput: /'
+	READ=pgoutput cargo test $(CARGO_FLAGS) --test e2e -- postgres_source:: --skip postgres_source::wal::
 
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
 deny:
