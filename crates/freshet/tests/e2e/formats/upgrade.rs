@@ -18,7 +18,9 @@ use tokio_postgres::Client;
 
 use super::recording::{SMALL_FILES, copy_directory, files};
 use super::{RELEASED, is_recording, samples};
-use crate::harness::{Node, Postgres, Tap, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{
+    Node, Postgres, Tap, assert_mentions, connect, error_of, freshet, freshet_at, output_of, sql, wait_for,
+};
 
 const TABLES: &str = "
     CREATE TABLE orders (id int PRIMARY KEY, note text);
@@ -306,7 +308,7 @@ async fn leader_of(voters: &[Node]) -> String {
     .await
 }
 
-/// Without `OLD_FRESHET`, the decoder's directory has only the file in which such a stream leaves its protections.
+/// Unless `OLD_FRESHET` is 0.1.0, the decoder's directory has only the file in which such a stream leaves its protections.
 #[tokio::test]
 async fn tables_that_were_kept_off_for_their_row_security_stay_off_until_that_is_lifted() {
     let postgres = Postgres::start_with(&["wal_level=logical"]).await;
@@ -315,7 +317,9 @@ async fn tables_that_were_kept_off_for_their_row_security_stay_off_until_that_is
     sql(&postgres.connect().await, guarded).await;
     let mut decoder = old_node(Role::Decoder, &["--source", &postgres.url()]);
     let mut replica = old_node(Role::Replica, &["--upstream", &decoder.peer_address]);
-    if old_program().is_none() {
+    let applies_policies =
+        |old: PathBuf| output_of(freshet_at(&old).args(["decoder", "--help"])).contains("--source-passwords");
+    if old_program().is_none_or(applies_policies) {
         let choices = Choices { heeds_row_security: true, ..Choices::default() };
         std::fs::create_dir_all(&decoder.data).unwrap();
         std::fs::copy(samples("disk", 7).join("postgres-decoder/role"), decoder.data.join("role")).unwrap();
