@@ -1,6 +1,6 @@
 # PostgreSQL's regression scripts, with their tables
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 **The question.** [235](235-versions-and-encodings.md) ran only those queries of the scripts that name no table. Do the others get the source's answers, and does the default front end follow the scripts' DDL?
 

@@ -1,6 +1,6 @@
 # What copies in ranges had left open
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 ## They failed `VACUUM FULL` on the source
 

@@ -1,6 +1,6 @@
 # Work beside the translator's thread
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 With the physical WAL, one thread of the decoder read the socket, checked records, converted rows and compressed runs. It was
 the limit for every shape of backlog, and slower than a standby's replay for three of seven.

@@ -1,6 +1,6 @@
 # 390. A lone voter's second sync
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 **The problem.** A lone voter makes [31% fewer commits](220-what-the-fixes-cost.md#one-voter) than at `f6fbb40`. Beside four flat-out jobs, its
 orders' p99 went from between 35 and 75 ms to between 91 and 142, and the worst lag from between 34 and 65 ms to between 82 and 151.

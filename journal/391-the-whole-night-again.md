@@ -1,6 +1,6 @@
 # 391. The whole night again
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 **The question.** Does [the first job](01-the-job.md) still meet its target, flat out and at full size: a worst lag under 1 s on twelve
 replicas in three regions, in three runs of three? It [last did](244-earlier-benchmarks.md#the-whole-night) before admission control, the

@@ -1,6 +1,6 @@
 # Many replicas behind PostgreSQL
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 **The question that only separate machines can answer.** Do 48 replicas in three regions, 80 ms and 1 Gbit/s apart, all stay within 1 s of a real
 PostgreSQL that takes 2,500 application transactions a second beside jobs, while they all serve reads? Does the source pay what it pays for one? What

@@ -1,6 +1,6 @@
 # Running the manual as a new user
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 The physical WAL had become the default, and copies, rights and functions had changed, each with a few lines added to the manual.
 Nobody had then read or run it whole. So its commands were run with `eb0381fa`, from the Debian package, unpacked outside the checkout.

@@ -1,6 +1,6 @@
 # The last outside check before 0.2.0
 
-*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](status.md).*
+*Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 [The outside checks](354-outside-checks-of-copies-under-faults.md) were repeated, apart from the writing of the code. Each run records what clients
 send and get during 90 s of faults under load, and judges that record. **On the final code, `c53f2789`, all 13 runs held.** No run on any build

@@ -338,3 +338,5 @@ The protocol that Raft replaced, whose code is gone:
 - [357](357-regression-scripts-with-their-tables.md) PostgreSQL's regression scripts, with their tables
 - [410](410-running-the-manual.md) Running the manual as a new user
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
+- [440](440-the-fourth-stage.md) The fourth stage, which was taken back
+- [441](441-what-the-first-fixes-cost.md) What the first fixes after 154e4b65 cost
