@@ -8,7 +8,7 @@ use super::failover::{follow, hosts, servers, with_failover_slot};
 use super::right_or_refused::{ask, until_lost_order_is_withdrawn};
 use super::{Trio, decoder_at};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, sql, wait_for};
+use crate::harness::{Node, Postgres, only_pgoutput, sql, wait_for};
 
 async fn with_standby() -> (Trio, Postgres) {
     let (primary, standby) = servers(14).await;
@@ -78,6 +78,7 @@ async fn lost_commits_are_withdrawn_at_once_though_the_active_decoder_is_lost_wi
 /// On both servers an open job keeps the copy from beginning.
 #[tokio::test]
 async fn lost_commits_are_withdrawn_though_a_copy_of_all_tables_was_pending() {
+    let _front_end = only_pgoutput();
     let job = "INSERT INTO orders VALUES (0, 'a job')";
     let (mut trio, mut standby) = with_standby().await;
     show_an_order_that_it_lacks(&trio, &mut standby).await;

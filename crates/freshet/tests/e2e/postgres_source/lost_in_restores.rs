@@ -149,6 +149,7 @@ async fn a_replica_with_a_full_disk_shows_no_lost_commit() {
 
 #[tokio::test]
 async fn replicas_go_on_answering_if_only_the_slot_is_lost_even_across_a_restart() {
+    let _front_end = only_pgoutput();
     for is_restarted in [false, true] {
         let mut trio = Trio::start(ORDERS).await;
         let xid = &trio.run("INSERT INTO orders VALUES (1, 'kept') RETURNING pg_current_xact_id()").await[0];
@@ -194,6 +195,7 @@ async fn assert_goes_on_answering(trio: &Trio) {
 /// The second commit is as a subscription makes it. pgoutput then gives the publisher's time.
 #[tokio::test]
 async fn so_they_do_if_commits_were_flowing() {
+    let _front_end = only_pgoutput();
     let replayed = "SELECT pg_replication_origin_create('o'), pg_replication_origin_session_setup('o');
                     SELECT pg_replication_origin_xact_setup('0/1', '2020-01-01');";
     for origin in ["", replayed] {
@@ -207,6 +209,7 @@ async fn so_they_do_if_commits_were_flowing() {
 
 #[tokio::test]
 async fn and_if_the_source_restarts_before_the_copy_is_whole() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     drop_slots(&trio.postgres).await;
@@ -224,6 +227,7 @@ async fn and_if_the_source_restarts_before_the_copy_is_whole() {
 /// shows that, though commits never paused. If they had no time to leave one, nobody can tell.
 #[tokio::test]
 async fn a_promotion_does_not_hide_a_restore_before_it() {
+    let _front_end = only_pgoutput();
     for (is_wal_gone, has_landmark) in [(false, false), (true, true), (true, false)] {
         let mut trio = Trio::start(ORDERS).await;
         let backup = trio.back_up().await;
@@ -283,6 +287,7 @@ async fn nor_on_a_server_with_no_second_sender_for_its_wal() {
 
 #[tokio::test]
 async fn after_a_switchover_the_old_primary_has_the_wal_for_proof() {
+    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(14).await;
     let decoder = decoder_at(&hosts(&primary, &other), &[]);
     let mut trio = follow(primary, decoder).await;
@@ -309,6 +314,7 @@ async fn after_a_switchover_the_old_primary_has_the_wal_for_proof() {
 /// The old primary does not return, and the decoder is too slow for the new one's first checkpoints.
 #[tokio::test]
 async fn under_a_running_decoder_the_standby_shows_it_before_it_is_promoted() {
+    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(14).await;
     let decoder = decoder_at(&hosts(&primary, &other), &[]);
     let mut trio = follow(primary, decoder).await;
@@ -330,6 +336,7 @@ async fn under_a_running_decoder_the_standby_shows_it_before_it_is_promoted() {
 /// The decoder is paused only until the checkpoints are over. On a slow machine it leaves a landmark first.
 #[tokio::test]
 async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
     trio.catch_up(&trio.replica).await;
@@ -350,6 +357,7 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
 /// The decoder sees nothing of the standby before it is the primary, nor of the old primary after that.
 #[tokio::test]
 async fn nor_does_a_switchover_behind_one_address_that_moves() {
+    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(14).await;
     let address = Link::to(&primary.address).await;
     let mut trio = follow(primary, decoder_at(&address.address, &[])).await;
@@ -391,6 +399,7 @@ async fn wait_until_wal_is_recycled(trio: &Trio, server: &Postgres) {
 /// On a slow machine it leaves a landmark first.
 #[tokio::test]
 async fn nor_does_one_while_the_decoder_is_down() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     trio.postgres.crash();
@@ -565,6 +574,7 @@ async fn nor_one_that_is_moved_to_before_the_next_landmark() {
 
 #[tokio::test]
 async fn a_landmark_is_left_before_the_slot_lets_go_of_the_last_commit() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_far_past(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     drop_slots(&trio.postgres).await;
@@ -610,6 +620,7 @@ async fn the_search_for_the_last_commit_does_not_wait_for_wal_that_will_never_co
 /// The slot is past the last commit, and no landmark follows that.
 #[tokio::test]
 async fn one_sender_is_enough_to_prove_that_a_restart_was_none() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     drop_slots(&trio.postgres).await;

@@ -10,7 +10,7 @@ use super::lost_in_restores::{LOST, put_back};
 use super::promises::drop_slots;
 use super::right_or_refused::{try_sql, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Machine, Node, Setting, assert_mentions, sql, wait_for};
+use crate::harness::{Machine, Node, Setting, assert_mentions, only_pgoutput, sql, wait_for};
 
 const NOTES: &str = "SELECT note FROM orders";
 
@@ -103,6 +103,7 @@ async fn a_vouch_passes_through_replicas_and_they_cannot_keep_it_young_between_t
 
 #[tokio::test]
 async fn a_decoder_vouches_while_its_copy_waits() {
+    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     trio.catch_up(&trio.replica).await;
     trio.decoder.kill();

@@ -130,6 +130,7 @@ async fn a_later_clusters_slot_on_the_upgraded_server_outlasts_a_crash() {
 
 #[tokio::test]
 async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_streams() {
+    let _front_end = only_pgoutput();
     let postgres = source_with(ORDERS).await;
     let job = postgres.connect().await;
     sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;

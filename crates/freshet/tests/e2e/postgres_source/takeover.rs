@@ -15,7 +15,7 @@ use super::promises::wait_for_log;
 use super::{ORDERS, Trio, decoder_at, lost_in_restores, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, assert_mentions, connect, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, assert_mentions, connect, freshet, only_pgoutput, output_of, sql, wait_for};
 
 /// A decoder's own links, to the source and to its partner.
 struct Links {
@@ -137,6 +137,7 @@ pub(super) async fn wait_until_it_forgets(trio: &Trio) {
 
 #[tokio::test]
 async fn an_emptied_decoder_that_finds_no_slot_waits_for_its_partners_stream() {
+    let _front_end = only_pgoutput();
     let Pair { mut trio, mut standby, links: _links, load } = Pair::start().await;
     load.stop().await;
     trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
