@@ -12,7 +12,7 @@ use super::promises::drop_slots;
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::Link;
-use crate::harness::{connect, output_of, sql, wait_for};
+use crate::harness::{connect, only_pgoutput, output_of, sql, wait_for};
 
 /// As on a server whose WAL we do not know.
 pub(super) const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
@@ -59,18 +59,21 @@ async fn move_to_a_twin(has_landmark: bool, is_wal_gone: bool) -> (Trio, impl Si
 
 #[tokio::test]
 async fn a_twin_that_ran_beside_the_source_lacks_its_landmark() {
+    let _front_end = only_pgoutput();
     let (trio, _rest) = move_to_a_twin(true, true).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 #[tokio::test]
 async fn or_has_something_else_in_the_place_of_the_last_commit() {
+    let _front_end = only_pgoutput();
     let (trio, _rest) = move_to_a_twin(false, false).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 #[tokio::test]
 async fn nor_does_it_pass_with_neither() {
+    let _front_end = only_pgoutput();
     let (trio, _rest) = move_to_a_twin(false, true).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
 }

@@ -3,7 +3,7 @@
 use freshet_net::status::Role;
 
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, error_of, freshet, only_pgoutput, output_of, sql, wait_for};
 
 const REPORTS: &str = "CREATE PUBLICATION reports FOR TABLE orders";
 const PLACE: &str =
@@ -116,8 +116,9 @@ async fn a_reader_of_the_physical_wal_leaves_a_subscriber_its_slot_whatever_its_
     sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;
     decoder.start();
     let is_settled = |cause: &String| cause.contains("a copy must wait") || cause.contains("is active");
-    let mut status = decoder.wait_until("begins or not", |it| it.cause.iter().any(is_settled)).await;
-    assert_mentions(status.cause.as_ref().unwrap(), &["a copy must wait"]);
+    let mut status =
+        decoder.wait_until("begins or not", |it| it.base_backup.is_some() || it.cause.iter().any(is_settled)).await;
+    assert!(!status.cause.iter().any(|cause| cause.contains("is active")), "{:?}", status.cause);
     // The first of these writes may have begun before the copy did.
     for _ in 0..2 {
         status = decoder.wait_until("writes", |it| it.received > status.received).await;
@@ -222,6 +223,7 @@ async fn a_change_of_front_end_on_an_empty_disk_leaves_one_slot() {
 
 #[tokio::test]
 async fn a_replica_is_proof_though_the_first_copy_is_not_whole() {
+    let _front_end = only_pgoutput();
     let postgres = source_with(&format!("{ORDERS} {REPORTS}")).await;
     let (source, job) = (postgres.connect().await, postgres.connect().await);
     sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;

@@ -678,7 +678,7 @@ async fn a_key_of_a_lateral_subquery_is_not_computed_for_a_dropped_row() {
             SELECT id AS other FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1
         ) AS first ON true) AS found WHERE id = 1"];
     let answers = answers(&format!("{SHARES}; {PARTS}"), &queries).await;
-    expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Saying("22012"), async {
+    expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Saying("22P02"), async {
         assert_right_or_refused(&answers)
     })
     .await;

@@ -83,6 +83,9 @@ async fn the_decoder_gives_tables_an_identity_only_when_it_is_asked_to() {
 
     trio.decoder.wipe();
     trio.replica.wipe();
+    // With no node left that knows what was excluded, the source must be cleared first.
+    let remove = ["source", "remove", "--source", &trio.postgres.url()];
+    wait_for("the slot to go", async || freshet().args(remove).output().unwrap().status.success().then_some(())).await;
     trio.replica.start();
     trio.run("CREATE TABLE zero AS SELECT 0 AS n").await;
     trio.decoder.restart().await;

@@ -3,7 +3,6 @@
 use std::fs;
 
 use freshet_net::status::Role;
-use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
 use crate::postgres_source::roles::log_in;
@@ -64,18 +63,14 @@ async fn a_role_is_locked_out_while_the_source_takes_no_more_connections() {
 async fn nobody_logs_in_while_commits_arrive_and_the_roles_cannot_be_read() {
     let trio = Trio::start(ORDERS).await;
     trio.assert_returns("orders").await;
-    let (source, mut stopped) = (trio.postgres.connect().await, Vec::new());
-    let watchers = "SELECT pid FROM pg_stat_activity WHERE query ~ 'pg_conf_load_time' AND pid <> pg_backend_pid()";
-    let hinder = wait_for("nothing", async || {
-        for pid in sql(&source, watchers).await {
-            stopped.push(Pid::from_raw(pid.parse().unwrap()).unwrap());
-            let _ = kill_process(stopped[stopped.len() - 1], Signal::STOP);
-        }
-        sql(&source, "INSERT INTO orders SELECT count(*) FROM orders").await.pop()
-    });
+    let source = trio.postgres.connect().await;
+    // This holds up the reading of the roles, and every new connection that could replace the one that waits.
+    let lock = trio.begin("LOCK TABLE pg_db_role_setting").await;
+    let write =
+        wait_for("a refusal", async || sql(&source, "INSERT INTO orders SELECT count(*) FROM orders").await.pop());
     let refused = wait_for("a refusal", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.err());
-    let said = tokio::select! { said = refused => said, said = hinder => said };
-    stopped.into_iter().for_each(|pid| _ = kill_process(pid, Signal::CONT));
+    let said = tokio::select! { said = refused => said, said = write => said };
+    sql(&lock, "ROLLBACK").await;
     assert_mentions(&said, &["57P03", "roles"]);
     wait_for("a login", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.ok()).await;
 }

@@ -14,6 +14,7 @@ mod resuming;
 mod setup;
 mod spared_copies;
 mod transactions;
+mod unenforced_keys;
 mod values;
 
 use super::{Trio, decoder_at};
