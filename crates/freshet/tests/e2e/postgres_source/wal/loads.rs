@@ -161,3 +161,37 @@ async fn a_row_is_no_longer_too_large_once_its_long_column_is_dropped() {
     })
     .await;
 }
+
+async fn trio_with_surgery() -> Trio {
+    let postgres = Postgres::start_with_extension("pg_surgery", &["wal_level=logical"]).await;
+    sql(&postgres.connect().await, &format!("CREATE EXTENSION pg_surgery; {ORDERS} CREATE TABLE notes (id int)")).await;
+    let trio = Trio::reading_wal_of(postgres).await;
+    trio.wait_for_hand_overs(1).await;
+    trio.assert_returns("orders").await;
+    trio
+}
+
+const KILL_FIRST_ORDER: &str = "SELECT heap_force_kill('orders', ARRAY['(0,1)'::tid]);";
+
+#[tokio::test]
+async fn a_row_that_pg_surgery_removes_in_a_savepoint_of_its_load_is_gone() {
+    let trio = trio_with_surgery().await;
+    trio.run(&format!("BEGIN; TRUNCATE orders; INSERT INTO orders VALUES (1); SAVEPOINT a; {KILL_FIRST_ORDER} END"))
+        .await;
+    let shows = Shows::Saying("the number of rows");
+    expect_failure("row-removed-by-pg-surgery-in-a-savepoint-stays", shows, trio.assert_returns("orders")).await;
+}
+
+#[tokio::test]
+async fn one_use_of_pg_surgery_costs_one_copy() {
+    let trio = trio_with_surgery().await;
+    let _open = trio.begin("INSERT INTO notes VALUES (1)").await;
+    trio.run_each(&["INSERT INTO orders VALUES (1)", KILL_FIRST_ORDER]).await;
+    trio.assert_returns("orders").await;
+    trio.reconnect().await;
+    trio.assert_returns("orders").await;
+    expect_failure("surgery-costs-a-copy-at-every-reconnect", Shows::Saying("needless copies"), async {
+        assert_eq!(trio.copies_of("orders"), 1, "needless copies");
+    })
+    .await;
+}
