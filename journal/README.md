@@ -340,3 +340,4 @@ The protocol that Raft replaced, whose code is gone:
 - [430](430-the-last-outside-check.md) The last outside check before 0.2.0
 - [440](440-the-fourth-stage.md) The fourth stage, which was taken back
 - [441](441-what-the-first-fixes-cost.md) What the first fixes after 154e4b65 cost
+- [442](442-open-bugs-with-no-test.md) Open bugs that have no test yet

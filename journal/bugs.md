@@ -44,6 +44,36 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`COPY` loaded malformed input, and a line of CSV ended it in silence](bug-malformed-copy-input-is-loaded.md)
 - Fixed: [A standby's landmark at the very end of the last commit hid a restore, where the WAL could not be read](bug-standbys-landmark-hides-a-restore.md)
 - Fixed: [In EUC_JP, two rows whose keys had two codes for one character became one](bug-two-keys-become-one-in-euc.md)
+- Fixed: [A backup took the later columns out of a view of whole rows](bug-backup-narrows-a-view-of-whole-rows.md)
+- Fixed: [A backup of a `bpchar[]` column loaded nothing](bug-backup-of-a-bpchar-array-loads-nothing.md)
+- Fixed: [A backup of a row that prints very long loaded nothing](bug-backup-of-a-long-printed-row-loads-nothing.md)
+- Fixed: [A backup succeeded, and loaded nothing, because two views were out of order](bug-backup-succeeds-but-does-not-load.md)
+- Fixed: [A backup with a broken view succeeded, and loaded nothing](bug-backup-with-a-broken-view-loads-nothing.md)
+- Fixed: [A column that was dropped during a copy left its table unreadable](bug-column-dropped-during-a-copy-breaks-its-table.md)
+- Fixed: [A copy from a standby made that standby lose committed rows](bug-copy-corrupts-the-standby-beside-a-savepoint.md)
+- **Open:** [A dump can have old rows beside a sequence that was restarted during it](bug-dump-has-old-rows-and-a-restarted-sequence.md)
+- Fixed: [A dump had rows that its own constraints forbade](bug-dump-has-rows-that-its-constraints-forbid.md)
+- **Open:** [Rows are lost if repeated keys are deleted after their index is switched on again by hand](bug-duplicates-removed-after-a-failed-reindex-lose-rows.md)
+- **Open:** [Rows are lost if an index is switched off and on by hand while the decoder polls or is down](bug-index-switched-off-between-readings-loses-rows.md)
+- Fixed: [A job was lost when another was resumed](bug-job-is-lost-when-another-resumes.md)
+- Fixed: [A replica removed kept copies for room, and gave up a store that it could not keep](bug-kept-copies-are-removed-for-room.md)
+- Fixed: [A kept copy lacked commits that the replica had shown before a crash](bug-kept-copy-lacks-commits-shown-before-a-crash.md)
+- Fixed: [A kept copy refused a table that the source had been altering](bug-kept-copy-refuses-a-table-that-was-being-altered.md)
+- **Open:** [Rows are lost if the composite type of their key loses the field that told them apart](bug-key-whose-type-loses-a-field-loses-rows.md)
+- Fixed: [Keys that print alike lost rows](bug-keys-that-print-alike-lose-rows.md)
+- Fixed: [A load with its index switched off lost rows](bug-load-with-its-index-switched-off-loses-rows.md)
+- Fixed: [An outdated store was deleted with the last copy of lost commits](bug-outdated-store-is-deleted-with-the-lost-commits.md)
+- Fixed: [A prepared savepoint that was older than the slot was lost at a restart of the source](bug-prepared-savepoint-older-than-the-slot-is-lost.md)
+- Fixed: [A reloaded table was empty after a restart of the decoder](bug-reloaded-table-is-empty-after-a-restart.md)
+- Fixed: [A restart of the decoder after a restore lost a part of a new commit](bug-restart-after-a-restore-loses-a-new-commit.md)
+- Fixed: [After a restore that went far back, no copy of the lost commits was kept](bug-restore-far-back-keeps-no-copy.md)
+- Fixed: [A savepoint that had just begun was taken for aborted](bug-savepoint-that-just-begins-is-taken-for-aborted.md)
+- Fixed: [A second kept copy could have older commits than the first, or no readable table](bug-second-kept-copy-is-useless.md)
+- Fixed: [`source remove` dropped another subscriber's slot](bug-source-remove-drops-a-subscribers-slot.md)
+- Fixed: [A table that was made in single-user mode never changed](bug-table-made-in-single-user-mode-never-changes.md)
+- Fixed: [A table with no columns stopped every backup](bug-table-with-no-columns-stops-every-backup.md)
+- Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](bug-upgrade-breaks-a-view-and-every-backup.md)
+- Fixed: [`freshet verify` could undo a committed migration on the source](bug-verify-destroys-a-table-on-the-source.md)
 
 ## Wrong answers
 
@@ -195,6 +225,104 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A login to another database got the followed one's rows](bug-other-databases-name-gets-these-rows.md)
 - Fixed: [A database's default isolation level and timeouts were dropped](bug-databases-isolation-level-is-ignored.md)
 - Fixed: [`pg_dump` 18 could not dump a replica](bug-pg-dump-18-fails.md)
+- Fixed: [An aggregate needed the caller's rights to its steps](bug-aggregate-needs-the-callers-rights-to-its-steps.md)
+- **Open:** [The catalog does not find a table by a name of over 63 bytes](bug-catalog-misses-a-long-name.md)
+- **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](bug-chain-of-subqueries-from-an-outer-row-is-too-complex.md)
+- Fixed: [A concatenated key was lost in a longer label](bug-concatenated-key-is-lost-in-a-longer-label.md)
+- Fixed: [`<<= ANY` and `@> ANY` were syntax errors](bug-containment-with-any-is-a-syntax-error.md)
+- Fixed: [Counting `pg_terminate_backend` ended no session](bug-counted-terminations-end-no-session.md)
+- Fixed: [A crash of the source repeated a commit that was older than the slot](bug-crash-repeats-a-commit-older-than-the-slot.md)
+- Fixed: [A database's `plpgsql.variable_conflict` was ignored](bug-databases-variable-conflict-is-ignored.md)
+- Fixed: [The decoder followed a stale copy of its primary](bug-decoder-prefers-a-stale-clone-to-its-primary.md)
+- Fixed: [A domain's parameter called its base type's overload](bug-domain-parameter-calls-its-base-types-overload.md)
+- Fixed: [An emptied table kept its rows after a move](bug-emptied-table-keeps-its-rows-after-a-move.md)
+- Fixed: [An excluded column was taken for a function](bug-excluded-column-is-taken-for-a-function.md)
+- **Open:** [Replicas show commits that a failover loses, if the promoted standby was five seconds behind](bug-failover-loses-commits-that-replicas-showed.md)
+- **Open:** [Comparing a date past the year 294276 with a timestamp is `22008`](bug-far-date-cannot-be-compared-with-a-timestamp.md)
+- Fixed: [Finding no row violated a `NOT NULL` domain](bug-finding-no-row-violates-a-not-null-domain.md)
+- Fixed: [A following voter passed a position that a restore had lost](bug-follower-passes-a-position-that-a-restore-lost.md)
+- **Open:** [A view is refused if its frame's offset has a type of several words](bug-frame-offset-of-a-longer-type-is-not-read.md)
+- Fixed: [A function did not cut a `name` or a `"char"`](bug-function-does-not-cut-a-name-or-a-char.md)
+- Fixed: [A function had a composite type's old field after the commit](bug-function-has-a-composites-old-field-after-the-commit.md)
+- Fixed: [A function in `FROM` failed for arguments of two collations](bug-function-in-from-fails-for-two-collations.md)
+- Fixed: [Every error of a `RETURN QUERY` was taken for doubtful](bug-handler-around-return-query-catches-nothing.md)
+- Fixed: [A handler caught the error of a text that the source reads](bug-handler-catches-input-that-the-source-reads.md)
+- Fixed: [A handler that only logged `MESSAGE_TEXT` was refused](bug-handler-that-only-logs-the-message-is-refused.md)
+- Fixed: [An index on an expression with 0 served one with -0](bug-index-is-taken-for-an-expression-with-minus-zero.md)
+- Fixed: [An index on a function was built in UTC](bug-index-on-a-function-is-built-in-utc.md)
+- Fixed: [An inlined `BETWEEN` drew its argument twice](bug-inlined-between-draws-its-argument-twice.md)
+- Fixed: [A job that was resumed twice repeated its rows](bug-job-resumed-twice-repeats-its-rows.md)
+- Fixed: [A join beside a lateral saw a table that is out of scope](bug-join-beside-a-lateral-sees-a-table-that-is-out-of-scope.md)
+- Fixed: [`json_agg` of a function's rows lacked its line breaks](bug-json-agg-of-a-functions-rows-lacks-its-line-breaks.md)
+- Fixed: [A JSON array was expanded before its guard](bug-json-array-is-expanded-before-its-guard.md)
+- Fixed: [A leading `set_config` reached an aggregate too early](bug-leading-set-config-reaches-an-aggregate-too-early.md)
+- Fixed: [A setting in a login's options kept its backslashes](bug-login-options-keep-their-backslashes.md)
+- Fixed: [A lone `OUT` parameter of a row type was its first field](bug-lone-out-parameter-of-a-row-type-is-its-first-field.md)
+- Fixed: [A kept call ran a body that a restore had lost](bug-lost-function-still-runs-after-a-restore.md)
+- Fixed: [A lost migration showed for as long as the fresh copy lasted](bug-lost-migration-is-shown-during-the-fresh-copy.md)
+- Fixed: [Behind a standby, `max_staleness` went by the wrong primary after a failover](bug-max-staleness-passes-behind-a-standby-that-was-left-behind.md)
+- Fixed: [An open transaction went on reading commits that the source had lost](bug-open-transaction-reads-lost-commits.md)
+- Fixed: [An outer `LIMIT` ended every session](bug-outer-limit-ends-every-session.md)
+- Fixed: [A row variable ignored its type's own cast](bug-own-cast-is-ignored-for-a-row-variable.md)
+- Fixed: [A page called its function for rows past its limit](bug-page-calls-its-function-for-rows-past-the-limit.md)
+- Fixed: [Paging changed which rows `DISTINCT ON` kept](bug-paging-changes-the-rows-of-distinct-on.md)
+- Fixed: [A parameter in a `FILTER` lost its time of day](bug-parameter-in-a-filter-loses-its-time-of-day.md)
+- Fixed: [A function in a parenthesised join did not see the table before it](bug-parenthesised-join-does-not-see-the-table-before-it.md)
+- Fixed: [`%TYPE` lost its column's precision](bug-percent-type-loses-its-columns-precision.md)
+- Fixed: [`%TYPE` needed a grant on its table](bug-percent-type-needs-a-grant-on-its-table.md)
+- **Open:** [A policy that reads an unset setting through a helper is refused](bug-policy-with-a-settings-helper-is-refused.md)
+- Fixed: [A polymorphic function refused a domain over an array](bug-polymorphic-function-refuses-a-domain-over-an-array.md)
+- Fixed: [A prepared FETCH kept the column names of an earlier cursor](bug-prepared-fetch-keeps-the-last-cursors-names.md)
+- Fixed: [A prepared range moved with the time zone](bug-prepared-range-moves-with-the-time-zone.md)
+- **Open:** [A literal beside a `name` loses its collation when a short query becomes a report](bug-query-that-becomes-a-report-loses-a-names-collation.md)
+- Fixed: [A random aggregate was drawn once for equal groups](bug-random-aggregate-is-drawn-once-for-equal-groups.md)
+- **Open:** [Some rare valid syntax, such as `TABLE t` in a subquery, is `42601`](bug-rare-syntax-is-called-a-mistake.md)
+- Fixed: [A row constructor's record had other field names](bug-record-of-a-row-constructor-has-other-field-names.md)
+- Fixed: [A recursion in more parentheses read the table of its name](bug-recursion-in-parentheses-reads-the-table.md)
+- Fixed: [A recursion of 33 reports was called endless](bug-recursion-through-a-query-ends-at-32-levels.md)
+- Fixed: [A pattern ignored case by the ICU locale's rules](bug-regex-ignores-case-by-the-icu-locales-rules.md)
+- Fixed: [A subquery that was repeated as a key was not taken for it](bug-repeated-subquery-is-not-taken-for-its-key.md)
+- Fixed: [A replica went back in time when the decoder turned to a standby that lagged](bug-replica-goes-back-in-time-behind-another-standby.md)
+- Fixed: [A resumed reload doubled the rows whose keys it changed](bug-resumed-reload-doubles-rekeyed-rows.md)
+- Fixed: [`RETURN QUERY` lost its rows before a caught error](bug-return-query-loses-its-rows-before-a-caught-error.md)
+- Fixed: [A returned row was printed in the function's time zone](bug-returned-row-is-printed-in-the-functions-time-zone.md)
+- Fixed: [A function's rows lost their columns' collations](bug-returned-rows-lose-their-columns-collations.md)
+- **Open:** [`SELECT z FROM (SELECT) z` is `42703`](bug-row-of-no-columns-does-not-exist.md)
+- **Open:** [A row stays that `pg_surgery` removes in a savepoint of the job that loaded it](bug-row-removed-by-pg-surgery-in-a-savepoint-stays.md)
+- Fixed: [A row that `pg_surgery` had removed stayed](bug-row-removed-by-pg-surgery-stays.md)
+- Fixed: [A row with a field of a domain could not be built](bug-row-with-a-domain-field-cannot-be-built.md)
+- Fixed: [Rows with an `interval(3)` were refused](bug-rows-with-an-interval-of-a-precision-are-refused.md)
+- Fixed: [A safe cast was refused for the word `unknown`](bug-safe-cast-fails-for-the-word-unknown.md)
+- Fixed: [`SELECT INTO` caught the error of a later row](bug-select-into-catches-an-error-of-a-later-row.md)
+- Fixed: [has_table_privilege was false for every sequence](bug-sequence-has-no-table-privilege.md)
+- Fixed: [`set_config` of a subquery was refused beside `LIMIT 1`](bug-set-config-of-a-subquery-with-limit-is-refused.md)
+- **Open:** [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](bug-some-invalid-statements-are-answered.md)
+- Fixed: [A join that spilled ignored `ORDER BY`](bug-spilled-join-ignores-order-by.md)
+- Fixed: [`SQLERRM` had the replica's own words](bug-sqlerrm-has-the-replicas-own-words.md)
+- **Open:** [A `pg_lsn` that comes from a subquery or `WITH` compares as text, so a stale replica can say that it has passed it](bug-stale-replica-says-it-has-passed-a-position.md)
+- Fixed: [A `RETURN` body lost its domain's collation](bug-standard-body-loses-its-domains-collation.md)
+- Fixed: [A bound body needed `USAGE` on its schemas](bug-standard-body-needs-usage-on-its-schemas.md)
+- **Open:** [A function's `*` is refused for another table's excluded column](bug-star-of-another-table-is-refused-in-a-function.md)
+- Fixed: [A replica that started behind a lagging standby answered without earlier commits](bug-starting-replica-answers-behind-a-lagging-standby.md)
+- **Open:** [A subquery that is a key of `GROUP BY` is `42803` in `HAVING`, or within an output](bug-subquery-key-is-found-only-in-the-select-list.md)
+- Fixed: [`to_json` ignored an enum's own cast](bug-to-json-ignores-an-enums-own-cast.md)
+- Fixed: [`ts_rank` differed in its last digits behind PostgreSQL 19](bug-ts-rank-differs-behind-19.md)
+- **Open:** [Two policies with two overloads of one function close their table](bug-two-policies-with-two-overloads-close-the-table.md)
+- Fixed: [A type that was altered after a load kept its old values](bug-type-altered-after-a-load-keeps-old-values.md)
+- Fixed: [A `UNION` took a bare parameter for text](bug-union-takes-a-parameter-for-text.md)
+- Fixed: [A unique index of another equality skipped the sort](bug-unique-index-of-another-equality-skips-the-sort.md)
+- **Open:** [An unread call fails for a row that the source never reaches](bug-unread-column-now-fails-for-rows-never-reached.md)
+- Fixed: [An upgrade from 0.1.0 changed a view's meaning](bug-upgrade-changes-a-views-meaning.md)
+- Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](bug-upgrade-hides-a-table-behind-a-new-system-view.md)
+- Fixed: [A variable ignored its domain's constraints](bug-variable-ignores-its-domains-constraints.md)
+- Fixed: [A variable kept its domain's old constraints](bug-variable-keeps-a-domains-old-constraints.md)
+- Fixed: [A variable lost its type's collation](bug-variable-loses-its-types-collation.md)
+- **Open:** [A variable of a checked domain over `citext` is refused](bug-variable-of-a-citext-domain-is-refused.md)
+- Fixed: [A view renamed the keys of its JSON](bug-view-renames-the-keys-of-its-json.md)
+- **Open:** [A view's function in `FROM` can fail for rows that a report filters out](bug-view-runs-its-lateral-for-rows-that-are-filtered-out.md)
+- Fixed: [A view with a column like `sales_2024` was refused](bug-view-with-a-numbered-column-is-refused.md)
+- **Open:** [A condition on the text of a window's key is applied after the window, where PostgreSQL applies it before](bug-window-counts-equal-keys-that-print-otherwise.md)
+- Fixed: [A window met a union's arms out of turn](bug-window-meets-a-unions-arms-out-of-turn.md)
 
 ## Security
 
@@ -234,6 +362,52 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A search path of the decoder's user refused every other login's queries](bug-decoders-own-settings-refuse-other-logins.md)
 - Fixed: [A view that masks a column by role showed it to an outsider](bug-view-that-asks-for-a-role-answers-wrongly.md)
 - Fixed: [A removed user's connections lived on](bug-removed-user-stays-connected.md)
+- Fixed: [Behind the built-in primary, exclusions were accepted and ignored](bug-built-in-primary-ignores-exclusions.md)
+- Fixed: [A view's guard was never called](bug-check-in-a-with-query-is-never-called.md)
+- Fixed: [`CURRENT_ROLE` was taken for a column](bug-current-role-is-taken-for-a-column.md)
+- Fixed: [A cursor kept the current_schema of its declaration](bug-cursor-keeps-the-schema-of-its-declaration.md)
+- Fixed: [A cursor gave the rows of the tenant that was set at its DECLARE](bug-cursor-keeps-the-tenant-of-its-declaration.md)
+- Fixed: [A cursor saw the pool's other queries after SET ROLE](bug-cursor-sees-the-pools-queries-after-set-role.md)
+- Fixed: [A reader's own function ran with a definer's rights](bug-definer-with-a-standard-body-runs-the-callers-function.md)
+- Fixed: [An excluded table was replicated once it was renamed, moved or detached](bug-excluded-table-flows-once-renamed.md)
+- Fixed: [An `--exclude` that matched no table was accepted in silence](bug-exclusion-that-matches-nothing-is-silent.md)
+- Fixed: [`EXPLAIN ANALYZE` showed values that a view hides](bug-explain-analyze-shows-denied-values.md)
+- Fixed: [`EXPLAIN` showed the result of a closed function](bug-explain-shows-a-closed-functions-result.md)
+- Fixed: [A kept call had a table's old columns](bug-function-keeps-a-columns-old-type.md)
+- Fixed: [A guard beside a volatile call was never called](bug-guard-beside-a-volatile-function-is-never-called.md)
+- Fixed: [A materialized query's guard was dropped unless it made the call itself](bug-guard-in-a-materialized-query-is-still-dropped.md)
+- Fixed: [pg_has_role stayed true in an open transaction](bug-has-role-stays-true-in-an-open-transaction.md)
+- Fixed: [A held cursor missed the last SET before its commit](bug-held-cursor-misses-the-last-set-before-its-commit.md)
+- Fixed: [The hint for a user with no role dropped that user's limits](bug-hint-for-a-locked-out-user-opens-every-table.md)
+- Fixed: [A later overload took over a policy and a view](bug-later-overload-takes-over-a-policy.md)
+- Fixed: [A user who needed no role read everything once a role had come and gone](bug-listed-user-reads-all-once-its-role-and-the-data-are-gone.md)
+- Fixed: [A load that was read with a later schema put an excluded column's values in spools](bug-load-is-read-with-a-later-schema.md)
+- Fixed: [A locked-out role logged in while one of the decoder's connections hung](bug-locked-out-role-logs-in-while-one-connection-hangs.md)
+- Fixed: [A locked-out role went on logging in while the source had no free connection](bug-locked-out-role-logs-in-while-the-source-is-full.md)
+- Fixed: [A new grant opened a view's old definition to an open transaction](bug-new-grant-opens-an-old-definition.md)
+- Fixed: [A new role's login read every table for up to a second](bug-new-roles-login-reads-every-table.md)
+- Fixed: [A decoder on an old disk sent what had been excluded since](bug-old-disk-forgets-a-second-exclusion.md)
+- **Open:** [A decoder on an old disk forgets a later exclusion if every replica is away](bug-old-disk-with-no-replica-forgets-a-second-exclusion.md)
+- Fixed: [A later error in a pipeline undid DISCARD ALL](bug-pipelined-discard-all-is-undone.md)
+- Fixed: [A policy's error quoted a hidden row](bug-policys-error-quotes-a-hidden-row.md)
+- Fixed: [A policy's function went by memberships older than the rows](bug-policys-function-goes-by-old-memberships.md)
+- Fixed: [After SET ROLE, a renamed role kept its old name](bug-renamed-role-keeps-its-old-name.md)
+- **Open:** [A revoked built-in function still runs behind an operator, a cast or PL/pgSQL's EXECUTE](bug-revoked-built-in-function-runs-where-it-is-not-named.md)
+- Fixed: [Revoked built-in functions still ran](bug-revoked-built-in-functions-still-run.md)
+- Fixed: [A revoked function still ran in an open transaction](bug-revoked-function-runs-in-an-open-transaction.md)
+- Fixed: [With credentials, a login that was no role read every table unless a list said otherwise](bug-roles-txt-with-a-bom-opens-the-first-login.md)
+- Fixed: [Sequences escaped the rules of other relations](bug-sequences-escape-the-rules-of-relations.md)
+- Fixed: [A policy beside `set_config` saw the last tenant](bug-set-config-leaves-policies-the-last-tenant.md)
+- Fixed: [`set_config` took a row that `LIMIT` dropped](bug-set-config-takes-a-row-that-the-limit-drops.md)
+- Fixed: [`set_config` to NULL kept the last tenant](bug-set-config-to-null-keeps-the-last-tenant.md)
+- Fixed: [After SET ROLE, a tenant saw and ended the pool's other sessions](bug-set-role-still-sees-the-pools-other-queries.md)
+- Fixed: [A reader's own function decided a policy](bug-standard-body-follows-the-callers-search-path.md)
+- Fixed: [A function with its table's name took a column for its parameter](bug-standard-body-takes-a-column-for-its-parameter.md)
+- **Open:** [A table that takes an excluded name and gives it up again, unseen by any decoder, is replicated](bug-table-renamed-unseen-escapes-its-exclusion.md)
+- Fixed: [A node that could not read users.toml kept the sessions of removed users](bug-unreadable-users-file-keeps-removed-users.md)
+- **Open:** [A decoder that was upgraded from 0.1.0 forgets, with its disk, to keep rows under row security off the nodes](bug-upgraded-decoder-forgets-row-security-with-its-disk.md)
+- Fixed: [`freshet user` commands that ran at once undid each other](bug-user-commands-at-once-undo-each-other.md)
+- Fixed: [A view's whole row lacked an excluded column](bug-views-whole-row-lacks-an-excluded-column.md)
 
 ## Harm to the source
 
@@ -265,6 +439,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Beside a given publication, a restored one let a second cluster take the first one's slot](bug-restored-publication-vouches-for-a-slot.md)
 - Fixed: [A query in the sender's session made it decode with today's catalog, and crashed the source](bug-senders-cache-crashes-the-source.md)
 - **Open:** [The end of a copy can make a `VACUUM FULL` on the source fail](bug-copy-can-fail-a-vacuum-full.md)
+- **Open:** [A copy makes `DROP ROLE` fail for a table's former owner](bug-copy-leaves-a-procedure-that-fails-drop-role.md)
+- Fixed: [The end of a copy could make a `CREATE INDEX` on the source fail](bug-create-index-fails-as-a-copy-ends.md)
+- Fixed: [Mirroring wide tables held up the source's migrations, for ever](bug-mirror-of-wide-tables-blocks-the-sources-ddl.md)
+- Fixed: [A move to a standby left slots that kept WAL for ever](bug-move-to-a-standby-leaves-uncapped-slots.md)
+- Fixed: [The metric of retained WAL stood still while the decoder could not stream](bug-retained-wal-metric-stands-still.md)
+- Fixed: [`source remove` left a standby's slot without a word](bug-source-remove-silently-leaves-a-standbys-slot.md)
+- Fixed: [`--max-source-wal` was not enforced while no sender was free](bug-wal-cap-fails-when-no-sender-is-free.md)
 
 ## Crashes and hangs
 
@@ -383,6 +564,24 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table could not be published for as long as autovacuum worked on it](bug-autovacuum-keeps-a-table-unpublished.md)
 - Fixed: [`source check` passed a user who could not call the functions that the decoder needs](bug-check-passes-without-logical-messages.md)
 - Fixed: [`source check` passed a pooler that takes a replication connection for an ordinary one](bug-check-passes-a-pooler-without-replication.md)
+- Fixed: [The decoder reconnected for ever after a harmless restore](bug-decoder-reconnects-for-ever-after-a-harmless-restore.md)
+- Fixed: [A decoder could not reconnect once all other slots were taken](bug-decoder-stops-once-another-takes-the-last-slot.md)
+- Fixed: [A decoder that had lost its catalog file halted, with a false reason](bug-decoder-that-lost-its-catalog-file-halts.md)
+- Fixed: [A fresh copy replaced the old tables before its rows had arrived](bug-fresh-copy-switches-before-its-rows-arrive.md)
+- Fixed: [Indexing a deleted row hung queries for good](bug-indexing-a-deleted-row-hangs-queries-for-good.md)
+- Fixed: [An upstream that woke on a lost history stopped a sound replica for good](bug-late-upstream-stops-a-sound-replica-for-good.md)
+- Fixed: [Many column grants ended the decoder at every start](bug-many-column-grants-kill-the-decoder-for-good.md)
+- Fixed: [`max_staleness` refused for ever after a refill from another history](bug-max-staleness-refuses-for-ever-after-a-refill.md)
+- Fixed: [Changing the keys of rows with long values filled a replica's disk for good](bug-moved-keys-fill-the-replicas-disk-for-good.md)
+- Fixed: [Nested defaults ignored the timeout and the budget](bug-nested-defaults-ignore-the-timeout-and-the-budget.md)
+- Fixed: [Two new fields made an upgraded decoder copy all tables](bug-new-overrides-break-format-8s-patches.md)
+- Fixed: [A lone decoder on an old disk, beside an open job, made every replica fill itself again](bug-old-decoder-disk-beside-an-open-job-wipes-replicas.md)
+- Fixed: [The compiler built a program in which percentiles ended the node](bug-percentiles-end-the-node.md)
+- Fixed: [A replica was healthy before it had the rows of its first copy](bug-replica-is-healthy-before-its-first-copy-arrives.md)
+- Fixed: [After a restore, a replica stayed with an upstream that was cut off](bug-replica-stays-with-a-cut-off-upstream-after-a-restore.md)
+- Fixed: [A young replica whose MANIFEST was cut short never answered, or halted](bug-replica-with-a-cut-manifest-never-answers.md)
+- Fixed: [transaction_timeout spared a client that read no replies](bug-transaction-timeout-spares-a-stalled-pipeline.md)
+- Fixed: [A node exited if its disk was full at its first start on a new release](bug-upgraded-node-exits-on-a-full-disk.md)
 
 ## Memory and delay
 
@@ -467,3 +666,68 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica that crashed soon after a loss raised the alarm for it a second time](bug-old-loss-alarms-a-restarted-replica.md)
 - Fixed: [The first fields of a composite type were missed](bug-first-fields-of-a-composite-type-are-missed.md)
 - Fixed: [An emptied standby decoder could not refill, and `verify` then asked it](bug-refill-meets-a-trimmed-spool.md)
+- **Open:** [A crash just after a checkpoint can cost a copy of all tables on older minor versions](bug-crash-after-a-checkpoint-costs-a-copy-of-all-tables.md)
+- Fixed: [The decoder held the text of every function at once](bug-decoder-holds-every-functions-text-at-once.md)
+- Fixed: [Cleaning up after rows with long keys took a primary over its budget](bug-deleting-rows-with-long-keys-overruns-the-primary.md)
+- **Open:** [A GIN index takes thirty times a document's size, outside the budget](bug-gin-index-takes-thirty-times-a-documents-size.md)
+- **Open:** [One idle transaction keeps the catalog polled, so that migrations cost copies](bug-idle-transaction-makes-every-migration-cost-a-copy.md)
+- Fixed: [An index on a wrapper of `text::date` was not used](bug-index-on-a-date-wrapper-is-no-longer-used.md)
+- Fixed: [A job that truncated a table often overran the primary's memory](bug-job-that-truncates-often-overruns-the-primary.md)
+- Fixed: [A job that truncated a table often overran a replica's memory](bug-job-that-truncates-often-overruns-the-replica.md)
+- Fixed: [A label that was renamed back cost a copy](bug-label-renamed-back-costs-a-copy.md)
+- Fixed: [Many labels that were added in one place cost a copy](bug-labels-added-in-one-place-cost-a-copy.md)
+- Fixed: [Each query of freshet_tables copied the catalog](bug-monitoring-view-copies-the-catalog-outside-the-budget.md)
+- **Open:** [A new label can set a small table aside during its copy](bug-new-label-sets-a-table-aside-during-its-copy.md)
+- Fixed: [Thousands of small migrations stalled replicas for minutes](bug-new-roles-stall-replicas-for-minutes.md)
+- Fixed: [After a restart, a load that had long committed was sent again](bug-one-row-commit-waits-for-an-old-load-to-be-sent-again.md)
+- Fixed: [Each open snapshot kept its own decoded catalog](bug-open-snapshots-each-keep-a-decoded-catalog.md)
+- Fixed: [Prepared calls kept their functions outside the budget](bug-prepared-calls-keep-their-functions-outside-the-budget.md)
+- Fixed: [Prepared `SELECT *` statements overran the budget](bug-prepared-select-star-overruns-the-budget.md)
+- Fixed: [`RAISE` built its message outside the budget](bug-raise-builds-its-message-outside-the-budget.md)
+- Fixed: [The ranges of a copy filled a thin link ahead of a job](bug-ranges-of-a-copy-overrun-a-thin-link.md)
+- Fixed: [Records' types took memory without bound](bug-records-shapes-are-never-freed.md)
+- Fixed: [A statement of very many subqueries took six times its claim](bug-refused-statement-takes-six-times-its-claim.md)
+- **Open:** [`REINDEX CONCURRENTLY` can cost a copy of a table with two unique indexes and no primary key](bug-reindex-concurrently-costs-a-copy.md)
+- Fixed: [A renamed label in a default made each update cost a copy](bug-renamed-label-in-a-default-makes-each-update-cost-a-copy.md)
+- **Open:** [A row stays too large after its long column is dropped](bug-row-stays-too-large-after-its-column-is-dropped.md)
+- Fixed: [`SET TABLESPACE` after a load of any table cost a copy](bug-set-tablespace-after-a-load-costs-a-copy.md)
+- Fixed: [A slow standby held up commits, and could cost a copy of all tables](bug-slow-standby-makes-commits-wait-for-an-open-job.md)
+- **Open:** [After `pg_surgery`, each reconnect costs a copy until the next commit](bug-surgery-costs-a-copy-at-every-reconnect.md)
+- **Open:** [Built-in primary: the definitions of thousands of tables exceed `--memory`](bug-table-definitions-overrun-the-primarys-memory.md)
+- Fixed: [Many tenants' functions made every commit late, for good](bug-tenants-functions-make-every-commit-late.md)
+- **Open:** [Some windows over small partitions fail with `53200` and do not spill](bug-window-of-small-partitions-does-not-spill.md)
+
+## Clients and tools
+
+- Fixed: [asyncpg could not pass a range](bug-asyncpg-cannot-pass-a-range.md)
+- Fixed: [asyncpg's pool failed every query](bug-asyncpg-pool-fails-every-query.md)
+- Fixed: [asyncpg took no codec, and SQLAlchemy could not connect through it](bug-asyncpg-takes-no-codec.md)
+- Fixed: [A backup failed under the node's `--statement-timeout`](bug-backup-fails-under-the-nodes-statement-timeout.md)
+- Fixed: [`certify` signed with another authority's key](bug-certify-takes-another-authoritys-key.md)
+- Fixed: [`source check` passed a source that had closed a function to the decoder](bug-check-passes-a-source-that-cannot-be-followed.md)
+- Fixed: [psycopg failed to close a named cursor that had run no query](bug-closing-an-unused-named-cursor-fails.md)
+- Fixed: [DECLARE failed beside a migration](bug-declare-fails-beside-a-migration.md)
+- Fixed: [JDBC and asyncpg never recovered from ADD COLUMN](bug-drivers-never-recover-from-a-migration.md)
+- Fixed: [Damage before the first copy turned `--read auto` into `pgoutput`](bug-early-damage-turns-auto-into-pgoutput.md)
+- Fixed: [An empty query made the DISCARD ALL after it fail](bug-empty-query-makes-discard-all-fail.md)
+- Fixed: [A short query did not wait for its function's table](bug-function-does-not-wait-for-its-table.md)
+- Fixed: [A grant on a built-in function failed `pg_dump`](bug-grant-on-a-built-in-function-fails-pg-dump.md)
+- Fixed: [The timeout for idle transactions ended a session that had only prepared a statement](bug-idle-timeout-ends-a-session-that-only-prepared.md)
+- Fixed: [JDBC could not pass a time](bug-jdbc-cannot-pass-a-time.md)
+- **Open:** [JDBC's values of opaque types become strings once it describes a statement](bug-jdbc-values-change-type-at-the-fifth-run.md)
+- Fixed: [A login of over 63 bytes could not see its own session](bug-long-login-cannot-see-its-own-session.md)
+- Fixed: [A misspelt `--publication` took every table off the replicas](bug-misspelt-publication-empties-every-replica.md)
+- Fixed: [After SET ROLE, a monitoring role lost its login's sessions](bug-monitoring-role-loses-its-own-sessions.md)
+- Fixed: [An unused sequence failed `pg_dump`](bug-pg-dump-fails-for-an-unused-sequence.md)
+- Fixed: [A domain's default, a text search configuration or a table with no columns failed `pg_dump`](bug-pg-dump-fails-for-ordinary-schemas.md)
+- Fixed: [A space after a comma silently disabled the second upstream](bug-space-in-a-list-disables-the-second-upstream.md)
+- Fixed: [SQLAlchemy on asyncpg could reflect no table with an index](bug-sqlalchemy-on-asyncpg-reflects-no-indexed-table.md)
+- Fixed: [A pool's login could not prepare a statement before SET ROLE](bug-statement-cannot-be-prepared-before-set-role.md)
+- **Open:** [A temporary table on the source fails JDBC's metadata of all schemas](bug-temporary-table-on-the-source-fails-jdbc-metadata.md)
+- Fixed: [A session's own settings could take only 8 kB](bug-tenant-settings-over-8-kb-are-refused.md)
+- Fixed: [A change of time zone ended a cursor of integers](bug-time-zone-ends-a-cursor-of-integers.md)
+- Fixed: [A TRUNCATE of one table failed all of `freshet verify`](bug-truncate-of-one-table-fails-verify.md)
+- **Open:** [In a transaction, a statement fails if a migration comes between its Parse and its Execute](bug-uncached-asyncpg-fails-beside-a-migration.md)
+- Fixed: [A query that no client had prepared failed beside a migration](bug-unprepared-query-fails-beside-a-migration.md)
+- Fixed: [`user remove` took a mistyped directory for a missing user](bug-user-remove-takes-a-typo-for-no-such-user.md)
+- Fixed: [`freshet user set`, run as root, locked everybody out](bug-user-set-as-root-locks-everyone-out.md)
