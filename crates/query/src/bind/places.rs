@@ -23,7 +23,6 @@ use super::domain::{is_correlated, is_key};
 use super::relation::{Attribute, build, extend};
 use super::scope::outer_columns_within;
 use super::shared::{NUMBERED, as_mark, kept_scan};
-use super::unnest::has_subquery;
 use super::window::row_number;
 use crate::error::Explained;
 
@@ -115,7 +114,7 @@ pub fn is_shuffled(plan: &LogicalPlan) -> bool {
 
 /// Whether `select` shows the order of the rows of `from`, and so must number them: it has an aggregate that lists its
 /// values, or a window over a union that a subquery may shuffle.
-pub fn shows_order(select: &ast::Select, from: &LogicalPlan) -> bool {
+pub fn shows_order(select: &ast::Select, from: &LogicalPlan, has_subquery: fn(&Expr) -> bool) -> bool {
     let mut find = FindCollecting::default();
     let collects = select.projection.visit(&mut find).is_break() || select.having.visit(&mut find).is_break();
     let _ = select.selection.visit(&mut find);

@@ -57,7 +57,7 @@ impl Binder<'_> {
         self.count_relations(select.named_window.len())?;
         let Relation { plan, attributes } = self.as_tables(true, |binder| binder.from(&select.from))?;
         let (mut plan, mut input_order) = self.with_sort_keys(plan)?;
-        if input_order.is_empty() && shows_order(select, &plan) {
+        if input_order.is_empty() && shows_order(select, &plan, has_subquery) {
             (plan, input_order) = self.with_places(plan)?;
         }
         self.in_scope(attributes, Clause::Output, |binder| {
