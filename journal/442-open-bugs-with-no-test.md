@@ -124,3 +124,11 @@ The causes are by reading. "The old binary" is `154e4b65`.
 
 - **Seen:** exit 1, though every replica agrees. The old binary does so too.
 - **Cause:** `verify` takes a node's role from its answer, and not from `cluster.json`.
+
+## twice-restored-voter-stops-for-its-decoder
+
+This one has an expected failure in the simulator's `under_faults_every_promise_holds…`, and has not been tried on real processes.
+
+- **Seen:** `freshet-sim --seed 147`. A lone voter is restored, gets a disk from before that, and is restored again. A decoder of the first restore then stops it, with "its disk is behind". The message's
+  remedy, to empty that decoder and use `--trust-disk`, is one that the simulated operator lacks.
+- **Cause:** it looks like the rest of [an older bug](bug-restored-copy-stops-the-group.md). The seed passed at `47b73377`. Whether later fixes only moved its schedule has not been shown.

@@ -22,9 +22,12 @@ use std::num::NonZero;
 
 use freshet_sim::{Batch, Plan, simulate_many};
 
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get).min(8)
+}
+
 fn run(seeds: u64, plan: impl Fn(u64) -> Plan + Sync) -> Batch {
-    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
-    let batch = simulate_many(0..seeds, threads, 1, plan);
+    let batch = simulate_many(0..seeds, threads(), 1, plan);
     if let Some((seed, violation)) = batch.failures.first() {
         panic!("seed {seed}: {violation}");
     }
