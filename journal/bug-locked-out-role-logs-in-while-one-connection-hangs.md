@@ -1,6 +1,6 @@
-# A locked-out role logged in while one of the decoder's connections hung
+# A locked-out role can log in while the reading of roles hangs
 
-**Fixed.**
+**Open.** The fix below is in, but in about half the runs of its test no login is refused. Why is not known, so that test is an expected failure.
 
 - **Kind:** Security
 - **Found by:** an independent model-run test of the fixes to logins and sessions.

@@ -382,7 +382,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A later overload took over a policy and a view](bug-later-overload-takes-over-a-policy.md)
 - Fixed: [A user who needed no role read everything once a role had come and gone](bug-listed-user-reads-all-once-its-role-and-the-data-are-gone.md)
 - Fixed: [A load that was read with a later schema put an excluded column's values in spools](bug-load-is-read-with-a-later-schema.md)
-- Fixed: [A locked-out role logged in while one of the decoder's connections hung](bug-locked-out-role-logs-in-while-one-connection-hangs.md)
+- **Open:** [A locked-out role can log in while the reading of roles hangs](bug-locked-out-role-logs-in-while-one-connection-hangs.md)
 - Fixed: [A locked-out role went on logging in while the source had no free connection](bug-locked-out-role-logs-in-while-the-source-is-full.md)
 - Fixed: [A new grant opened a view's old definition to an open transaction](bug-new-grant-opens-an-old-definition.md)
 - Fixed: [A new role's login read every table for up to a second](bug-new-roles-login-reads-every-table.md)

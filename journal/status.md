@@ -9,9 +9,9 @@ Since `154e4b65` the only work is on bugs. [440](440-the-fourth-stage.md) has th
 | Wrong answers | 59 | 54 | 5 |
 | Hangs and memory | 41 | 35 | 6 |
 | Clients and tools | 21 | 19 | 2 |
-| Cases from the ten searches below | 105 | 65 | 38, and 2 that we dispute |
+| Cases from the ten searches below | 105 | 64 | 39, and 2 that we dispute |
 
-With the older ones, 62 open bugs have [an expected failure](bugs.md). [Another 21](442-open-bugs-with-no-test.md) have none, and nor have the older ones in [the README's last list](../README.md#without-a-test), which may be incomplete.
+With the older ones, 63 open bugs have [an expected failure](bugs.md). [Another 21](442-open-bugs-with-no-test.md) have none, and nor have the older ones in [the README's last list](../README.md#without-a-test), which may be incomplete.
 The fixes that had been taken back are in again, format 8 has its samples, and the formats are now 9.
 
 **"Fixed" means that the bug's own test passes.** Most cases were run again once, on the build that fixed them; about twenty of queries' forms were not. None has had three runs on the last code.
@@ -59,7 +59,7 @@ Two cases still fail, on purpose. A table that is swapped in from an excluded na
 | `a_reader_of_the_physical_wal_leaves_a_subscriber…` | The same state. A copy that has begun now counts too | No |
 | `the_decoder_gives_tables_an_identity…` | It now runs `source remove` after wiping every node | No |
 | Three `…taken_in_bulk` (new) | Their count failed under load. They now look for a line in the log, and **count no work** | No |
-| `nobody_logs_in_while_commits_arrive…` (new) | It raced a reconnect, and now takes a lock | No |
+| `nobody_logs_in_while_commits_arrive…` (new) | It failed, and so did its rewrite. **Its bug is open again,** and it is an expected failure | No |
 | A test of `verify` beside `TRUNCATE` (new) | It was slowed after it failed. The bug at 50 a second is open | No |
 | The simulator's `under_faults_every_promise_holds…` | **Seed 147 began to fail, and is marked as an expected failure,** not mended ([442](442-open-bugs-with-no-test.md)) | No |
 | `sets.slt` | A refused query is now answered, and compared with PostgreSQL | No |

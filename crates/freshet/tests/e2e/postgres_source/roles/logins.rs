@@ -4,7 +4,7 @@ use std::fs;
 
 use freshet_net::status::Role;
 
-use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
+use crate::harness::{Node, Postgres, Shows, assert_mentions, expect_failure, sql, wait_for};
 use crate::postgres_source::roles::log_in;
 use crate::postgres_source::{ORDERS, Trio, decoder_as, decoder_at, source_with};
 use crate::security::{Secrets, refusal};
@@ -69,8 +69,12 @@ async fn nobody_logs_in_while_commits_arrive_and_the_roles_cannot_be_read() {
     let write =
         wait_for("a refusal", async || sql(&source, "INSERT INTO orders SELECT count(*) FROM orders").await.pop());
     let refused = wait_for("a refusal", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.err());
-    let said = tokio::select! { said = refused => said, said = write => said };
+    let shows = Shows::SometimesSaying("gave up waiting for a refusal");
+    expect_failure("locked-out-role-logs-in-while-one-connection-hangs", shows, async {
+        let said = tokio::select! { said = refused => said, said = write => said };
+        assert_mentions(&said, &["57P03", "roles"]);
+    })
+    .await;
     sql(&lock, "ROLLBACK").await;
-    assert_mentions(&said, &["57P03", "roles"]);
     wait_for("a login", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.ok()).await;
 }

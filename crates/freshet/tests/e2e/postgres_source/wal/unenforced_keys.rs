@@ -35,8 +35,8 @@ async fn repeated_keys_are_deleted_only_once_the_index_is_on_again() {
 #[tokio::test]
 async fn the_type_of_a_key_loses_the_field_that_told_its_rows_apart() {
     let trio = Trio::following(
-        "CREATE TYPE place AS (aisle int, shelf int); CREATE TABLE stock (at place PRIMARY KEY);
-         INSERT INTO stock VALUES ('(1,1)'), ('(1,2)')",
+        "CREATE TYPE place AS (aisle int, shelf int); CREATE TABLE stock (n int, at place PRIMARY KEY);
+         INSERT INTO stock VALUES (1, '(1,1)'), (1, '(1,2)')",
     )
     .await;
     trio.assert_returns("stock").await;
