@@ -61,7 +61,7 @@ Two cases still fail, on purpose. A table that is swapped in from an excluded na
 | Three `…taken_in_bulk` (new) | Their count failed under load. They now look for a line in the log, and **count no work** | No |
 | `nobody_logs_in_while_commits_arrive…` (new) | It failed, and so did its rewrite. **Its bug is open again,** and it is an expected failure | No |
 | A test of `verify` beside `TRUNCATE` (new) | It was slowed after it failed. The bug at 50 a second is open | No |
-| The simulator's `under_faults_every_promise_holds…` | **Seed 147 began to fail, and is marked as an expected failure,** not mended ([442](442-open-bugs-with-no-test.md)) | No |
+| The simulator's `under_faults_every_promise_holds…` | **Seed 147 began to fail, and is marked as an expected failure,** not mended ([442](442-open-bugs-with-no-test.md)). Its 500 seeds also read a damaged segment only three times, where it demands five, so **it now runs 800** | No |
 | `sets.slt` | A refused query is now answered, and compared with PostgreSQL | No |
 
 `a_replica_gives_up_a_history…` was weakened, which hid a regression; it is back as it was. Most older expected failures now match a message, but those of races still pass when the race is missed.
@@ -71,6 +71,7 @@ Two cases still fail, on purpose. A table that is swapped in from an excluded na
 - The replay of recorded WAL with a restart after every frame. Each bug has a directed test, and a ledger checks each commit.
 - The stricter differential tests, the generated tests of rights, of the protocol and of growing catalogs, and most of the tests that were loosened before `154e4b65`.
 - The check of the promises on the new code, the older numbered cases, the hours of `front-ends` and `upheaval`, and new seeds of the simulator.
+- `make upgrade` from `154e4b65` passes four tests of five. `tables_that_were_kept_off_for_their_row_security…` gives that release a file of format 9 in its set-up. From `1c593c10` all pass.
 - The check of alignment has unit tests, but has not been run on a build of `706dbbda`.
 - Staleness by two machines' clocks, positions that a restore gives out twice, and the contradictions among the documents.
 - Under heavy load, floods of new partitions and tables were still 13 and 21 s late. A threshold was then lowered, and they were not timed again.

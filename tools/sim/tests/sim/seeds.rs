@@ -28,7 +28,7 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn under_faults_every_promise_holds_and_every_situation_arises() {
-    let batch = simulate_many(0..500, threads(), 2, Plan::draw);
+    let batch = simulate_many(0..800, threads(), 2, Plan::draw);
     // Seed 147 is expected to fail, by an open bug: a lone voter that is restored twice stops for a
     // decoder that followed the first restore. See journal/442-open-bugs-with-no-test.md.
     let failures = Vec::from_iter(batch.failures.iter().map(|(seed, violation)| format!("seed {seed}: {violation}")));
