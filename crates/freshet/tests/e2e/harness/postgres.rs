@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use super::{Ports, connect, output_of, sql, wait_for};
+use super::{DEADLINE, Ports, connect, output_of, sql, wait_for};
 
 /// Where `scripts/install-dependencies` puts a recent server, for what the system's is too old for.
 const RECENT: &str = "/opt/freshet-test-postgres/bin";
@@ -156,6 +156,13 @@ impl Postgres {
         self.settings.extend(["primary_slot_name=standby", "wal_retrieve_retry_interval=100"].map(String::from));
         self.restart_with(&format!("primary_conninfo={}", primary.url())).await;
         self.wait_until_streamed_from(primary).await;
+    }
+
+    /// Makes this standby a primary. `SELECT pg_promote()` would hold a snapshot, which the rest of the replay may cancel.
+    pub async fn promote(&self) {
+        let mut control = program(&self.programs.join("pg_ctl"), self.directory.path());
+        control.args(["promote", &format!("--timeout={}", DEADLINE.as_secs()), "-D"]).arg(&self.data);
+        tokio::task::spawn_blocking(move || output_of(&mut control)).await.unwrap();
     }
 
     /// Waits until this standby has replayed all that its primary has flushed.

@@ -77,7 +77,7 @@ async fn the_load_goes_on_through_a_failover_with_commits_in_doubt() {
     let in_doubt = "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT' HAVING count(*) > 1";
     wait_for("commits in doubt", async || sql(&on_primary, in_doubt).await.pop()).await;
     postgres.crash();
-    sql(&on_standby, "SELECT pg_promote()").await;
+    standby.promote().await;
 
     let output = run.wait_with_output().unwrap();
     assert_mentions(&String::from_utf8_lossy(&output.stdout), &["Every answer was right."]);

@@ -57,7 +57,7 @@ impl Trio {
 
     /// Afterwards `other` is the old primary.
     pub(super) async fn promote(&mut self, other: &mut Postgres) {
-        assert_eq!(sql(&other.connect().await, "SELECT pg_promote(wait_seconds => 120)").await, ["t"]);
+        other.promote().await;
         swap(&mut self.postgres, other);
     }
 }

@@ -44,7 +44,7 @@ async fn move_to_a_twin(has_landmark: bool, is_wal_gone: bool) -> (Trio, impl Si
     trio.postgres.crash();
     trio.postgres.install("standby.signal", b"");
     trio.postgres.restart().await;
-    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    trio.postgres.promote().await;
     drop_slots(&trio.postgres).await;
     if is_wal_gone {
         recycle_wal(&trio).await;

@@ -254,7 +254,7 @@ async fn restore_and_promote(trio: &mut Trio, backup: &Path) {
     trio.run(&many_orders(100)).await;
     trio.postgres.install("standby.signal", b"");
     trio.postgres.restart().await;
-    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    trio.postgres.promote().await;
 }
 
 #[tokio::test]
@@ -344,7 +344,7 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     trio.postgres.crash();
     trio.postgres.install("standby.signal", b"");
     trio.postgres.restart().await;
-    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    trio.postgres.promote().await;
     drop_slots(&trio.postgres).await;
     recycle_wal(&trio).await;
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
@@ -405,7 +405,7 @@ async fn nor_does_one_while_the_decoder_is_down() {
     trio.postgres.crash();
     trio.postgres.install("standby.signal", b"");
     trio.postgres.restart().await;
-    trio.run("SELECT pg_promote(wait_seconds => 120)").await;
+    trio.postgres.promote().await;
     drop_slots(&trio.postgres).await;
     recycle_wal(&trio).await;
     let _job = begin_a_copy_behind_a_job(&mut trio).await;

@@ -98,7 +98,7 @@ async fn a_standbys_wal_is_followed_through_its_promotion_and_its_primary_never_
     assert!(!trio.postgres.log().contains("application_name=freshet"));
 
     trio.postgres.crash();
-    sql(&standby.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    standby.promote().await;
     std::mem::swap(&mut trio.postgres, &mut standby);
     assert!(trio.postgres.log().contains("application_name=freshet"));
     for id in [100_000, 100_001] {

@@ -36,7 +36,7 @@ fn source_command(verb: &str, hosts: &str) -> String {
 impl Trio {
     /// Afterwards `other` is the old primary.
     async fn turn_to(&mut self, other: &mut Postgres) {
-        assert_eq!(sql(&other.connect().await, "SELECT pg_promote(wait_seconds => 120)").await, ["t"]);
+        other.promote().await;
         swap(&mut self.postgres, other);
     }
 
@@ -158,7 +158,7 @@ async fn a_standby_that_was_promoted_by_mistake_costs_a_restart_and_no_copy() {
     other.restart_with("synchronous_standby_names=freshet").await;
     let hosts = both(&primary, &other);
     let mut trio = follow(primary, &hosts, &[]).await;
-    sql(&other.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    other.promote().await;
     let says = |words| move |cause: &String| cause.contains(words);
     trio.decoder.wait_until("refuses it", |it| it.cause.iter().any(says("synchronous_standby_names"))).await;
     other.crash();

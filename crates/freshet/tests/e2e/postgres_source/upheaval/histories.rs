@@ -281,7 +281,7 @@ impl Cluster<'_> {
     }
 
     async fn promote(&mut self) {
-        assert_eq!(sql(&self.standby.connect().await, "SELECT pg_promote(wait_seconds => 120)").await, ["t"]);
+        self.standby.promote().await;
         swap(&mut self.primary, &mut self.standby);
         self.run.primary_url.replace(self.primary.url());
     }

@@ -72,7 +72,7 @@ async fn a_prepared_job_is_followed_through_a_failover_and_a_restart_after_it() 
         trio.assert_streamed("orders").await;
     }
     trio.postgres.crash();
-    sql(&on_standby, "SELECT pg_promote(wait_seconds => 120)").await;
+    other.promote().await;
     std::mem::swap(&mut trio.postgres, &mut other);
     for change in ["INSERT INTO orders VALUES (100000)", "COMMIT PREPARED 'job'"] {
         trio.run(change).await;
@@ -95,7 +95,7 @@ async fn after_a_failover_the_rows_that_the_standby_never_got_are_given_up() {
     trio.postgres.crash();
     standby.restart().await;
     let promoted = standby.connect().await;
-    sql(&promoted, "SELECT pg_promote()").await;
+    standby.promote().await;
     sql(&promoted, "INSERT INTO orders VALUES (2, 'new')").await;
     trio.decoder.flags[1] = url;
     trio.postgres = standby;
