@@ -12,7 +12,7 @@ use freshet_log::control;
 use freshet_net::status::Role;
 use freshet_translate::choices::Choices;
 use freshet_translate::protections::Protections;
-use freshet_types::DISK_VERSION;
+use freshet_types::{DISK_VERSION, crc32c};
 use serde_json::Value;
 use tokio_postgres::Client;
 
@@ -309,6 +309,19 @@ async fn leader_of(voters: &[Node]) -> String {
 }
 
 /// Unless `OLD_FRESHET` is 0.1.0, the decoder's directory has only the file in which such a stream leaves its protections.
+/// Gives a new decoder the protections that an emptied stream of 0.1.0 leaves. The file has version 8, the
+/// first whose release applies policies, so that every such release reads it.
+pub fn inherit_row_security(decoder: &Node) {
+    let choices = Choices { heeds_row_security: true, ..Choices::default() };
+    std::fs::create_dir_all(&decoder.data).unwrap();
+    std::fs::copy(samples("disk", 7).join("postgres-decoder/role"), decoder.data.join("role")).unwrap();
+    let path = decoder.data.join("protections");
+    control::write(&Env::system(), &path, &Protections { choices, ..Protections::default() }).unwrap();
+    let written = std::fs::read(&path).unwrap();
+    let covered = [&written[..8], &8u16.to_le_bytes(), &written[10..written.len() - 4]].concat();
+    std::fs::write(&path, [&covered[..], &crc32c(&[&covered]).to_le_bytes()].concat()).unwrap();
+}
+
 #[tokio::test]
 async fn tables_that_were_kept_off_for_their_row_security_stay_off_until_that_is_lifted() {
     let postgres = Postgres::start_with(&["wal_level=logical"]).await;
@@ -320,11 +333,7 @@ async fn tables_that_were_kept_off_for_their_row_security_stay_off_until_that_is
     let applies_policies =
         |old: PathBuf| output_of(freshet_at(&old).args(["decoder", "--help"])).contains("--source-passwords");
     if old_program().is_none_or(applies_policies) {
-        let choices = Choices { heeds_row_security: true, ..Choices::default() };
-        std::fs::create_dir_all(&decoder.data).unwrap();
-        std::fs::copy(samples("disk", 7).join("postgres-decoder/role"), decoder.data.join("role")).unwrap();
-        let protections = Protections { choices, ..Protections::default() };
-        control::write(&Env::system(), &decoder.data.join("protections"), &protections).unwrap();
+        inherit_row_security(&decoder);
     }
     for (flag, wanted) in [
         (None, "row security"),
