@@ -61,6 +61,13 @@ impl Host {
         within(ANSWER_TIMEOUT, sql.ask(&query)).await
     }
 
+    fn note_role(&self, server: &Server, seen: &Seen) {
+        match self.timeline {
+            None => seen.standbys.lock().insert(server.to_string()),
+            Some(_) => seen.standbys.lock().remove(&server.to_string()),
+        };
+    }
+
     async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
         let mut sql = within(login_timeout, Connection::for_sql(server)).await?;
         Ok((Host::ask(&mut sql, slot).await?, sql))
@@ -83,7 +90,7 @@ pub async fn choose_host(source: &Source) -> Result<Source> {
                     .into(),
             ));
         }
-        hosts if source.server.wants_standby() => find_standby(hosts, &source.slot).await?,
+        hosts if source.server.wants_standby() => find_standby(hosts, &source.slot, &source.seen).await?,
         hosts => find_primary(hosts, &source.slot, &source.seen).await?.0,
     };
     Ok(Source { server, ..source.clone() })
@@ -119,11 +126,14 @@ pub(crate) fn others(server: &Server) -> Vec<Server> {
     server.hosts().into_iter().filter(|other| !other.is_same_host(server)).collect()
 }
 
-/// Whether each host of the URL says that it is a standby, so that the URL does not name their primary.
-pub(crate) async fn are_all_standbys(server: &Server) -> bool {
-    let is_standby =
-        async |host: Server| Host::visit(&host, "", ANSWER_TIMEOUT).await.is_ok_and(|it| it.0.timeline.is_none());
-    !join_all(server.hosts().into_iter().map(is_standby)).await.contains(&false)
+/// Whether each host of the URL was a standby when it last answered, so that the URL does not name their primary.
+/// A host that has never answered may be the primary.
+pub(crate) async fn are_all_standbys(source: &Source) -> bool {
+    let is_standby = async |server: Server| match Host::visit(&server, "", ANSWER_TIMEOUT).await {
+        Ok((host, _)) => host.timeline.is_none(),
+        Err(_) => source.seen.standbys.lock().contains(&server.to_string()),
+    };
+    !join_all(source.server.hosts().into_iter().map(is_standby)).await.contains(&false)
 }
 
 /// The timeline on which the stream has last followed this host as its primary.
@@ -200,12 +210,15 @@ async fn find_primary(hosts: &[Server], slot: &str, seen: &Seen) -> Result<(Serv
 
 /// A slot on a standby is that server's alone. So we stay with it, even if it is promoted, and do not go to another
 /// while a host that may have the slot is away.
-async fn find_standby(hosts: &[Server], slot: &str) -> Result<Server> {
+async fn find_standby(hosts: &[Server], slot: &str, seen: &Seen) -> Result<Server> {
     let answers = join_all(hosts.iter().map(|server| Host::visit(server, slot, ANSWER_TIMEOUT))).await;
     let (mut answered, mut away) = (Vec::new(), Vec::new());
     for (server, answer) in hosts.iter().zip(answers) {
         match answer {
-            Ok((host, _)) => answered.push((server, host)),
+            Ok((host, _)) => {
+                host.note_role(server, seen);
+                answered.push((server, host));
+            }
             Err(why) => away.push(format!("{server}: {why}")),
         }
     }
@@ -236,7 +249,7 @@ pub(crate) async fn watch_for_promotion(source: &Source, ours: u32) -> Result<In
                 Some(mut sql) => Host::ask(&mut sql, "").await.map(|host| (host, sql)),
                 None => Host::visit(&other, "", SLOW_LOGIN_TIMEOUT).await,
             };
-            match answer {
+            match answer.inspect(|(host, _)| host.note_role(&other, &source.seen)) {
                 Ok((host, _)) if host.timeline > Some(ours) => {
                     source.seen.note_timeline(host.timeline);
                     return other;

@@ -126,7 +126,7 @@ impl Node {
                 Reach::Source => false,
                 Reach::Primary => true,
                 Reach::NamedPrimary => {
-                    self.source.server.hosts().len() > 1 && !hosts::are_all_standbys(&self.source.server).await
+                    self.source.server.hosts().len() > 1 && !hosts::are_all_standbys(&self.source).await
                 }
             };
         if asks_primary {

@@ -42,7 +42,7 @@ async fn max_staleness_fails_behind_a_standby_of_the_old_primary() {
     let new = another(&mut followed, &primary).await;
     let trio = follow(flags_for(&[&primary, &followed, &new], ON_A_STANDBY), primary).await;
     wait_for("a fresh answer", async || fresh_count(&trio.replica).await).await;
-    sql(&new.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    new.promote().await;
     sql(&new.connect().await, "INSERT INTO orders VALUES (1)").await;
     trio.replica.wait_until("is stale", |status| status.lag_seconds > Some(6.0)).await;
     assert_eq!(fresh_count(&trio.replica).await, None);
@@ -56,7 +56,7 @@ async fn max_staleness_passes_again_after_a_switchover_of_the_standbys_primary()
     let mut trio = follow(flags_for(&[&primary, &followed, &new], ON_A_STANDBY), primary).await;
     wait_for("a fresh answer", async || fresh_count(&trio.replica).await).await;
     trio.postgres.stop().await;
-    sql(&new.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    new.promote().await;
     sql(&new.connect().await, "INSERT INTO orders VALUES (1); SELECT pg_sleep(3)").await;
     wait_for("a fresh answer", async || fresh_count(&trio.replica).await.filter(|&count| count == 2)).await;
 }
@@ -113,7 +113,7 @@ async fn a_commit_shows_only_once_a_standby_has_it_or_has_been_given_up() {
 
     trio.postgres.crash();
     standby.restart().await;
-    sql(&standby.connect().await, "SELECT pg_promote(wait_seconds => 120)").await;
+    standby.promote().await;
     let kept = sql(&standby.connect().await, COUNT).await;
     let promise = async { assert!(kept == ["2"], "the replica has shown a commit that the failover lost") };
     expect_failure("failover-loses-commits-that-replicas-showed", Shows::Saying("the failover lost"), promise).await;
@@ -146,4 +146,16 @@ async fn a_commit_does_not_wait_for_a_standby_to_receive_a_jobs_wal_through_a_th
         .await;
     trio.run("INSERT INTO orders VALUES (1)").await;
     wait_for_answer(&trio.replica, COUNT, "2").await;
+}
+
+#[tokio::test]
+async fn a_replica_starts_while_one_of_two_standbys_is_down() {
+    let (primary, mut followed) = servers(&[]).await;
+    let mut other = followed.standby().await;
+    let mut trio = follow(flags_for(&[&followed, &other], ON_A_STANDBY), primary).await;
+    other.stop().await;
+    // No more WAL comes, and so no proof of how far the primary is.
+    trio.postgres.stop().await;
+    trio.replica.restart().await;
+    assert_eq!(wait_for("an answer", async || count_under(&trio.replica, "").await).await, 1);
 }
