@@ -12,9 +12,7 @@ use super::choices::Choices;
 use super::pgoutput::{DescribedColumn, Description, Oid};
 use super::polling::proof::{is_stored_alike, prints_alike};
 use super::schema::{Attribute, ColumnNumber, TableSchema};
-
-/// Those below it are PostgreSQL's.
-const FIRST_OWN_OID: Oid = 16384;
+use super::system_catalog::rows::FIRST_UNPINNED_OID;
 
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -52,7 +50,7 @@ impl Layout {
             number: it.number,
             ty: it.ty(),
             is_excluded: it.is_left_out(),
-            has_own_type: it.type_oid >= FIRST_OWN_OID,
+            has_own_type: it.type_oid >= FIRST_UNPINNED_OID,
         };
         Layout::keyed(schema, schema.columns.iter().map(sent).collect()).expect("a table's key is among its columns")
     }
@@ -77,12 +75,13 @@ impl Layout {
                 schemas.iter().flat_map(|schema| schema.columns.iter()).filter(|column| column.is_excluded);
             let is_known = schemas.iter().any(|schema| schema.column(number).is_some_and(|it| it.name == name));
             let mut shown = schemas.iter().flat_map(|schema| schema.columns.iter()).filter(|it| !it.is_excluded);
-            let may_hold_private_rows =
-                may_have_private_rows && type_oid >= FIRST_OWN_OID && !shown.any(|column| column.type_oid == type_oid);
+            let may_hold_private_rows = may_have_private_rows
+                && type_oid >= FIRST_UNPINNED_OID
+                && !shown.any(|column| column.type_oid == type_oid);
             let is_excluded = may_hold_private_rows
                 || excluded.any(|column| column.number == number || column.name == name)
                 || !is_known && choices.excluded_columns.iter().any(|excluded| excluded.column == name);
-            SentColumn { name, number, ty, is_excluded, has_own_type: type_oid >= FIRST_OWN_OID }
+            SentColumn { name, number, ty, is_excluded, has_own_type: type_oid >= FIRST_UNPINNED_OID }
         };
         let layout = Layout::keyed(schemas[0], description.columns.iter().zip(numbers).map(sent).collect())?;
         let is_identified = match layout.key[..] {

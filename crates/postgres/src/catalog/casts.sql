@@ -14,7 +14,7 @@ SELECT coalesce(json_agg(json_build_object(
     'is_plain', castmethod = 'i' AND (source.is_string OR target.is_string)
 )), '[]')
 FROM pg_cast JOIN known AS source ON source.oid = castsource JOIN known AS target ON target.oid = casttarget
-WHERE pg_cast.oid >= 16384 AND NOT EXISTS (
+WHERE pg_cast.oid >= $FIRST_OWN AND NOT EXISTS (
     SELECT FROM pg_depend JOIN pg_extension ON pg_extension.oid = refobjid
     WHERE classid = 'pg_cast'::regclass AND objid = pg_cast.oid AND deptype = 'e' AND extname = 'citext'
 )

@@ -28,18 +28,18 @@ FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) LEFT 
         AND NOT (pg_attribute.attgenerated = 's' AND ($DEPENDS_ON_WRITER))
         AND NOT EXISTS (
             SELECT FROM regexp_matches(adbin::text, 'funcid (\d+)', 'g') AS called (id) JOIN pg_proc ON pg_proc.oid = id[1]::oid
-            WHERE pg_proc.oid >= 16384 AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))
+            WHERE pg_proc.oid >= $FIRST_OWN AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal'))
         )
         AND NOT EXISTS (
             WITH RECURSIVE met (type, is_spelled) AS (
                 SELECT field[2]::oid, field[1] <> 'vartype' FROM regexp_matches(
                     regexp_replace(adbin::text, '^\{COERCETODOMAIN (.*) :resulttype \d+ [^{}]* :coercionformat 2 :location \S+\}$', '\1'),
                     ':(vartype|consttype|resulttype|array_typeid|row_typeid) (\d+)', 'g'
-                ) AS field WHERE field[2]::oid >= 16384
+                ) AS field WHERE field[2]::oid >= $FIRST_OWN
                 UNION SELECT inner_type, is_spelled FROM met, LATERAL (SELECT * FROM inner_type WHERE outer_type = type OFFSET 0) AS _
             )
             SELECT FROM met JOIN pg_type ON pg_type.oid = type
-            WHERE type >= 16384 AND (is_spelled AND typtype NOT IN ('b', 'e') OR EXISTS (
+            WHERE type >= $FIRST_OWN AND (is_spelled AND typtype NOT IN ('b', 'e') OR EXISTS (
                 SELECT FROM pg_cast JOIN pg_proc ON pg_proc.oid = castfunc JOIN pg_language ON pg_language.oid = prolang
                 WHERE type IN (castsource, casttarget) AND lanname NOT IN ('c', 'internal')
             ))

@@ -74,6 +74,7 @@ pub(super) async fn add_custom_names(roles: &mut SourceRoles, sql: &mut Connecti
     let may_read_files: bool = sql.ask(MAY_READ_FILES).await?;
     let query = super::without_comments(include_str!("server-settings.sql"))
         .replace("$FILED", if may_read_files { FILED } else { "SELECT ''::text" });
+    let query = sql.of_own_objects(&query).await?;
     let all_at_once = query.replace("$IS_SET", "current_setting(name, true) IS NOT NULL");
     let (_, read): ([u8; 1], Result<BTreeMap<String, Option<bool>>, _>) =
         sql.ask_each_and_try("SELECT 1", &all_at_once).await?;

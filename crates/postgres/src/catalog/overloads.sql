@@ -5,14 +5,14 @@ WITH RECURSIVE own AS (
     SELECT 'pg_proc'::regclass AS catalog, oid, proname AS name, proargtypes::oid[] AS types,
         pronargs - pronargdefaults AS required, provariadic
     FROM pg_proc AS it
-    WHERE oid >= 16384 AND (
-        proname IN (SELECT proname FROM pg_proc WHERE oid < 16384)
+    WHERE oid >= $FIRST_OWN AND (
+        proname IN (SELECT proname FROM pg_proc WHERE oid < $FIRST_OWN)
         OR proname IN ('regexp_count', 'regexp_instr', 'regexp_like', 'regexp_substr')
     )
     UNION ALL
     SELECT 'pg_operator'::regclass, oid, oprname, array_remove(ARRAY[oprleft, oprright], 0::oid), 1 + (oprleft <> 0)::int, 0::oid
     FROM pg_operator AS it
-    WHERE oid >= 16384 AND EXISTS (SELECT FROM pg_operator WHERE oprname = it.oprname AND oid < 16384)
+    WHERE oid >= $FIRST_OWN AND EXISTS (SELECT FROM pg_operator WHERE oprname = it.oprname AND oid < $FIRST_OWN)
 ), argument AS (
     SELECT catalog, oid, place, CASE WHEN provariadic <> 0 AND place = cardinality(types) THEN provariadic ELSE type END AS type
     FROM own, unnest(types) WITH ORDINALITY AS listed (type, place)
@@ -21,7 +21,7 @@ WITH RECURSIVE own AS (
     WHERE (SELECT typtype = 'd' FROM pg_type WHERE pg_type.oid = type)
 ), base AS (
     SELECT catalog, argument.oid, place, CASE WHEN it.typcategory = 'A' AND inmost.typtype = 'd' THEN 2277 ELSE type::int8 END AS type,
-        inmost.oid < 16384 OR inmost.typtype IN ('e', 'd') OR inmost.typname = 'citext' AS may_be_known
+        inmost.oid < $FIRST_OWN OR inmost.typtype IN ('e', 'd') OR inmost.typname = 'citext' AS may_be_known
     FROM argument,
         LATERAL (SELECT * FROM pg_type WHERE oid = type AND typtype <> 'd' LIMIT 1) AS it,
         LATERAL (SELECT * FROM pg_type WHERE oid = CASE it.typcategory WHEN 'A' THEN it.typelem ELSE it.oid END LIMIT 1) AS inmost
@@ -35,7 +35,7 @@ FROM own LEFT JOIN (
 ) AS resolved USING (catalog, oid)
 WHERE (coalesce(first_opaque > required, true) OR EXISTS (
     -- record, "any", anyelement and anycompatible
-    SELECT FROM pg_proc WHERE proname = name AND pg_proc.oid < 16384 AND proargtypes::oid[] && '{2249, 2276, 2283, 5077}'::oid[]
+    SELECT FROM pg_proc WHERE proname = name AND pg_proc.oid < $FIRST_OWN AND proargtypes::oid[] && '{2249, 2276, 2283, 5077}'::oid[]
 )) AND NOT EXISTS (
     SELECT FROM pg_depend JOIN pg_extension ON pg_extension.oid = refobjid
     WHERE classid = catalog AND objid = own.oid AND deptype = 'e' AND extname IN ('citext', 'pgcrypto')

@@ -96,7 +96,7 @@ async fn read_overloads(sql: &mut Connection, overrides: &mut Overrides) -> Resu
         include_str!("altered-text-search.sql"),
         include_str!("closed-functions.sql"),
     ];
-    let query = format!("SELECT json_build_array(({}))", parts.join("), ("));
+    let query = sql.of_own_objects(&format!("SELECT json_build_array(({}))", parts.join("), ("))).await?;
     (
         overrides.overloads,
         overrides.casts,
@@ -110,7 +110,8 @@ async fn read_overloads(sql: &mut Connection, overrides: &mut Overrides) -> Resu
 /// `condition` is SQL over a view's `oid`.
 async fn read_views(sql: &mut Connection, condition: &str) -> Result<Views> {
     let entries = "coalesce(json_object_agg(oid, json_build_array(schema, name, digest)), '{}')";
-    sql.ask_names(&format!("SELECT {entries} FROM ({VIEWS}) AS views WHERE {condition}")).await
+    let views = sql.of_own_objects(VIEWS).await?;
+    sql.ask_names(&format!("SELECT {entries} FROM ({views}) AS views WHERE {condition}")).await
 }
 
 /// SQL for whether the view `oid` is one of these relations or types, or names one.

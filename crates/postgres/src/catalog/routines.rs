@@ -40,7 +40,8 @@ impl Routines {
     }
 
     async fn read(sql: &mut Connection, condition: &str) -> Result<Routines> {
-        let query = format!("SELECT json_build_array(oid::int8, it) FROM ({}) AS it WHERE {condition}", digests());
+        let digests = sql.of_own_objects(&digests()).await?;
+        let query = format!("SELECT json_build_array(oid::int8, it) FROM ({digests}) AS it WHERE {condition}");
         let mut routines = BTreeMap::new();
         sql.ask_rows_of_names(&query, |(oid, listed)| _ = routines.insert(oid, listed)).await?;
         Ok(Routines(routines))

@@ -2,13 +2,13 @@
 -- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
 -- A restored source gives out transaction ids again, so the row's xmin cannot stand for its contents.
 SELECT routine.oid, nspname AS schema, proname AS name,
-    proname IN (SELECT proname FROM pg_proc WHERE oid < 16384) AS has_built_in_namesake,
+    proname IN (SELECT proname FROM pg_proc WHERE oid < $FIRST_OWN) AS has_built_in_namesake,
     1 | hashtextextended(concat_ws(' ',
         routine.xmin, nspname, types.described, types.checks, printed.names,
         prosrc, prosqlbody, proargdefaults, proconfig, prolang, provolatile, proisstrict, prosecdef, proowner, prorettype, proretset,
         proargtypes, proallargtypes, proargmodes, proargnames, ARRAY(SELECT grantee FROM aclexplode(nullif(proacl, '{}')))
     ), routine.oid::int8) AS digest,
-    ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= 16384) AS uses
+    ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= $FIRST_OWN) AS uses
 FROM pg_proc AS routine
 JOIN pg_namespace ON pg_namespace.oid = pronamespace
 LEFT JOIN LATERAL (
@@ -16,7 +16,7 @@ LEFT JOIN LATERAL (
 $TYPES
     ) AS types
     WHERE prolang <> 13
-        AND (prokind = 'a' OR 16384 <= ANY (coalesce(proallargtypes, proargtypes::oid[]) || prorettype))
+        AND (prokind = 'a' OR $FIRST_OWN <= ANY (coalesce(proallargtypes, proargtypes::oid[]) || prorettype))
     OFFSET 0
 ) AS types ON true
 LEFT JOIN LATERAL (
@@ -32,5 +32,5 @@ LEFT JOIN LATERAL (
     WHERE classid = 'pg_proc'::regclass AND objid = routine.oid
         AND prolang <> 13 AND (prosqlbody IS NOT NULL OR pronargdefaults > 0 OR prokind = 'a')
 ) AS printed ON true
-WHERE routine.oid >= 16384 AND prokind <> 'p' AND nspname !~ '^pg_temp_' AND nspname <> 'information_schema'
+WHERE routine.oid >= $FIRST_OWN AND prokind <> 'p' AND nspname !~ '^pg_temp_' AND nspname <> 'information_schema'
     AND NOT proargtypes::oid[] || prorettype && '{trigger, event_trigger, internal, cstring}'::regtype[]::oid[]

@@ -2,8 +2,8 @@
 -- listed anywhere, so $IS_SET tries each name that a policy, a view or a function asks for, and those in $FILED.
 -- A value of our own user's hides the server's, and then the answer is NULL unless a file has the name.
 WITH trees (tree) AS (
-    SELECT polqual FROM pg_policy UNION ALL SELECT prosqlbody FROM pg_proc WHERE oid >= 16384
-    UNION ALL SELECT ev_action FROM pg_rewrite WHERE oid >= 16384
+    SELECT polqual FROM pg_policy UNION ALL SELECT prosqlbody FROM pg_proc WHERE oid >= $FIRST_OWN
+    UNION ALL SELECT ev_action FROM pg_rewrite WHERE oid >= $FIRST_OWN
 ), filed (name) AS (
     $FILED
 ), candidates (name) AS (
@@ -12,7 +12,7 @@ WITH trees (tree) AS (
     UNION SELECT (SELECT string_agg(chr(byte), '') FROM unnest(bytes[5:]) AS byte WHERE byte BETWEEN 1 AND 127)
     FROM trees, regexp_matches(tree::text, ':funcid (?:2077|3294) [^{]*\{CONST [^[]*\[ ([-0-9 ]+) \]', 'g') AS found,
         CAST(string_to_array(found[1], ' ') AS int[]) AS bytes
-    UNION SELECT (regexp_matches(prosrc, $$current_setting\s*\(\s*'([^']+)'$$, 'gi'))[1] FROM pg_proc WHERE oid >= 16384
+    UNION SELECT (regexp_matches(prosrc, $$current_setting\s*\(\s*'([^']+)'$$, 'gi'))[1] FROM pg_proc WHERE oid >= $FIRST_OWN
 )
 SELECT json_object_agg(name, CASE
     WHEN name IN (SELECT lower(name) FROM pg_settings) THEN true

@@ -40,8 +40,8 @@ const FINGERPRINTS: &str = "
             SELECT xmin::text::int8 FROM pg_db_role_setting
             UNION ALL SELECT xmin::text::int8 FROM pg_auth_members
             UNION ALL SELECT xmin::text::int8 FROM pg_policy
-            UNION ALL SELECT xmin::text::int8 FROM pg_proc WHERE oid >= 16384
-            UNION ALL SELECT xmin::text::int8 FROM pg_rewrite WHERE oid >= 16384
+            UNION ALL SELECT xmin::text::int8 FROM pg_proc WHERE oid >= $FIRST_OWN
+            UNION ALL SELECT xmin::text::int8 FROM pg_rewrite WHERE oid >= $FIRST_OWN
             UNION ALL SELECT xmin::text::int8 FROM pg_database WHERE datname = current_database()
             UNION ALL SELECT hashtextextended(concat(rolname, rolsuper, rolinherit, rolcanlogin, rolconnlimit), oid::int8) FROM pg_roles
          ) AS versions (version)),
@@ -144,7 +144,8 @@ impl SettingsWatch {
 
     /// Reads what may have changed, and returns whether it has.
     async fn read_again(&mut self, sql: &mut Connection, source: &Source) -> Result<bool> {
-        let mut fingerprints: [String; 3] = sql.ask(FINGERPRINTS).await?;
+        let query = sql.of_own_objects(FINGERPRINTS).await?;
+        let mut fingerprints: [String; 3] = sql.ask(&query).await?;
         if source.verifier_key.is_some() {
             fingerprints[0] += &passwords::fingerprint(sql, source).await?;
         }

@@ -26,7 +26,7 @@ pub(crate) async fn read(sql: &mut Connection, wanted: &[TextKey]) -> Result<Vec
             .replace("$BUILT_IN", &array(built_in_types()))
             .replace("$INDEXES", &oids(TextKind::Index))
             .replace("$TABLES", &oids(TextKind::PartitionKey));
-        let queries = format!("{HANG_UP_IF_UNREAD}; {of_columns}; {of_keys}");
+        let queries = sql.of_own_objects(&format!("{HANG_UP_IF_UNREAD}; {of_columns}; {of_keys}")).await?;
         sql.ask_rows_of_names(&queries, |text| texts.push(text)).await?;
     }
     Ok(texts)

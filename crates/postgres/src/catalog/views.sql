@@ -22,7 +22,7 @@ SELECT view.oid, schema, name, 1 | hashtextextended(concat_ws(' ',
 FROM (
     SELECT view.oid, nspname::text, relname::text, rule.xmin::text, reloptions, rule.tableoid, ARRAY[rule.oid]
     FROM pg_rewrite AS rule JOIN pg_class AS view ON view.oid = ev_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-    WHERE rule.oid >= 16384 AND ev_type = '1' AND relkind = 'v' AND relpersistence <> 't' AND nspname <> 'information_schema'
+    WHERE rule.oid >= $FIRST_OWN AND ev_type = '1' AND relkind = 'v' AND relpersistence <> 't' AND nspname <> 'information_schema'
     UNION ALL
     SELECT polrelid, '', polrelid::text, string_agg(concat(policy.oid, ':', policy.xmin), ' ' ORDER BY policy.oid), NULL::text[],
         'pg_policy'::regclass::oid, array_agg(policy.oid)

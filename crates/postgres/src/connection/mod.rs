@@ -5,6 +5,7 @@ pub(crate) mod hosts;
 mod keepalive;
 pub(crate) mod login;
 pub(crate) mod names;
+mod own_objects;
 pub(crate) mod pipeline;
 pub(crate) mod reopening;
 pub(crate) mod wal;
@@ -55,6 +56,7 @@ pub(crate) struct Connection {
     transcoder: Option<Transcoder>,
     /// The database's, once it has been asked for.
     encoding: Option<Encoding>,
+    first_own_oid: Option<pgoutput::Oid>,
     /// Each message ends by rolling back to [`SAVEPOINT`], which frees its locks and keeps the snapshot.
     pub frees_locks: bool,
     /// The server was a primary at the login, and so is one for as long as this connection lasts.
@@ -111,6 +113,7 @@ impl Connection {
             unwanted_bytes: 0,
             transcoder: None,
             encoding: None,
+            first_own_oid: None,
             frees_locks: false,
             is_to_primary: false,
             is_in_transaction: false,

@@ -19,7 +19,7 @@ WITH RECURSIVE planned (relid, class, oid, tree) AS (
             WHERE reached.class = 'pg_operator'::regclass AND oid = reached.oid AND oprnegate <> 0
         -- quote_literal, quote_nullable and the two forms of || that take any type are inlined, as a cast to text.
         UNION ALL SELECT 'pg_proc'::regclass, castfunc, false FROM pg_cast
-        WHERE casttarget = 'text'::regtype AND castfunc >= 16384 AND (
+        WHERE casttarget = 'text'::regtype AND castfunc >= $FIRST_OWN AND (
             SELECT own ~ 'funcid (1285|1290|2003|2004) ' AND own ~* 'type\w* \d{5}' FROM concat(
                 CASE depth WHEN 0 THEN tree END,
                 (SELECT conbin FROM pg_constraint WHERE reached.class = 'pg_constraint'::regclass AND oid = reached.oid),

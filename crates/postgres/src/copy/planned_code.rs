@@ -29,7 +29,8 @@ impl PlannedCode {
     pub async fn find(sql: &mut Connection) -> Result<PlannedCode> {
         let (began, mut obstacles) = (Instant::now(), BTreeMap::new());
         let mut keep = |(table, reason, remedy)| drop(obstacles.insert(table, Obstacle { reason, remedy }));
-        sql.ask_rows_of_names(include_str!("planned-code.sql"), &mut keep).await?;
+        let query = sql.of_own_objects(include_str!("planned-code.sql")).await?;
+        sql.ask_rows_of_names(&query, &mut keep).await?;
         // These come last and so prevail, since the other remedy would not bring the table back.
         let may_bring_code = without_comments(include_str!("may-bring-code.sql"));
         sql.ask_rows_of_names(&include_str!("superuser.sql").replace("$MAY_BRING_CODE", &may_bring_code), keep).await?;

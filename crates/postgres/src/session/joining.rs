@@ -100,7 +100,8 @@ async fn join(
 
     in_time(sql.execute(&currency::hold(&currency))).await?;
     catalog::begin(&mut sql).await?;
-    let (snapshot, used_by_views) = (sql.ask(&snapshot_query).await?, sql.ask(USED_BY_VIEWS).await?);
+    let uses_query = sql.of_own_objects(USED_BY_VIEWS).await?;
+    let (snapshot, used_by_views) = (sql.ask(&snapshot_query).await?, sql.ask(&uses_query).await?);
     let rows = catalog::rows::read_all(&mut sql, source).await?;
     let precedent = Precedent { is_complete: true, ..Precedent::default() };
     let (judge, _) = catalog::prepare_to_judge_all(&mut sql, source, &precedent, rows.view()).await?;

@@ -7,6 +7,7 @@
 //! steady stream of new commits never puts off the replies to earlier ones.
 
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -100,7 +101,12 @@ impl Replies {
     /// Adds whole messages in place, which spares rows a copy. Returns whether the batch is now full.
     pub fn append(&self, messages: impl FnOnce(&mut Vec<u8>)) -> bool {
         let bytes = &mut self.gathering.lock().batch.bytes;
-        messages(bytes);
+        let start = bytes.len();
+        // The session outlives a statement's panic, and its error must not follow half a message.
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(|| messages(bytes))) {
+            bytes.truncate(start);
+            resume_unwind(panic);
+        }
         bytes.len() >= BATCH_BYTES_MAX
     }
 
@@ -184,4 +190,19 @@ fn abridged(text: &str) -> String {
     const FIELD_BYTES_MAX: usize = 4 << 10;
     let kept = &text[..text.floor_char_boundary(FIELD_BYTES_MAX)];
     kept.replace('\0', "\\0") + if kept.len() < text.len() { "..." } else { "" }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_leaves_no_half_of_a_message() {
+        let socket: Connection = Box::new(tokio::io::duplex(1).0);
+        let replies = Replies::new(tokio::io::split(socket).1, Duration::from_secs(1));
+        replies.send_short(b'2', &[]);
+        let row = || replies.append(|out| put_message(out, b'D', |_| panic!("amid a row")));
+        assert!(catch_unwind(AssertUnwindSafe(row)).is_err());
+        assert_eq!(replies.gathering.lock().batch.bytes, [b'2', 0, 0, 0, 4]);
+    }
 }

@@ -8,18 +8,19 @@
 use rustc_hash::FxHashSet;
 
 use crate::pgoutput::Oid;
-use crate::system_catalog::rows::FIRST_NORMAL_OID;
+use crate::system_catalog::rows::FIRST_UNPINNED_OID;
 use crate::system_catalog::{Row, SystemTable};
 
 const PG_REWRITE: Oid = 2618;
 const PG_POLICY: Oid = 3256;
 
 /// SQL for the oids of all that the database's own rules and policies use, and so of its views too. The types and
-/// relations that its functions use count likewise, and so does every composite type's relation.
+/// relations that its functions use count likewise, and so does every composite type's relation. `$FIRST_OWN` stands for
+/// the lowest oid that `initdb` has not given out.
 pub const USED_BY_VIEWS: &str = "SELECT coalesce(json_agg(oid::int8), '[]') FROM (
-    SELECT refobjid FROM pg_depend WHERE classid IN ('pg_rewrite'::regclass, 'pg_policy'::regclass) AND objid >= 16384
+    SELECT refobjid FROM pg_depend WHERE classid IN ('pg_rewrite'::regclass, 'pg_policy'::regclass) AND objid >= $FIRST_OWN
     UNION SELECT refobjid FROM pg_depend
-    WHERE classid = 'pg_proc'::regclass AND objid >= 16384 AND refclassid IN ('pg_type'::regclass, 'pg_class'::regclass)
+    WHERE classid = 'pg_proc'::regclass AND objid >= $FIRST_OWN AND refclassid IN ('pg_type'::regclass, 'pg_class'::regclass)
     UNION SELECT oid FROM pg_class WHERE relkind = 'c'
 ) AS used (oid)";
 
@@ -38,7 +39,7 @@ impl Meanings {
     pub fn note(&mut self, old: Option<&Row>, new: Option<&Row>) -> bool {
         self.used_by_views.extend(match new {
             Some(Row::PgDepend(it)) if matches!(it.classid, PG_REWRITE | PG_POLICY) => Some(it.refobjid),
-            Some(Row::PgDepend(it)) if it.classid == SystemTable::PgProc.oid() && it.refobjid >= FIRST_NORMAL_OID => {
+            Some(Row::PgDepend(it)) if it.classid == SystemTable::PgProc.oid() && it.refobjid >= FIRST_UNPINNED_OID => {
                 Some(it.refobjid)
             }
             Some(Row::PgClass(it)) if it.relkind == b'c' => Some(it.oid),

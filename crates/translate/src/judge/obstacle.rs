@@ -13,6 +13,8 @@ use crate::schema::Obstacle;
 use crate::system_catalog::rows::{PgAuthid, PgClass, PgIndex};
 
 const HEAP: Oid = 2;
+/// PostgreSQL's `is_publishable_class` passes over tables with lower oids, even if a publication lists them.
+const FIRST_PUBLISHABLE_OID: Oid = 16384;
 const OR_ANOTHER: &str = ", or, if other subscribers rely on it as it is, give --publication another";
 const CORRECT_COLUMNS: &str =
     "correct --exclude-columns, and restart the decoder with --lift exclude-columns=THE_OLD_ENTRY";
@@ -54,6 +56,7 @@ impl Checks<'_> {
             self.materialized_view()?;
         }
         if is_publishable && !self.reads_wal() {
+            self.origin()?;
             self.identity()?;
             self.generated_columns()?;
         }
@@ -133,6 +136,16 @@ impl Checks<'_> {
             format!(
                 "exclude it, or, if replicas may show its rows, always give the decoder --lift 'exclude-columns={name}.*'"
             ),
+        )
+    }
+
+    fn origin(&self) -> Check {
+        if self.class.oid >= FIRST_PUBLISHABLE_OID {
+            return Ok(());
+        }
+        fail(
+            "it was made in single-user mode before the server's first start, so pgoutput sends none of its changes",
+            "move its rows to a new table, or start the decoder with --read wal",
         )
     }
 

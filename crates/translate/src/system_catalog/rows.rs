@@ -15,8 +15,8 @@ use super::field::{Cell, ColumnList, Field, Function, IsSet, MissingValue, Reade
 use crate::characters::Encoding;
 use crate::pgoutput::{Oid, SourceXid};
 
-/// Objects with lower oids came with the database.
-pub const FIRST_NORMAL_OID: Oid = 16384;
+/// Objects with lower oids are built in. Any other may be a user's, since `postgres --single` gives out oids below 16384.
+pub const FIRST_UNPINNED_OID: Oid = 12000;
 pub const PG_CATALOG: Oid = 11;
 pub(crate) const INTERNAL_LANGUAGE: Oid = 12;
 const C_LANGUAGE: Oid = 13;
@@ -359,7 +359,7 @@ impl Row {
 
     /// The numbers by which [`View::mentioning`](super::View::mentioning) finds the row. Zero is none.
     pub(super) fn mentions(&self) -> impl Iterator<Item = u32> + use<> {
-        let own = |oid| if oid >= FIRST_NORMAL_OID { oid } else { 0 };
+        let own = |oid| if oid >= FIRST_UNPINNED_OID { oid } else { 0 };
         let numbers: &[u32] = match self {
             Row::PgNamespace(it) => &[name_hash(&it.nspname)],
             Row::PgClass(it) if it.relkind == b't' => &[it.relfilenode],

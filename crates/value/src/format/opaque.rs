@@ -8,8 +8,8 @@ use regex::Regex;
 use super::{Format, has_binary_form, time};
 use crate::locale::{Locale, TimeZone};
 
-/// No opaque type of PostgreSQL's own holds a bytea.
-const FIRST_USER_OID: u32 = 16_384;
+/// No opaque type of PostgreSQL's own holds a bytea. `postgres --single` gives users oids below 16384.
+const FIRST_USER_OID: u32 = 12_000;
 
 /// The types of common extensions.
 const HOLD_NO_INTERVAL: [&str; 10] =

@@ -23,7 +23,8 @@ use crate::typing;
 pub const TSVECTOR: u32 = 3614;
 pub const TSQUERY: u32 = 3615;
 pub const JSONPATH: u32 = 4072;
-const FIRST_USER_OID: u32 = 16_384;
+/// `postgres --single` gives users oids below 16384.
+const FIRST_USER_OID: u32 = 12_000;
 
 /// Those that a statement can name: the oid, that of its arrays, the name, and what it is.
 const BUILT_IN: [(u32, u32, &str, Known); 9] = [

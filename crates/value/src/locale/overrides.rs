@@ -17,7 +17,9 @@ const ANY: [u32; 5] = [2276, 2283, 2776, 5077, 5079];
 const ANY_ARRAY: [u32; 2] = [2277, 5078];
 const ANY_ENUM: u32 = 3500;
 const RECORD: u32 = 2249;
-const FIRST_USER_OID: u32 = 16384;
+/// Between these two lie the objects of `initdb`, and then those that `postgres --single` has made.
+const FIRST_USER_OID: u32 = 12000;
+const FIRST_NORMAL_OID: u32 = 16384;
 
 /// Those of one snapshot. The default is for a database that has no source.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -111,8 +113,8 @@ impl SourceOverrides {
 
     /// Fails unless its name means this very collation.
     pub fn check_collation(&self, CollationDefinition { name, oid, .. }: &CollationDefinition) -> SqlResult<()> {
-        let listed = self.listed.collations.iter().filter(|(listed, _)| listed == name);
-        if listed.map(|(_, oid)| oid).eq(Some(oid).filter(|&&oid| oid >= FIRST_USER_OID)) {
+        let mut listed = self.listed.collations.iter().filter(|(listed, _)| listed == name).map(|(_, oid)| oid);
+        if listed.clone().eq([oid]) || *oid < FIRST_NORMAL_OID && listed.next().is_none() {
             return Ok(());
         }
         Err(SqlError::unsupported(format_args!("the collation \"{name}\", which the source has just changed,"))

@@ -76,6 +76,7 @@ mod setup;
 mod short_lived;
 mod side_connections;
 mod silence;
+mod single_user;
 mod slot;
 mod slots_out_of_reach;
 mod source_definitions;

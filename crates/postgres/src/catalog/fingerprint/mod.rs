@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 
 use freshet_translate::pgoutput::Oid;
 use freshet_translate::system_catalog::SystemTable;
-use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
 use serde::Deserialize;
 
 use super::without_comments;
@@ -57,7 +56,8 @@ impl Shared {
 
 /// The fingerprint of the whole catalog. The connection must be in a transaction.
 pub(crate) async fn of_all(sql: &mut Connection) -> Result<Fingerprint> {
-    let query = query(sql, FIRST_NORMAL_OID, &[]).await?;
+    let first = sql.first_own_oid().await?;
+    let query = query(sql, first, &[]).await?;
     sql.ask(&format!("{BY_INDEX}; {query}")).await
 }
 
@@ -73,7 +73,8 @@ pub(crate) async fn query(sql: &mut Connection, first_scanned: Oid, older_types:
 
 /// A query for the digest of all the rows in each [`Shared`] group.
 pub(crate) async fn query_of_shared(sql: &mut Connection) -> Result<String> {
-    shared_rows(sql, FIRST_NORMAL_OID).await
+    let first = sql.first_own_oid().await?;
+    shared_rows(sql, first).await
 }
 
 /// The digest of all the relations in each of these ranges.
@@ -89,7 +90,8 @@ pub(crate) async fn of_relations(sql: &mut Connection, ranges: &[RangeInclusive<
 
 /// The digest of each of the database's own types, but for arrays and row types.
 pub(crate) async fn of_types(sql: &mut Connection) -> Result<Digests> {
-    by_owner(sql, &format!("({}) AS rows", type_rows(FIRST_NORMAL_OID, &[]))).await
+    let rows = type_rows(sql.first_own_oid().await?, &[]);
+    by_owner(sql, &format!("({rows}) AS rows")).await
 }
 
 async fn by_owner(sql: &mut Connection, rows: &str) -> Result<Digests> {
@@ -117,7 +119,7 @@ fn type_rows(first_scanned: Oid, older_types: &[Oid]) -> String {
 async fn shared_rows(sql: &mut Connection, first_scanned: Oid) -> Result<String> {
     // Publications of whole schemas came with PostgreSQL 15.
     let listed_schemas = "SELECT to_json(coalesce(to_regclass('pg_publication_namespace'), 'pg_publication'))";
-    Ok(without_comments(include_str!("shared-rows.sql"))
+    Ok(without_comments(&sql.of_own_objects(include_str!("shared-rows.sql")).await?)
         .replace("$LISTED_SCHEMAS", &sql.ask::<String>(listed_schemas).await?)
         .replace("$FIRST_SCANNED", &format!("'{first_scanned}'")))
 }

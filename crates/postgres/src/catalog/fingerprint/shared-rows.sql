@@ -3,19 +3,19 @@
 SELECT json_object_agg(kind, digest) FROM (
     SELECT kind, sum(hashint8extended(version::text::int8, id::int8) >> 20) AS digest FROM (
         SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid >= $FIRST_SCANNED AND nspname !~ '^pg_(toast_)?temp'
-        UNION ALL SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid < 16384
+        UNION ALL SELECT 'Schemas', oid, xmin FROM pg_namespace WHERE oid < $FIRST_OWN
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_proc WHERE oid >= $FIRST_SCANNED
-        UNION ALL SELECT 'Routines', oid, xmin FROM pg_proc WHERE $FIRST_SCANNED::oid <= 16384 AND oid < 16384 AND proacl IS NOT NULL
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_proc WHERE $FIRST_SCANNED::oid <= $FIRST_OWN AND oid < $FIRST_OWN AND proacl IS NOT NULL
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_operator WHERE oid >= $FIRST_SCANNED
-        UNION ALL SELECT 'Routines', oid, xmin FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_cast WHERE oid >= $FIRST_OWN
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_extension
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_config
-        UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_dict WHERE oid < 16384
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_dict WHERE oid < $FIRST_OWN
         UNION ALL SELECT 'Routines', maptokentype::oid, xmin FROM pg_ts_config_map
             WHERE mapcfg = ANY (ARRAY(SELECT oid FROM pg_ts_config WHERE cfgname IN ('english', 'simple')))
-        UNION ALL SELECT 'Routines', oid, xmin FROM pg_constraint WHERE contypid >= 16384
-        UNION ALL SELECT 'Orders', oid, xmin FROM pg_collation WHERE oid >= 16384
-        UNION ALL SELECT 'Orders', oid, xmin FROM pg_opclass WHERE oid >= 16384
+        UNION ALL SELECT 'Routines', oid, xmin FROM pg_constraint WHERE contypid >= $FIRST_OWN
+        UNION ALL SELECT 'Orders', oid, xmin FROM pg_collation WHERE oid >= $FIRST_OWN
+        UNION ALL SELECT 'Orders', oid, xmin FROM pg_opclass WHERE oid >= $FIRST_OWN
         UNION ALL SELECT 'Publications', oid, xmin FROM pg_publication
         UNION ALL SELECT 'Publications', oid, xmin FROM $LISTED_SCHEMAS
         UNION ALL SELECT 'Roles', roleid, xmin FROM pg_auth_members

@@ -39,7 +39,7 @@ UNION ALL SELECT 'pg_get_partition_constraintdef', oid::text, pg_get_partition_c
             SELECT FROM pg_partitioned_table WHERE partrelid = ancestor AND concat(partexprs) !~ 'COERCETODOMAIN' AND NOT EXISTS (
                 SELECT FROM regexp_matches(partexprs::text, 'funcid (\d+)', 'g') AS called (id)
                 JOIN pg_proc ON pg_proc.oid = id[1]::oid JOIN pg_language ON pg_language.oid = prolang
-                WHERE pg_proc.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+                WHERE pg_proc.oid >= $FIRST_OWN AND lanname NOT IN ('c', 'internal')
             )
         )
     )
@@ -53,6 +53,6 @@ UNION ALL SELECT function, oid::text, answer FROM pg_statistic_ext, LATERAL (VAL
 ) AS answers (function, answer) WHERE stxrelid = ANY ($RELATIONS)
 UNION ALL SELECT function, oid::text, answer FROM pg_proc, LATERAL (VALUES
     ('pg_get_functiondef', pg_get_functiondef(oid)), ('pg_get_function_sqlbody', pg_get_function_sqlbody(oid))
-) AS answers (function, answer) WHERE oid >= 16384 AND prokind <> 'a' AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD
+) AS answers (function, answer) WHERE oid >= $FIRST_OWN AND prokind <> 'a' AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD
 UNION ALL SELECT 'pg_get_function_sqlbody', oid::text, pg_get_function_sqlbody(oid) FROM pg_proc
-    WHERE oid < 16384 AND prosqlbody IS NOT NULL AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD
+    WHERE oid < $FIRST_OWN AND prosqlbody IS NOT NULL AND 0 = ANY ($RELATIONS) AND oid $IN_SHARD

@@ -101,7 +101,8 @@ pub(super) async fn run(
 /// only if none of them has been written since.
 async fn add_views(sql: &mut Connection, content: &mut Content, pages: &mut Pages) -> Result<()> {
     let oids = array(content.unchecked_views.iter().map(|view| &view.row[0]));
-    let after: ViewDigests = sql.ask(&view_digests(&format!("= ANY ({oids})"))).await?;
+    let query = view_digests(sql, &format!("= ANY ({oids})")).await?;
+    let after: ViewDigests = sql.ask(&query).await?;
     for PrintedView { digests, row: [oid, schema, name, options, query, calls] } in &take(&mut content.unchecked_views)
     {
         let digest = digests.as_ref().map(|(digest, _)| digest.to_string());
@@ -124,7 +125,8 @@ async fn add_views(sql: &mut Connection, content: &mut Content, pages: &mut Page
 /// Does for functions what [`add_views`] does for views.
 async fn add_routines(sql: &mut Connection, content: &mut Content, pages: &mut Pages) -> Result<()> {
     let oids = array(content.unchecked_routines.iter().map(|routine| &routine.oid));
-    let after: ViewDigests = sql.ask(&routine_digests(&format!("= ANY ({oids})"))).await?;
+    let query = routine_digests(sql, &format!("= ANY ({oids})")).await?;
+    let after: ViewDigests = sql.ask(&query).await?;
     for PrintedRoutine { digests, oid, name, definition } in take(&mut content.unchecked_routines) {
         let (digest, is_steady) = (digests.0.to_string(), after.get(&oid) == Some(&digests));
         let definition = definition.replacen('{', &format!("{{\"digest\": {digest}, "), 1);
@@ -138,15 +140,15 @@ async fn add_routines(sql: &mut Connection, content: &mut Content, pages: &mut P
 }
 
 /// `condition` is SQL to follow a function's oid.
-fn routine_digests(condition: &str) -> String {
+async fn routine_digests(sql: &mut Connection, condition: &str) -> Result<String> {
     let routines = format!("SELECT oid, digest FROM ({}) AS every_routine WHERE oid {condition}", routines::digests());
-    include_str!("view-names.sql").replace("$DIGESTS", &routines)
+    sql.of_own_objects(&include_str!("view-names.sql").replace("$DIGESTS", &routines)).await
 }
 
 /// `condition` is SQL to follow a view's oid.
-fn view_digests(condition: &str) -> String {
+async fn view_digests(sql: &mut Connection, condition: &str) -> Result<String> {
     let views = format!("SELECT * FROM ({VIEW_DIGESTS}) AS every_view WHERE oid {condition}");
-    include_str!("view-names.sql").replace("$DIGESTS", &views)
+    sql.of_own_objects(&include_str!("view-names.sql").replace("$DIGESTS", &views)).await
 }
 
 struct ShardReading<'a> {
@@ -183,7 +185,8 @@ impl ShardReading<'_> {
                                   AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't' ORDER BY 1))"
         );
         let oids: Vec<Oid> = [vec![0], ask(self.sql, &listed).await?].concat();
-        let mut before: ViewDigests = ask(self.sql, &view_digests(&in_shard)).await?;
+        let query = view_digests(self.sql, &in_shard).await?;
+        let mut before: ViewDigests = ask(self.sql, &query).await?;
         let mut views = Vec::new();
         let mut batches: Vec<_> = oids.chunks(RELATIONS_AT_ONCE).rev().collect();
         while let Some(batch) = batches.pop() {
@@ -210,9 +213,11 @@ impl ShardReading<'_> {
 
     /// The definitions of the shard's functions. One that cannot be printed costs no other.
     async fn read_routines(&mut self) -> Result<Vec<PrintedRoutine>> {
-        let before: ViewDigests = ask(self.sql, &routine_digests(&self.range.condition())).await?;
+        let digests = routine_digests(self.sql, &self.range.condition()).await?;
+        let before: ViewDigests = ask(self.sql, &digests).await?;
         let (oids, mut printed) = (Vec::from_iter(before.keys()), Vec::new());
         let query = routines::with_types(include_str!("routine-definitions.sql")) + ";\nROLLBACK TO clean";
+        let query = self.sql.of_own_objects(&query).await?;
         let mut batches = Vec::from_iter(oids.chunks(RELATIONS_AT_ONCE).rev());
         while let Some(batch) = batches.pop() {
             let mut rows = Vec::new();
@@ -258,6 +263,7 @@ impl ShardReading<'_> {
             concat!(include_str!("view-texts.sql"), ";\n", include_str!("definitions.sql"), ";\nROLLBACK TO clean")
                 .replace("$RELATIONS", &relations)
                 .replace("$IN_SHARD", &self.range.condition());
+        let queries = self.sql.of_own_objects(&queries).await?;
         let mut rows = Vec::new();
         let keep = |row: &[Option<&str>]| rows.push(row.iter().map(|it| it.map(str::to_owned)).collect::<Vec<_>>());
         if let Some(refusal) = attempt(self.sql, &format!("{timeout};\n{queries}"), keep).await? {

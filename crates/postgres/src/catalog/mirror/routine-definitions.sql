@@ -21,7 +21,7 @@ SELECT routine.oid, nspname, proname, jsonb_build_object(
     'returns', prorettype::int8, 'returns_set', proretset,
     'built_in_namesakes', ARRAY(
         SELECT CASE WHEN provariadic = 0 AND pronargdefaults = 0 THEN to_jsonb(proargtypes::oid[]::int8[]) ELSE '[2276]' END
-        FROM pg_proc WHERE proname = routine.proname AND pronamespace = 'pg_catalog'::regnamespace AND oid < 16384 ORDER BY 1
+        FROM pg_proc WHERE proname = routine.proname AND pronamespace = 'pg_catalog'::regnamespace AND oid < $FIRST_OWN ORDER BY 1
     ),
     'aggregate', (
         SELECT jsonb_build_object(

@@ -131,6 +131,7 @@ impl Shards {
              ) FROM ({}) AS routines",
             routines::digests()
         );
+        let printed = sql.of_own_objects(&printed).await?;
         let outline: Outline = ask(sql, &include_str!("survey.sql").replace("$VIEWS", &printed)).await?;
         let digests: BTreeMap<usize, i64> = ask(sql, &self.catalogs.digests_of_ranges(&outline.lows)).await?;
         let highs = outline.lows.iter().skip(1).map(|next| next - 1).chain([Oid::MAX]);

@@ -1,7 +1,7 @@
 //! Watches the older relations of a large catalog, so that a reading need not scan their rows.
 //!
 //! ```text
-//! oids   16384 ─ bucket ─┬─ bucket ─┬─ bucket ─┬─ first_scanned ─ scanned by every reading ─→
+//! first_own    ─ bucket ─┬─ bucket ─┬─ bucket ─┬─ first_scanned ─ scanned by every reading ─→
 //! ```
 //!
 //! A bucket is a prepared statement that names some hundreds of relations. As with
@@ -23,7 +23,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use freshet_translate::pgoutput::Oid;
-use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
 use tokio::time::Instant;
 
 use super::parents::{ParsedAt, prepare};
@@ -61,6 +60,8 @@ struct Bucket {
 
 #[derive(Default)]
 pub(super) struct Buckets {
+    /// Where the first bucket begins.
+    first_own: Oid,
     /// In order, with no gap between them.
     buckets: Vec<Bucket>,
     reset_at: ParsedAt,
@@ -74,7 +75,7 @@ pub(super) struct Buckets {
 impl Buckets {
     pub async fn start(sql: &mut Connection) -> Result<Buckets> {
         in_time(sql.execute(&prepare("resets", []))).await?;
-        Ok(Buckets::default())
+        Ok(Buckets { first_own: sql.first_own_oid().await?, ..Buckets::default() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,7 +84,7 @@ impl Buckets {
 
     /// The lowest oid that is in no bucket.
     pub fn first_scanned(&self) -> Oid {
-        self.buckets.last().map_or(FIRST_NORMAL_OID, |last| last.oids.end() + 1)
+        self.buckets.last().map_or(self.first_own, |last| last.oids.end() + 1)
     }
 
     /// Takes the gate's answers.

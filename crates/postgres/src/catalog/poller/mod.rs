@@ -28,7 +28,7 @@ use std::time::Duration;
 use freshet_translate::judge::{Judge, Precedent, RightsWatch};
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::KeptOff;
-use freshet_translate::system_catalog::rows::{FIRST_NORMAL_OID, PgClass};
+use freshet_translate::system_catalog::rows::PgClass;
 use freshet_translate::{
     Catalog, Moment, OverridesChange, Readings, Rows, SchemaChange, Seen, Sign, SourceSnapshot, Stretch,
 };
@@ -306,7 +306,7 @@ impl<'a> CatalogPoller<'a> {
             self.stuck_at = Some(Instant::now());
         }
         let needs_all = self.stuck_at.is_some_and(|at| at.elapsed() < FULL_COUNT_FOR);
-        let first = if needs_all { FIRST_NORMAL_OID } else { self.rows.buckets.first_scanned() };
+        let first = if needs_all { self.sql.first_own_oid().await? } else { self.rows.buckets.first_scanned() };
         in_time(self.stirrings.count_from(&mut self.sql, first)).await
     }
 

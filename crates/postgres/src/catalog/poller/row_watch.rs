@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_translate::SourceSnapshot;
 use freshet_translate::pgoutput::{Oid, SourceXid};
-use freshet_translate::system_catalog::rows::{FIRST_NORMAL_OID, PgClass, PgType};
+use freshet_translate::system_catalog::rows::{PgClass, PgType};
 use freshet_translate::system_catalog::{SystemCatalog, SystemTable, Touched, View};
 use serde::Deserialize;
 
@@ -100,9 +100,9 @@ impl RowWatch {
     /// Reads every row, under the snapshot of `look`.
     pub async fn read_all(&mut self, sql: &mut Connection, source: &Source, look: &Look) -> Result<()> {
         self.rows = self.reader.read_all(sql, source).await?;
-        let relations = self.view().keys(SystemTable::PgClass, FIRST_NORMAL_OID..=Oid::MAX);
+        let mut low = sql.first_own_oid().await?;
+        let relations = self.view().keys(SystemTable::PgClass, low..=Oid::MAX);
         let ends: Vec<_> = relations.into_iter().step_by(PART_RELATIONS).skip(1).map(|key| key.parts[0]).collect();
-        let mut low = FIRST_NORMAL_OID;
         for high in ends.into_iter().chain([Oid::MAX]) {
             self.relations.append(&mut fingerprint::of_relations(sql, &[low..=high]).await?);
             low = high.saturating_add(1);

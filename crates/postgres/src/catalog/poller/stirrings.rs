@@ -23,7 +23,6 @@
 use std::mem::replace;
 
 use freshet_translate::pgoutput::Oid;
-use freshet_translate::system_catalog::rows::FIRST_NORMAL_OID;
 use freshet_translate::{Sign, SourceSnapshot};
 
 use crate::Result;
@@ -106,8 +105,8 @@ impl Stirrings {
              ] AS counts OFFSET 0) AS looked"
         );
         sql.execute(&prepare).await?;
-        let mut stirrings = Stirrings::default();
-        stirrings.count_from(sql, FIRST_NORMAL_OID).await?;
+        let (mut stirrings, first) = (Stirrings::default(), sql.first_own_oid().await?);
+        stirrings.count_from(sql, first).await?;
         Ok(stirrings)
     }
 
@@ -123,7 +122,7 @@ impl Stirrings {
             let query = without_comments(include_str!("hiders.sql")).replace("$MET", &met_in(index));
             HIDERS.iter().zip(words).fold(query, |query, (placeholder, word)| query.replace(placeholder, word))
         };
-        let (met, scan, of_relations) = if first == FIRST_NORMAL_OID {
+        let (met, scan, of_relations) = if first == sql.first_own_oid().await? {
             (INDEXES.map(met_in), SCAN.into(), hiders("pg_class_relname_nsp_index", RELATIONS))
         } else {
             let scans = BY_OID.map(|catalog| format!("(SELECT count(*) FROM {catalog} WHERE oid >= '{first}')"));
