@@ -9,7 +9,7 @@ use super::types::{column_type, with_labels_of};
 use freshet_types::Type;
 
 use super::choices::Choices;
-use super::pgoutput::{DescribedColumn, Description, Oid};
+use super::pgoutput::{DescribedColumn, Description};
 use super::polling::proof::{is_stored_alike, prints_alike};
 use super::schema::{Attribute, ColumnNumber, TableSchema};
 use super::system_catalog::rows::FIRST_UNPINNED_OID;
