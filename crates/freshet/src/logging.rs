@@ -2,8 +2,11 @@
 
 use std::io::{self, IsTerminal};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+const LEVELS: &str = "--log takes error, warn, info or debug, or a list such as warn,freshet_replica=debug";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -26,7 +29,11 @@ enum Format {
 
 impl Args {
     pub fn start(&self) -> anyhow::Result<()> {
-        let filter = EnvFilter::try_new(&self.log).context("--log takes error, warn, info or debug")?;
+        // The library would take a word such as `warning` for the one module to log, and so log nothing.
+        let is_directive = |word: &str| word.contains('=') || (!word.is_empty() && word.parse::<LevelFilter>().is_ok());
+        let directives: Vec<_> = self.log.split(',').map(str::trim).collect();
+        ensure!(directives.iter().copied().all(is_directive), LEVELS);
+        let filter = EnvFilter::try_new(directives.join(",")).context(LEVELS)?;
         // Else a line that cannot be written, as on a full disk, is reported with `eprintln!`, which panics.
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
         match self.log_format {

@@ -24,7 +24,7 @@ pub struct PostgresArgs {
     exclude: Vec<String>,
 
     /// Keep these columns off the replicas. One that is named without a table is meant in all of them
-    #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',')]
+    #[arg(long, value_name = "[TABLE.]COLUMN,..", value_delimiter = ',', value_parser = sql_names)]
     exclude_columns: Vec<String>,
 
     /// Apply no row security policy. Replicas then show every row to whoever may read its table
@@ -44,7 +44,7 @@ pub struct PostgresArgs {
     lift: Vec<String>,
 
     /// Give the slot up, and copy afresh, rather than make the source keep more WAL than this [default: 250GB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", value_parser = wal_cap)]
     max_source_wal: Option<ByteSize>,
 
     /// How many connections copy large tables [default: 4 to 16, by their size]
@@ -204,6 +204,21 @@ impl PostgresArgs {
 /// Whether `source` names a PostgreSQL server, by a URL or by libpq's keywords, and not Freshet's voters.
 pub fn is_url(source: &str) -> bool {
     freshet_net::sql_client::is_connection_string(source)
+}
+
+/// A column may be excluded before it exists, so nothing else would tell that `a;b`, `'a'` or `*_hash` matches none.
+fn sql_names(text: &str) -> Result<String, String> {
+    let mut unquoted = text.split('"').step_by(2).flat_map(str::chars);
+    match unquoted.find(|&it| !it.is_alphanumeric() && !it.is_whitespace() && !"_$.".contains(it)) {
+        Some(odd) => Err(format!("a name with {odd:?} in it needs double quotes; put commas between names")),
+        None => Ok(text.into()),
+    }
+}
+
+/// A bare number is bytes. Under so low a cap the decoder would copy all tables again and again.
+fn wal_cap(text: &str) -> Result<ByteSize, String> {
+    let cap: ByteSize = text.parse()?;
+    if cap < ByteSize::mb(1) { Err("give at least 1MB, with its unit, as in 100GB".into()) } else { Ok(cap) }
 }
 
 fn column_name(text: &str) -> anyhow::Result<ColumnName> {

@@ -101,6 +101,7 @@ fn flags_from_file(path: &Path, text: &str, verb: &Command, given: &ArgMatches) 
     let mut flags = Vec::new();
     for (name, value) in &table {
         let long = name.replace('_', "-");
+        ensure!(long != "config", "{file} sets `config`, but one file cannot include another; merge the two");
         let Some(arg) = verb.get_arguments().find(|arg| arg.get_long() == Some(&long)) else {
             let verb = verb.get_bin_name().unwrap_or(verb.get_name());
             bail!(

@@ -1,5 +1,6 @@
 //! The flags that limit SQL clients, on a primary and a replica alike.
 
+use clap::builder::RangedU64ValueParser;
 use freshet_server::Limits;
 use humantime::Duration;
 use rustix::process::{Resource, getrlimit};
@@ -12,14 +13,15 @@ const FILES_RESERVED: u64 = 4400;
 pub struct LimitArgs {
     /// Sessions at once; fewer if the limit on open files is too low for them
     #[arg(long, value_name = "N", default_value_t = Limits::default().connections_max)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     max_connections: usize,
 
     /// Hang up on a client that has not logged in after this long
-    #[arg(long, value_name = "TIME", default_value_t = Limits::default().login_timeout.into())]
+    #[arg(long, value_name = "TIME", default_value_t = Limits::default().login_timeout.into(), value_parser = some_time)]
     login_timeout: Duration,
 
     /// Hang up on a client that has read none of its waiting replies for this long
-    #[arg(long, value_name = "TIME", default_value_t = Limits::default().send_timeout.into())]
+    #[arg(long, value_name = "TIME", default_value_t = Limits::default().send_timeout.into(), value_parser = some_time)]
     send_timeout: Duration,
 
     /// Each session's statement_timeout, until it sets its own [default: none]
@@ -29,6 +31,13 @@ pub struct LimitArgs {
     /// Each session's idle_in_transaction_session_timeout, until it sets its own [default: none]
     #[arg(long, value_name = "TIME")]
     idle_in_transaction_timeout: Option<Duration>,
+}
+
+/// Elsewhere 0 means no limit, but here it would hang up on every client.
+fn some_time(text: &str) -> anyhow::Result<Duration> {
+    let time: Duration = text.parse()?;
+    anyhow::ensure!(!time.is_zero(), "this limit cannot be turned off; give a long time, such as 1h");
+    Ok(time)
 }
 
 impl LimitArgs {

@@ -21,6 +21,7 @@ mod harness;
 mod idle_memory;
 mod memory;
 mod mistakes;
+mod mistyped_settings;
 mod monitoring;
 mod night;
 mod oracle;
