@@ -14,8 +14,6 @@ pub enum Shows {
     Saying(&'static str),
     /// As [`Shows::Saying`], for a race: the test also passes if the bug does not show.
     SometimesSaying(&'static str),
-    /// However busy the machine is. The test fails once the bug does not show.
-    Always,
     /// It is a race, so the test never fails.
     Sometimes,
 }

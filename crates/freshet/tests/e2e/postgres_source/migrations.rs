@@ -4,7 +4,6 @@ use std::cell::Cell;
 
 use tokio_postgres::error::SqlState;
 
-use super::promises::PGOUTPUT;
 use super::{ORDERS, Trio, many_orders, reads_wal};
 use crate::harness::sql;
 
@@ -74,7 +73,7 @@ async fn what_it_cannot_prove_costs_a_copy_of_that_table() {
 
 #[tokio::test]
 async fn a_job_that_adds_a_column_fills_it_and_drops_the_old_one_is_staged_while_it_is_open() {
-    let trio = Trio::start_with(&format!("{ORDERS} {}", many_orders(0)), &PGOUTPUT).await;
+    let trio = Trio::start(&format!("{ORDERS} {}", many_orders(0))).await;
     let job = trio.begin("ALTER TABLE orders ADD size int DEFAULT 0; UPDATE orders SET size = length(note) + id").await;
     trio.wait_for_staging().await;
     assert_eq!(trio.read("SELECT * FROM orders WHERE id = 1").await, ["1|c4ca4238a0b923820dcc509a6f75849b"]);

@@ -52,18 +52,29 @@ async fn nor_does_a_catalog_stay_locked_by_one_that_was_paused_as_it_began_a_cop
     let postgres = source_with(&tables).await;
     let source = postgres.connect().await;
     let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
-    decoder.start();
     let holding = "SELECT FROM pg_locks JOIN pg_stat_activity USING (pid), pg_replication_slots
                    WHERE relation = 'pg_attrdef'::regclass AND application_name = 'freshet' AND restart_lsn IS NOT NULL";
-    decoder.pause();
-    while sql(&source, holding).await.is_empty() && !decoder.log().contains("copying from the source") {
-        decoder.resume();
-        sql(&source, "SELECT pg_sleep(0.002)").await;
-        decoder.pause();
-    }
+    let count = |decoder: &Node, line| decoder.log().matches(line).count();
+    wait_for("the decoder to be caught with the lock", async || {
+        let copies = count(&decoder, "copying from the source");
+        decoder.start();
+        while count(&decoder, "copying from the source") == copies {
+            decoder.pause();
+            if !sql(&source, holding).await.is_empty() {
+                return Some(());
+            }
+            decoder.resume();
+            sql(&source, "SELECT pg_sleep(0.002)").await;
+        }
+        decoder.wipe();
+        drop_slots(&postgres).await;
+        None
+    })
+    .await;
+    let whole = count(&decoder, "the copy is whole");
     within(30, "the catalog's vacuum", sql(&source, "VACUUM FULL pg_attrdef")).await;
     decoder.resume();
-    wait_for_log(&decoder, "the copy is whole").await;
+    wait_for("the copy", async || (count(&decoder, "the copy is whole") > whole).then_some(())).await;
 }
 
 /// It is let run a moment at a time, and left paused whenever it is found between two queries of a reading.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::promises::{PGOUTPUT, follow, wait_for_answer};
+use super::promises::{PGOUTPUT, follow};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Postgres, freshet, output_of, sql, wait_for};
 
@@ -22,8 +22,8 @@ async fn a_generated_column_is_copied_from_a_source_that_quotes_all_identifiers(
     let postgres = Postgres::start_with(&["wal_level=logical", "quote_all_identifiers=on"]).await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED)";
     sql(&postgres.connect().await, &format!("{table}; INSERT INTO t VALUES (1)")).await;
-    let trio = follow(postgres, &PGOUTPUT).await;
-    wait_for_answer(&trio.replica, "SELECT twice FROM t", "2").await;
+    let trio = follow(postgres, &[]).await;
+    assert_eq!(sql(&trio.replica.connect().await, "SELECT twice FROM t").await, ["2"]);
 }
 
 #[tokio::test]

@@ -197,13 +197,13 @@ async fn other_short_writes_that_wait_with_their_trees_fit_a_primary() {
     let behind_ddl = assert_waiters_fit(held_primary("BEGIN; TRUNCATE work", 500).await, async |client| {
         simple(client, &insert).await
     });
-    expect_failure("short-statements-wait-with-their-trees", Shows::Always, behind_ddl).await;
+    expect_failure("short-statements-wait-with-their-trees", Shows::Saying("the node has held"), behind_ddl).await;
     let with_subquery =
         assert_waiters_fit(held_primary(row_lock, 500).await, async |client| simple(client, &with_subquery).await);
-    expect_failure("short-statements-wait-with-their-trees", Shows::Always, with_subquery).await;
+    expect_failure("short-statements-wait-with-their-trees", Shows::Saying("the node has held"), with_subquery).await;
     expect_failure(
         "short-statements-wait-with-their-trees",
-        Shows::Always,
+        Shows::Saying("the node has held"),
         assert_waiters_fit(held_primary(row_lock, 500).await, unnamed),
     )
     .await;

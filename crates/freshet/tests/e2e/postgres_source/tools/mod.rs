@@ -22,8 +22,7 @@ const PSQL_COMMANDS: &str = r"\d; \d+ orders; \d customers; \d+ events; \d event
 async fn shop() -> (Trio, [String; 2]) {
     let publication = if super::reads_wal() { "CREATE PUBLICATION described" } else { "" };
     let trio = Trio::start(&format!("{SHOP}; {publication}")).await;
-    // A transaction cannot wait for the first mirror of the catalog, as a lone statement does.
-    trio.read("SELECT count(*) FROM pg_extension").await;
+    trio.catch_up(&trio.replica).await;
     let urls =
         [&trio.postgres.address, &trio.replica.sql_address].map(|at| format!("postgres://freshet@{at}/postgres"));
     (trio, urls)
