@@ -8,9 +8,10 @@
   while it caught up. The replica had 1 of the 1,001 rows of a later transaction.
 - **Cause:** The saved restart described the lost WAL, and stayed until the stream had passed the end of that. New commits
   meanwhile were taken for proof of it.
-- **Fix:** A restart holds only on the running server that it was found on. On any other, `fall_back_to_slot` replaces it by
-  the place of the slot, which both histories share. Keeping it when the last commit is still in place was rejected: a
-  restore may undo `ROLLBACK PREPARED`, and that transaction may then commit.
+- **Fix:** On a server that has restarted, `fall_back_to_slot` moves the places of the restart back to the slot and the last
+  commit, which both histories share. A restore may also undo `ROLLBACK PREPARED`, so such a transaction counts as old until
+  a commit follows. Dropping the restart whole was tried first, and made new commits wait for all the WAL since the oldest
+  transaction (`source-restart-makes-commits-wait-for-old-wal`);
+  `new_commits_pass_an_old_job_after_a_restore_that_brings_a_prepared_transaction_back` tests both.
 - **Test:** `wal::restarts::a_restart_while_catching_up_with_a_restored_source_loses_no_new_transaction`.
-- **Cost:** After a restart or a failover of the source, new commits wait until the WAL has been read from the start of the
-  oldest transaction that was open. Before, a second cursor could read that beside them.
+- **Cost:** None, but that the slot stays where the restart of the source has left it until the stream has caught up.

@@ -217,11 +217,17 @@ impl Sequencer {
 
     /// Forgets where the open transactions began, for a server that has restarted. It may have been
     /// restored and have lost no commit, and yet have other records and transactions in that part of
-    /// its WAL. Only the place where its slot is `confirmed` is sure to be in both histories.
+    /// its WAL. Both histories have only the place where its slot is `confirmed`, and all up to the last commit.
+    ///
+    /// A transaction that began before that commit can still commit only if it was prepared. Then it was
+    /// open in our history too, or has been rolled back there, and the restart covers it either way.
     pub fn fall_back_to_slot(&mut self, confirmed: Lsn) {
-        if let Some(restart) = &mut self.source_position.restart {
-            *restart = Restart { from: confirmed, recent_from: confirmed, latest_old_xid: None };
-        }
+        let SourcePosition { restart: Some(restart), last_commit, .. } = &mut self.source_position else { return };
+        *restart = if confirmed <= last_commit.start && last_commit.start < last_commit.end {
+            Restart { from: confirmed, recent_from: restart.recent_from.min(last_commit.start), ..*restart }
+        } else {
+            Restart { from: confirmed, recent_from: confirmed, latest_old_xid: None }
+        };
     }
 
     /// Changes whenever the catalog may have.

@@ -56,6 +56,11 @@ impl CopySnapshot {
     }
 }
 
+/// The transaction that began last, of two or of one.
+pub(super) fn later(one: Option<SourceXid>, other: SourceXid) -> SourceXid {
+    one.filter(|&one| precedes(other, one)).unwrap_or(other)
+}
+
 /// Whether one transaction began before the other. Ids wrap around.
 pub(super) fn precedes(xid: SourceXid, other: SourceXid) -> bool {
     (xid.wrapping_sub(other) as i32) < 0

@@ -26,9 +26,12 @@ const GRACE: Duration = Duration::from_secs(2);
 const HAS_KEY: &str = "EXISTS (SELECT FROM pg_index WHERE indrelid = oid AND indimmediate AND indisvalid
                                    AND (indisreplident OR indisprimary AND relreplident = 'd'))";
 
+/// How the reason begins if the table has a key, but replicas cannot tell its rows apart by that.
+const UNFIT_KEY: &str = "its key has a type such as";
+
 /// The statement that mends an obstacle, if that is the lack of a replica identity.
 pub fn identity_statement(obstacle: &Obstacle) -> Option<&str> {
-    const REASONS: [&str; 2] = ["it has no replica identity", "it does not log its primary key"];
+    const REASONS: [&str; 3] = ["it has no replica identity", "it does not log its primary key", UNFIT_KEY];
     obstacle.remedy.strip_prefix("run ").filter(|_| REASONS.iter().any(|reason| obstacle.reason.starts_with(reason)))
 }
 
@@ -38,6 +41,7 @@ struct Remedy {
     /// The table's, as SQL spells it.
     name: String,
     statement: String,
+    has_unfit_key: bool,
 }
 
 type Remedies = BTreeMap<Oid, Remedy>;
@@ -45,7 +49,8 @@ type Remedies = BTreeMap<Oid, Remedy>;
 fn remedies<'a>(source: &Source, tables: impl IntoIterator<Item = &'a TableSchema>) -> Remedies {
     let remedy = |table: &TableSchema| {
         let statement = identity_statement(table.obstacle.as_ref()?)?.to_owned();
-        Some((table.oid, Remedy { name: sql_name(table), statement }))
+        let has_unfit_key = table.obstacle.as_ref()?.reason.starts_with(UNFIT_KEY);
+        Some((table.oid, Remedy { name: sql_name(table), statement, has_unfit_key }))
     };
     tables.into_iter().filter(|table| source.sets_replica_identity && table.is_owned).filter_map(remedy).collect()
 }
@@ -90,11 +95,11 @@ async fn round(source: &Source, due: &Remedies, evictions: &mut Evictions) -> Re
 /// Returns the tables that were locked.
 async fn apply(sql: &mut Connection, remedies: &Remedies) -> Result<Vec<Oid>> {
     let mut locked = Vec::new();
-    for (&table, Remedy { name, statement }) in remedies {
+    for (&table, Remedy { name, statement, has_unfit_key }) in remedies {
         let guard = format!(
             "{BRIEFLY}; LOCK TABLE ONLY {name};
              SELECT 1 / count(*) FROM pg_class
-             WHERE oid = {table} AND oid = {}::regclass AND relreplident <> 'f' AND NOT {HAS_KEY}",
+             WHERE oid = {table} AND oid = {}::regclass AND relreplident <> 'f' AND ({has_unfit_key} OR NOT {HAS_KEY})",
             sql.spelling().await?.literal(name)
         );
         match in_time(event_triggers::attempt(sql, &guard, statement, "")).await? {

@@ -18,6 +18,7 @@ use crate::following::{Feeder, Migration};
 use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
+use crate::snapshot::later;
 use crate::{Interruption, Result};
 use crate::{Rows, Sequencer, SourceSnapshot, Translator, failover};
 
@@ -32,6 +33,9 @@ pub(super) struct Cursor {
     pub failure_to_join: Option<Interruption>,
     /// Only the live cursor has one.
     pub bookmarker: Option<Bookmarker>,
+    /// The latest prepared transaction that may have been rolled back, and a place by which it was. Until
+    /// a commit follows that, a restore can bring it back and lose nothing. So it counts as old.
+    pub rolled_back: Option<(SourceXid, Lsn)>,
     pages: Pages,
     database: Oid,
     scope: Scope,
@@ -106,6 +110,7 @@ impl Cursor {
             feeder: None,
             failure_to_join: None,
             bookmarker: None,
+            rolled_back: None,
             pages,
             database,
             scope,
@@ -323,7 +328,13 @@ impl Cursor {
                 self.open.abort(ending.xid, &listed, translator)?;
                 return Ok(is_new.then_some(Stop::OthersCommit(record.start)));
             }
-            Event::Abort(ending) => self.open.abort(ending.xid, &listed, translator)?,
+            Event::Abort(ending) => {
+                // Only a prepared transaction is ended by another session.
+                if ending.xid != record.xid {
+                    self.rolled_back = Some((later(self.rolled_back.map(|(xid, _)| xid), ending.xid), record.end));
+                }
+                self.open.abort(ending.xid, &listed, translator)?;
+            }
             Event::Prepare(prepared) if !prepared.is_whole && is_new && translator.may_predate_slot(record.xid) => {
                 let why = "a transaction that is older than the slot has been prepared with millions of savepoints";
                 return Err(Interruption::Recopy(why.into()));

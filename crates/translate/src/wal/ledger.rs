@@ -10,8 +10,7 @@
 //! A table that breaks the rule is copied, and refuses from that same commit on. That is a net and
 //! no fix, so it is logged as a bug. It cannot see wrong values, repeats, or WAL that was never read.
 //!
-//! The cost is one comparison for each row, and one entry for each file and destination. The source
-//! holds a lock for each such file, which bounds them.
+//! The cost is one comparison for each row, and one entry for each file and destination.
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};

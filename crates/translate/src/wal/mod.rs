@@ -21,8 +21,8 @@
 //! bookmark.
 //!
 //! A source that has been restored may have other records at that place, and new commits before it. Its slot was
-//! restored with it, and stands in WAL that both histories share. So a [`Restart`] holds only on the running server that
-//! it was found on, and any other is read from its slot.
+//! restored with it, and stands in WAL that both histories share. So a [`Restart`] holds whole only on the running
+//! server that it was found on. On any other, a session trusts no place beyond the slot and the last commit.
 //!
 //! ```text
 //!  a job begins                          the last session ended
@@ -57,7 +57,7 @@ pub use resuming::{Resumed, ResumingJobs};
 
 use super::Translator;
 use super::pgoutput::{Message, Oid, SourceXid};
-use super::snapshot::{SourceSnapshot, precedes};
+use super::snapshot::{SourceSnapshot, later, precedes};
 use crate::following::{Feeder, Follower};
 use crate::{Interruption, Result};
 
@@ -129,6 +129,7 @@ impl WalReader {
         let live_from = old.map_or(confirmed, |(_, recent_from, _)| live_start(position, recent_from, confirmed));
         let mut live = Cursor::new(format, live_from, old.map_or(Scope::All, |(.., xid)| Scope::After(xid)));
         live.resume_after(position.last_commit);
+        live.rolled_back = position.restart.and_then(|restart| Some((restart.latest_old_xid?, position.passed)));
         let backlog = old.map(|(from, _, xid)| Cursor::new(format, from, Scope::Through(xid)));
         WalReader {
             format,
@@ -143,7 +144,7 @@ impl WalReader {
     }
 
     /// Takes up these jobs, if there are any, and leaves bookmarks from now on. Call this before reading.
-    pub fn resume(&mut self, Resumed { jobs, server_start }: Resumed) {
+    pub fn resume(&mut self, Resumed { jobs, server_start, .. }: Resumed) {
         for ResumedJob { xid, open, place } in jobs {
             let cursor = self.backlog.as_mut().filter(|backlog| backlog.takes(xid)).unwrap_or(&mut self.live);
             cursor.open.resume(xid, open, place.read_through);
@@ -276,6 +277,10 @@ impl WalReader {
         // While commits are read again, transactions are open here that are known only in part, and have long ended.
         if self.next_restart.is_none() && end >= passed {
             let mut restart = self.live.open.restart(Lsn(end.0.saturating_sub(RECENT_BYTES)), end);
+            self.live.rolled_back.take_if(|(_, at)| *at <= translator.log.source_position().last_commit.start);
+            if let Some((xid, _)) = self.live.rolled_back {
+                restart.latest_old_xid = Some(later(restart.latest_old_xid, xid));
+            }
             // One cursor must have all that is older than the slot, since it may not know which belong together.
             if let Some((latest, first)) = restart.latest_old_xid.as_mut().zip(translator.first_whole_xid())
                 && precedes(*latest, first)

@@ -16,6 +16,7 @@ use freshet_types::{Bookmark, Lsn, Progress, Restart};
 use super::bookmark::{self, Place, State};
 use super::open::Open;
 use crate::pgoutput::SourceXid;
+use crate::snapshot::precedes;
 use crate::transaction::Fate;
 use crate::{Result, Translator};
 
@@ -30,6 +31,8 @@ pub struct ResumingJobs {
 pub struct Resumed {
     pub(super) jobs: Vec<ResumedJob>,
     pub(super) server_start: String,
+    /// Transactions before this one may be older than the slot.
+    first_whole_xid: Option<SourceXid>,
 }
 
 pub(super) struct ResumedJob {
@@ -80,7 +83,7 @@ impl ResumingJobs {
             translator.park_heaviest(xid);
             jobs.push(ResumedJob { xid, open, place });
         }
-        Ok(Resumed { jobs, server_start: self.server_start })
+        Ok(Resumed { jobs, server_start: self.server_start, first_whole_xid: translator.first_whole_xid() })
     }
 }
 
@@ -95,9 +98,12 @@ impl Resumed {
         let (places, restart) = (self.jobs.iter().map(|job| &job.place), restart?);
         // Any transaction that is still open is listed by the latest bookmark, or began after it.
         let latest = places.clone().max_by_key(|place| place.read_through)?;
-        let is_read_again = |&&(xid, _): &&(SourceXid, Lsn)| self.jobs.iter().all(|job| job.xid != xid);
-        // A start before the restart does not prove that a transaction has ended. One that is older than
-        // the slot seems to start wherever a session has begun to read, and a crash puts the slot back.
+        let is_read_again = |&&(xid, start): &&(SourceXid, Lsn)| {
+            // A start before the restart proves that a transaction has ended, unless it is older than the
+            // slot. That seems to start wherever a session has begun to read, and a crash puts the slot back.
+            let may_be_open = start >= restart.from || self.first_whole_xid.is_some_and(|first| precedes(xid, first));
+            may_be_open && self.jobs.iter().all(|job| job.xid != xid)
+        };
         let starts = latest.streamed.iter().filter(is_read_again).map(|&(_, start)| start.max(restart.from));
         let needs = starts.chain(places.map(|place| place.read_through)).chain([latest.others_from]);
         Some(needs.fold(restart.recent_from, Lsn::min).max(confirmed))

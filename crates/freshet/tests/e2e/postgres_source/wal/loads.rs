@@ -55,8 +55,11 @@ async fn keys_that_print_alike_stay_apart() {
         trio.assert_streamed("lists").await;
     }
 
-    let trio = Trio::start_with(schema, &["--read", "pgoutput"]).await;
+    let mut trio = Trio::start_with(schema, &["--read", "pgoutput"]).await;
     assert!(trio.wait_until_set_aside("searches").await.contains("ALTER TABLE public.searches REPLICA IDENTITY FULL"));
+    trio.decoder.flags.push("--set-replica-identity".into());
+    trio.decoder.restart().await;
+    trio.assert_returns("searches").await;
 }
 
 #[tokio::test]

@@ -249,3 +249,53 @@ async fn a_load_that_has_committed_is_not_sent_again_with_the_transactions_aroun
     assert!(trio.decoder.log().contains("beside new commits"));
     assert!(sent_bytes().await - before < 5_000_000, "the load was sent again");
 }
+
+#[tokio::test]
+async fn new_commits_pass_an_old_job_after_a_restore_that_brings_a_prepared_transaction_back() {
+    let mut trio = Trio::reading_wal_with(ORDERS, &["max_prepared_transactions=2"]).await;
+    trio.assert_returns("orders").await;
+    trio.run("BEGIN; INSERT INTO orders VALUES (1); PREPARE TRANSACTION 'old'").await;
+    trio.pass_rounds(2).await;
+    trio.run_each(&[
+        "BEGIN; INSERT INTO orders VALUES (2); PREPARE TRANSACTION 'back'",
+        "INSERT INTO orders VALUES (3)",
+    ])
+    .await;
+    let backup = trio.back_up().await;
+    trio.run("ROLLBACK PREPARED 'back'").await;
+    let backlogs = |trio: &Trio| trio.decoder.log().matches("jobs have been read again").count();
+    wait_for("the backlog", async || (backlogs(&trio) > 0).then_some(())).await;
+    for _ in 0..3 {
+        trio.catch_up(&trio.replica).await;
+    }
+    trio.restore(&backup).await;
+    let pad = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 2000000))";
+    trio.run_each(&["COMMIT PREPARED 'back'", pad]).await;
+    trio.decoder.restart().await;
+    wait_for("the next backlog", async || (backlogs(&trio) > 1).then_some(())).await;
+    trio.run("COMMIT PREPARED 'old'").await;
+    trio.assert_streamed("orders").await;
+}
+
+#[tokio::test]
+async fn a_job_goes_on_from_its_bookmark_once_an_older_one_has_ended() {
+    let trio = Trio::reading_wal(EVENTS).await;
+    trio.assert_returns("events").await;
+    let older = trio.begin(&events(1, 1000)).await;
+    let between = trio.run("SELECT pg_current_wal_insert_lsn() - 100").await.remove(0);
+    let job = trio.begin(&events(1001, 2000)).await;
+    let written: Lsn = trio.run("SELECT pg_current_wal_insert_lsn()").await[0].parse().unwrap();
+    trio.pass_rounds(2).await;
+    sql(&older, "COMMIT").await;
+    wait_for("the slot to move", async || {
+        trio.catch_up(&trio.replica).await;
+        trio.run(&format!("SELECT FROM pg_replication_slots WHERE restart_lsn > '{between}'")).await.pop()
+    })
+    .await;
+    trio.reconnect().await;
+    let log = trio.decoder.log();
+    let line = log.lines().find(|line| line.contains("go on from their bookmarks")).unwrap();
+    assert!(line.rsplit_once("from=").unwrap().1.parse::<Lsn>().unwrap() > written, "{line}");
+    sql(&job, "COMMIT").await;
+    trio.assert_streamed("events").await;
+}
