@@ -1,12 +1,13 @@
-# After `pg_surgery`, each reconnect costs a copy until the next commit
+# After `pg_surgery`, each reconnect cost a copy until the next commit
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Memory and delay
 - **Found by:** an independent model-run test of the fixes of the physical WAL.
 - **How it showed:** Beside an open transaction, and with no later commit, three restarts cost three more copies.
-- **Cause:** An image counts as new if it lies after the last commit.
-- **What a fix needs:** The decoder must save which image it has dealt with. The place that the stream has passed will not
-  do, since a restore gives that WAL out again.
-- **Test:** `wal::loads::one_use_of_pg_surgery_costs_one_copy`. It is an expected failure.
-- **Cost:** Copies of that table. No answer is wrong.
+- **Cause:** An image counted as new if it lay after the last commit.
+- **Fix:** A table remembers how far in the WAL its copy covers images. A restore gives that WAL out again, so the place is
+  forgotten when the server restarts or fails over.
+- **Test:** `wal::loads::one_use_of_pg_surgery_costs_one_copy`.
+- **Cost:** One more field for each table in the decoder's catalog. A restart of the source before the next commit may still
+  cost a second copy.

@@ -25,12 +25,40 @@ const SHARE_BYTES_MAX: u64 = 16 << 20;
 pub struct Budget {
     pub share_bytes: usize,
     pub spill: Spill,
+    pub sizes: Sizes,
+}
+
+/// How much is gathered before something is done with it. No answer may depend on these, so tests
+/// shrink them until a few rows take the paths of a huge job.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    /// A transaction with this much is large, and leaves in runs of this size.
+    pub run_bytes: usize,
+    /// A frame is closed at this size, whatever else is waiting.
+    pub frame_bytes: usize,
+    /// A transaction that began this much WAL ago is old: the next session leaves it to the backlog's cursor.
+    pub recent_wal_bytes: u64,
+    /// The least WAL between two rounds of bookmarks, and so about what a resumed job has read again.
+    pub round_wal_bytes: u64,
+    /// A round of bookmarks is followed by this many times its size in WAL, before the next.
+    pub round_factor: u64,
+}
+
+impl Sizes {
+    /// Those of every decoder.
+    pub const USUAL: Sizes = Sizes {
+        run_bytes: 256 << 10,
+        frame_bytes: 1 << 20,
+        recent_wal_bytes: 32 << 20,
+        round_wal_bytes: 32 << 20,
+        round_factor: 64,
+    };
 }
 
 impl Budget {
     pub fn new(memory_bytes: u64, spill: Spill) -> Budget {
         let share_bytes = (memory_bytes.saturating_sub(IDLE_BYTES) / SHARES).clamp(SHARE_BYTES_MIN, SHARE_BYTES_MAX);
-        Budget { share_bytes: share_bytes as usize, spill }
+        Budget { share_bytes: share_bytes as usize, spill, sizes: Sizes::USUAL }
     }
 }
 

@@ -105,6 +105,9 @@ pub struct Replicated {
     /// For how many more tries at its copy the [copy of all tables](CopyOfAll) waits.
     #[serde(default)]
     pub tries_among_all: u8,
+    /// Its last or next copy has all that images have done to its pages, up to here in the WAL of the running server.
+    #[serde(default)]
+    pub images_covered: Option<Lsn>,
 }
 
 /// What the replicas hold of a table.
@@ -195,6 +198,7 @@ impl Replicated {
             names_excluded_columns: true,
             filling: None,
             tries_among_all: 0,
+            images_covered: None,
         }
     }
 

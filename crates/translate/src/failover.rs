@@ -5,13 +5,13 @@ use freshet_types::Lsn;
 use super::catalog::{Replicated, Rows, Transition};
 use super::lineage::Loss;
 use super::sequencer::Sequencer;
-use super::tables::Tables;
+use super::tables::{Tables, table_mut};
 use crate::Interruption;
 
 /// The source has failed over, and has all the WAL that the stream has passed. But the catalog is read ahead of the
 /// stream, so a change of schema that is still in transition may be one that it never got.
 pub fn enter_timeline(log: &mut Sequencer) {
-    forget_coming_landmarks(log);
+    forget_unproved_places(log);
     let passed = log.source_position().passed;
     let in_transition = log.unsettled_tables().filter(|table| table.transition.is_some());
     for oid in Vec::from_iter(in_transition.map(|table| table.schema.oid)) {
@@ -24,7 +24,7 @@ pub fn enter_timeline(log: &mut Sequencer) {
 
 /// So it may be after a restart, which could have been a restore. No landmark covers such a change yet.
 pub fn enter_restart(log: &mut Sequencer) {
-    forget_coming_landmarks(log);
+    forget_unproved_places(log);
     let is_altered = |table: &&Replicated| {
         let differs = |Transition { from, .. }: &Transition| from.as_ref().is_some_and(|from| *from != table.schema);
         (table.rows == Rows::Current || table.ranged_copy().is_some()) && table.transition.as_ref().is_some_and(differs)
@@ -35,7 +35,12 @@ pub fn enter_restart(log: &mut Sequencer) {
     }
 }
 
-fn forget_coming_landmarks(log: &mut Sequencer) {
+/// Forgets the places in the WAL at which this server may have other records.
+fn forget_unproved_places(log: &mut Sequencer) {
+    let covered = log.catalog().tables.values().filter(|table| table.images_covered.is_some());
+    for oid in Vec::from_iter(covered.map(|table| table.schema.oid)) {
+        table_mut(log, oid).images_covered = None;
+    }
     log.lineage_mut().into_iter().for_each(|lineage| lineage.coming_landmarks.clear());
 }
 

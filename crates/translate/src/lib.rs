@@ -51,8 +51,8 @@ pub mod whereabouts;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-pub use budget::Budget;
 use budget::Scales;
+pub use budget::{Budget, Sizes};
 pub use catalog::{Catalog, Replicated, Rows};
 pub use catalog_change::{CatalogChange, NewRows, Object, OverridesChange, Place, RowsAfter};
 pub use characters::{Characters, Encoding};
@@ -83,7 +83,7 @@ pub use types::{NAMING_OBJECTS, SourceType, built_in_types};
 pub use wal::{Awaited, Resumed, ResumingJobs, WalFormat, WalLane, WalNeed, WalReader, push_wal};
 
 /// A transaction with this much is large, and leaves in runs of this size.
-pub const RUN_BYTES: usize = 256 << 10;
+pub const RUN_BYTES: usize = Sizes::USUAL.run_bytes;
 /// With many transactions open, runs are shorter, so that few need be parked.
 const RUN_BYTES_MIN: usize = 4 << 10;
 /// How far down the stack of subtransactions a question goes at first.
@@ -150,7 +150,8 @@ impl Translator {
         Translator::within(Budget::default(), log)
     }
 
-    pub fn within(budget: Budget, log: Sequencer) -> Translator {
+    pub fn within(budget: Budget, mut log: Sequencer) -> Translator {
+        log.frame_bytes = budget.sizes.frame_bytes;
         let (tables, stretches, relations, streams, scales, statuses, first_snapshot, scratch) = Default::default();
         let (sent, current, outcome, awaited) = (Lsn::ZERO, None, None, None);
         Translator {
@@ -339,7 +340,7 @@ impl Translator {
 
     /// How much a transaction gathers before it is placed.
     fn run_bytes(&self) -> usize {
-        (self.budget.share_bytes / 2 / (self.streams.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES)
+        (self.budget.share_bytes / 2 / (self.streams.len() + 1)).max(RUN_BYTES_MIN).min(self.budget.sizes.run_bytes)
     }
 
     fn describe(&mut self, description: &Description) {

@@ -23,6 +23,7 @@ use freshet_types::{
     SourceCommit, SourcePosition, Table, TableId, Timestamp, Xid, copy,
 };
 
+use super::budget::Sizes;
 use super::catalog::{Catalog, Replicated, by_name};
 use super::catalog_patch;
 use super::columns::Columns;
@@ -36,8 +37,6 @@ const OWN_RUN_BYTES: usize = 256 << 10;
 const SMALL_COMMIT_BYTES_MAX: usize = 1 << 20;
 /// Each takes about 200 bytes until it is put away.
 const UNPACKED_COLUMNS_MAX: usize = 8 << 10;
-/// A frame is closed at this size, whatever else is waiting.
-const FRAME_BYTES: usize = 1 << 20;
 
 /// A frame, and what is true once it is durable.
 pub struct Batch {
@@ -60,6 +59,7 @@ pub struct Committed {
 
 pub struct Sequencer {
     frame: FrameBuilder,
+    pub(super) frame_bytes: usize,
     next: Lsn,
     open: BTreeMap<Xid, Progress>,
     /// Where the stream ended before this session.
@@ -110,6 +110,7 @@ impl Sequencer {
         let open = jobs.iter().map(|job| (job.xid, Progress::none(job.xid))).collect();
         let mut sequencer = Sequencer {
             frame,
+            frame_bytes: Sizes::USUAL.frame_bytes,
             next: first,
             open,
             after,
@@ -560,7 +561,7 @@ impl Sequencer {
     /// Whoever appends must ask this after every row and every commit.
     pub fn is_frame_full(&self) -> bool {
         // Only a frame makes the older versions of the catalog let go of their unpacked columns.
-        self.unsent_bytes() >= FRAME_BYTES || self.has_put_away
+        self.unsent_bytes() >= self.frame_bytes || self.has_put_away
     }
 
     /// Must not come between a commit and the [`Sequencer::pass`] that covers it.

@@ -18,10 +18,6 @@ use crate::{Rows, Sequencer, Translator};
 
 /// A job with more to remember gets no bookmark. This is about 80,000 savepoints.
 const STATE_BYTES_MAX: usize = 2 << 20;
-/// The least WAL between two rounds, and so about what a resumed job has read again.
-const PERIOD_BYTES_MIN: u64 = 32 << 20;
-/// A round is followed by this many times its size in WAL, before the next.
-const PERIOD_FACTOR: u64 = 64;
 /// However little WAL there is, a round comes before the last would no longer be found.
 const PERIOD_POSITIONS_MAX: u64 = Bookmark::SOUGHT_WITHIN / 2;
 /// The state is stored by position, so only the release that wrote it reads it.
@@ -104,7 +100,8 @@ impl Bookmarker {
     /// Begins a round if one is due. The WAL has been read up to `end`.
     pub fn plan(&mut self, open: &mut OpenTransactions, end: Lsn, translator: &Translator) {
         let ((last_end, last_position), position) = (self.last_round, translator.log.position());
-        let period_bytes = PERIOD_BYTES_MIN.max(PERIOD_FACTOR * self.round_bytes);
+        let sizes = translator.budget.sizes;
+        let period_bytes = sizes.round_wal_bytes.max(sizes.round_factor * self.round_bytes);
         if end < last_end + period_bytes && position < last_position + PERIOD_POSITIONS_MAX {
             return;
         }

@@ -19,6 +19,7 @@ use crate::lineage::Loss;
 use crate::pgoutput::{Message, Oid, SourceXid};
 use crate::schema::{FileId, TableSchema};
 use crate::snapshot::later;
+use crate::tables::table_mut;
 use crate::{Interruption, Result};
 use crate::{Rows, Sequencer, SourceSnapshot, Translator, failover};
 
@@ -292,11 +293,15 @@ impl Cursor {
         }
         let Some(event) = event else { return Ok(None) };
         if let Event::PagesWritten(file) = event
-            && is_new
             && is_of_our_file
-            && matches!(self.scope, Scope::All | Scope::After(_))
         {
-            check_pages(&record, file, &mut self.readers, translator)?;
+            if is_new && matches!(self.scope, Scope::All | Scope::After(_)) {
+                check_pages(&record, file, &mut self.readers, translator)?;
+            }
+            // Such an image may name no transaction, and no rollback to a savepoint undoes it.
+            if let Some(files) = self.open.loader_of(file) {
+                files.is_incomplete |= record.has_image_of_rows()?;
+            }
         }
         match event {
             Event::Edit(..) | Event::FileCreated(_) | Event::PagesWritten(_) if !is_of_our_file => {}
@@ -417,13 +422,18 @@ fn follow(
 /// Has a table copied if pages of its own file are replaced by images, as `pg_surgery` does. No record
 /// says which rows that changes. A rewrite fills a file before any table has it.
 fn check_pages(record: &Record, file: File, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
-    let Translator { log, tables, .. } = translator;
+    let Translator { log, tables, readings, .. } = translator;
     let Some(oid) = readers.table_in((file.tablespace, file.number), log) else { return Ok(()) };
     let table = &log.catalog().tables[&oid];
     let awaits_copy = matches!(table.rows, Rows::Stale(_)) && table.filling.is_none();
-    if !awaits_copy && record.has_image_of_rows()? {
+    let is_covered = table.images_covered.map_or(awaits_copy, |through| record.end <= through);
+    if is_covered || !record.has_image_of_rows()? {
+        return Ok(());
+    }
+    if !awaits_copy {
         tables.begin_again(log, oid, "some of its pages have been replaced, as by pg_surgery".into());
     }
+    table_mut(log, oid).images_covered = Some(record.end.max(readings.latest.flushed));
     Ok(())
 }
 

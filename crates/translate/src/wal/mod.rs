@@ -61,9 +61,6 @@ use super::snapshot::{SourceSnapshot, later, precedes};
 use crate::following::{Feeder, Follower};
 use crate::{Interruption, Result};
 
-/// A transaction that began this much WAL ago is old: the next session will leave it to the backlog's cursor.
-const RECENT_BYTES: u64 = 32 << 20;
-
 /// What must be known of a server to read its WAL.
 #[derive(Clone, Copy)]
 pub struct WalFormat {
@@ -276,7 +273,8 @@ impl WalReader {
         }
         // While commits are read again, transactions are open here that are known only in part, and have long ended.
         if self.next_restart.is_none() && end >= passed {
-            let mut restart = self.live.open.restart(Lsn(end.0.saturating_sub(RECENT_BYTES)), end);
+            let old_before = Lsn(end.0.saturating_sub(translator.budget.sizes.recent_wal_bytes));
+            let mut restart = self.live.open.restart(old_before, end);
             self.live.rolled_back.take_if(|(_, at)| *at <= translator.log.source_position().last_commit.start);
             if let Some((xid, _)) = self.live.rolled_back {
                 restart.latest_old_xid = Some(later(restart.latest_old_xid, xid));

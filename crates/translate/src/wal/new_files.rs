@@ -71,7 +71,7 @@ pub(super) struct NewFiles {
     ids: FxHashMap<(Contents, RowKey), TableId>,
     pub guesses: Truncations,
     memory_bytes: usize,
-    /// Steps have gone unrecorded for want of memory, so nothing can be concluded from the others.
+    /// Steps have gone unrecorded, as for want of memory, so nothing can be concluded from the others.
     pub is_incomplete: bool,
 }
 
@@ -234,6 +234,11 @@ impl NewFiles {
         if self.push(xid, Step::Paged(id)).is_some() {
             self.file_mut(id).pages = Some(from);
         }
+    }
+
+    /// Whether the transaction has made this file, and has logged rows in it.
+    pub fn has_loaded(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|steps| steps.is_created && !steps.writings.is_empty())
     }
 
     /// The catalog says where the pages of a file have come from.

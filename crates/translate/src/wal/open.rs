@@ -22,7 +22,7 @@ use super::subxids::Subxids;
 use crate::budget::Scales;
 use crate::following::Move;
 use crate::pgoutput::{Oid, SourceXid};
-use crate::{Budget, RUN_BYTES, RUN_BYTES_MIN, Sequencer, Translator};
+use crate::{Budget, RUN_BYTES_MIN, Sequencer, Translator};
 use crate::{Interruption, Result};
 
 /// What a subtransaction takes while it is in memory, with the spare room of a map and a list.
@@ -272,7 +272,7 @@ impl OpenTransactions {
         catalog: Option<&mut dyn OpenCatalog>,
     ) -> Result<(), Malformed> {
         // With many transactions open, each is streamed sooner.
-        let limit = (budget.share_bytes / (self.by_xid.len() + 1)).clamp(RUN_BYTES_MIN, RUN_BYTES);
+        let limit = (budget.share_bytes / (self.by_xid.len() + 1)).max(RUN_BYTES_MIN).min(budget.sizes.run_bytes);
         let open = self.begin(top, lsn);
         if lsn < open.resumed_at {
             return Ok(());
@@ -318,6 +318,12 @@ impl OpenTransactions {
             files.note_move(from, to);
         }
         Ok(())
+    }
+
+    /// What is known of the files of the transaction that has made and loaded this one, if that is open.
+    pub fn loader_of(&mut self, file: File) -> Option<&mut NewFiles> {
+        let mut all = self.by_xid.values_mut().filter_map(|open| open.files.as_deref_mut());
+        all.find(|files| files.has_loaded((file.tablespace, file.number)))
     }
 
     pub fn has_due(&self) -> bool {

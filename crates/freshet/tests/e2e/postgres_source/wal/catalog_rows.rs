@@ -11,7 +11,7 @@ use freshet_pgwal::event::Event;
 use freshet_pgwal::pages::Pages;
 use freshet_translate::following::{CatalogLayout, CatalogReading, Follower};
 use freshet_translate::system_catalog::{Cell, MissingValue, Overlay, Row, SystemCatalog, SystemTable, View};
-use freshet_translate::{Budget, Encoding, SourceSnapshot, Spill};
+use freshet_translate::{Budget, Encoding, SourceSnapshot};
 use freshet_types::Lsn;
 use rand::prelude::*;
 use tokio_postgres::{Client, SimpleQueryMessage};
@@ -37,7 +37,7 @@ impl Reader {
         let layout: CatalogLayout = serde_json::from_str(&sql(client, &CatalogLayout::query()).await[0]).unwrap();
         let major = sql(client, "SELECT current_setting('server_version_num')::int / 10000").await[0].parse().unwrap();
         // So little memory that pages are spilled all the time.
-        let budget = Budget { share_bytes: 64 << 10, spill: Spill::default() };
+        let budget = Budget { share_bytes: 64 << 10, ..Budget::default() };
         let follower = Follower::new(&layout, &Encoding::Utf8, &budget);
         let (from, folder) = (follower.redo_point(), postgres.data.join("pg_wal"));
         let pages = Pages::new(Version::new(major).unwrap(), SEGMENT_BYTES, from);
@@ -106,7 +106,7 @@ async fn flushed(client: &Client) -> Lsn {
     sql(client, "SELECT pg_current_wal_flush_lsn()").await[0].parse().unwrap()
 }
 
-async fn read_by_sql(client: &Client) -> SystemCatalog {
+pub(super) async fn read_by_sql(client: &Client) -> SystemCatalog {
     let (mut catalog, mut overlay) = (SystemCatalog::default(), Overlay::default());
     for &table in SystemTable::ALL {
         let names = sql(client, &format!("SELECT attname FROM pg_attribute WHERE attrelid = {}", table.oid())).await;

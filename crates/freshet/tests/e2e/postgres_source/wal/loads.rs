@@ -179,10 +179,13 @@ const KILL_FIRST_ORDER: &str = "SELECT heap_force_kill('orders', ARRAY['(0,1)'::
 #[tokio::test]
 async fn a_row_that_pg_surgery_removes_in_a_savepoint_of_its_load_is_gone() {
     let trio = trio_with_surgery().await;
-    trio.run(&format!("BEGIN; TRUNCATE orders; INSERT INTO orders VALUES (1); SAVEPOINT a; {KILL_FIRST_ORDER} END"))
-        .await;
-    let shows = Shows::Saying("the number of rows");
-    expect_failure("row-removed-by-pg-surgery-in-a-savepoint-stays", shows, trio.assert_returns("orders")).await;
+    for surgery in
+        [KILL_FIRST_ORDER.into(), format!("INSERT INTO orders VALUES (3); {KILL_FIRST_ORDER} ROLLBACK TO a;")]
+    {
+        trio.run(&format!("BEGIN; TRUNCATE orders; INSERT INTO orders VALUES (1), (2); SAVEPOINT a; {surgery} END"))
+            .await;
+        trio.assert_returns("orders").await;
+    }
 }
 
 #[tokio::test]
@@ -193,8 +196,5 @@ async fn one_use_of_pg_surgery_costs_one_copy() {
     trio.assert_returns("orders").await;
     trio.reconnect().await;
     trio.assert_returns("orders").await;
-    expect_failure("surgery-costs-a-copy-at-every-reconnect", Shows::Saying("needless copies"), async {
-        assert_eq!(trio.copies_of("orders"), 1, "needless copies");
-    })
-    .await;
+    assert_eq!(trio.copies_of("orders"), 1, "needless copies");
 }

@@ -7,7 +7,7 @@ use freshet_types::Lsn;
 
 use super::super::{ORDERS, Trio, decoder_at};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, output_of, sql, wait_for};
 
 /// It has no key, so a row that is sent twice shows twice.
 const EVENTS: &str = "CREATE TABLE events (n int, body text); ALTER TABLE events REPLICA IDENTITY FULL;";
@@ -196,6 +196,28 @@ async fn a_savepoint_that_has_logged_nothing_is_not_believed_to_have_aborted() {
     };
     tokio::join!(sql(&job, "UPDATE orders SET note = 'kept'; COMMIT"), meanwhile);
     trio.assert_streamed("orders").await;
+}
+
+/// This source calls a savepoint aborted that has committed, so the decoder leaves its rows out.
+#[tokio::test]
+async fn the_ledger_has_a_table_copied_whose_rows_were_left_out() {
+    let mut trio = Trio::reading_wal(EVENTS).await;
+    trio.assert_returns("events").await;
+    trio.decoder.kill();
+    trio.run(&format!("BEGIN; SAVEPOINT kept; {} COMMIT", events(1, 8000))).await;
+    let savepoint = trio.run("SELECT xmin FROM events LIMIT 1").await.remove(0);
+    trio.run(&format!(
+        "ALTER FUNCTION pg_xact_status RENAME TO true_status;
+         CREATE FUNCTION pg_catalog.pg_xact_status(xid8) RETURNS text
+             RETURN CASE $1 WHEN '{savepoint}' THEN 'aborted' ELSE true_status($1) END"
+    ))
+    .await;
+    // An alarm in the usual log would fail the test.
+    let log = tempfile::NamedTempFile::new().unwrap();
+    trio.decoder.start_logging_to(log.reopen().unwrap());
+    trio.assert_returns("events").await;
+    let phrases = ["was not sent as the WAL has it", "went astray", "table events has been copied"];
+    assert_mentions(&fs::read_to_string(log.path()).unwrap(), &phrases);
 }
 
 /// COPY logs both long values before their rows, so each fills a frame as the transaction commits. After
