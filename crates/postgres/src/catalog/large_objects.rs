@@ -12,15 +12,21 @@ use crate::Result;
 use crate::connection::Connection;
 
 const LOOK: &str = "SET LOCAL lock_timeout = '1ms'; SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata))";
-/// Until the next look, once there may be one. Each look that fails leaves an error in the server's log.
+/// A look that fails leaves an error in the server's log, so after one that has met a lock we ask only for that.
+const IS_LOCKED: &str = "SELECT to_json(EXISTS (
+    SELECT FROM pg_locks JOIN pg_database ON oid = database
+    WHERE relation = 2995 AND mode = 'AccessExclusiveLock' AND datname = current_database()))";
+/// Until the next look, once there may be one.
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_IF_FORBIDDEN: Duration = Duration::from_secs(60);
+const LOCK_NOT_AVAILABLE: &str = "55P03";
 const INSUFFICIENT_PRIVILEGE: &str = "42501";
 
 #[derive(Default)]
 pub(crate) struct LargeObjects {
     /// `None` while there is none.
     next_look: Option<Instant>,
+    is_locked: bool,
 }
 
 impl LargeObjects {
@@ -33,8 +39,11 @@ impl LargeObjects {
         if self.next_look.is_some_and(|at| Instant::now() < at) {
             return sql.ask_each(queries).await;
         }
-        let (answers, look) = sql.ask_each_and_try(queries, LOOK).await?;
+        let (answers, look) = sql.ask_each_and_try(queries, if self.is_locked { IS_LOCKED } else { LOOK }).await?;
+        let was_locked = self.is_locked;
+        self.is_locked = look.as_ref().map_or_else(|it| it.code == LOCK_NOT_AVAILABLE, |&is_so| was_locked && is_so);
         let pause = match look {
+            Ok(false) if was_locked => Some(Duration::ZERO),
             Ok(false) => None,
             Err(refusal) if refusal.code == INSUFFICIENT_PRIVILEGE => Some(PAUSE_IF_FORBIDDEN),
             Ok(true) | Err(_) => Some(PAUSE),

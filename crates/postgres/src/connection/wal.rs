@@ -69,7 +69,7 @@ pub(crate) async fn format(sql: &mut Connection) -> Result<WalFormat> {
 }
 
 /// Beyond every commit that any session can see, even one made with `synchronous_commit = off`. The prober sees to
-/// it that the stream gets there soon.
+/// it that the stream gets there soon. A standby may already show one more, which `replay::beyond_all_shown` includes.
 pub(crate) async fn inserted(sql: &mut Connection) -> Result<Lsn> {
     let (next, segment_bytes): (String, _) =
         sql.ask(&format!("SELECT json_build_array({INSERTED}, {SEGMENT_BYTES})")).await?;
@@ -83,6 +83,11 @@ pub(crate) fn end_of_last_record(next: Lsn, segment_bytes: u64) -> Lsn {
     let page = next.0 - offset;
     let header_bytes = if page.is_multiple_of(segment_bytes) { SEGMENT_HEADER_BYTES } else { PAGE_HEADER_BYTES };
     if offset <= header_bytes { Lsn(page) } else { next }
+}
+
+/// The record after one that ends here starts no later than this, since a page's header may lie between them.
+pub(crate) fn latest_start_after(end: Lsn) -> Lsn {
+    if end.0.is_multiple_of(PAGE_BYTES) { end + SEGMENT_HEADER_BYTES } else { end }
 }
 
 /// Commits a logical message, which flushes all the WAL before it. That takes no privilege. Returns false on a

@@ -37,8 +37,8 @@ use super::{
 };
 use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
 use crate::connection::pipeline::Pipeline;
-use crate::connection::{Connection, HANG_UP_IF_UNREAD, Refusal, wal};
-use crate::history::landmark;
+use crate::connection::{Connection, HANG_UP_IF_UNREAD, Refusal};
+use crate::history::{landmark, replay};
 use crate::publication::event_triggers;
 use crate::{Interruption, Result};
 
@@ -172,8 +172,8 @@ impl<'a> Reader<'a> {
         (self.is_in_transaction, self.lookout, self.wide_turn) = (false, None, None);
         self.work.end_transaction(&mut self.sql).await?;
         let Some(session) = self.work.site.session else { return Ok(None) };
-        let mark =
-            Mark { landmark: landmark::leave(&mut self.sql).await?, inserted: wal::inserted(&mut self.sql).await? };
+        let landmark = landmark::leave(&mut self.sql).await?;
+        let mark = Mark { landmark, inserted: replay::beyond_all_shown(&mut self.sql, &self.work.site.source).await? };
         // We may have connected again since some rows were read. A crash in between need not change
         // the server's start time, but no process outlasts it.
         match self.sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM pg_stat_get_activity({session})))")).await? {

@@ -46,7 +46,8 @@ impl HeldSnapshot {
             // The promotion may have come after this snapshot, but not after the next.
             holder.is_to_primary = !is_standby;
             if is_standby && (before == after || oldest == snapshot.next || tries == SNAPSHOTS_MAX) {
-                let (before, after, oldest, next) = (before.parse()?, after.parse()?, oldest as _, snapshot.next as _);
+                let (before, after) = (before.parse()?, wal::latest_start_after(after.parse()?));
+                let (oldest, next) = (oldest as _, snapshot.next as _);
                 return Ok((HeldSnapshot { holder, name }, CopySnapshot::OnStandby { before, after, oldest, next }));
             }
             holder.execute("ROLLBACK").await?;

@@ -191,6 +191,25 @@ pub(crate) async fn find_any(
     Ok(None)
 }
 
+/// If this stretch of WAL begins with the whole record of a commit: its transaction, and where the record ends.
+pub(super) async fn at_start_of(server: &Server, stretch: Range<Lsn>) -> Result<Option<(u32, Lsn)>> {
+    let (mut pages, mut sender) = start_reading(Connection::for_replication(server).await?, stretch.start).await?;
+    while let Some(message) = sender.next_message().await? {
+        let has_all = end_of(&message) >= Some(stretch.end);
+        push_wal(&mut pages, message)?;
+        match pages.next_record() {
+            Ok(Some(record)) => {
+                let Ok(Some(Event::Commit(ending))) = Event::of(&record) else { return Ok(None) };
+                return Ok(Some((ending.xid, record.end)));
+            }
+            Ok(None) if has_all => return Ok(None),
+            Ok(None) => pages.take_subxids(|_, _| {}),
+            Err(_) => break,
+        }
+    }
+    Err(crate::Interruption::Reconnect(format!("it has sent no record at {}", stretch.start)))
+}
+
 async fn start_reading(mut replication: Connection, from: Lsn) -> Result<(Pages, Sender)> {
     let (format, timeline) = (wal::format(&mut replication).await?, wal::identify(&mut replication).await?.timeline);
     let pages = Pages::new(format.version, format.segment_bytes, from);

@@ -5,7 +5,9 @@
 pub(crate) mod landmark;
 pub(crate) mod last_commit;
 mod proof;
+pub(crate) mod replay;
 pub(crate) mod timeline;
+pub(crate) mod upgraded;
 
 use std::time::Duration;
 

@@ -160,11 +160,10 @@ pub(crate) async fn empty_strays(source: &Source, wanted: &Notify) -> Infallible
     }
 }
 
-/// Whether one of ours says whose the logical slot is. Beside a given publication, a [restored] one outlasts any number of slots.
-pub(crate) async fn vouches(sql: &mut Connection, source: &Source) -> Result<bool> {
-    let names = ours(sql, source).await?;
-    let restored = if source.is_given_publication() { restored(sql, source).await? } else { Vec::new() };
-    Ok(names.iter().any(|name| !restored.contains(name)))
+/// Whether any of ours was made on this server, and is not [restored]. `None` if we have none.
+pub(crate) async fn is_any_made_here(sql: &mut Connection, source: &Source) -> Result<Option<bool>> {
+    let (is_restored, is_ours) = (is_restored_in_sql(source), is_ours_in_sql(source));
+    sql.ask(&format!("SELECT to_json(bool_or({is_restored} IS NOT TRUE)) FROM pg_publication WHERE {is_ours}")).await
 }
 
 /// SQL for whether a row of `pg_publication` is one that a decoder has made.

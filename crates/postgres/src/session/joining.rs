@@ -8,12 +8,14 @@
 //!
 //! A transaction that began before the layout may have changed a catalog before the redo point, or in a
 //! file that a rewrite has since replaced. Nothing would tell of that, so the reading must have all its work.
+//! Those of other databases are not awaited. The follower is lost if one of them commits a change of roles.
 
 use std::time::Duration;
 
 use freshet_env::{Priority, Task};
 use freshet_translate::following::{CatalogLayout, CatalogReading, Follower, USED_BY_VIEWS};
 use freshet_translate::judge::{Judge, Precedent};
+use freshet_translate::pgoutput::SourceXid;
 use freshet_translate::{Budget, SourceSnapshot};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -27,6 +29,11 @@ use crate::{Interruption, Result, Source};
 /// Between two looks at whether the old transactions have ended. It doubles.
 const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+
+/// SQL for the ids of the transactions that are open in other databases.
+const OF_OTHER_DATABASES: &str = "SELECT to_json(ARRAY(
+    SELECT backend_xid::text::int8 FROM pg_stat_get_activity(NULL) JOIN pg_database ON oid = datid
+    WHERE backend_xid IS NOT NULL AND datname <> current_database()))";
 
 /// One attempt.
 pub(super) struct Joining {
@@ -89,9 +96,17 @@ async fn join(
 
     let (snapshot_query, mut pause) = (format!("SELECT {SNAPSHOT}"), PAUSE_MIN);
     loop {
-        let snapshot: SourceSnapshot = sql.ask(&snapshot_query).await?;
-        if snapshot.sees_all_of(&SourceSnapshot { next: layout.next_xid, running: Vec::new() }) {
-            break;
+        let (snapshot, elsewhere): (SourceSnapshot, Vec<SourceXid>) =
+            sql.ask_each(&format!("{snapshot_query}; {OF_OTHER_DATABASES}")).await?;
+        let is_awaited = |xid: u64| xid < layout.next_xid && !elsewhere.contains(&(xid as SourceXid));
+        if !snapshot.running.iter().copied().any(is_awaited) {
+            if snapshot.next >= layout.next_xid {
+                break;
+            }
+            // A snapshot lists only the transactions that are older than one which has ended.
+            if !elsewhere.is_empty() {
+                wal::push(&mut sql, 0).await?;
+            }
         }
         let _ = tell.send(Ok(Step::Wait(snapshot))).await;
         sleep(pause).await;

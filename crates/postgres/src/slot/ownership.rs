@@ -4,7 +4,8 @@
 //! Invariant: the decoder drops only what it can prove is its own. Either of these is proof, unless somebody else has
 //! been seen to read the slot:
 //!
-//! - our marked publication, under the slot's name;
+//! - our marked publication, under the slot's name. One that was restored from a dump outlasts any number of slots,
+//!   so it speaks only for a slot that `pg_upgrade` has carried along with it;
 //! - a node that holds a stream which came through a logical slot of this name. One that came through our physical
 //!   slot says nothing of it, and never goes on from it.
 //!
@@ -20,6 +21,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use crate::connection::Connection;
+use crate::history::upgraded;
 use crate::{Interruption, Result, Source, publication};
 
 /// A sender of ours that is ending lets go of its lock a moment before its slot.
@@ -75,8 +77,16 @@ pub(crate) async fn other_reader(sql: &mut Connection, source: &Source) -> Resul
 /// Whether a logical slot of our name may be dropped. Fails if one that may not is in the way.
 pub(crate) async fn is_ours(sql: &mut Connection, source: &Source, witness: Witness) -> Result<bool> {
     let name = &source.slot;
-    let query = format!("SELECT to_json(EXISTS (SELECT FROM pg_replication_slots WHERE {}))", is_named_in_sql(source));
-    let (exists, is_marked): (bool, bool) = (sql.ask(&query).await?, publication::vouches(sql, source).await?);
+    let slot = is_named_in_sql(source);
+    let query = format!("SELECT to_json(restart_lsn IS NULL) FROM pg_replication_slots WHERE {slot}");
+    let is_lost: Option<bool> = sql.ask(&query).await?;
+    let exists = is_lost.is_some();
+    let is_marked = match publication::is_any_made_here(sql, source).await? {
+        Some(false) if !source.is_given_publication() => {
+            is_lost != Some(false) || witness != Witness::Nobody || upgraded::is_untouched(sql, source, &slot).await?
+        }
+        is_made_here => is_made_here == Some(true),
+    };
     other_reader(sql, source).await?;
     let is_disputed = source.seen.has_other_reader.fetch_and(exists, Relaxed) && exists;
     let has_proof = is_marked || witness == Witness::Stream;

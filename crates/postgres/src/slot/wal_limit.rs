@@ -1,19 +1,15 @@
 //! A cap on the WAL that our slot holds on the source. A full disk there stops the application, while a lost slot
 //! costs only a fresh copy. Only a running decoder can enforce this; `max_slot_wal_keep_size` covers one that is down.
 
-use freshet_pgwal::event::Event;
-use freshet_pgwal::pages::Pages;
 use freshet_translate::lineage::Lineage;
-use freshet_translate::push_wal;
-use freshet_types::{DatabaseId, Lsn};
+use freshet_types::DatabaseId;
 use tracing::{error, warn};
 
 use super::ownership::{self, Witness};
 use super::traces::{self, Traces};
 use super::{Slot, slot_names};
 use crate::connection::{Connection, hosts, in_time, wal};
-use crate::history::landmark;
-use crate::walsender::Sender;
+use crate::history::{landmark, upgraded};
 use crate::{FrontEnd, Interruption, Result, Source, publication, slot};
 
 /// Ends a session whose slot holds too much, so that the slot can be dropped.
@@ -81,47 +77,17 @@ async fn was_carried(
     lineage: Option<&Lineage>,
 ) -> Result<bool> {
     if let Some(lineage) = lineage.filter(|_| source.is_given_publication() && !source.reads_wal()) {
-        // An upgrade keeps the oid, and the fates of transactions. Whoever reads a slot has some decoded.
-        let untouched = format!(
-            "SELECT to_json(restart_lsn) FROM pg_replication_slots JOIN pg_stat_replication_slots USING (slot_name)
-             WHERE {} AND datoid = {} AND total_txns = 0 AND NOT EXISTS (SELECT FROM pg_publication WHERE {})",
-            ownership::is_named_in_sql(source),
+        // An upgrade keeps the oid, and the fates of transactions.
+        let is_of_ours = format!(
+            "datoid = {} AND NOT EXISTS (SELECT FROM pg_publication WHERE {})",
             lineage.database,
             publication::is_ours_in_sql(source)
         );
-        let Some(held_from) = sql.ask::<Option<String>>(&untouched).await? else { return Ok(false) };
-        return Ok(landmark::look_for(sql, &lineage.landmark).await? == Some(true)
-            && in_time(is_before_any_commit(sql, source, held_from.parse()?)).await?);
+        let slot = format!("{} AND {is_of_ours}", ownership::is_named_in_sql(source));
+        return Ok(upgraded::is_untouched(sql, source, &slot).await?
+            && landmark::look_for(sql, &lineage.landmark).await? == Some(true));
     }
     let name: String = sql.ask("SELECT to_json(current_database())").await?;
     let systems = publication::last_servers(sql, source).await?;
     Ok(systems.into_iter().any(|system| slot::database_id(source, system, &name) == followed))
-}
-
-/// A crash resets the statistics, but not this. An upgrade begins the WAL anew, and makes its slots before anything commits.
-/// A decoder commits before it makes one. Where we cannot read the WAL, the statistics must do.
-async fn is_before_any_commit(sql: &mut Connection, source: &Source, place: Lsn) -> Result<bool> {
-    let format = match wal::format(sql).await {
-        Err(Interruption::Setup(_)) => return Ok(true),
-        format => format?,
-    };
-    let (first, mut replication) =
-        (Lsn(place.0 - place.0 % format.segment_bytes), Connection::for_replication(&source.server).await?);
-    let (mut pages, mut is_first) = (Pages::new(format.version, format.segment_bytes, first), true);
-    let timeline = wal::identify(&mut replication).await?.timeline;
-    let mut sender = Sender::physical(replication, "", timeline, first).await?;
-    while let Some(message) = sender.next_message().await? {
-        push_wal(&mut pages, message)?;
-        while let Some(record) = pages.next_record().transpose() {
-            // A file may begin with the rest of a record.
-            let Ok(record) = record else { return Ok(false) };
-            if std::mem::take(&mut is_first) && record.previous != Lsn::ZERO {
-                return Ok(false);
-            }
-            if record.start >= place || matches!(Event::of(&record), Ok(Some(Event::Commit(_)))) {
-                return Ok(record.start >= place);
-            }
-        }
-    }
-    Ok(false)
 }

@@ -8,7 +8,7 @@
 //!
 //! After an error the follower is lost, and must be given no further record.
 
-use freshet_pgwal::event::Tid;
+use freshet_pgwal::event::{Event, Tid};
 use freshet_pgwal::record::{File, Record};
 use freshet_pgwal::redo::{HeapChange, tuples_of};
 use freshet_pgwal::tuple::Tuple;
@@ -131,6 +131,9 @@ impl Follower {
         if record.start < self.redo_point {
             return Ok(());
         }
+        if self.transactions.may_lack_old_ones() {
+            self.watch_old_transactions(record)?;
+        }
         if let Some(file) = record.file() {
             let Some(contents) = self.files.contents(file) else { return Ok(()) };
             return self.read_catalog_record(record, file, contents, top()?);
@@ -145,6 +148,20 @@ impl Follower {
             map.files.into_iter().for_each(|(oid, number)| self.files.note_mapping(map.database, oid, number));
         }
         Ok(())
+    }
+
+    /// Joining does not wait for other databases' transactions. Of our catalogs they can change only the shared ones,
+    /// and their commit records say whether they have.
+    fn watch_old_transactions(&mut self, record: &Record) -> Result<()> {
+        match record.file().is_none().then(|| Event::of(record)) {
+            Some(Ok(Some(Event::Commit(it)))) => self.transactions.note_end(it.xid, it.may_have_changed_roles()),
+            Some(Ok(Some(Event::Abort(it)))) => self.transactions.note_end(it.xid, false),
+            _ => {}
+        }
+        match self.transactions.has_missed_a_change() {
+            true => Err(Interruption::Reconnect("an old transaction of another database has changed roles".into())),
+            false => Ok(()),
+        }
     }
 
     /// The move that the last record has written to `pg_class`, if it has.

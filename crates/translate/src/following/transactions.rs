@@ -19,7 +19,7 @@ const ENTRY_BYTES: usize = 64;
 /// The catalog's rows, as SQL has read them.
 pub struct CatalogReading {
     pub catalog: SystemCatalog,
-    /// Every transaction before the layout's `next_xid` has ended for it.
+    /// Every transaction before the layout's `next_xid` has ended for it, unless it is of another database.
     pub snapshot: SourceSnapshot,
     /// Every commit that the snapshot sees lies before this.
     pub until: Lsn,
@@ -43,6 +43,10 @@ pub(super) struct Transactions {
     /// For each subtransaction that has written, its top-level transaction.
     tops: FxHashMap<SourceXid, SourceXid>,
     meanings: Meanings,
+    /// Those of other databases that are older than the follower, and that the reading lacks.
+    unawaited: Vec<SourceXid>,
+    /// The transactions, older than the follower, whose commits have changed a catalog that all databases share.
+    old_changes_of_roles: Vec<SourceXid>,
     /// Counts writes, rollbacks and commits.
     version: u64,
 }
@@ -82,6 +86,8 @@ impl Transactions {
             open,
             tops,
             meanings,
+            unawaited: Vec::new(),
+            old_changes_of_roles: Vec::new(),
             version: 0,
         }
     }
@@ -96,6 +102,9 @@ impl Transactions {
     pub fn learn(&mut self, CatalogReading { catalog, snapshot, until, used_by_views }: CatalogReading) {
         self.expect_reading_after(&snapshot);
         self.open.retain(|&xid, _| !snapshot.has_ended(xid));
+        let running = snapshot.running.iter().map(|&xid| xid as SourceXid);
+        self.unawaited = running.filter(|&xid| self.is_in_reading(xid)).collect();
+        self.old_changes_of_roles.retain(|xid| self.unawaited.contains(xid));
         self.meanings.learn(used_by_views);
         self.catalog = catalog;
         let Stage::Unread { committed, .. } = std::mem::replace(&mut self.stage, Stage::Ahead { snapshot, until })
@@ -107,6 +116,27 @@ impl Transactions {
         }
     }
 
+    /// Whether [`Transactions::note_end`] must be called.
+    #[inline]
+    pub fn may_lack_old_ones(&self) -> bool {
+        !self.unawaited.is_empty() || matches!(self.stage, Stage::Unread { .. })
+    }
+
+    /// Takes a commit or an abort.
+    pub fn note_end(&mut self, xid: SourceXid, may_have_changed_roles: bool) {
+        let is_old = matches!(self.stage, Stage::Unread { first, .. } if precedes(xid, first));
+        if !may_have_changed_roles {
+            self.unawaited.retain(|&other| other != xid);
+        } else if is_old || self.unawaited.contains(&xid) {
+            self.old_changes_of_roles.push(xid);
+        }
+    }
+
+    /// Whether a commit has changed roles that neither the reading has, nor surely the WAL that we have seen.
+    pub fn has_missed_a_change(&self) -> bool {
+        self.old_changes_of_roles.iter().any(|xid| self.unawaited.contains(xid))
+    }
+
     /// The WAL has been read up to here.
     #[inline]
     pub fn pass(&mut self, lsn: Lsn) {
@@ -116,7 +146,7 @@ impl Transactions {
     }
 
     pub fn is_exact(&self) -> bool {
-        matches!(self.stage, Stage::Exact)
+        matches!(self.stage, Stage::Exact) && !self.has_missed_a_change()
     }
 
     /// Whether the reading has, or will have, all that this transaction does.

@@ -5,7 +5,7 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, WAL, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Tap, assert_mentions, freshet, sql, wait_for};
+use crate::harness::{Node, Shows, Tap, assert_mentions, expect_failure, freshet, sql, wait_for};
 
 /// Five megabytes in full pages. The rows from 9001 to 9050 have a TOASTed value.
 const PAPERS: &str = "
@@ -112,6 +112,13 @@ async fn a_row_with_a_long_value_that_changes_its_key_costs_one_snapshot_unless_
     }
     let undone = format!("BEGIN; SAVEPOINT s; {moved}; UPDATE papers SET title = ''; ROLLBACK TO s; {RETITLE}; COMMIT");
     assert!(!interrupt_with("", &WAL, &[&undone]).await.contains("will be copied"));
+}
+
+#[tokio::test]
+async fn no_change_of_a_key_has_a_whole_table_read_under_one_snapshot() {
+    let log = interrupt_with("", &PGOUTPUT, &[RETITLE, "UPDATE papers SET id = -id WHERE id = 9001"]).await;
+    let promise = async { assert!(!log.contains("changed its key"), "it takes one snapshot") };
+    expect_failure("busy-tables-copy-holds-one-long-snapshot", Shows::Saying("one snapshot"), promise).await;
 }
 
 #[tokio::test]

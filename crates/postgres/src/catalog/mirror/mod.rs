@@ -31,7 +31,8 @@ use self::sequences::SequenceWatch;
 use self::shards::Shards;
 pub(crate) use self::trouble::MirrorTrouble;
 use super::poller::Mailbox;
-use crate::connection::{Connection, in_time, wal};
+use crate::connection::{Connection, in_time};
+use crate::history::replay;
 use crate::{Interruption, Result, Source};
 
 /// A reading is followed by a rest this many times as long, and by the longer one unless replicas are waiting.
@@ -140,7 +141,8 @@ impl<'a> MirrorReader<'a> {
             }
             let (mirror, gaps) = self.shards.index(&self.pages.declared);
             trouble.note_reading(gaps);
-            let (took, ended, until) = (self.began.elapsed(), Instant::now(), wal::inserted(sql).await?);
+            let (took, ended) = (self.began.elapsed(), Instant::now());
+            let until = replay::beyond_all_shown(sql, self.source).await?;
             self.send_pages().await;
             debug!(?took, pages = mirror.pages().len(), mirror.has_gaps, "the catalog has been mirrored");
 

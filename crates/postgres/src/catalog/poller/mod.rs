@@ -44,8 +44,8 @@ use super::large_objects::LargeObjects;
 use super::overrides::OverrideWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, in_time, wal};
-use crate::history::landmark;
 use crate::history::timeline::TimelineWatch;
+use crate::history::{landmark, replay};
 use crate::walsender::standby_receipts::StandbyReceipts;
 use crate::{Interruption, Result, Source, catalog, publication};
 use chosen::ChosenTables;
@@ -421,6 +421,10 @@ impl<'a> CatalogPoller<'a> {
         }
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
         let timeline = self.timeline.through(flushed).await?;
+        let shown_until = match is_standby && sign.is_some() {
+            true => replay::beyond_all_shown(&mut self.sql, self.source).await?,
+            false => after,
+        };
         let mut change = None;
         let has_been_away = sign.is_some() && self.due_at.is_none_or(|due_at| due_at.elapsed() > AWAY_AFTER);
         let is_of_paths_alone = self.tables.undelivered.is_empty()
@@ -429,7 +433,7 @@ impl<'a> CatalogPoller<'a> {
             && !self.has_loosened
             && !has_been_away;
         if !is_of_paths_alone || !self.tables.undelivered_paths.is_empty() {
-            let until = wal::inserted(&mut self.sql).await?;
+            let until = replay::beyond_all_shown(&mut self.sql, self.source).await?;
             wal::push(&mut self.sql, 0).await?;
             // Nothing fails from here on, so the change is delivered.
             overrides.iter().for_each(|read| self.overrides.clone_from(read));
@@ -453,9 +457,12 @@ impl<'a> CatalogPoller<'a> {
         let stretch = Stretch {
             sign: sign.unwrap_or(Sign::Faint),
             since: self.moment.clone(),
-            until: change.as_ref().map_or(after, |change| change.until),
+            until: change.as_ref().map_or(shown_until, |change| change.until),
             seen: match is_standby {
-                true => Seen::OnStandby(flushed..=after, snapshot.next.wrapping_sub(1) as SourceXid),
+                true => Seen::OnStandby(
+                    flushed..=wal::latest_start_after(after),
+                    snapshot.next.wrapping_sub(1) as SourceXid,
+                ),
                 false => Seen::OnPrimary(snapshot.clone()),
             },
         };

@@ -166,7 +166,7 @@ impl<'a> TableCopies<'a> {
     /// Keeps the pieces that the stream has passed, and starts those that can start.
     pub async fn tend(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<()> {
         self.keep_pieces(translator);
-        self.has_news |= self.queue.tend(translator, sql).await?;
+        self.has_news |= self.queue.tend(translator, sql, &self.site.source).await?;
         if std::mem::take(&mut self.has_news) {
             self.start_pieces(translator).await;
             translator.log.try_to_finish_copy_of_all();

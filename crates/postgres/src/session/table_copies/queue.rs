@@ -12,9 +12,10 @@ use freshet_translate::{Catalog, Replicated, Sequencer, Translator};
 use freshet_types::{Lsn, TableId};
 use tokio::time::Instant;
 
-use crate::Result;
-use crate::connection::{Connection, wal};
+use crate::connection::Connection;
 use crate::copy::writers::Writers;
+use crate::history::replay;
+use crate::{Result, Source};
 
 /// Between two looks at the tables that wait. It grows with the time that they have waited.
 const PAUSE_MIN: Duration = Duration::from_millis(5);
@@ -82,7 +83,7 @@ impl Queue {
 
     /// Takes in the tables that have come to need a copy, and asks after the writers if it is time.
     /// Returns whether it has done either.
-    pub async fn tend(&mut self, translator: &mut Translator, sql: &mut Connection) -> Result<bool> {
+    pub async fn tend(&mut self, translator: &mut Translator, sql: &mut Connection, source: &Source) -> Result<bool> {
         let (has_news, Translator { log, tables, .. }) = (translator.tables.take_news(), &*translator);
         if !has_news && self.next_look.is_none_or(|due| Instant::now() < due) {
             return Ok(false);
@@ -95,7 +96,7 @@ impl Queue {
                 self.tables.insert(table.schema.oid, known.unwrap_or_else(|| Queued::new(Since::of(table), 0)));
             }
         }
-        self.ask(log.catalog(), sql).await?;
+        self.ask(log.catalog(), sql, source).await?;
         let queued_bytes = self.tables.values().map(|table| table.bytes).sum();
         self.most_bytes = if self.tables.is_empty() { 0 } else { self.most_bytes.max(queued_bytes) };
         self.not_before.retain(|_, due| *due > now);
@@ -111,7 +112,7 @@ impl Queue {
         self.tables.iter().filter(|(_, table)| !matches!(table.wait, Wait::Over(_)))
     }
 
-    async fn ask(&mut self, catalog: &Catalog, sql: &mut Connection) -> Result<()> {
+    async fn ask(&mut self, catalog: &Catalog, sql: &mut Connection, source: &Source) -> Result<()> {
         let mut asked = Vec::from_iter(self.waiting().map(|(&oid, table)| (table.asked_at, oid)));
         self.awaited = None;
         if asked.is_empty() {
@@ -120,7 +121,7 @@ impl Queue {
         asked.sort_unstable();
         asked.truncate(TABLES_ASKED_MAX);
         let mut found = Writers::of(sql, asked.iter().map(|&(_, oid)| oid)).await?;
-        let (inserted, now) = (wal::inserted(sql).await?, Instant::now());
+        let (inserted, now) = (replay::beyond_all_shown(sql, source).await?, Instant::now());
         for (_, oid) in asked {
             let table = self.tables.get_mut(&oid).expect("it was asked about");
             table.asked_at = Some(now);

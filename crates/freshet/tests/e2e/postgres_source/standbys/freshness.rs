@@ -151,8 +151,18 @@ async fn a_commit_does_not_wait_for_a_standby_to_receive_a_jobs_wal_through_a_th
 #[tokio::test]
 async fn a_replica_starts_while_one_of_two_standbys_is_down() {
     let (primary, mut followed) = servers(&[]).await;
-    let mut other = followed.standby().await;
-    let mut trio = follow(flags_for(&[&followed, &other], ON_A_STANDBY), primary).await;
+    let mut other = super::another(&mut followed, &primary).await;
+    // A decoder that cannot reach the primary needs its WAL to begin.
+    let writer = primary.connect().await;
+    let ticking = wait_for("the cluster to start", async || {
+        sql(&writer, "SELECT pg_log_standby_snapshot()").await;
+        sql(&writer, "INSERT INTO ticks DEFAULT VALUES").await;
+        None
+    });
+    let mut trio = tokio::select! {
+        trio = follow(flags_for(&[&followed, &other], ON_A_STANDBY), primary) => trio,
+        never = ticking => never,
+    };
     other.stop().await;
     // No more WAL comes, and so no proof of how far the primary is.
     trio.postgres.stop().await;

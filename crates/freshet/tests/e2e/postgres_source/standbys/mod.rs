@@ -3,6 +3,7 @@
 mod copies;
 mod freshness;
 mod slots;
+mod slow_commits;
 
 use freshet_net::status::Role;
 

@@ -81,12 +81,9 @@ async fn a_table_is_rewritten_beside_a_transaction_that_idles_in_another_databas
     let idle = super::super::promises::log_in(&trio.postgres, "freshet", "other").await;
     sql(&idle, "BEGIN; SELECT pg_current_xact_id()").await;
     trio.decoder.restart().await;
-    expect_failure("idle-transaction-makes-every-migration-cost-a-copy", Shows::Saying("polling to end"), async {
-        crate::harness::within(5, "polling to end", trio.wait_for_hand_overs(2)).await;
-        trio.run("ALTER TABLE tasks ALTER id TYPE bigint").await;
-        trio.assert_spared("tasks").await;
-    })
-    .await;
+    trio.wait_for_hand_overs(2).await;
+    trio.run("ALTER TABLE tasks ALTER id TYPE bigint").await;
+    trio.assert_spared("tasks").await;
 }
 
 /// Some minor versions let a checkpoint remove the WAL at the place where it has saved a slot. Here the test does.

@@ -1,0 +1,90 @@
+//! A standby shows a commit, then removes the files that it has dropped, and only then says that it has replayed it.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::super::Trio;
+use super::super::promises::allow_for;
+use super::{ON_A_STANDBY, flags_for, follow, servers};
+use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
+
+/// The decoder's user is not told what replay waits for.
+const SCHEMA: &str = "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_data;
+    GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO reader;
+    CREATE TABLE payments (cents int); ALTER TABLE payments REPLICA IDENTITY FULL; INSERT INTO payments VALUES (1);
+    ALTER PUBLICATION reports ADD TABLE payments";
+const SCRATCH_FILES: &str = "DO $$ BEGIN FOR n IN 1..1000 LOOP CREATE SEQUENCE s; DROP SEQUENCE s; END LOOP; END $$";
+
+async fn start() -> (Trio, Postgres) {
+    let (primary, standby) = servers(&[]).await;
+    sql(&primary.connect().await, SCHEMA).await;
+    standby.wait_until_streamed_from(&primary).await;
+    let mut flags = flags_for(&[&primary, &standby], ON_A_STANDBY);
+    flags[1] = flags[1].replace("freshet@", "reader@");
+    let trio = follow(flags, primary).await;
+    trio.assert_returns("payments").await;
+    (trio, standby)
+}
+
+/// A standby's replay, which goes on once this is dropped.
+struct Stopped(Pid);
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::CONT);
+    }
+}
+
+/// Commits the job, and stops replay as soon as that shows. On a busy machine the files may have gone by then.
+async fn commit_and_stop_replay(trio: &Trio, standby: &Postgres, job: &str) -> Stopped {
+    let watcher = standby.connect().await;
+    let process = sql(&watcher, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").await;
+    let process = Pid::from_raw(process[0].parse().unwrap()).unwrap();
+    let job = format!("{job}; INSERT INTO ticks DEFAULT VALUES; {SCRATCH_FILES}");
+    let stop = async {
+        // A pause between two looks would miss the moment.
+        while !rows_or_refusal(&watcher, "TABLE ticks").await.is_ok_and(|rows| !rows.is_empty()) {
+            assert!(!watcher.is_closed(), "the standby has gone");
+        }
+        kill_process(process, Signal::STOP).unwrap();
+        Stopped(process)
+    };
+    tokio::join!(trio.run(&job), stop).1
+}
+
+#[tokio::test]
+async fn a_commit_is_not_applied_on_top_of_the_copy_that_has_it() {
+    let (trio, standby) = start().await;
+    let job = "ALTER TABLE payments ALTER cents TYPE bigint; INSERT INTO payments VALUES (2)";
+    let stopped = commit_and_stop_replay(&trio, &standby, job).await;
+    allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
+    drop(stopped);
+    trio.assert_returns("payments").await;
+}
+
+#[tokio::test]
+async fn a_new_column_does_not_show_before_the_rows_of_its_commit() {
+    let (trio, standby) = start().await;
+    let job = "ALTER TABLE orders ADD paid bool DEFAULT false; UPDATE orders SET paid = true";
+    let (replica, stopped) = (trio.replica.connect().await, commit_and_stop_replay(&trio, &standby, job).await);
+    let half = wait_for("half of the commit", async || {
+        rows_or_refusal(&replica, "SELECT paid FROM orders").await.is_ok_and(|rows| rows == ["f"]).then_some(())
+    });
+    assert!(!allow_for(3, half).await, "the replica has shown half of the commit");
+    drop(stopped);
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn a_decoder_starts_while_replay_is_held_just_before_a_commit() {
+    let (mut trio, standby) = start().await;
+    let on_standby = standby.connect().await;
+    sql(&on_standby, "ALTER SYSTEM SET recovery_min_apply_delay = '1h'").await;
+    sql(&on_standby, "SELECT pg_reload_conf()").await;
+    let held = "SELECT pg_last_wal_replay_lsn() FROM pg_stat_activity WHERE wait_event = 'RecoveryApplyDelay'";
+    wait_for("replay to be held", async || {
+        trio.run("INSERT INTO ticks DEFAULT VALUES").await;
+        sql(&on_standby, held).await.pop()
+    })
+    .await;
+    trio.decoder.restart().await;
+}

@@ -1,0 +1,71 @@
+//! Changes of the source of which its stream says nothing.
+
+use super::promises::{PGOUTPUT, follow, wait_for_answer};
+use super::{ORDERS, Trio};
+use crate::harness::{Postgres, Shows, expect_failure, rows_or_refusal, sql};
+
+#[tokio::test]
+async fn with_pgoutput_a_row_that_pg_surgery_removes_is_gone() {
+    let postgres = Postgres::start_with_extension("pg_surgery", &["wal_level=logical"]).await;
+    let schema = format!("CREATE EXTENSION pg_surgery; {ORDERS} INSERT INTO orders VALUES (1)");
+    sql(&postgres.connect().await, &schema).await;
+    let trio = follow(postgres, &PGOUTPUT).await;
+    trio.assert_returns("orders").await;
+    trio.run("SELECT heap_force_kill('orders', ARRAY['(0,1)'::tid])").await;
+    let shows = Shows::Saying("the number of rows");
+    expect_failure("pgoutput-misses-changes-by-pg-surgery", shows, trio.assert_returns("orders")).await;
+}
+
+/// Runs `life` while the decoder is paused, and returns whether the replica ever answers `query` with a row.
+async fn ever_shows(trio: &Trio, life: &str, query: &str) -> bool {
+    let reader = trio.catch_up(&trio.replica).await;
+    trio.decoder.pause();
+    trio.run(life).await;
+    trio.decoder.resume();
+    let read = async { while rows_or_refusal(&reader, query).await.unwrap_or_default().is_empty() {} };
+    tokio::select! {
+        _ = trio.catch_up(&trio.replica) => false,
+        () = read => true,
+    }
+}
+
+/// A large transaction, before which a replica stops for a moment.
+const FILL: &str = "INSERT INTO orders SELECT g, repeat('x', 1900) FROM generate_series(1, 1000) g; DELETE FROM orders";
+
+#[tokio::test]
+async fn a_replica_does_not_deny_a_large_object_that_has_lived_between_two_readings() {
+    let trio = Trio::start_with(&format!("{ORDERS} CREATE TABLE documents (body oid PRIMARY KEY)"), &PGOUTPUT).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM pg_largeobject_metadata", "0").await;
+    let life = format!(
+        "BEGIN; INSERT INTO documents VALUES (lo_from_bytea(0, 'the only copy')); COMMIT;
+         BEGIN; SELECT lo_unlink(body) FROM documents; DELETE FROM documents; {FILL}; COMMIT"
+    );
+    let dangling = "SELECT 1 FROM documents WHERE NOT EXISTS (SELECT FROM pg_largeobject_metadata)";
+    expect_failure("dump-misses-a-short-lived-large-object", Shows::SometimesSaying("denies the object"), async {
+        for _ in 0..10 {
+            assert!(!ever_shows(&trio, &life, dangling).await, "the replica shows the row, and denies the object");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_comment_and_an_index_are_in_the_catalog_with_their_commit() {
+    let trio = Trio::start(ORDERS).await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM pg_indexes WHERE tablename = 'orders'", "1").await;
+    let query =
+        "SELECT obj_description('orders'::regclass, 'pg_class'), count(*) FROM pg_indexes WHERE tablename = 'orders'";
+    expect_failure(
+        "comments-and-indexes-reach-the-catalog-late",
+        Shows::SometimesSaying("the catalog is old"),
+        async {
+            for change in
+                ["COMMENT ON TABLE orders IS 'a'", "CREATE INDEX ON orders (note)", "COMMENT ON TABLE orders IS 'b'"]
+            {
+                trio.run(change).await;
+                assert_eq!(trio.read(query).await, trio.run(query).await, "the catalog is old");
+            }
+        },
+    )
+    .await;
+}
