@@ -139,8 +139,16 @@ impl Binder<'_> {
             // The arguments are bound first, as in PostgreSQL, since a parameter is typed by its first use.
             let feed = |binder: &mut Self| -> SqlResult<Feed> {
                 let filter = call.filter.as_ref().map(|filter| binder.condition(filter, "FILTER")).transpose()?;
+                let before = binder.calls;
                 let order = order.iter().map(|item| binder.expr(&item.expr).and_then(|value| binder.sort(value, item)));
-                Ok(Feed { distinct, filter, order: order.collect::<SqlResult<_>>()?, window })
+                let order = order.collect::<SqlResult<_>>()?;
+                // The others may do without their order, and so without a guard in it.
+                let lists = name == "string_agg" || COLLECTING.contains(&&*name);
+                refuse(
+                    binder.calls.guards > before.guards && !lists,
+                    "a function's call in this aggregate's ORDER BY",
+                )?;
+                Ok(Feed { distinct, filter, order, window })
             };
             let args = match &list.args[..] {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" && !distinct => {

@@ -4,6 +4,9 @@
 //! aggregate with a FILTER is fed, become such branches. A subquery leaves its branch when it is [unnested](super::unnest), and
 //! takes its [`Guards`] along. What cannot fail is left as it is, since that is faster.
 
+use std::collections::HashSet;
+
+use datafusion::common::Column;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::expr::Case;
 use datafusion::logical_expr::utils::split_conjunction_owned;
@@ -100,4 +103,25 @@ pub fn rows_can_fail(plan: &LogicalPlan) -> bool {
 pub fn fails_by_outer_row(subquery: &LogicalPlan) -> bool {
     let fails = |part: &Expr| Ok(matches!(part, Expr::ScalarFunction(_)) && part.contains_outer() && can_fail(part));
     count_nodes(subquery, |node| node.expressions().iter().any(|expr| matches!(expr.exists(fails), Ok(true)))) > 0
+}
+
+/// Whether any of these columns of `rows` is computed by something that can fail. A condition takes that in as it moves down.
+pub fn any_can_fail(columns: &HashSet<Column>, rows: &LogicalPlan) -> bool {
+    let places = Vec::from_iter(columns.iter().filter_map(|id| rows.schema().maybe_index_of_column(id)));
+    match rows {
+        _ if places.is_empty() => false,
+        LogicalPlan::Projection(projection) => {
+            let mut values = places.iter().map(|&place| &projection.expr[place]);
+            any_can_fail(&columns_of(values.clone()), &projection.input) || values.any(can_fail)
+        }
+        LogicalPlan::Union(union) => union.inputs.iter().any(|arm| {
+            any_can_fail(&places.iter().map(|&place| arm.schema().qualified_field(place).into()).collect(), arm)
+        }),
+        _ => rows.inputs().into_iter().any(|input| any_can_fail(columns, input)),
+    }
+}
+
+/// The columns that any of `values` names.
+pub fn columns_of<'e>(values: impl IntoIterator<Item = &'e Expr>) -> HashSet<Column> {
+    values.into_iter().flat_map(Expr::column_refs).cloned().collect()
 }

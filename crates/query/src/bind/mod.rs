@@ -64,7 +64,7 @@ use sqlparser::ast;
 use self::effects::CallCounts;
 pub use self::failures::{carry_failures, may_fail_late};
 use self::guards::Copying;
-pub use self::guards::can_fail;
+pub use self::guards::{any_can_fail, can_fail, columns_of};
 use self::kept::Kept;
 use self::limits::Conditions;
 use self::query::CommonTable;
@@ -119,6 +119,8 @@ struct Binder<'a> {
     /// Whether the query that is being bound stands in FROM or WITH, so that its outputs may go unread.
     is_table: bool,
     calls: CallCounts,
+    /// Whether the SELECT that was finished last has an aggregate, a window or a set-returning function.
+    outputs_make_rows: bool,
     /// Whether a row of NULLs may stand for no row.
     has_outer_join: bool,
     /// Whether some table is read under row security.
@@ -197,6 +199,7 @@ impl<'a> Binder<'a> {
             unread_outputs: None,
             is_table: false,
             calls: CallCounts::default(),
+            outputs_make_rows: false,
             has_outer_join,
             has_policy: false,
             uses_others_rights: Cell::new(false),
@@ -242,6 +245,9 @@ impl<'a> Binder<'a> {
     fn report(&mut self, statement: &ast::Statement) -> SqlResult<Report> {
         let (query, explain) = Explain::of(statement)?;
         let relation = self.query(query)?;
+        if self.context.frame.tries_first_row {
+            effects::check_fails_in_turn(&relation.plan)?;
+        }
         let reads_hidden = self.has_policy || self.uses_others_rights.get() || self.unlisted_tables > 0;
         if let Some(options) = explain {
             let plan = match reads_hidden {

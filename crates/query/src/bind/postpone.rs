@@ -19,6 +19,7 @@ use super::relation::{build, filtered};
 use super::scope::columns_used;
 use super::shared::{ROWS_MAX, count_nodes, is_volatile, reads_work_table};
 use crate::error::{Explained, external};
+use crate::functions::fence::is_computed_here;
 
 /// Each subquery above a join has a copy of that.
 const COPIED_TABLES_MAX: usize = 48;
@@ -78,7 +79,7 @@ impl Binder<'_> {
 
 fn moved_above(node: &LogicalPlan, binder: &mut Binder<'_>) -> SqlResult<Option<LogicalPlan>> {
     match node {
-        LogicalPlan::Filter(filter) => {
+        LogicalPlan::Filter(filter) if !is_computed_here(node) => {
             let Some(parts) = movable(&filter.input)? else { return Ok(None) };
             let conditions = split_conjunction_owned(filter.predicate.clone()).into_iter();
             let (above, below) = conditions.partition(|it| parts.is_needed_by(it) || it.is_volatile());

@@ -16,6 +16,7 @@ use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
 use super::domain::is_correlated;
 use super::effects::{check_acts_for_all, cut, hold, may_guard};
+use super::failures::has_effects;
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
 use super::relation::{Attribute, Relation, Typed, build};
@@ -24,7 +25,9 @@ use super::set::{common_collation, keeps_columns};
 use super::shared::{ROWS_MAX, is_volatile, share};
 use super::{Binder, identifier, refuse, window};
 use crate::columns::data_type;
+use crate::error::Explained;
 use crate::functions::comparable::sorts_as_stored;
+use crate::functions::fence::computed_here;
 use crate::functions::whole_row::{column_of, whole_row};
 
 /// A WITH query. Each use has a copy of its plan.
@@ -32,6 +35,8 @@ pub struct CommonTable {
     name: String,
     relation: Relation,
     uses: usize,
+    /// Whether it has a call that may guard, which each use must count again.
+    has_guard: bool,
 }
 
 impl Binder<'_> {
@@ -58,7 +63,7 @@ impl Binder<'_> {
         };
         refuse(offsets_a_limit(query), "OFFSET after a LIMIT in parentheses")?;
         self.count_relations(1)?;
-        let outer_tables = self.common_tables.len();
+        let (outer_tables, before) = (self.common_tables.len(), self.calls);
         if let Some(with) = with {
             self.as_tables(true, |binder| binder.with(with, query))?;
         }
@@ -74,7 +79,8 @@ impl Binder<'_> {
         if !self.scopes.is_empty() {
             super::limits::check_copies(&relation.plan)?;
         }
-        self.limit(relation, limit_clause.as_ref(), fetch.as_ref(), order.len())
+        let may_guard = self.calls.guards > before.guards;
+        self.limit(relation, limit_clause.as_ref(), fetch.as_ref(), order.len(), may_guard)
     }
 
     pub fn body(&mut self, body: &SetExpr) -> SqlResult<Relation> {
@@ -139,7 +145,12 @@ impl Binder<'_> {
             let relation = hold(relation, 0..held)?;
             // No condition moves into a recursion anyway.
             let relation = if is_materialized && !is_recursive { relation.fenced()? } else { relation };
-            self.common_tables.push(CommonTable { name, relation, uses: 0 });
+            self.common_tables.push(CommonTable {
+                name,
+                relation,
+                uses: 0,
+                has_guard: self.calls.guards > before.guards,
+            });
         }
         Ok(())
     }
@@ -179,7 +190,7 @@ impl Binder<'_> {
         }
         let relation = relation.collated(start.attributes.iter().map(|column| column.collation.weakened()));
         let relation = relation.declared(start.attributes.iter().map(|column| column.declared));
-        self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0 });
+        self.common_tables.push(CommonTable { name: name.clone(), relation, uses: 0, has_guard: false });
         let step = self.body(right)?;
         match self.common_tables.pop().map_or(0, |table| table.uses) {
             0 => return Ok(None),
@@ -226,6 +237,7 @@ impl Binder<'_> {
     pub fn common_table(&mut self, name: &str) -> SqlResult<Option<Relation>> {
         let Some(table) = self.common_tables.iter_mut().rfind(|table| table.name == name) else { return Ok(None) };
         table.uses += 1;
+        self.calls.guards += usize::from(table.has_guard);
         let relation = table.relation.clone();
         self.count_copy(&relation.plan)?;
         self.renumber(relation).map(Some)
@@ -258,6 +270,7 @@ impl Binder<'_> {
         clause: Option<&LimitClause>,
         fetch: Option<&ast::Fetch>,
         sort_keys: usize,
+        may_guard: bool,
     ) -> SqlResult<Relation> {
         let (limit, offset) = match clause {
             None => (None, None),
@@ -285,7 +298,23 @@ impl Binder<'_> {
         // Once its own subqueries are joins, a correlated query may be shared, and can then gain no column.
         let uses_outer_rows = is_correlated(&relation.plan) || !outer_columns_within(&relation.plan).is_empty();
         let rows = if uses_outer_rows { self.in_own_order(relation.plan)? } else { relation.plan };
-        Ok(Relation { plan: cut(rows, skip.unwrap_or(0), take)?, ..relation })
+        let plan = match skip {
+            Some(skip @ 1..) if may_guard && !has_effects(&rows) => self.skip_computed(rows, skip, take)?,
+            _ => cut(rows, skip.unwrap_or(0), take)?,
+        };
+        Ok(Relation { plan, ..relation })
+    }
+
+    /// Applies OFFSET and LIMIT, and has the outputs computed for the rows that are skipped too.
+    fn skip_computed(&mut self, rows: LogicalPlan, skip: usize, take: Option<usize>) -> SqlResult<LogicalPlan> {
+        let shown = rows.schema().columns().into_iter().map(Expr::Column);
+        let reached = if let Some(take) = take { cut(rows, 0, Some(skip + take))? } else { rows };
+        let (reached, order) = self.with_sort_keys(reached)?;
+        let mut computed = computed_here(reached).explained()?;
+        if !order.is_empty() {
+            computed = build(computed, |plan| plan.sort(order))?;
+        }
+        build(computed, |plan| plan.limit(skip, take)?.project(shown))
     }
 
     /// The first rows, and those that its ORDER BY cannot tell from the last of them.

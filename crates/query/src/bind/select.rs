@@ -12,7 +12,8 @@ use freshet_types::{SqlError, SqlResult, Type};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::drawn::with_drawn;
-use super::effects::{acts, hold};
+use super::effects::{acts, hold, hold_keys};
+use super::guards::any_can_fail;
 use super::keys::GroupKeys;
 use super::lateral_guards::guard_laterals;
 use super::order::{bad_reference, named_output};
@@ -55,6 +56,7 @@ impl Binder<'_> {
             return Err(syntax_error("SELECT * with no tables specified is not valid"));
         }
         self.count_relations(select.named_window.len())?;
+        let before = self.calls;
         let Relation { plan, attributes } = self.as_tables(true, |binder| binder.from(&select.from))?;
         let (mut plan, mut input_order) = self.with_sort_keys(plan)?;
         if input_order.is_empty() && shows_order(select, &plan, has_subquery) {
@@ -114,7 +116,9 @@ impl Binder<'_> {
             let keeps_order =
                 !matches!(select.distinct, Some(Distinct::Distinct)) && !windows.iter().any(|(_, call)| reorders(call));
             let has_windows = !windows.is_empty();
-            plan = with_windows(with_drawn(plan, drawn)?, windows, &input_order)?;
+            binder.outputs_make_rows = aggregates || has_windows || !sets.is_empty();
+            plan = hold_keys(with_drawn(plan, drawn)?, windows.iter().map(|(_, call)| call))?;
+            plan = with_windows(plan, windows, &input_order)?;
             // A window keeps conditions out even if nothing reads it, and DataFusion then drops it.
             if has_windows {
                 plan = fenced(plan).explained()?;
@@ -131,7 +135,13 @@ impl Binder<'_> {
             outputs
                 .values
                 .extend(ties.iter().map(|tie| ("sort".to_owned(), Typed::new(tie.expr.clone(), Type::Bytea))));
-            let mut relation = hold(binder.project(plan, outputs.values)?, outputs.held)?;
+            let relation = binder.project(plan, outputs.values)?;
+            if binder.calls.guards > before.guards {
+                let may_fail =
+                    |&key: &usize| any_can_fail(&[relation.attributes[key].id.clone()].into(), &relation.plan);
+                outputs.held.extend(sorted.iter().copied().filter(may_fail));
+            }
+            let mut relation = hold(relation, outputs.held)?;
             let sorts =
                 sorted.iter().zip(order).map(|(&index, item)| binder.sort(relation.attributes[index].typed(), item));
             let mut sorts = sorts.collect::<SqlResult<Vec<_>>>()?;

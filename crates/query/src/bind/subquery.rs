@@ -3,14 +3,18 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Expr, Operator, Subquery, exists, scalar_subquery};
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Subquery, exists, scalar_subquery};
 use freshet_sql::error::syntax_error;
+use freshet_sql::plan::simplified_exists;
 use freshet_sql::scalar::{Purpose, row_fields};
 use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, BinaryOperator};
 
+use super::domain::is_correlated;
+use super::effects::{cut, hold};
 use super::relation::{Attribute, Typed, build};
+use super::scope::outer_columns_within;
 use super::{Binder, refuse};
 
 impl Binder<'_> {
@@ -28,10 +32,7 @@ impl Binder<'_> {
             ast::Expr::InSubquery { expr, subquery, negated } if let Some(row) = row_fields(expr) => {
                 (self.row_in_query(&row, subquery)?, *negated)
             }
-            ast::Expr::Exists { subquery, negated } => {
-                self.note_tested(subquery);
-                (exists(Arc::new(self.query(subquery)?.plan)), *negated)
-            }
+            ast::Expr::Exists { subquery, negated } => (exists(Arc::new(self.tested_rows(subquery)?)), *negated),
             ast::Expr::InSubquery { expr, subquery, negated } => (self.any(expr, Operator::Eq, subquery)?, *negated),
             ast::Expr::AnyOp { left, compare_op, right, .. } if let ast::Expr::Subquery(query) = &**right => {
                 (self.any(left, comparison(compare_op)?.0, query)?, false)
@@ -42,6 +43,26 @@ impl Binder<'_> {
             _ => return Ok(None),
         };
         Ok(Some(Typed::new(if negated { Expr::Not(Box::new(test)) } else { test }, Type::Bool)))
+    }
+
+    /// The subquery of an EXISTS. If it has a call that may guard, it computes just what PostgreSQL would.
+    fn tested_rows(&mut self, query: &ast::Query) -> SqlResult<LogicalPlan> {
+        self.note_tested(query);
+        let has_keys = query.order_by.is_some() || self.unread_outputs.is_none();
+        let (before, mut rows) = (self.calls, self.query(query)?);
+        if self.calls.guards == before.guards {
+            return Ok(rows.plan);
+        }
+        match simplified_exists(query).filter(|_| !self.outputs_make_rows) {
+            Some(simple) if has_keys => rows = self.query(&simple)?,
+            Some(_) => {}
+            None => {
+                let columns = 0..rows.attributes.len();
+                return cut(hold(rows, columns)?.plan, 0, Some(1));
+            }
+        }
+        let uses_outer_rows = is_correlated(&rows.plan) || !outer_columns_within(&rows.plan).is_empty();
+        if uses_outer_rows { Ok(rows.plan) } else { cut(rows.plan, 0, Some(1)) }
     }
 
     fn scalar_subquery(&mut self, query: &ast::Query) -> SqlResult<Typed> {

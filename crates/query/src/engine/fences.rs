@@ -1,4 +1,5 @@
 //! Moves conditions past a [fence](crate::functions::fence), if they cannot fail however far down they go.
+//! A limit passes one too.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -6,11 +7,12 @@ use std::sync::Arc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+use datafusion::logical_expr::{Expr, FetchType, Filter, Limit, LogicalPlan, SkipType};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::barrier::{behind_barrier, beneath_barrier, is_leakproof};
-use crate::bind::can_fail;
-use crate::functions::fence::{held_by, holding, is_fence};
+use crate::bind::{ROWS_MAX, any_can_fail, can_fail, columns_of};
+use crate::functions::fence::{held_by, holding, is_fence, limited_beneath_holds};
 
 /// Whether `plan` is a fence, or a run of filters that ends in one.
 pub fn ends_in_fence(plan: &LogicalPlan) -> bool {
@@ -65,27 +67,32 @@ fn any_is_computed(columns: &HashSet<Column>, rows: &LogicalPlan) -> bool {
     !values.iter().all(is_leakproof) || any_is_computed(&columns_of(&values), &projection.input)
 }
 
-/// Whether any of these columns of `rows` is computed by something that can fail. A condition takes that in as it moves down.
-fn any_can_fail(columns: &HashSet<Column>, rows: &LogicalPlan) -> bool {
-    let places = Vec::from_iter(columns.iter().filter_map(|id| rows.schema().maybe_index_of_column(id)));
-    match rows {
-        _ if places.is_empty() => false,
-        LogicalPlan::Projection(projection) => {
-            let mut values = places.iter().map(|&place| &projection.expr[place]);
-            any_can_fail(&columns_of(values.clone()), &projection.input) || values.any(can_fail)
-        }
-        LogicalPlan::Union(union) => union.inputs.iter().any(|arm| {
-            any_can_fail(&places.iter().map(|&place| arm.schema().qualified_field(place).into()).collect(), arm)
-        }),
-        _ => rows.inputs().into_iter().any(|input| any_can_fail(columns, input)),
-    }
-}
-
-fn columns_of<'e>(values: impl IntoIterator<Item = &'e Expr>) -> HashSet<Column> {
-    values.into_iter().flat_map(Expr::column_refs).cloned().collect()
-}
-
 fn filtered(rows: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
     let Some(condition) = conjunction(conditions) else { return Ok(rows) };
     Filter::try_new(condition, Arc::new(rows)).map(LogicalPlan::Filter)
+}
+
+/// Copies a limit beneath the holds that it stands on, once the conditions between them have moved down.
+#[derive(Debug)]
+pub struct LimitHolds;
+
+impl OptimizerRule for LimitHolds {
+    fn name(&self) -> &str {
+        "limit_holds"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if let LogicalPlan::Limit(limit) = &plan
+            && let SkipType::Literal(skip) = limit.get_skip_type()?
+            && let FetchType::Literal(Some(take @ ..ROWS_MAX)) = limit.get_fetch_type()?
+            && let Some(input) = limited_beneath_holds(&limit.input, skip + take)?
+        {
+            return Ok(Transformed::yes(LogicalPlan::Limit(Limit { input: input.into(), ..limit.clone() })));
+        }
+        Ok(Transformed::no(plan))
+    }
 }

@@ -15,6 +15,7 @@ use datafusion::optimizer::optimize_projections::OptimizeProjections;
 use datafusion::optimizer::{Optimizer, OptimizerConfig, OptimizerContext, OptimizerRule};
 
 use super::copied_conditions::MoveConditions;
+use super::fences::LimitHolds;
 use super::first_rows::count_first_rows;
 use super::semi_joins::reduce_semi_joins;
 use crate::dependencies::{Rule, without_dependencies};
@@ -36,6 +37,7 @@ const IDLE_RULES: [&str; 7] = [
 pub fn first_rules() -> Vec<Rule> {
     let mut rules = Optimizer::new().rules;
     rules.retain(|rule| rule.name() != "common_sub_expression_eliminate" && !IDLE_RULES.contains(&rule.name()));
+    rules.push(Arc::new(LimitHolds));
     let own: Rule = Arc::new(MoveConditions::default());
     stoppable(rules.into_iter().map(|rule| if rule.name() == own.name() { own.clone() } else { rule }).collect())
 }

@@ -14,13 +14,15 @@
 //! A *hold* is a fence that reads some columns, so that they are computed although nothing else reads them. It stays in the plan,
 //! and lets any condition on other columns pass.
 
+use std::iter::successors;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Filter, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
+    ColumnarValue, Expr, Filter, LogicalPlan, LogicalPlanBuilder, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, Volatility, lit,
 };
 
 /// Puts a fence above `rows`.
@@ -32,6 +34,29 @@ pub fn fenced(rows: LogicalPlan) -> Result<LogicalPlan> {
 pub fn holding(rows: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
     let fence = ScalarUDF::from(Fence(Signature::variadic_any(Volatility::Immutable)));
     Filter::try_new(fence.call([vec![lit(true)], columns].concat()), Arc::new(rows)).map(LogicalPlan::Filter)
+}
+
+/// Puts a hold on no column above `rows`. The columns that are read above it are then computed for all those rows.
+pub fn computed_here(rows: LogicalPlan) -> Result<LogicalPlan> {
+    holding(rows, vec![lit(true)])
+}
+
+/// Whether the top node of `plan` is from [`computed_here`].
+pub fn is_computed_here(plan: &LogicalPlan) -> bool {
+    matches!(held_by(plan), Some([Expr::Literal(..)]))
+}
+
+/// The first `count` of `rows`, with their held columns computed for no others. `None` unless that spares some.
+pub fn limited_beneath_holds(rows: &LogicalPlan, count: usize) -> Result<Option<LogicalPlan>> {
+    let keeps_every_row = |node: &LogicalPlan| matches!(node, LogicalPlan::Projection(_)) || is_fence(node);
+    let mut steps = Vec::from_iter(successors(Some(rows), |node| keeps_every_row(node).then(|| node.inputs()[0])));
+    let source = steps.pop().expect("it has at least `rows`");
+    let is_hold = |node: &&LogicalPlan| is_fence(node) && !is_bare_fence(node);
+    if !steps.iter().any(is_hold) || source.max_rows().is_some_and(|most| most <= count) {
+        return Ok(None);
+    }
+    let limited = LogicalPlanBuilder::from(source.clone()).limit(0, Some(count))?.build()?;
+    steps.into_iter().try_rfold(limited, |input, node| node.with_new_exprs(node.expressions(), vec![input])).map(Some)
 }
 
 /// The columns that the top node of `plan` holds, if it is a fence.

@@ -113,6 +113,11 @@ impl Operation {
         }
     }
 
+    /// Whether it calls one of the source's functions.
+    pub fn is_routine(&self) -> bool {
+        matches!(self.node, scalar::Expr::Routine(..))
+    }
+
     pub fn is_coalesce(&self) -> bool {
         matches!(self.node, scalar::Expr::Coalesce(_))
     }
@@ -242,7 +247,7 @@ pub fn may_be_tried(value: &Arc<dyn PhysicalExpr>) -> bool {
     let is_routine = |node: &Arc<dyn PhysicalExpr>| {
         let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() else { return false };
         let operation = call.fun().inner().downcast_ref::<Operation>();
-        call.name() == PER_ROW || operation.is_some_and(|operation| matches!(operation.node, scalar::Expr::Routine(..)))
+        call.name() == PER_ROW || operation.is_some_and(Operation::is_routine)
     };
     matches!(value.exists(|node| Ok(node.is_volatile_node() || is_routine(node))), Ok(false))
 }

@@ -25,6 +25,7 @@ mod conflict;
 mod cursor;
 mod ddl;
 mod execution;
+mod exists;
 mod explain;
 mod filter;
 mod helpers;
@@ -58,6 +59,7 @@ pub(crate) mod walk;
 use std::fmt;
 use std::sync::Arc;
 
+pub use self::exists::simplified_exists;
 pub use ddl::relations::{each_named_in as each_relation_named_in, named_in as relations_named_in};
 use freshet_types::database::{Transaction, View};
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Value};

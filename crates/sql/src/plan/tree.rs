@@ -72,6 +72,8 @@ pub struct Query {
     /// The places of the outputs that are computed even if nothing reads them.
     pub held_outputs: Vec<usize>,
     pub order: Vec<SortKey>,
+    /// Whether the keys of `order` are computed even if the rows come in that order anyway.
+    pub holds_order: bool,
     /// The keys of DISTINCT or DISTINCT ON, in the form in which they are compared. Of the rows
     /// that share them, the first in `order` is kept.
     pub distinct: Option<Vec<Expr>>,

@@ -130,6 +130,12 @@ impl RoutineUse {
     pub fn must_run(&self) -> bool {
         self.chosen.volatility == 'v'
     }
+
+    /// Whether the call may fail for one session and not for another, and so guard its query. It is
+    /// then made wherever PostgreSQL computes a value that it does not need, as for rows that OFFSET skips.
+    pub fn may_guard(&self) -> bool {
+        self.chosen.volatility != 'i'
+    }
 }
 
 /// Whether the text of `routine` names a built-in function that has at least this volatility.

@@ -31,6 +31,8 @@ pub struct Fragment {
     origin: Origin,
     /// Whether the query's LIMIT is from [`Fragment::stop_after`].
     is_stopped: bool,
+    /// Whether it is from [`Fragment::first_row`].
+    is_first_row: bool,
     plans: RwLock<Vec<Arc<NestedPlan>>>,
 }
 
@@ -48,6 +50,7 @@ impl Fragment {
             statement: ast::Statement::Query(Box::new(query)),
             origin,
             is_stopped: false,
+            is_first_row: false,
             plans: RwLock::default(),
         }
     }
@@ -68,7 +71,7 @@ impl Fragment {
         let ast::Statement::Query(query) = &self.statement else { return None };
         let mut query = ast::Query::clone(query);
         query.limit_clause.take_if(|it| matches!(it, ast::LimitClause::LimitOffset { offset: None, .. }));
-        let mut first = Fragment::new(query, self.origin.clone());
+        let mut first = Fragment { is_first_row: true, ..Fragment::new(query, self.origin.clone()) };
         first.stop_after(1);
         first.is_stopped.then_some(first)
     }
@@ -166,6 +169,9 @@ impl Fragment {
         let mut context = Cow::Borrowed(outer);
         if self.origin.within().is_some() {
             context.to_mut().frame.origin = self.origin.clone();
+        }
+        if self.is_first_row {
+            context.to_mut().frame.tries_first_row = true;
         }
         if types.iter().any(has_own_facts) {
             context.to_mut().frame.parameter_facts = Some(types.iter().map(|it| it.facts.clone()).collect());

@@ -35,6 +35,8 @@ pub struct Frame {
     pub(super) is_altered: bool,
     /// That of the statement that is being bound or run.
     pub origin: Origin,
+    /// Whether the present statement is run only to learn if its first row fails.
+    pub tries_first_row: bool,
     /// Those of the outermost call.
     pub(super) programs: Option<Arc<Programs>>,
     /// That of the innermost call's arguments, which its text variables have unless they have their own.
@@ -126,6 +128,7 @@ impl Frame {
             self.index_steps_left = Some(Arc::new(INDEX_STEPS_MAX.into()));
         }
         (self.depth, self.origin, self.parameter_facts) = (self.depth + 1, Origin::Written, None);
+        self.tries_first_row = false;
     }
 
     /// Whether this is within a call that makes an index's entry.

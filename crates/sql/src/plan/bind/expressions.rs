@@ -11,9 +11,9 @@ use sqlparser::ast::{self, SelectItem};
 
 use super::{Block, QueryBinder};
 use crate::plan::reads::{Meaning, TableRead};
-use crate::plan::refuse;
 use crate::plan::tree::{Condition, Slot, Subquery, Usage};
 use crate::plan::walk::{conjuncts, each_part, renumber_sets};
+use crate::plan::{refuse, simplified_exists};
 use crate::routines::{Caller, RoutineUse};
 use crate::scalar::{Binder, Expr, Purpose, SetSource, Typed, comparison_type};
 
@@ -151,7 +151,10 @@ impl<'a> QueryBinder<'a> {
             }
             Subquery(query) => self.deeper(depth, |binder| binder.scalar_subquery(query)).map(Some),
             Exists { subquery, negated } => self.deeper(depth, |binder| {
-                let block = binder.settled_query(subquery)?;
+                let (reads, block) = (binder.reads.len(), binder.settled_query(subquery)?);
+                let may_guard = binder.calls_since(reads).any(RoutineUse::may_guard);
+                refuse(&[(may_guard && simplified_exists(subquery).is_none(), "a call in this EXISTS here")])?;
+                refuse(&[(may_guard && block.query.gathers(), "a call beside groups in an EXISTS here")])?;
                 Ok(Some(truth(binder.add_subquery(block, Usage::Exists), *negated)))
             }),
             InSubquery { expr, subquery, negated } => {

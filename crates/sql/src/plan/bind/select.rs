@@ -13,8 +13,8 @@ use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
 use crate::plan::source::{is_named, plain_call};
-use crate::plan::tree::{Joined, NODES_MAX, Query, Source};
-use crate::plan::walk::is_same;
+use crate::plan::tree::{Joined, NODES_MAX, Query, Slot, Source};
+use crate::plan::walk::{each_part, is_same};
 use crate::routines::RoutineUse;
 use crate::scalar::{Expr, Purpose, Typed, alias_name, output_name};
 use crate::statement::check_width;
@@ -24,6 +24,7 @@ impl QueryBinder<'_> {
     /// type of a parameter that is used twice.
     pub(super) fn select(&mut self, clauses: &Clauses<'_>) -> SqlResult<Block> {
         self.levels.push(Level::default());
+        let reads = self.reads.len();
         self.tables(clauses.from)?;
         let unnested = self.unnested_item(clauses)?;
         let has_set = unnested.is_some();
@@ -33,6 +34,7 @@ impl QueryBinder<'_> {
         let conditions = self.conditions(clauses.filter)?;
         let having = self.with_aggregates(|binder| binder.conditions(clauses.having))?;
         let sorted = self.outputs_or_exprs(clauses.order.iter().map(|key| &key.expr), &items)?;
+        let may_guard = self.calls_since(reads).any(RoutineUse::may_guard);
         let distinct_on = self.outputs_or_exprs(clauses.distinct_on.iter(), &items)?;
         let shown = items.iter().map(|item| &item.value).chain(&sorted).chain(&distinct_on);
         let shown: Vec<_> = shown.map(|value| &value.expr).collect();
@@ -48,7 +50,9 @@ impl QueryBinder<'_> {
             (has_set && (grouping.is_some() || !windows.is_empty()), "unnest after groups or windows here"),
         ])?;
         filter.extend(conditions);
-        let query = Query { tables, filter, grouping, windows, held_outputs, distinct, ..Query::default() };
+        let holds_order = may_guard && sorted.iter().any(|key| has_guard(&key.expr, &tables, &self.slots));
+        let query =
+            Query { tables, filter, grouping, windows, held_outputs, holds_order, distinct, ..Query::default() };
         let block = Block { query: self.ordered_and_cut(query, clauses, sorted)?, items };
         // DISTINCT has compared each literal as text.
         if clauses.is_distinct { self.settle(block) } else { Ok(block) }
@@ -64,6 +68,8 @@ impl QueryBinder<'_> {
         let keys = clauses.order.iter().zip(sorted);
         let order = self.convert(|scalar| keys.map(|(key, value)| SortKey::new(key, value, scalar)).collect())?;
         let (offset, limit) = (self.row_count(clauses.offset, "OFFSET")?, self.row_count(clauses.limit, "LIMIT")?);
+        // Even if it has been inlined, a call is made for the rows that are skipped.
+        self.runs_routines |= offset.is_some() && self.calls_since(0).any(RoutineUse::may_guard);
         Ok(Query { order, offset, limit, ..query })
     }
 
@@ -156,4 +162,22 @@ impl QueryBinder<'_> {
         self.is_volatile |= count.as_ref().is_some_and(|count| !count.is_fixed());
         Ok(count)
     }
+}
+
+/// Whether `key` has a subquery or a call that may guard, be it within a column of a subquery among `tables`.
+fn has_guard(key: &Expr, tables: &[Joined], slots: &[Slot]) -> bool {
+    let column_has_guard = |slot: usize| {
+        let Some(table) = tables.iter().find(|table| table.slots.contains(&slot)) else {
+            return matches!(slots[slot], Slot::Subquery(_));
+        };
+        let output_has_guard = |arm: &Query| has_guard(&arm.outputs[slot - table.slots.start], &arm.tables, slots);
+        matches!(&table.source, Source::Queries { arms, .. } if arms.iter().any(output_has_guard))
+    };
+    let mut found = false;
+    each_part(key, &mut |part| match part {
+        Expr::Routine(call, _) => found |= call.routine.volatility != 'i',
+        &Expr::Column(slot) => found = found || column_has_guard(slot),
+        _ => {}
+    });
+    found
 }

@@ -2,7 +2,7 @@
 //!
 //! The rules are no looser than those of PostgreSQL's `qual_is_pushdown_safe`:
 //!
-//! - Nothing moves past LIMIT or OFFSET, or into a materialized WITH query.
+//! - Nothing moves past LIMIT or OFFSET, past a sort key that may guard, or into a materialized WITH query.
 //! - Past GROUP BY, PARTITION BY or DISTINCT moves only a plain comparison of a key. It keeps or drops
 //!   each group whole, as it cannot tell `1.0` from `1.00`.
 //! - Into a security barrier moves only a plain comparison, which cannot fail for a hidden row.
@@ -23,6 +23,7 @@ pub fn moved_into(arm: &Query, admits: Admits, slots: &Range<usize>, condition: 
     let has_all = |keys: &Vec<Expr>| read.iter().all(|&it| keys.iter().any(|key| is_same(key, &arm.outputs[it])));
     let may_move = admits != Admits::Nothing
         && !arm.is_cut()
+        && !arm.holds_order
         && !read.is_empty()
         && (!must_be_plain || only_compares(condition, slots))
         && key_lists.all(has_all);

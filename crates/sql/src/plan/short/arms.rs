@@ -73,6 +73,7 @@ impl Planner<'_> {
             && arm.distinct.as_ref().is_none_or(are_groups_alike)
             && parent.is_limited
             && arm.order.is_empty()
+            && (arm.held_outputs.is_empty() || parent.query.order.is_empty())
             && !arm.is_cut()
             && parent.query.order.iter().all(|key| may_move(&key.value))
     }

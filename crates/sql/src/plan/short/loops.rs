@@ -129,9 +129,9 @@ impl<'a> Planner<'a> {
         let needs_one_row = direct_to_extreme(query, &mut steps);
         let leads =
             |step: &mut Step| Some(step.table) == grouped_table && step.feed.direct(&query.order, true).is_some();
-        let groups_in_turn = is_limited && steps.first_mut().is_some_and(leads);
-        let sorts =
-            !query.order.is_empty() && !groups_in_turn && (query.gathers() || !direct_to_order(&partial, &mut steps));
+        let groups_in_turn = is_limited && !query.holds_order && steps.first_mut().is_some_and(leads);
+        let must_sort = query.gathers() || query.holds_order;
+        let sorts = !query.order.is_empty() && !groups_in_turn && (must_sort || !direct_to_order(&partial, &mut steps));
 
         // Only the outermost loop may go through a whole table, and only if it can hope to end early.
         let is_in_order = groups_in_turn || !sorts && !query.gathers();

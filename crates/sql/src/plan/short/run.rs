@@ -155,8 +155,10 @@ impl<'a> Run<'a> {
         let stops_early =
             loops.needs_one_row || loops.groups_in_turn || end < usize::MAX && !loops.sorts && !query.gathers();
         let nest = Nest { query, loops, stops_early, rows_max: end };
-        // Rows that come in their final order need not be kept in order to be skipped.
-        let mut unseen = if loops.sorts || query.distinct.is_some() { 0 } else { skip };
+        // PostgreSQL computes the outputs of the rows that it skips, and a call among those may be a guard.
+        let computes_skipped = self.plan.tree.runs_routines;
+        // Otherwise, rows that come in their final order need not be kept in order to be skipped.
+        let mut unseen = if loops.sorts || query.distinct.is_some() || computes_skipped { 0 } else { skip };
         let (skip, end) = (skip - unseen, end - unseen);
         let (mut rows, mut seen) = (Vec::new(), BTreeSet::new());
         let mut is_first = |key| query.distinct.is_none() || seen.insert(Key(key));
@@ -198,7 +200,10 @@ impl<'a> Run<'a> {
             self.answer_subqueries(&query.output_subqueries)?;
             self.fields(query.outputs.iter())
         };
-        rows.into_iter().take(end).skip(skip).map(outputs).collect()
+        let uncomputed = if computes_skipped { 0 } else { skip };
+        let mut rows = rows.into_iter().take(end).skip(uncomputed).map(outputs).collect::<SqlResult<Vec<_>>>()?;
+        rows.drain(..rows.len().min(skip - uncomputed));
+        Ok(rows)
     }
 
     /// Begins to read one table, by the values that the slots have now.

@@ -1,7 +1,7 @@
 //! A call is dropped, copied or moved only where PostgreSQL may do so.
 
 use super::Login;
-use crate::harness::{Shows, connect, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::harness::{connect, rows_or_refusal, sql, wait_for};
 use crate::postgres_source::Trio;
 
 const TENANTS: &str = "
@@ -133,20 +133,23 @@ async fn a_query_ends_the_sessions_that_it_counts() {
     let trio = Trio::start(&format!("{TENANTS}; {wrapper}")).await;
     let operator = trio.catch_up(&trio.replica).await;
     let mut sessions = Vec::new();
-    for _ in 0..4 {
+    for _ in 0..5 {
         sessions.push(trio.replica.connect().await);
         sql(sessions.last().unwrap(), "SET application_name = dashboard").await;
     }
     let theirs = "FROM pg_stat_activity WHERE application_name = 'dashboard'";
+    let sorted = format!("SELECT * FROM (SELECT pid, pg_terminate_backend(pid) {theirs}) ended ORDER BY pid LIMIT 1");
+    assert!(rows_or_refusal(&operator, &sorted).await.unwrap_err().starts_with("0A000"));
     let outer_limit = format!("SELECT * FROM (SELECT pg_terminate_backend(pid) {theirs}) ended LIMIT 1");
-    assert!(rows_or_refusal(&operator, &outer_limit).await.unwrap_err().starts_with("0A000"));
+    assert_eq!(sql(&operator, &outer_limit).await, ["t"]);
+    let count = format!("SELECT count(*) {theirs}");
+    wait_for("one session to end", async || (sql(&operator, &count).await == ["4"]).then_some(())).await;
     let (first, built_in) = ("ORDER BY pid + 0 LIMIT 1", "pg_terminate_backend");
     for (function, cut, ended, left) in
         [("end_one", first, "1", "3"), (built_in, first, "1", "2"), (built_in, "", "2", "0")]
     {
         let query = format!("WITH ended AS (SELECT {function}(pid) {theirs} {cut}) SELECT count(*) FROM ended");
         assert_eq!(sql(&operator, &query).await, [ended]);
-        let count = format!("SELECT count(*) {theirs}");
         wait_for("the sessions to end", async || (sql(&operator, &count).await == [left]).then_some(())).await;
     }
 }
@@ -180,7 +183,26 @@ async fn an_unread_call_does_not_fail_for_a_row_that_the_source_never_reaches() 
          CREATE VIEW parsed AS SELECT *, parse(raw) FROM imports",
     )
     .await;
-    let login = Login { trio: &trio, user: "freshet" };
-    let promise = login.assert_alike(&["SELECT EXISTS (SELECT FROM parsed)"], &[]);
-    expect_failure("unread-column-now-fails-for-rows-never-reached", Shows::Saying("22P02"), promise).await;
+    let queries = [
+        "SELECT EXISTS (SELECT FROM parsed)",
+        "SELECT 1 WHERE EXISTS (SELECT FROM parsed WHERE id > 0)",
+        "SELECT id FROM parsed LIMIT 1",
+        "SELECT id FROM parsed WHERE id > 0 LIMIT 1",
+        "WITH p AS MATERIALIZED (SELECT * FROM parsed) SELECT id FROM p LIMIT 1",
+        "WITH p AS (SELECT id, raw::int FROM imports) SELECT EXISTS (SELECT FROM p), (SELECT id FROM p LIMIT 1)",
+        // These reach the second row.
+        "SELECT id FROM parsed LIMIT 2",
+        "WITH p AS (SELECT id, raw::int FROM imports) SELECT count(*) FROM p, p again",
+    ];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&queries, &[]).await;
+}
+
+#[tokio::test]
+async fn a_call_that_acts_may_stand_beneath_a_limit() {
+    let trio = Trio::start(TENANTS).await;
+    let scripts = [
+        "SELECT * FROM (SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'x') s LIMIT 200",
+        "SELECT set_config('app.tenant', (SELECT max(id)::text FROM tenants), false) FROM tenants LIMIT 1;; TABLE docs",
+    ];
+    Login { trio: &trio, user: "app" }.assert_alike(&scripts, &[]).await;
 }

@@ -8,6 +8,7 @@ mod everyday_forms;
 mod handlers;
 mod hidden_values;
 mod kept_plans;
+mod needless_calls;
 
 use crate::harness::wait_for;
 use crate::postgres_source::Trio;
