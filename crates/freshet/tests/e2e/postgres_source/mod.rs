@@ -13,6 +13,7 @@ mod copies;
 mod differential;
 mod drivers;
 mod dumps;
+mod edges;
 mod failover;
 mod former_roles;
 mod forms;
