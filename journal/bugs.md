@@ -74,6 +74,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with no columns stopped every backup](bug-table-with-no-columns-stops-every-backup.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](bug-upgrade-breaks-a-view-and-every-backup.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](bug-verify-destroys-a-table-on-the-source.md)
+- **Open:** [Behind a standby that replays from an archive, a commit can be applied twice unless the user has `pg_read_all_stats`](bug-archive-fed-standby-can-double-a-commit.md)
+- Fixed: [Rows and columns of a table from single-user mode never arrived](bug-column-added-to-a-single-user-table-never-arrives.md)
+- Fixed: [Behind a standby, a commit that drops many tables was applied on top of the copy that had it](bug-copy-from-a-standby-doubles-a-commit-that-drops-tables.md)
+- **Open:** [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](bug-dump-misses-a-short-lived-large-object.md)
+- **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](bug-pgoutput-misses-changes-by-pg-surgery.md)
 
 ## Wrong answers
 
@@ -288,7 +293,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A returned row was printed in the function's time zone](bug-returned-row-is-printed-in-the-functions-time-zone.md)
 - Fixed: [A function's rows lost their columns' collations](bug-returned-rows-lose-their-columns-collations.md)
 - **Open:** [`SELECT z FROM (SELECT) z` is `42703`](bug-row-of-no-columns-does-not-exist.md)
-- **Open:** [A row stays that `pg_surgery` removes in a savepoint of the job that loaded it](bug-row-removed-by-pg-surgery-in-a-savepoint-stays.md)
+- Fixed: [A row stays that `pg_surgery` removes in a savepoint of the job that loaded it](bug-row-removed-by-pg-surgery-in-a-savepoint-stays.md)
 - Fixed: [A row that `pg_surgery` had removed stayed](bug-row-removed-by-pg-surgery-stays.md)
 - Fixed: [A row with a field of a domain could not be built](bug-row-with-a-domain-field-cannot-be-built.md)
 - Fixed: [Rows with an `interval(3)` were refused](bug-rows-with-an-interval-of-a-precision-are-refused.md)
@@ -311,7 +316,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A type that was altered after a load kept its old values](bug-type-altered-after-a-load-keeps-old-values.md)
 - Fixed: [A `UNION` took a bare parameter for text](bug-union-takes-a-parameter-for-text.md)
 - Fixed: [A unique index of another equality skipped the sort](bug-unique-index-of-another-equality-skips-the-sort.md)
-- **Open:** [An unread call fails for a row that the source never reaches](bug-unread-column-now-fails-for-rows-never-reached.md)
+- Fixed: [An unread call fails for a row that the source never reaches](bug-unread-column-now-fails-for-rows-never-reached.md)
 - Fixed: [An upgrade from 0.1.0 changed a view's meaning](bug-upgrade-changes-a-views-meaning.md)
 - Fixed: [After an upgrade from 0.1.0, a view read a new system view in place of the user's table](bug-upgrade-hides-a-table-behind-a-new-system-view.md)
 - Fixed: [A variable ignored its domain's constraints](bug-variable-ignores-its-domains-constraints.md)
@@ -323,6 +328,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view with a column like `sales_2024` was refused](bug-view-with-a-numbered-column-is-refused.md)
 - **Open:** [A condition on the text of a window's key is applied after the window, where PostgreSQL applies it before](bug-window-counts-equal-keys-that-print-otherwise.md)
 - Fixed: [A window met a union's arms out of turn](bug-window-meets-a-unions-arms-out-of-turn.md)
+- **Open:** [New indexes, constraints and comments reach the catalog seconds late](bug-comments-and-indexes-reach-the-catalog-late.md)
+- **Open:** [An unused `WINDOW` on a denied column, and `has_table_privilege` in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
+- **Open:** [A subquery that the source's plan drops still needs its grants](bug-dropped-subquery-needs-a-grant.md)
+- Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](bug-enum-from-single-user-mode-breaks-the-connection.md)
+- Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
+- **Open:** [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
+- Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](bug-sorted-return-query-loses-rows-before-a-caught-error.md)
+- **Open:** [A setting that only the source has, such as `wal_level`, is `42704` and not `0A000`](bug-sources-setting-is-called-unknown.md)
 
 ## Security
 
@@ -408,6 +421,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A decoder that was upgraded from 0.1.0 forgets, with its disk, to keep rows under row security off the nodes](bug-upgraded-decoder-forgets-row-security-with-its-disk.md)
 - Fixed: [`freshet user` commands that ran at once undid each other](bug-user-commands-at-once-undo-each-other.md)
 - Fixed: [A view's whole row lacked an excluded column](bug-views-whole-row-lacks-an-excluded-column.md)
+- Fixed: [A mistyped list of columns excluded nothing](bug-mistyped-column-list-excludes-nothing.md)
+- Fixed: [A guard was not called for rows that `OFFSET` skips, in `EXISTS`, or as a needless sort key](bug-offset-skips-a-pages-guard.md)
 
 ## Harm to the source
 
@@ -446,6 +461,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The metric of retained WAL stood still while the decoder could not stream](bug-retained-wal-metric-stands-still.md)
 - Fixed: [`source remove` left a standby's slot without a word](bug-source-remove-silently-leaves-a-standbys-slot.md)
 - Fixed: [`--max-source-wal` was not enforced while no sender was free](bug-wal-cap-fails-when-no-sender-is-free.md)
+- **Open:** [The end of a busy table's copy can hold one snapshot for long](bug-busy-tables-copy-holds-one-long-snapshot.md)
+- **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](bug-commits-with-an-origin-use-up-transaction-ids.md)
+- Fixed: [While the list of large objects was locked, the source logged an error each second](bug-locked-large-objects-fill-the-sources-log.md)
+- **Open:** [The optional triggers withdraw a table that a statement only mentions, and slow long scripts](bug-optional-triggers-go-by-a-statements-text.md)
+- Fixed: [After a restore from a dump, a second cluster with the same `--slot` dropped the first one's slot](bug-second-cluster-drops-a-slot-after-a-restore.md)
+- **Open:** [A slot has no cap while no decoder runs](bug-slot-has-no-cap-while-no-decoder-runs.md)
 
 ## Crashes and hangs
 
@@ -582,6 +603,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A young replica whose MANIFEST was cut short never answered, or halted](bug-replica-with-a-cut-manifest-never-answers.md)
 - Fixed: [transaction_timeout spared a client that read no replies](bug-transaction-timeout-spares-a-stalled-pipeline.md)
 - Fixed: [A node exited if its disk was full at its first start on a new release](bug-upgraded-node-exits-on-a-full-disk.md)
+- Fixed: [A replica started late while one of two standbys was down](bug-replica-never-starts-while-one-of-two-standbys-is-down.md)
+- **Open:** [Replicas stand still while `synchronous_standby_names` matches the decoder](bug-replicas-stand-still-under-a-star-for-standbys.md)
 
 ## Memory and delay
 
@@ -670,7 +693,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The decoder held the text of every function at once](bug-decoder-holds-every-functions-text-at-once.md)
 - Fixed: [Cleaning up after rows with long keys took a primary over its budget](bug-deleting-rows-with-long-keys-overruns-the-primary.md)
 - **Open:** [A GIN index takes thirty times a document's size, outside the budget](bug-gin-index-takes-thirty-times-a-documents-size.md)
-- **Open:** [One idle transaction keeps the catalog polled, so that migrations cost copies](bug-idle-transaction-makes-every-migration-cost-a-copy.md)
+- Fixed: [One idle transaction keeps the catalog polled, so that migrations cost copies](bug-idle-transaction-makes-every-migration-cost-a-copy.md)
 - Fixed: [An index on a wrapper of `text::date` was not used](bug-index-on-a-date-wrapper-is-no-longer-used.md)
 - Fixed: [A job that truncated a table often overran the primary's memory](bug-job-that-truncates-often-overruns-the-primary.md)
 - Fixed: [A job that truncated a table often overran a replica's memory](bug-job-that-truncates-often-overruns-the-replica.md)
@@ -692,10 +715,14 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A row stays too large after its long column is dropped](bug-row-stays-too-large-after-its-column-is-dropped.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](bug-set-tablespace-after-a-load-costs-a-copy.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](bug-slow-standby-makes-commits-wait-for-an-open-job.md)
-- **Open:** [After `pg_surgery`, each reconnect costs a copy until the next commit](bug-surgery-costs-a-copy-at-every-reconnect.md)
+- Fixed: [After `pg_surgery`, each reconnect costs a copy until the next commit](bug-surgery-costs-a-copy-at-every-reconnect.md)
 - **Open:** [Built-in primary: the definitions of thousands of tables exceed `--memory`](bug-table-definitions-overrun-the-primarys-memory.md)
 - Fixed: [Many tenants' functions made every commit late, for good](bug-tenants-functions-make-every-commit-late.md)
 - **Open:** [Some windows over small partitions fail with `53200` and do not spill](bug-window-of-small-partitions-does-not-spill.md)
+- **Open:** [`mode`, `string_agg` and `array_agg` of one large group fail with `53200` and do not spill](bug-aggregate-of-one-large-group-does-not-spill.md)
+- Fixed: [A resumed job was read from its start if an older one had just ended](bug-job-is-read-from-its-start-once-an-older-one-has-ended.md)
+- **Open:** [A transaction that was open at a decoder's start keeps the catalog polled, so that migrations cost copies](bug-open-job-keeps-the-catalog-polled.md)
+- Fixed: [After a restart of the source, commits waited for the WAL of old transactions](bug-source-restart-makes-commits-wait-for-old-wal.md)
 
 ## Clients and tools
 
@@ -731,3 +758,5 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A query that no client had prepared failed beside a migration](bug-unprepared-query-fails-beside-a-migration.md)
 - Fixed: [`user remove` took a mistyped directory for a missing user](bug-user-remove-takes-a-typo-for-no-such-user.md)
 - Fixed: [`freshet user set`, run as root, locked everybody out](bug-user-set-as-root-locks-everyone-out.md)
+- Fixed: [`--log warning` turned the log off, and four other slips passed in silence](bug-mistyped-settings-pass-in-silence.md)
+- Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](bug-set-replica-identity-leaves-a-tsquery-key-aside.md)
