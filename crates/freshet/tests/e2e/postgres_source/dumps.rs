@@ -5,8 +5,7 @@ use std::process::Command;
 use super::Trio;
 use super::promises::follow;
 use crate::harness::{
-    Postgres, Shows, assert_mentions, assert_right_or_refused, error_of, expect_failure, output_of, rows_or_refusal,
-    sql, wait_for,
+    Postgres, assert_mentions, assert_right_or_refused, error_of, output_of, rows_or_refusal, sql, wait_for,
 };
 
 const PAGE: &str = include_str!("../../../../../docs/tools.md");
@@ -165,10 +164,9 @@ async fn a_sequence_that_was_restarted_after_a_snapshot_gives_that_no_value_behi
     assert_eq!(sql(&replica, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {value}")).await, ["9"]);
     trio.run("TRUNCATE imports RESTART IDENTITY").await;
     assert_eq!(trio.read(value).await, ["1"]);
-    let answer = rows_or_refusal(&replica, value).await;
-    let promise = async { assert_right_or_refused(answer, &["9"], &["55006", "40001"]) };
-    expect_failure("dump-has-old-rows-and-a-restarted-sequence", Shows::Saying(r#"left: ["1"]"#), promise).await;
+    assert_right_or_refused(rows_or_refusal(&replica, value).await, &["9"], &["55006", "40001"]);
 
     trio.run("ALTER SEQUENCE imports_id_seq RESTART WITH 50").await;
     assert_eq!(trio.read(value).await, ["50"]);
+    assert_eq!(trio.read(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {value}")).await, ["50"]);
 }

@@ -1,7 +1,8 @@
 //! Functions that read the source's [sequences](freshet_types::sequences).
 //!
 //! As in PostgreSQL, a sequence is not read in the statement's snapshot. A call waits for a reading
-//! from after that snapshot, so no row that the statement can see has used a later value.
+//! from after that snapshot, so no row that the statement can see has used a later value. A restart
+//! breaks that, so under REPEATABLE READ a sequence that may have had one since is refused.
 
 use std::pin::pin;
 use std::task::{self, Poll, Waker};
@@ -14,7 +15,8 @@ use super::polymorphic::Slot::{ArrayOf, Is};
 use super::polymorphic::{Polymorphic, function};
 use super::{Arguments, Function, list, volatile};
 use crate::statement::Context;
-use crate::system::names::RELATIONS;
+use crate::system::Index;
+use crate::system::names::{RELATIONS, look_up};
 
 const CLASS: Type = Type::Oid(OidKind::Class);
 /// The decoder may rest for half of this, beside a very large catalog.
@@ -95,7 +97,22 @@ fn known_state(a: Arguments<'_>) -> SqlResult<Option<SequenceState>> {
 
 fn last_read(oid: u32, context: &Context) -> SqlResult<Option<SequenceState>> {
     let sequences = context.catalog()?.sequences.get_or_init(|| await_reading(context));
-    Ok(sequences.as_ref().map_err(Clone::clone)?.by_oid.get(&oid).copied())
+    let state = sequences.as_ref().map_err(Clone::clone)?.by_oid.get(&oid).copied();
+    if let Some(file) = state.and_then(|state| state.file).filter(|_| context.may_have_old_snapshot()) {
+        check_is_not_restarted(oid, file, context)?;
+    }
+    Ok(state)
+}
+
+/// Fails unless the sequence has this file in the snapshot's catalog, which is never ahead of its rows.
+/// On the source, a dump's locks would have held `TRUNCATE ... RESTART IDENTITY` off.
+fn check_is_not_restarted(oid: u32, file: u32, context: &Context) -> SqlResult<()> {
+    const FILES: Index = Index::of("pg_class", &["oid"], "relfilenode");
+    if look_up(FILES, &oid.to_string(), context)?.is_none_or(|known| known == file.to_string()) {
+        return Ok(());
+    }
+    let message = format!("the sequence with oid {oid} may have been restarted since this transaction's snapshot");
+    Err(SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Run the transaction, or the dump, again."))
 }
 
 fn await_reading(context: &Context) -> SqlResult<Sequences> {
