@@ -7,20 +7,81 @@
 //!   node:  Tables       once it has got there; now it keeps only that one snapshot
 //!   asker: Sum, Sum, …  each answered with Summed
 //! ```
+//!
+//! A step may take hours, so the asker pings all along, and a node does while it works.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_env::{Env, Priority};
-use freshet_net::peer::{Border, Broken, Link, Message, Sum, Summed};
+use freshet_env::{Env, Priority, Task};
+use freshet_net::peer::{Border, Broken, Link, Message, Receiver, Sum, Summed};
 use freshet_types::database::View;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
 use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Malformed, Op, SqlResult, Table, Type};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 
-/// The asker may be waiting for a slower node, and a node may be stepping over a mass of dead rows.
-pub const PATIENCE: Duration = Duration::from_secs(600);
+/// A peer that has not even pinged for this long is paused, and no snapshot is kept for it.
+const PATIENCE: Duration = Duration::from_secs(600);
+const PING_PERIOD: Duration = Duration::from_secs(5);
+
+/// The asker's end of a link to one node.
+pub struct Asker {
+    questions: mpsc::Sender<Message>,
+    answers: Receiver,
+    _sending: Task,
+}
+
+impl Asker {
+    /// Pings the node until this is dropped.
+    pub fn new(env: &Env, Link { mut sender, receiver }: Link) -> Asker {
+        let (questions, mut asked) = mpsc::channel(1);
+        let _sending = env.spawn("verify", Priority::Normal, async move {
+            while let Some(message) = timeout(PING_PERIOD, asked.recv()).await.unwrap_or(Some(Message::Ping))
+                && sender.send(&message).await.is_ok()
+            {}
+            Ok(())
+        });
+        Asker { questions, answers: receiver, _sending }
+    }
+
+    /// Waits for the answer for as long as the node is at work on it.
+    pub async fn ask(&mut self, question: Message) -> Result<Message, Broken> {
+        // If the link has broken, reading it tells why.
+        let _ = self.questions.send(question).await;
+        self.hear().await
+    }
+
+    /// The node's next message.
+    pub async fn hear(&mut self) -> Result<Message, Broken> {
+        next_message(&mut self.answers).await
+    }
+}
+
+/// The next message that is not a ping.
+pub async fn next_message(receiver: &mut Receiver) -> Result<Message, Broken> {
+    loop {
+        match receiver.receive(PATIENCE).await? {
+            Message::Ping => {}
+            message => return Ok(message),
+        }
+    }
+}
+
+/// Pings the asker during `work`, and gives that up if the asker has gone.
+pub async fn while_asked<T>(link: &mut Link, work: impl Future<Output = T>) -> Result<T, Broken> {
+    let mut work = pin!(work);
+    loop {
+        tokio::select! {
+            biased;
+            done = &mut work => return Ok(done),
+            early = next_message(&mut link.receiver) => return Err(Broken::unexpected(&early?)),
+            () = sleep(PING_PERIOD) => link.sender.send(&Message::Ping).await?,
+        }
+    }
+}
 
 /// `view_at` must work for any commit from `earliest` on.
 pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(
@@ -30,20 +91,16 @@ pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(
     view_at: impl FnOnce(Lsn) -> F,
 ) -> Result<(), Broken> {
     link.sender.send(&Message::Position(earliest)).await?;
-    let at = match link.receiver.receive(PATIENCE).await? {
+    let at = match next_message(&mut link.receiver).await? {
         Message::VerifyAt(at) if at >= earliest => at,
         other => return Err(Broken::unexpected(&other)),
     };
-    let view = tokio::select! {
-        biased;
-        view = view_at(at) => Arc::new(view?),
-        early = link.receiver.receive(PATIENCE) => return Err(Broken::unexpected(&early?)),
-    };
+    let view = Arc::new(while_asked(link, view_at(at)).await??);
     let unreadable = |error: freshet_types::SqlError| Broken::Peer(error.message);
     let tables = view.tables().map_err(unreadable)?;
     link.sender.send(&Message::Tables(tables.iter().map(|table| Table::clone(table)).collect())).await?;
     loop {
-        let (table, asked) = match link.receiver.receive(PATIENCE).await? {
+        let (table, asked) = match next_message(&mut link.receiver).await? {
             Message::Sum(asked) if asked.table < tables.len() => (tables[asked.table].clone(), asked),
             other => return Err(Broken::unexpected(&other)),
         };
@@ -52,7 +109,7 @@ pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(
             let _ = done.send(sum(&*view, &table, asked));
             Ok(())
         });
-        let summed = summed.await.map_err(|_| Fault::Stopping)?.map_err(unreadable)?;
+        let summed = while_asked(link, summed).await?.map_err(|_| Fault::Stopping)?.map_err(unreadable)?;
         link.sender.send(&Message::Summed(summed)).await?;
     }
 }

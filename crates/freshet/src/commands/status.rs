@@ -49,7 +49,8 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    /// Of a local cluster, whose roles are known without asking, decoders count only if they read PostgreSQL.
+    /// Of a local cluster, whose roles are known without asking, decoders count only if they read PostgreSQL
+    /// and answer.
     pub fn holders_of_rows(&self) -> anyhow::Result<Overview> {
         if !self.addresses.is_empty() {
             return Ok(Overview::fetch(self.addresses.iter().map(|address| (address.as_str(), address.as_str()))));
@@ -58,7 +59,10 @@ impl Nodes {
         if manifest.nodes.iter().any(|node| node.role == Role::Primary) {
             manifest.nodes.retain(|node| node.role != Role::Decoder);
         }
-        Ok(manifest.overview())
+        let mut overview = manifest.overview();
+        let is_decoder = |name| manifest.nodes.iter().any(|node| node.name == name && node.role == Role::Decoder);
+        overview.nodes.retain(|node| node.status.is_some() || !is_decoder(node.name.clone()));
+        Ok(overview)
     }
 
     /// These, and all that they have heard of. A local cluster's list is complete as it is.

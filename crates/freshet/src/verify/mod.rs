@@ -12,6 +12,7 @@
 mod checked_node;
 mod report;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -139,7 +140,9 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
     let arrivals = replicas.iter_mut().map(async |replica| {
         let arrived = replica.checked.as_mut()?.go_to(at, wait).await;
         replica.unless_failed(arrived)?;
-        replica.report.compare_definitions(&primary, replica.checked.as_ref()?);
+        if !primary.has_later_tables {
+            replica.report.compare_definitions(&primary, replica.checked.as_ref()?);
+        }
         Some(())
     });
     join_all(arrivals).await;
@@ -150,11 +153,23 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
             skipped.push(SkippedTable::new(&table));
             continue;
         }
+        if primary.has_later_tables && replicas.iter().flat_map(|it| &it.checked).any(|it| !it.has(&table)) {
+            skipped.push(SkippedTable::changing(&table));
+            continue;
+        }
         replicas.iter_mut().for_each(|replica| replica.divisions_left = divisions);
         match compare(&mut primary, &mut replicas, &table).await {
             Ok(compared) => tables.push(compared),
             Err(error) => skipped.push(SkippedTable::unreadable(&table, error.downcast::<Unreadable>()?.0)),
         }
+    }
+    if primary.has_later_tables {
+        let held = replicas.iter().flat_map(|it| &it.checked).flat_map(|it| &it.tables);
+        let mut gone = BTreeMap::from_iter(held.filter(|it| !it.is_schema()).map(|it| (&it.name, it)));
+        for table in &primary.tables {
+            gone.remove(&table.name);
+        }
+        skipped.extend(gone.into_values().map(SkippedTable::changing));
     }
     let replicas = replicas.into_iter().map(|it| it.report).collect();
     let refused_columns = primary.tables.iter().flat_map(Table::refused_columns).collect();

@@ -37,6 +37,12 @@ impl SkippedTable {
         SkippedTable { name: name.clone(), state: state.name(), reason: state.reason().map(str::to_owned) }
     }
 
+    /// For a table that a replica defines otherwise at the commit than the decoder does later.
+    pub(super) fn changing(table: &Table) -> SkippedTable {
+        let reason = Some("it may have been made, emptied, altered or dropped since that commit".into());
+        SkippedTable { name: table.name.clone(), state: "changing", reason }
+    }
+
     pub(super) fn unreadable(table: &Table, reason: String) -> SkippedTable {
         SkippedTable { name: table.name.clone(), state: "unreadable", reason: Some(reason) }
     }

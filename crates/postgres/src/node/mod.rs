@@ -20,6 +20,7 @@ mod following;
 mod from_replicas;
 mod front_end;
 mod full_disk;
+mod matched_snapshot;
 mod partner;
 mod protections;
 mod recopy;

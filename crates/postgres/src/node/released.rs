@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use freshet_translate::{Batch, Catalog, Committed};
+use freshet_translate::{Batch, Catalog, Committed, SourceSnapshot};
 use freshet_types::Lsn;
 
 /// Some seconds' worth, at the sender's best.
@@ -11,23 +11,30 @@ const COMMITS_KEPT_MAX: usize = 1 << 16;
 #[derive(Default)]
 pub(super) struct Released {
     pub catalog: Catalog,
-    /// From `since` to `passed` in the source's WAL, the catalog holds and every commit is listed.
+    /// The catalog has not changed since this place in the source's WAL.
+    pub catalog_since: Lsn,
+    /// From `since` to `passed` in the source's WAL, every commit is listed.
     since: Lsn,
     pub passed: Lsn,
     commits: VecDeque<Committed>,
     /// Of our stream.
-    end: Lsn,
+    pub end: Lsn,
 }
 
 impl Released {
     pub fn new(catalog: Catalog, passed: Lsn, end: Lsn) -> Released {
-        Released { catalog, since: passed, passed, commits: VecDeque::new(), end }
+        Released { catalog, catalog_since: passed, since: passed, passed, commits: VecDeque::new(), end }
     }
 
     pub fn extend(&mut self, Batch { frame, source_position, catalog, committed }: Batch) {
         if let Some(catalog) = catalog {
-            if catalog.history_digest != self.catalog.history_digest {
+            // A copy of all tables puts the stream at another place in the WAL, and hides its commits.
+            let copy_of = |it: &Catalog| (it.whole_copy(), it.is_hidden());
+            if copy_of(&catalog) != copy_of(&self.catalog) {
                 return *self = Released::new(catalog, source_position.passed, frame.end);
+            }
+            if catalog.history_digest != self.catalog.history_digest {
+                self.catalog_since = source_position.passed;
             }
             self.catalog = catalog;
         }
@@ -42,5 +49,14 @@ impl Released {
         let next = self.commits.get(self.commits.partition_point(|commit| commit.end <= source_lsn));
         let is_known = self.catalog.whole_copy().is_some() && (self.since..=self.passed).contains(&source_lsn);
         is_known.then(|| next.map_or(self.end, |next| next.before))
+    }
+
+    /// The same for an ordinary snapshot, which was taken between `began_after` and `passed`. `None` if the
+    /// commits that it sees are no prefix.
+    pub fn position_seen_by(&self, snapshot: &SourceSnapshot, began_after: Lsn) -> Option<Lsn> {
+        let mut rest = self.commits.iter().skip_while(|commit| snapshot.has_ended(commit.xid));
+        let at = rest.next().map_or(self.end, |unseen| unseen.before);
+        let is_known = self.catalog.whole_copy().is_some() && self.since <= began_after;
+        (is_known && !rest.any(|commit| snapshot.has_ended(commit.xid))).then_some(at)
     }
 }

@@ -1,14 +1,14 @@
 //! The decoder speaks for the source in `freshet verify`. It differs from [a node](freshet_stream::verify) in
 //! two ways.
 //!
-//! It cannot show a commit of the asker's choosing. Only the snapshot of a new slot is known to be a prefix of the
-//! WAL, so it makes one, and answers `VerifyAt` with the position that matches, and then the tables.
+//! It cannot show a commit of the asker's choosing. It takes [a snapshot](super::matched_snapshot), and
+//! answers `VerifyAt` with the position that matches that, the position of its catalog, and the tables.
 //!
 //! And it sums each table whole, since the source does not sort keys as we do. If updates have grown one of its rows
 //! beyond what a replica reads, or it has been rewritten since the snapshot, the answer is not a sum but that table alone, with the state that a copy would give it.
 
 use freshet_net::peer::{Broken, Link, Message};
-use freshet_stream::verify::{PATIENCE, add_row};
+use freshet_stream::verify::{add_row, next_message, while_asked};
 use freshet_translate::Catalog;
 use freshet_translate::copies::Extent;
 use freshet_translate::schema::{Attribute, TableSchema};
@@ -16,53 +16,36 @@ use freshet_types::change::positioned;
 use freshet_types::{Lsn, Table, TableState, Type};
 
 use super::Node;
+use super::matched_snapshot::Matched;
 use crate::catalog::schemas_over_any_link;
 use crate::connection::Connection;
 use crate::copy::{Copied, Copier, Failure, Site, Target};
 use crate::slot::SlotSnapshot;
-use crate::{Interruption, Obstacle, Result, Source};
+use crate::{Obstacle, Result, Source};
 
 const READERS: usize = 4;
-/// At finding a moment when no table is being altered. The last attempt skips those that are.
-const ATTEMPTS_MAX: usize = 10;
 
 impl Node {
     pub(super) async fn answer_verify(&self, link: &mut Link) -> std::result::Result<(), Broken> {
         let released = *self.shell.stream()?.watch_released().borrow();
         link.sender.send(&Message::Position(released)).await?;
-        match link.receiver.receive(PATIENCE).await? {
+        match next_message(&mut link.receiver).await? {
             Message::VerifyAt(_) => {}
             other => return Err(Broken::unexpected(&other)),
         }
-        let (snapshot, at, catalog) = unless_hung_up(link, self.snapshot()).await?;
+        let Matched { snapshot, at, catalog, catalog_at } = unless_hung_up(link, self.matched_snapshot()).await?;
         let tables: Vec<Table> = catalog.definitions();
         link.sender.send(&Message::Position(at)).await?;
+        link.sender.send(&Message::Position(catalog_at)).await?;
         link.sender.send(&Message::Tables(tables.clone())).await?;
         loop {
-            let table = match link.receiver.receive(PATIENCE).await? {
+            let table = match next_message(&mut link.receiver).await? {
                 Message::Sum(asked) if asked.table < tables.len() => &tables[asked.table],
                 other => return Err(Broken::unexpected(&other)),
             };
             let answer = unless_hung_up(link, self.sum(&snapshot, &catalog, table)).await?;
             link.sender.send(&answer).await?;
         }
-    }
-
-    /// A snapshot of the source, the position that matches it, and the tables that replicas have there.
-    async fn snapshot(&self) -> Result<(SlotSnapshot, Lsn, Catalog)> {
-        for attempt in 1..=ATTEMPTS_MAX {
-            let snapshot = SlotSnapshot::take(&self.source).await?;
-            let mut released = self.released.subscribe();
-            let released = released.wait_for(|it| it.passed >= snapshot.lsn).await.expect("the node holds the sender");
-            let is_settled = released.catalog.tables.values().all(|table| table.transition.is_none());
-            if released.catalog.is_hidden() {
-                return Err(Interruption::Reconnect("it is being copied afresh; try again once that has ended".into()));
-            }
-            if let Some(at) = released.position_of(snapshot.lsn).filter(|_| is_settled || attempt == ATTEMPTS_MAX) {
-                return Ok((snapshot, at, released.catalog.clone()));
-            }
-        }
-        Err(Interruption::Reconnect("its tables are changing; try again".into()))
     }
 
     async fn sum(
@@ -121,8 +104,5 @@ async fn has_same_types(source: &Source, then: &TableSchema) -> Result<bool> {
 
 /// The source is not kept busy for an asker who has gone.
 async fn unless_hung_up<T>(link: &mut Link, work: impl Future<Output = Result<T>>) -> std::result::Result<T, Broken> {
-    tokio::select! {
-        done = work => done.map_err(|why| Broken::Peer(why.to_string())),
-        early = link.receiver.receive(PATIENCE) => Err(Broken::unexpected(&early?)),
-    }
+    while_asked(link, work).await?.map_err(|why| Broken::Peer(why.to_string()))
 }

@@ -250,20 +250,39 @@ pub(crate) struct SlotSnapshot {
 
 impl SlotSnapshot {
     /// Waits for every transaction that is open on the source. The slot that it needs goes with the connection.
-    pub async fn take(source: &Source) -> Result<SlotSnapshot> {
+    /// `None` if the source has rolled back too many savepoints to give one.
+    pub async fn take(source: &Source) -> Result<Option<SlotSnapshot>> {
         let source = hosts::choose_host(source).await?;
         let mut connection = Connection::for_replication(&source.server).await?;
         let process: u32 = connection.ask("SELECT to_json(pg_backend_pid())").await?;
         let (lsn, snapshot) =
             create_slot(&mut connection, &source, &format!("freshet_verify_{process}"), Purpose::Snapshot).await?;
-        let snapshot = snapshot.ok_or_else(|| {
-            Interruption::Reconnect("it can give no snapshot beside so many savepoints; try at a quieter time".into())
-        })?;
+        let Some(snapshot) = snapshot else { return Ok(None) };
         // A standby decodes only what it has replayed, and so has marked.
         if connection.is_to_primary {
             await_commits_seen_by(&snapshot, &source).await?;
         }
-        Ok(SlotSnapshot { lsn, snapshot, source, _connection: connection })
+        Ok(Some(SlotSnapshot { lsn, snapshot, source, _connection: connection }))
+    }
+
+    /// A snapshot with no slot, and the transactions that it sees. Its `lsn` is only beyond all their commits.
+    pub async fn take_ordinary(source: &Source) -> Result<(SlotSnapshot, SourceSnapshot)> {
+        let source = hosts::choose_host(source).await?;
+        let mut sql = Connection::for_sql(&source.server).await?;
+        // Whoever imports such a snapshot on a standby can damage its tables.
+        if sql.ask("SELECT to_json(pg_is_in_recovery())").await? {
+            let why = "a standby can give no snapshot beside so many savepoints; try at a quieter time";
+            return Err(Interruption::Reconnect(why.into()));
+        }
+        let export = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;
+             SELECT json_build_array(pg_export_snapshot(), {SNAPSHOT}, {})",
+            wal::INSERTED
+        );
+        let segment_bytes = wal::segment_bytes(&mut sql).await?;
+        let (snapshot, seen, inserted): (String, SourceSnapshot, String) = sql.ask(&export).await?;
+        let lsn = wal::end_of_last_record(inserted.parse()?, segment_bytes);
+        Ok((SlotSnapshot { lsn, snapshot, source, _connection: sql }, seen))
     }
 }
 

@@ -17,6 +17,7 @@ mod restarts;
 mod restore;
 mod resuming;
 mod seeds;
+mod verify;
 
 use std::num::NonZero;
 

@@ -2,9 +2,13 @@
 
 use std::cell::Cell;
 
-use super::{ORDERS, Trio, many_orders};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use super::{ORDERS, Trio, many_orders, source_with};
+use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{assert_mentions, sql};
+use crate::harness::{assert_mentions, output_of, sql, wait_for};
 use crate::verify::verify_nodes;
 
 async fn verify(trio: &Trio, flags: &[&str]) -> (bool, String) {
@@ -63,12 +67,66 @@ async fn a_table_that_is_emptied_after_the_snapshot_is_skipped_and_the_others_ar
     // No table is read until the replica has reached the snapshot.
     link.set(State::Cut);
     let emptying = async {
-        for _ in 0..6 {
-            trio.run("SELECT pg_sleep(0.5)").await;
-            trio.run("TRUNCATE staging; INSERT INTO staging VALUES (1)").await;
+        let source = trio.postgres.connect().await;
+        for _ in 0..150 {
+            sql(&source, "SELECT pg_sleep(0.02)").await;
+            sql(&source, "TRUNCATE staging; INSERT INTO staging VALUES (1)").await;
         }
         link.set(State::Open);
     };
     let ((), (agree, report)) = tokio::join!(emptying, verify(&trio, &["--allow-skipped"]));
     assert!(agree && report.contains(" 20000 "), "{report}");
+}
+
+/// Runs `verify` while each of `loads` is repeated in a session of its own.
+async fn verify_beside(trio: &Trio, loads: &[&str], flags: &[&str]) -> (bool, String) {
+    let repeat = async |statements: &&str| {
+        let client = trio.postgres.connect().await;
+        loop {
+            sql(&client, statements).await;
+        }
+    };
+    tokio::select! {
+        outcome = verify(trio, flags) => outcome,
+        _ = futures::future::join_all(loads.iter().map(repeat)) => unreachable!("the loads have no end"),
+    }
+}
+
+const EDIT: &str = "UPDATE orders SET note = random()::text WHERE id = 1; SELECT pg_sleep(0.002)";
+
+#[tokio::test]
+async fn a_table_that_is_emptied_without_pause_keeps_no_other_from_being_compared() {
+    let trio = Trio::start(&format!("{ORDERS} {} CREATE TABLE staging (id int PRIMARY KEY)", many_orders(0))).await;
+    let empty = "TRUNCATE staging; INSERT INTO staging VALUES (1); COMMIT; SELECT pg_sleep(0.002)";
+    let (agree, report) = verify_beside(&trio, &[empty, EDIT], &["--allow-skipped"]).await;
+    assert!(agree && report.contains(" 20000 "), "{report}");
+}
+
+/// Each loader's transaction lasts until another's has rolled back its savepoints, so one is always open.
+#[tokio::test]
+async fn tables_are_compared_beside_transactions_that_roll_back_many_savepoints() {
+    let trio = Trio::start(&format!("{ORDERS} {} CREATE TABLE tries (id int PRIMARY KEY)", many_orders(0))).await;
+    let roll_back = "SAVEPOINT a; INSERT INTO tries VALUES (1); ROLLBACK TO a; RELEASE a;".repeat(600);
+    let mut open = trio.begin(&roll_back).await;
+    let overlap = async {
+        loop {
+            sql(&std::mem::replace(&mut open, trio.begin(&roll_back).await), "SELECT pg_sleep(0.1); COMMIT").await;
+        }
+    };
+    let (agree, report) = tokio::select! { it = verify_beside(&trio, &[EDIT], &[]) => it, never = overlap => never };
+    assert!(agree && report.contains(" 20000 "), "{report}");
+}
+
+#[tokio::test]
+async fn a_local_cluster_is_verified_while_its_spare_decoder_is_down() {
+    let (postgres, site) = (source_with(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await, Site::new());
+    output_of(&mut site.up(&format!("--decoders 2 --replicas 1 --detach --source {}", postgres.url())));
+    let spare = wait_for("a standby", async || {
+        let status: Value = serde_json::from_str(&output_of(&mut site.freshet("status --json"))).unwrap();
+        Some(status["nodes"].as_array()?.iter().find(|node| node["duty"] == "standby")?["name"].clone())
+    })
+    .await;
+    let pid = site.nodes().iter().find(|node| node["name"] == spare).unwrap()["pid"].as_i64().unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+    assert_mentions(&output_of(&mut site.freshet("verify")), &["r1 agrees"]);
 }
