@@ -19,12 +19,14 @@ use freshet_env::WorkerPool;
 use freshet_log::Next;
 use freshet_store::{DeferredCommit, Store};
 use freshet_stream::Stream;
+use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::showing::Showing;
 use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition, Term, Timestamp, Xid};
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::held_place::HeldPlace;
 use crate::kept_copies::Shelf;
 use crate::node::Node;
 use crate::passing::Passing;
@@ -46,7 +48,10 @@ pub(crate) async fn apply(
     let lost = || Fault::Inconsistent("the commit log does not go back to the store".into());
     let mut reader = stream.read_commits(store.applied())?.ok_or_else(lost)?;
     let mut released = stream.watch_released();
+    let current = node.directory.current_store()?.ok_or_else(|| Fault::Inconsistent("no store is named".into()))?;
     let mut applier = Applier {
+        held_place: HeldPlace::in_store(&node.env, node.directory.store(&current)),
+        held_at: held_at(&node),
         node,
         stream,
         end: store.applied(),
@@ -62,9 +67,13 @@ pub(crate) async fn apply(
     loop {
         let through = *released.borrow_and_update();
         match reader.next(through)? {
-            Next::Frame(frame) => applier.take(frame).await?,
+            Next::Frame(frame) => {
+                applier.take(frame).await?;
+                applier.note_held_place(false)?;
+            }
             Next::CaughtUp => {
                 applier.publish().await?;
+                applier.note_held_place(true)?;
                 released.changed().await.map_err(|_| Fault::Stopping)?;
             }
             Next::Trimmed => return Err(lost()),
@@ -84,6 +93,11 @@ fn start_of_disowning(records: &[Located]) -> Option<Lsn> {
     Some(disowning?.first()?.start)
 }
 
+/// Where readers are held, within a stretch.
+fn held_at(node: &Node) -> Option<Lsn> {
+    Some(node.parts.read().passing.as_ref()?.shown.as_ref()?.lsn())
+}
+
 struct Applier {
     node: Arc<Node>,
     stream: Stream,
@@ -98,6 +112,8 @@ struct Applier {
     heartbeat: Option<Timestamp>,
     source_commit: Option<Timestamp>,
     deferred: Vec<DeferredCommit>,
+    held_place: HeldPlace,
+    held_at: Option<Lsn>,
 }
 
 impl Applier {
@@ -164,8 +180,14 @@ impl Applier {
         if mark != Showing::Prove {
             self.publish().await?;
         }
+        let forgotten = if mark == Showing::Hold { Ok(()) } else { self.held_place.forget() };
         Passing::follow(&mut self.node.parts.write().passing, mark, &self.store);
-        Ok(())
+        self.held_at = held_at(&self.node);
+        forgotten
+    }
+
+    fn note_held_place(&mut self, is_caught_up: bool) -> Result<(), Fault> {
+        self.held_at.map_or(Ok(()), |place| self.held_place.note(place, is_caught_up))
     }
 
     /// A stager may begin a transaction of the last term just as that ends, so every list is checked.

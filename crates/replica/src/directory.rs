@@ -89,6 +89,7 @@ impl DataDirectory {
 
     /// See [`Store::open_at`].
     pub fn open_store_at(&self, current: &CurrentStore, lsn: Lsn) -> Result<(Store, Snapshot), Fault> {
+        self.remove(&self.base_backups())?;
         let (store, snapshot) = Store::open_at(&self.env, &self.store(current), self.store, lsn)?;
         Ok((self.configured(store), snapshot))
     }

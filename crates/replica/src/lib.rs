@@ -16,6 +16,7 @@ mod applier;
 mod backlog_limit;
 mod collations;
 mod directory;
+mod held_place;
 mod kept_copies;
 mod last_copy;
 mod node;

@@ -5,7 +5,8 @@ use freshet_types::showing::Showing;
 
 #[derive(Clone, Default)]
 pub(crate) struct Passing {
-    /// `None` if the store was opened within the stretch, and no place has been proved since.
+    /// `None` if the store was opened within the stretch, at no [known place](crate::held_place), and none
+    /// has been proved since.
     pub shown: Option<Snapshot>,
     held: Option<Snapshot>,
 }

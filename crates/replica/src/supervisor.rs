@@ -29,8 +29,9 @@ use tracing::{info, warn};
 
 use crate::kept_copies::Shelf;
 use crate::node::{Node, Parts};
+use crate::passing::Passing;
 use crate::staging::Staging;
-use crate::{applier, offline, readiness, stopgap, upstreams};
+use crate::{applier, held_place, offline, readiness, stopgap, upstreams};
 
 /// A base backup that does not fit is asked for again, since the donor's store shrinks when a job is rolled back.
 const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
@@ -203,11 +204,17 @@ impl Attempt {
             };
         };
         let open = self.node.parts.read().store.clone();
-        let store = open.map_or_else(|| directory.open_store(&current), Ok)?;
+        let (store, shown) = match open {
+            Some(store) => (store, None),
+            None => held_place::open_store(&self.node.env, directory, &current)?,
+        };
         stopgap::remove_unused_stores(&self.node)?;
         *self.node.database.lock() = Some(current.database);
         let stream = directory.open_stream(&current, &store)?;
         stream.note_store(store.history(), store.tip().lsn);
+        if let Some(shown) = shown {
+            self.node.parts.write().passing = Some(Passing::held_at(shown));
+        }
         self.follow(&stream, store.flushed().applied, None);
         Ok((stream, store))
     }

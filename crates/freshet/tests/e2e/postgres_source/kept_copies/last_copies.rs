@@ -84,6 +84,15 @@ async fn a_store_is_kept_after_a_restore_that_goes_far_back() {
 
 #[tokio::test]
 async fn a_table_that_was_being_altered_is_kept_as_readers_last_saw_it() {
+    lose_the_source_amid_a_migration(false).await;
+}
+
+#[tokio::test]
+async fn so_it_is_if_the_replica_has_restarted_since() {
+    lose_the_source_amid_a_migration(true).await;
+}
+
+async fn lose_the_source_amid_a_migration(is_replica_restarted: bool) {
     let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE events (id serial PRIMARY KEY, note text)")).await;
     let backup = trio.back_up().await;
     trio.run(LOST).await;
@@ -100,6 +109,10 @@ async fn a_table_that_was_being_altered_is_kept_as_readers_last_saw_it() {
     trio.replica.wait_until("is among the events", |status| status.totals.commits > commits + 10).await;
     trio.decoder.kill();
     assert_eq!(sql(&trio.replica.connect().await, "SELECT note FROM orders").await, ["lost"]);
+    if is_replica_restarted {
+        trio.replica.terminate().await;
+        trio.replica.start();
+    }
 
     put_back(&mut trio, &backup).await;
     link.set(State::Open);
