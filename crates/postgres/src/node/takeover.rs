@@ -63,11 +63,11 @@ impl Node {
         }
         if self.decoders.is_empty() && !files.is_behind(confirmed) {
             // The slot lags, and stands still beside an open job. So after a start it does not prove that our disk is the latest.
-            // But a source that has restarted may have been restored with it, and replicas then hold only lost commits.
-            let followed = files.catalog.1.lineage.as_ref().map(|lineage| lineage.server_start.clone());
-            let is_same_server = followed.is_some() && followed == self.status.met.lock().0;
-            if is_same_server && confirmed.is_some() && files.is_usable() && self.term.lock().is_none() {
-                self.go_on_from_replicas(files).await?;
+            // A replica beyond the source's limit holds a lost history, from whose positions no session could go on.
+            if files.is_usable() && self.term.lock().is_none() {
+                sleep_until(self.started_at + CALLS_WITHIN).await;
+                let limit = *self.status.position_limit.lock();
+                self.fetch_from_replicas(files, limit).await?;
             }
             return Ok(Verdict::GoOn);
         }
@@ -81,7 +81,7 @@ impl Node {
                 let request = Request::Partner(PartnerRequest::Fetch { after: files.stream.tip() });
                 self.report_break(address, self.fetch(files, address, request, *received).await)?;
             }
-            let furthest = if files.is_usable() { self.fetch_from_replicas(files).await? } else { Lsn::ZERO };
+            let furthest = if files.is_usable() { self.fetch_from_replicas(files, Lsn::MAX).await? } else { Lsn::ZERO };
             let is_partner_away = !self.decoders.is_empty() && partner.is_none();
             let is_lacking = files.lacks_the_end(confirmed) || furthest > files.stream.received();
             match (is_lacking || is_emptied && is_partner_away, is_partner_away) {
@@ -156,17 +156,20 @@ impl Node {
     pub(super) async fn go_on_from_replicas(&self, files: &mut Files) -> Result<bool, Fault> {
         sleep_until(self.started_at + CALLS_WITHIN).await;
         let before = files.stream.received();
-        self.fetch_from_replicas(files).await?;
+        self.fetch_from_replicas(files, Lsn::MAX).await?;
         Ok(files.stream.received() > before)
     }
 
     /// A replica that cannot continue our log is no reason to give that up. Returns the furthest that any holds.
-    async fn fetch_from_replicas(&self, files: &mut Files) -> Result<Lsn, Fault> {
+    /// Those whose logs go beyond `limit` are left out.
+    async fn fetch_from_replicas(&self, files: &mut Files, limit: Lsn) -> Result<Lsn, Fault> {
         let (replicas, database) = (self.shell.followers.all(), files.stream.database());
         // One that is silent must not keep us from the others.
         let (answers, mut answered) = mpsc::channel(replicas.len().max(1));
         let ask = |replica, answers: mpsc::Sender<_>| async move {
-            if let Ok(Some(end)) = timeout(ANSWER_TIMEOUT, self.ask_end(replica, database)).await {
+            if let Ok(Some(end)) = timeout(ANSWER_TIMEOUT, self.ask_end(replica, database)).await
+                && end <= limit
+            {
                 let _ = answers.try_send((replica, end));
             }
         };

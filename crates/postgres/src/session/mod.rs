@@ -95,6 +95,8 @@ pub(crate) struct SessionStatus {
     pub fetched: Mutex<Option<Shown>>,
     /// The start and the timeline of the server on which a session last took the slot.
     pub met: Mutex<(Option<String>, u32)>,
+    /// No position of that server's history lay beyond this then.
+    pub position_limit: Mutex<Lsn>,
     /// The id of the term of a session that is running, once that has a final verdict on the history.
     pub proved_term: Mutex<Option<u64>>,
     pub jobs: jobs::Jobs,
@@ -298,6 +300,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let traces = Traces::find(&mut sql, &source, slot.confirmed().await?).await?;
     *status.fetched.lock() = None;
     *status.met.lock() = (source.server.pin().map(str::to_owned), slot.timeline);
+    *status.position_limit.lock() = position_limit.limit();
     let mut node = pin!(maybe_done(wait_for_node(traces)));
     // A peer may have the proof that we lack. But replicas show nothing unproved for as long as we wait for one.
     let mut judged = None;

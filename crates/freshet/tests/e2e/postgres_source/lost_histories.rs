@@ -7,6 +7,7 @@ use std::process::Command;
 use freshet_net::status::Role;
 
 use super::lost_in_restores::LOST;
+use super::promises::drop_slots;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::{Link, State};
 use crate::harness::{Node, assert_right_or_refused, output_of, rows_or_refusal, sql, wait_for};
@@ -156,4 +157,33 @@ async fn a_lone_decoder_on_an_old_disk_beside_an_open_job_makes_no_history_seem_
     trio.assert_same("orders").await;
     let status = trio.replica.status().await;
     assert_eq!((status.totals.base_backups, status.kept_copies), (1, Vec::new()));
+}
+
+/// The prepared job holds the slot back through the restart.
+#[tokio::test]
+async fn nor_does_one_whose_source_has_restarted_or_lost_the_slot() {
+    for is_slot_lost in [false, true] {
+        let mut trio = Trio::start(ORDERS).await;
+        trio.postgres.restart_with("max_prepared_transactions=1").await;
+        trio.begin(&format!("{} PREPARE TRANSACTION 'job'", many_orders(10))).await;
+        trio.catch_up(&trio.replica).await;
+        trio.decoder.terminate().await;
+        let old = trio.decoder.data.with_extension("old");
+        output_of(Command::new("cp").arg("-a").args([&trio.decoder.data, &old]));
+        trio.decoder.restart().await;
+        trio.run("INSERT INTO orders VALUES (1, 'later')").await;
+        trio.assert_same("orders").await;
+        trio.decoder.wipe();
+        std::fs::rename(old, &trio.decoder.data).unwrap();
+        if is_slot_lost {
+            drop_slots(&trio.postgres).await;
+        } else {
+            trio.postgres.restart().await;
+        }
+        trio.run("COMMIT PREPARED 'job'").await;
+        trio.decoder.restart().await;
+        trio.assert_returns("orders").await;
+        let status = trio.replica.status().await;
+        assert_eq!((status.totals.base_backups, status.kept_copies), (1, Vec::new()));
+    }
 }
