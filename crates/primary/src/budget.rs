@@ -4,6 +4,7 @@
 //! |-------|--------------------------------------------------------------------------|
 //! | 1/2   | the store, and the [stamps](crate::footprints), whose size is fixed      |
 //! | 1/8   | open transactions' batches and locks; beyond it, they grow large sooner  |
+//! | 1/12  | tables' definitions; beyond it, none may be added or grow                |
 //! | 1/12  | recent commits, kept in the overlay for the next locker                  |
 //! | 1/16  | the statements that hold a [permit](crate::permits)                      |
 //! | 1/64  | batches on their way to the store, and a few times that for their copies |
@@ -26,6 +27,8 @@ pub const BATCH_BYTES_MAX: usize = 2 << 20;
 pub const ROW_OVERHEAD_BYTES: usize = 256;
 /// Open batches are counted in these steps, so an ordinary transaction is never counted at all.
 const STEP_BYTES: usize = 16 << 10;
+/// Only a simulation's budget is small enough for this to matter.
+const DEFINITIONS_BYTES_MIN: usize = 4 << 20;
 /// Of writes, of removals and of hand-overs.
 const STAMPS_BYTES: u64 = 3 * Stamps::BYTES;
 
@@ -38,6 +41,11 @@ pub fn store_bytes(options: &PrimaryOptions) -> u64 {
 /// For the store's entries of large transactions that have ended, and wait only for an old snapshot.
 pub fn waiting_transactions_bytes(options: &PrimaryOptions) -> u64 {
     store_bytes(options) / 32
+}
+
+/// For the definitions in the [catalog](crate::catalog), and those of open transactions.
+pub fn definitions_bytes(options: &PrimaryOptions) -> usize {
+    (options.memory_bytes as usize / 12).max(DEFINITIONS_BYTES_MIN)
 }
 
 pub fn recent_bytes(options: &PrimaryOptions) -> usize {

@@ -110,7 +110,7 @@ impl Node {
             handovers: Stamps::default(),
             table_locks: TableLocks::new(),
             waits_for: WaitsFor::default(),
-            catalog: Catalog::load(&store.snapshot())?,
+            catalog: Catalog::load(&store.snapshot(), budget::definitions_bytes(options))?,
             store,
             large: LargeTransactions::default(),
             to_stage,

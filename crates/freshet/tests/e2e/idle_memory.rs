@@ -1,6 +1,6 @@
 //! What a node holds or does between statements is within its budget too.
 
-use crate::harness::{Node, Shows, expect_failure, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{Node, rows_or_refusal, sql, take_turn, wait_for};
 
 #[tokio::test]
 async fn the_definitions_of_many_tables_fit_a_primary() {
@@ -16,12 +16,9 @@ async fn the_definitions_of_many_tables_fit_a_primary() {
             }
         }
     };
-    expect_failure(
-        "table-definitions-overrun-the-primarys-memory",
-        Shows::Saying("the node has held"),
-        watch.during(define),
-    )
-    .await;
+    watch.during(define).await;
+    sql(&client, "TRUNCATE t0; DROP TABLE t0; DROP TABLE t1").await;
+    sql(&client, &format!("CREATE TABLE t0 (id int{columns})")).await;
 }
 
 #[tokio::test]

@@ -198,16 +198,19 @@ impl Writer for OpenTransaction {
         Ok(Some(table))
     }
 
-    async fn define_table(&mut self, name: &str, table: Option<Table>) -> SqlResult<()> {
+    async fn define_table(&mut self, name: &str, mut table: Option<Table>) -> SqlResult<()> {
         let (key, row) = (Table::catalog_key(name), table.as_ref().map(Table::to_catalog_row).unwrap_or_default());
         check_size(&key, &row)?;
-        let op = match (self.definition(name)?, &table) {
+        let old = self.definition(name)?;
+        let op = match (&old, &table) {
             (None, None) => return Ok(()),
             (None, Some(_)) => self.changes.node.env.room.check().map(|()| Op::Insert)?,
             (Some(_), Some(_)) => Op::Update,
             (Some(_), None) => Op::Delete,
         };
-        self.tables.define(name, table.map(Arc::new));
+        let reserved = self.changes.node.catalog.reserve(old.as_deref(), table.as_ref())?;
+        table.iter_mut().for_each(|table| table.columns.shrink_to_fit());
+        self.tables.define(name, table.map(Arc::new), reserved);
         self.changes.push(&RowId::new(TableId::CATALOG, &key), op, &row);
         Ok(self.changes.make_room().await?)
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use freshet_types::database::TableLock;
 use freshet_types::{Lsn, SqlResult, Table, TableId};
 
+use crate::catalog::Reserved;
 use crate::locks::LockerId;
 use crate::locks::deadlock::Wanted;
 use crate::locks::tables::{Behind, Request};
@@ -15,7 +16,11 @@ use crate::node::Node;
 enum Step {
     /// Noted before the lock is granted, so that a wait that is given up is released like a lock.
     Lock(Request),
-    Define(String, Option<Definition>),
+    Define {
+        name: String,
+        definition: Option<Definition>,
+        _reserved: Option<Reserved>,
+    },
 }
 
 /// A job may empty a table any number of times, and each time only its id changes. Those steps share one `Table`.
@@ -56,7 +61,7 @@ impl TableSteps {
         node.deadlock_detector().wait(locker, Wanted::Table(request.clone()), node.table_locks.lock(&request)).await
     }
 
-    pub fn define(&mut self, name: &str, table: Option<Arc<Table>>) {
+    pub fn define(&mut self, name: &str, table: Option<Arc<Table>>, reserved: Option<Reserved>) {
         assert!(self.holds(name, TableLock::Exclusive), "a name is locked before it is defined");
         let last = self.definitions().rev().find_map(|(defined, it)| it.filter(|_| defined == name));
         let definition = table.map(|table| {
@@ -64,7 +69,7 @@ impl TableSteps {
             let is_same = |shared: &Definition| shared.table().to_catalog_row() == table.to_catalog_row();
             shared.filter(is_same).unwrap_or(Definition { id: table.id, like: table })
         });
-        self.0.push(Step::Define(name.to_owned(), definition));
+        self.0.push(Step::Define { name: name.to_owned(), definition, _reserved: reserved });
     }
 
     /// The transaction's own definition of the name, if it has made one.
@@ -94,7 +99,7 @@ impl TableSteps {
 
     fn definitions(&self) -> impl DoubleEndedIterator<Item = (&str, Option<&Definition>)> {
         self.0.iter().filter_map(|step| match step {
-            Step::Define(name, table) => Some((name.as_str(), table.as_ref())),
+            Step::Define { name, definition, .. } => Some((name.as_str(), definition.as_ref())),
             Step::Lock(_) => None,
         })
     }
