@@ -8,11 +8,11 @@ use super::failover::{follow, servers};
 use super::lost_in_restores::{
     LOST, commit_with_an_origin_in_a_new_file, follow_a_standby, keep_writing, recycle_wal, wait_for_a_landmark_after,
 };
-use super::promises::drop_slots;
+use super::promises::{drop_slots, is_copy_held_by_a_job};
 use super::right_or_refused::{PGOUTPUT, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::Link;
-use crate::harness::{connect, only_pgoutput, output_of, sql, wait_for};
+use crate::harness::{connect, output_of, sql, wait_for};
 
 /// As on a server whose WAL we do not know.
 pub(super) const HIDE_THE_WAL: &str = "ALTER FUNCTION pg_catalog.version() RENAME TO real_version;
@@ -53,27 +53,24 @@ async fn move_to_a_twin(has_landmark: bool, is_wal_gone: bool) -> (Trio, impl Si
     let job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     address.move_to(&trio.postgres.address);
     trio.decoder.resume();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     (trio, (address, job))
 }
 
 #[tokio::test]
 async fn a_twin_that_ran_beside_the_source_lacks_its_landmark() {
-    let _front_end = only_pgoutput();
     let (trio, _rest) = move_to_a_twin(true, true).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 #[tokio::test]
 async fn or_has_something_else_in_the_place_of_the_last_commit() {
-    let _front_end = only_pgoutput();
     let (trio, _rest) = move_to_a_twin(false, false).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
 }
 
 #[tokio::test]
 async fn nor_does_it_pass_with_neither() {
-    let _front_end = only_pgoutput();
     let (trio, _rest) = move_to_a_twin(false, true).await;
     until_lost_order_is_withdrawn(&trio.replica).await;
 }

@@ -5,10 +5,11 @@ use std::mem::swap;
 use freshet_net::status::{Duty, Role};
 
 use super::failover::{follow, hosts, servers, with_failover_slot};
+use super::promises::is_copy_held_by_a_job;
 use super::right_or_refused::{ask, until_lost_order_is_withdrawn};
 use super::{Trio, decoder_at};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, only_pgoutput, sql, wait_for};
+use crate::harness::{Node, Postgres, sql, wait_for};
 
 async fn with_standby() -> (Trio, Postgres) {
     let (primary, standby) = servers(14).await;
@@ -78,7 +79,6 @@ async fn lost_commits_are_withdrawn_at_once_though_the_active_decoder_is_lost_wi
 /// On both servers an open job keeps the copy from beginning.
 #[tokio::test]
 async fn lost_commits_are_withdrawn_though_a_copy_of_all_tables_was_pending() {
-    let _front_end = only_pgoutput();
     let job = "INSERT INTO orders VALUES (0, 'a job')";
     let (mut trio, mut standby) = with_standby().await;
     show_an_order_that_it_lacks(&trio, &mut standby).await;
@@ -88,7 +88,7 @@ async fn lost_commits_are_withdrawn_though_a_copy_of_all_tables_was_pending() {
     trio.wait_on_source(&format!("NOT EXISTS (SELECT {slots} AND active)")).await;
     trio.run(&format!("SELECT pg_drop_replication_slot(slot_name) {slots}")).await;
     trio.decoder.start();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
 
     trio.decoder.pause();
     fail_over(&mut trio, &mut standby).await;

@@ -13,7 +13,7 @@ use tokio_postgres::Client;
 use super::copies::FORGETFUL;
 use super::failover::{follow, hosts, servers};
 use super::lookalikes::HIDE_THE_WAL;
-use super::promises::{drop_slots, wait_for_log};
+use super::promises::{drop_slots, is_copy_held_by_a_job, wait_for_log};
 use super::right_or_refused::{Answers, PGOUTPUT, assert_right_or_refused, until_lost_order_is_withdrawn};
 use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
@@ -62,7 +62,7 @@ async fn begin_a_copy_behind_a_job(trio: &mut Trio) -> Client {
     drop_slots(&trio.postgres).await;
     let job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.start();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     job
 }
 
@@ -149,7 +149,6 @@ async fn a_replica_with_a_full_disk_shows_no_lost_commit() {
 
 #[tokio::test]
 async fn replicas_go_on_answering_if_only_the_slot_is_lost_even_across_a_restart() {
-    let _front_end = only_pgoutput();
     for is_restarted in [false, true] {
         let mut trio = Trio::start(ORDERS).await;
         let xid = &trio.run("INSERT INTO orders VALUES (1, 'kept') RETURNING pg_current_xact_id()").await[0];
@@ -195,7 +194,6 @@ async fn assert_goes_on_answering(trio: &Trio) {
 /// The second commit is as a subscription makes it. pgoutput then gives the publisher's time.
 #[tokio::test]
 async fn so_they_do_if_commits_were_flowing() {
-    let _front_end = only_pgoutput();
     let replayed = "SELECT pg_replication_origin_create('o'), pg_replication_origin_session_setup('o');
                     SELECT pg_replication_origin_xact_setup('0/1', '2020-01-01');";
     for origin in ["", replayed] {
@@ -209,7 +207,6 @@ async fn so_they_do_if_commits_were_flowing() {
 
 #[tokio::test]
 async fn and_if_the_source_restarts_before_the_copy_is_whole() {
-    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     drop_slots(&trio.postgres).await;
@@ -227,7 +224,6 @@ async fn and_if_the_source_restarts_before_the_copy_is_whole() {
 /// shows that, though commits never paused. If they had no time to leave one, nobody can tell.
 #[tokio::test]
 async fn a_promotion_does_not_hide_a_restore_before_it() {
-    let _front_end = only_pgoutput();
     for (is_wal_gone, has_landmark) in [(false, false), (true, true), (true, false)] {
         let mut trio = Trio::start(ORDERS).await;
         let backup = trio.back_up().await;
@@ -287,7 +283,6 @@ async fn nor_on_a_server_with_no_second_sender_for_its_wal() {
 
 #[tokio::test]
 async fn after_a_switchover_the_old_primary_has_the_wal_for_proof() {
-    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(14).await;
     let decoder = decoder_at(&hosts(&primary, &other), &[]);
     let mut trio = follow(primary, decoder).await;
@@ -307,14 +302,13 @@ async fn after_a_switchover_the_old_primary_has_the_wal_for_proof() {
 
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.start();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     assert_goes_on_answering(&trio).await;
 }
 
 /// The old primary does not return, and the decoder is too slow for the new one's first checkpoints.
 #[tokio::test]
 async fn under_a_running_decoder_the_standby_shows_it_before_it_is_promoted() {
-    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(14).await;
     let decoder = decoder_at(&hosts(&primary, &other), &[]);
     let mut trio = follow(primary, decoder).await;
@@ -329,14 +323,13 @@ async fn under_a_running_decoder_the_standby_shows_it_before_it_is_promoted() {
 
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.resume();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     assert_goes_on_answering(&trio).await;
 }
 
 /// The decoder is paused only until the checkpoints are over. On a slow machine it leaves a landmark first.
 #[tokio::test]
 async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
-    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
     trio.catch_up(&trio.replica).await;
@@ -349,7 +342,7 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
     recycle_wal(&trio).await;
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.resume();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::Sometimes, assert_goes_on_answering(&trio))
         .await;
 }
@@ -357,7 +350,6 @@ async fn a_promotion_under_a_running_decoder_needs_no_wal_for_proof() {
 /// The decoder sees nothing of the standby before it is the primary, nor of the old primary after that.
 #[tokio::test]
 async fn nor_does_a_switchover_behind_one_address_that_moves() {
-    let _front_end = only_pgoutput();
     let (primary, mut other) = servers(14).await;
     let address = Link::to(&primary.address).await;
     let mut trio = follow(primary, decoder_at(&address.address, &[])).await;
@@ -378,7 +370,7 @@ async fn nor_does_a_switchover_behind_one_address_that_moves() {
 
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     address.move_to(&trio.postgres.address);
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     expect_failure("failover-that-leaves-no-proof-stops-replicas", Shows::Sometimes, assert_goes_on_answering(&trio))
         .await;
 }
@@ -399,7 +391,6 @@ async fn wait_until_wal_is_recycled(trio: &Trio, server: &Postgres) {
 /// On a slow machine it leaves a landmark first.
 #[tokio::test]
 async fn nor_does_one_while_the_decoder_is_down() {
-    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     trio.postgres.crash();
@@ -574,7 +565,6 @@ async fn nor_one_that_is_moved_to_before_the_next_landmark() {
 
 #[tokio::test]
 async fn a_landmark_is_left_before_the_slot_lets_go_of_the_last_commit() {
-    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_far_past(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     drop_slots(&trio.postgres).await;
@@ -620,7 +610,6 @@ async fn the_search_for_the_last_commit_does_not_wait_for_wal_that_will_never_co
 /// The slot is past the last commit, and no landmark follows that.
 #[tokio::test]
 async fn one_sender_is_enough_to_prove_that_a_restart_was_none() {
-    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     stop_the_decoder_just_after(&mut trio, "INSERT INTO orders VALUES (1, 'kept')").await;
     drop_slots(&trio.postgres).await;

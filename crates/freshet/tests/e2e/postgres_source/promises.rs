@@ -90,3 +90,10 @@ pub async fn assert_fits(node: &Node, work: impl Future<Output = ()>) {
         () = work => check().await,
     }
 }
+
+/// Whether a decoder's copy of all tables waits for an open writer, as it then does until that ends. A logical slot
+/// cannot be made meanwhile. A physical one can, and then the writer's table waits.
+pub(super) fn is_copy_held_by_a_job(status: &freshet_net::status::NodeStatus) -> bool {
+    let words = if crate::harness::reads_wal() { "waits for the open transaction" } else { "a copy must wait" };
+    status.cause.iter().any(|cause| cause.contains(words))
+}

@@ -7,10 +7,10 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::lost_in_restores::{LOST, put_back};
-use super::promises::drop_slots;
+use super::promises::{drop_slots, is_copy_held_by_a_job};
 use super::right_or_refused::{try_sql, until_lost_order_is_withdrawn};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Machine, Node, Setting, assert_mentions, only_pgoutput, sql, wait_for};
+use crate::harness::{Machine, Node, Setting, assert_mentions, sql, wait_for};
 
 const NOTES: &str = "SELECT note FROM orders";
 
@@ -103,14 +103,13 @@ async fn a_vouch_passes_through_replicas_and_they_cannot_keep_it_young_between_t
 
 #[tokio::test]
 async fn a_decoder_vouches_while_its_copy_waits() {
-    let _front_end = only_pgoutput();
     let mut trio = Trio::start(ORDERS).await;
     trio.catch_up(&trio.replica).await;
     trio.decoder.kill();
     drop_slots(&trio.postgres).await;
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.start();
-    trio.decoder.wait_until("waits", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
     until_vouched_afresh(&trio.replica).await;
 }
 

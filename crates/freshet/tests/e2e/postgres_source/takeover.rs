@@ -11,11 +11,11 @@ use rand::{Rng, SeedableRng};
 
 use super::copies::FORGETFUL;
 use super::load::{ACCOUNTS, Load};
-use super::promises::wait_for_log;
+use super::promises::{is_copy_held_by_a_job, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, lost_in_restores, many_orders, source_with};
 use crate::cluster::Site;
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, assert_mentions, connect, freshet, only_pgoutput, output_of, sql, wait_for};
+use crate::harness::{Node, assert_mentions, connect, freshet, output_of, sql, wait_for};
 
 /// A decoder's own links, to the source and to its partner.
 struct Links {
@@ -137,7 +137,6 @@ pub(super) async fn wait_until_it_forgets(trio: &Trio) {
 
 #[tokio::test]
 async fn an_emptied_decoder_that_finds_no_slot_waits_for_its_partners_stream() {
-    let _front_end = only_pgoutput();
     let Pair { mut trio, mut standby, links: _links, load } = Pair::start().await;
     load.stop().await;
     trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
@@ -153,10 +152,9 @@ async fn an_emptied_decoder_that_finds_no_slot_waits_for_its_partners_stream() {
     wait_for("the slot to go", async || source.batch_execute(drop).await.ok()).await;
     let job = trio.begin("INSERT INTO orders VALUES (2, 'keeps the copy waiting')").await;
 
-    let says = async |node: &Node, what| node.status().await.cause.is_some_and(|cause| cause.contains(what));
     standby.start();
     wait_for("the emptied decoder to decide", async || {
-        (standby.log().contains("looking for the rest") || says(&standby, "a copy must wait").await).then_some(())
+        (standby.log().contains("looking for the rest") || is_copy_held_by_a_job(&standby.status().await)).then_some(())
     })
     .await;
     trio.decoder.start();
