@@ -166,8 +166,12 @@ impl Service for Node {
             Request::BaseBackup => {
                 base_backup::relay(env, self.voters.best_informed()?, stream()?.database(), link).await
             }
-            Request::Position { tip, hops, .. } => {
-                let position = self.ask_position(stream()?.database(), tip, hops).await?;
+            Request::Position { tip, hops, reach } => {
+                let mut position = self.ask_position(stream()?.database(), tip, hops).await?;
+                // A log forks only where a term begins.
+                if let (Reach::History, Some(term)) = (reach, position.term) {
+                    position.lsn = term.start + 1;
+                }
                 link.sender.send(&Message::Tip(position)).await
             }
             Request::StatusReports => peer::refer(&options.gossip, request, link).await,

@@ -15,6 +15,7 @@
 mod applier;
 mod backlog_limit;
 mod collations;
+mod confirmations;
 mod directory;
 mod held_place;
 mod kept_copies;

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::ReplicaOptions;
 use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
+use crate::confirmations::Confirmations;
 use crate::directory::DataDirectory;
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
@@ -69,6 +70,7 @@ pub(crate) struct Node {
     pub moved_at: Mutex<Instant>,
     pub slow_commits: Mutex<SlowCommits>,
     pub staleness: Staleness,
+    pub confirmations: Confirmations,
     pub trouble: Trouble,
     pub stopping: CancellationToken,
 }
@@ -171,6 +173,7 @@ impl Node {
             moved_at: Mutex::new(Instant::now()),
             slow_commits: Mutex::default(),
             staleness: Staleness::default(),
+            confirmations: Confirmations::default(),
             trouble: Trouble::default(),
             stopping: CancellationToken::new(),
         }

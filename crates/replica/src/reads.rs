@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use freshet_net::peer::{Reach, WhileBehind};
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View, check_undoubted};
-use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp};
+use freshet_types::{Lsn, SourcePosition, SqlError, SqlResult, SqlState, Timestamp, Tip};
 use tokio::time::{Instant, sleep};
 
 use crate::node::{Node, Parts};
@@ -49,6 +49,20 @@ impl Reads {
         while !self.log_position().is_ok_and(|shown| shown >= target) {
             self.await_log_position(target).await;
         }
+    }
+
+    /// Asks from which position the log is of the source's present history.
+    async fn ask_history(&self) -> Option<Tip> {
+        let database = (*self.0.database.lock())?;
+        let tip = self.when_ready(Store::tip).ok()?;
+        ask_position(&self.0, database, tip, HOPS_MAX, Reach::History, WhileBehind::GiveUp).await.ok()
+    }
+
+    fn shows(&self, position: Tip) -> bool {
+        let is_shown = |parts: &Parts| {
+            (parts.answering()?.has_applied(position) && parts.shown()?.lsn() >= position.lsn).then_some(())
+        };
+        self.part_when_ready(is_shown).is_ok()
     }
 
     async fn await_briefly(&self, position: fn(&Reads) -> SqlResult<Lsn>, lsn: Lsn) {
@@ -144,6 +158,21 @@ impl Database for Reads {
 
     async fn await_log_position(&self, lsn: Lsn) {
         self.await_briefly(Reads::log_position, lsn).await;
+    }
+
+    async fn confirm_history(&self, silence_max: Duration) -> SqlResult<()> {
+        while !silence_max.is_zero() {
+            self.check_silence(silence_max)?;
+            let Some(position) = self.0.confirmations.next(self.ask_history()).await else {
+                sleep(REPLAY_WAIT_MAX).await;
+                continue;
+            };
+            self.await_log_position(position.lsn).await;
+            if self.shows(position) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// The decoder learns of DDL by reading the catalog, so it can come to `lsn` while a commit before that has yet to

@@ -1,8 +1,9 @@
 //! Waiting on a replica for a position in the primary's log, so as to read one's own writes. The command
 //! `WAIT FOR LSN` is PostgreSQL 19's. The function `wait_for_lsn` does the same, and takes parameters.
 //!
-//! Two histories can give out the same LSN, as after a restore. So either also takes a
-//! [`Target::InHistory`], as `freshet_position()` gives it, and fails on a node of another history.
+//! Two histories can give out the same LSN, as after a restore. So a wait for a bare LSN first has the
+//! primary confirm that it is in this node's history. Either also takes a [`Target::InHistory`], as
+//! `freshet_position()` gives it. That asks nobody, and fails on a node of another history.
 
 use std::fmt;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use crate::setting::duration;
 use crate::statement::Context;
 
 const SUCCESS: &str = "success";
+const UNCONFIRMED: &str = "The primary has not confirmed that it is still in this node's history.";
 
 /// The place that a wait is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +103,15 @@ impl Wait {
     pub async fn run(self, context: &Context) -> SqlResult<Value> {
         let database = &*context.database;
         let timeout = if self.timeout.is_zero() { Duration::MAX } else { self.timeout };
-        let (status, error) = match tokio::time::timeout(timeout, self.target.reach(database)).await {
+        let mut is_confirmed = matches!(self.target, Target::InHistory { .. });
+        let waiting = async {
+            if !is_confirmed {
+                database.confirm_history(context.max_source_silence).await?;
+                is_confirmed = true;
+            }
+            self.target.reach(database).await
+        };
+        let (status, error) = match tokio::time::timeout(timeout, waiting).await {
             Ok(Err(error)) => return Err(error),
             Ok(Ok(())) if database.is_replica() => {
                 // A source that was restored meanwhile may have given out the same position again.
@@ -109,7 +119,10 @@ impl Wait {
                 (SUCCESS, None)
             }
             Ok(Ok(())) => ("not in recovery", Some(not_in_recovery())),
-            Err(_) => ("timeout", Some(timed_out(self.target, self.target.progress(database)?))),
+            Err(_) => {
+                let error = timed_out(self.target, self.target.progress(database)?);
+                ("timeout", Some(if is_confirmed { error } else { error.with_detail(UNCONFIRMED) }))
+            }
         };
         error.filter(|_| self.throws).map_or(Ok(Value::Text(status.into())), Err)
     }

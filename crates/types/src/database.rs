@@ -77,6 +77,12 @@ pub trait Database: Send + Sync {
         self.await_replay(lsn).await;
     }
 
+    /// Returns once the primary has said, after this call, that it is in the history which this node
+    /// shows. A replica asks nobody if `silence_max` is zero, and else fails as [`Database::check_silence`] does.
+    async fn confirm_history(&self, _silence_max: Duration) -> SqlResult<()> {
+        Ok(())
+    }
+
     /// Once [`Database::position`] has reached `lsn`, waits for any commit before that which was slow to show on the
     /// primary, and has shown by now.
     async fn await_late_commits(&self, _lsn: Lsn) {}

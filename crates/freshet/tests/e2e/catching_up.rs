@@ -11,7 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, Chain, Machine, Node, Setting, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
+    Budgets, Chain, Machine, Node, Setting, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
+    take_turn, wait_for,
 };
 
 #[tokio::test]
@@ -101,15 +102,39 @@ async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
     assert!(!wait_misleads_between(restore(&common), restore(&common), "pg_current_wal_lsn()").await);
 }
 
-/// A clock that stands still does for certain what one that is wrong does by chance. Only a position that
-/// names its history can then tell the two apart.
+/// A clock that stands still does for certain what one that is wrong does by chance. A position that names its
+/// history tells the two apart, and for a bare LSN the replica must ask its primary.
 #[tokio::test]
 async fn not_even_if_the_two_go_on_from_one_place() {
     let mut original = Node::primary(&[]).await;
     sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     original.kill();
     let _machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1)]);
-    assert!(!wait_misleads_between(restore(&original), restore(&original), "freshet_position()").await);
+    for position in ["freshet_position()", "pg_current_wal_lsn()"] {
+        assert!(!wait_misleads_between(restore(&original), restore(&original), position).await, "{position}");
+    }
+}
+
+#[tokio::test]
+async fn nor_if_both_restores_keep_running() {
+    let mut original = Node::primary(&[]).await;
+    sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
+    original.kill();
+    let _machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1)]);
+    let [mut first, mut second] = [(); 2].map(|()| restore(&original));
+    first.restart().await;
+    second.restart().await;
+    let pad = "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 2000) g; DELETE FROM t WHERE id > 0";
+    sql(&second.connect().await, &format!("{pad}; INSERT INTO t VALUES (-1, 'mine')")).await;
+    let position = sql(&second.connect().await, "SELECT pg_current_wal_lsn()").await.remove(0);
+    let decoder = Node::decoder(&first, &[]).await;
+    let replica = Node::replica(&[&decoder], &[]).await;
+    while first.status().await.position < position.parse().unwrap() {
+        sql(&first.connect().await, pad).await;
+    }
+    let waited = rows_or_refusal(&replica.connect().await, &format!("WAIT FOR LSN '{position}'")).await;
+    let is_refused = async { assert!(waited.is_err(), "the replica lacks that write") };
+    expect_failure("bare-lsn-of-another-running-history-passes", Shows::Saying("lacks that write"), is_refused).await;
 }
 
 /// Whether a replica of the `first` passes the position of a write to the `second`, and lacks it.

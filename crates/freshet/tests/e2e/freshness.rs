@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio_postgres::{Client, NoTls};
 
-use crate::harness::{Group, Machine, Node, Setting, connect, sql, wait_for, write_url};
+use crate::harness::{Group, Machine, Node, Setting, Shows, connect, expect_failure, sql, wait_for, write_url};
 
 const NEVER: &str = "FFFF/0";
 
@@ -180,4 +180,26 @@ async fn a_proof_of_freshness_runs_out_while_the_replicas_machine_is_suspended()
     machine.set(Setting::SuspendedNanoseconds, paused.elapsed().as_nanos() as u64);
     replica.resume();
     assert_eq!(state_of(&reader, "SELECT count(*) FROM orders").await, "57P03");
+}
+
+/// On a machine so busy that the proof runs out before the pause, the bug does not show.
+#[tokio::test]
+async fn so_it_does_if_the_time_of_day_stands_still_too() {
+    let [primary, decoder, mut replica, _] = start().await;
+    let machine = Machine::under(&mut replica, &[(Setting::StoppedClock, 1_800_000_000)]);
+    replica.restart().await;
+    let (reader, bound) = (replica.connect().await, Duration::from_secs(4));
+    sql(&reader, "SET max_staleness = '4s'").await;
+    wait_for("a proof", async || reader.simple_query("SELECT count(*) FROM orders").await.ok()).await;
+
+    replica.pause();
+    let paused = Instant::now();
+    decoder.pause();
+    order(&primary.connect().await, 1).await;
+    tokio::time::sleep(bound).await;
+    machine.set(Setting::SuspendedNanoseconds, paused.elapsed().as_nanos() as u64);
+    replica.resume();
+    let is_answered = reader.simple_query("SELECT count(*) FROM orders").await.is_ok();
+    let is_refused = async { assert!(!is_answered, "a stale answer") };
+    expect_failure("stopped-clocks-pass-max-staleness", Shows::SometimesSaying("a stale answer"), is_refused).await;
 }

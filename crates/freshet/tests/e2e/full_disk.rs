@@ -6,7 +6,10 @@ use std::fs::File;
 
 use freshet_net::status::Role;
 
-use crate::harness::{Budgets, Chain, Group, Node, assert_mentions, connect, output_of, sql, wait_for};
+use crate::harness::{
+    Budgets, Chain, Group, Machine, Node, Setting, Shows, assert_mentions, connect, expect_failure, output_of, sql,
+    wait_for, within,
+};
 
 const RESERVE: [&str; 2] = ["--reserve", "1000PB"];
 
@@ -93,4 +96,26 @@ async fn a_node_whose_log_cannot_be_written_goes_on() {
     primary.wait_until("is ready", |status| status.ready).await;
     sql(&primary.connect().await, "CREATE TABLE t (id int)").await;
     assert!(primary.terminate().await.success());
+}
+
+#[tokio::test]
+async fn an_open_job_that_outgrows_a_replicas_disk_holds_up_no_commit() {
+    let primary = Node::primary(&[]).await;
+    let (job, client) = (primary.connect().await, primary.connect().await);
+    sql(&client, "CREATE TABLE t (id int PRIMARY KEY, pad bytea)").await;
+    let decoder = Node::decoder(&primary, &[]).await;
+    let mut replica = Node::new(Role::Replica, &["--upstream", &decoder.peer_address, "--reserve", "10MB"]);
+    let _machine = Machine::under(&mut replica, &[(Setting::DiskBytes, 60_000_000)]);
+    replica.restart().await;
+    sql(&job, "BEGIN").await;
+    let mut pad = vec![0_u8; 100_000];
+    for id in 1..=1000 {
+        rand::fill(&mut pad[..]);
+        job.execute("INSERT INTO t VALUES ($1, $2)", &[&id, &pad]).await.unwrap();
+    }
+    replica.wait_until("is full", |status| status.cause.iter().any(|cause| cause.contains("is full"))).await;
+
+    sql(&client, "INSERT INTO t VALUES (0)").await;
+    let shown = within(5, "a small commit", replica.catch_up_with(&primary));
+    expect_failure("open-job-that-outgrows-a-disk-stops-its-node", Shows::Saying("a small commit"), shown).await;
 }

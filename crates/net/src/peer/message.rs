@@ -84,7 +84,7 @@ impl Request {
     }
 }
 
-/// Whose position is wanted, where the source is a standby of PostgreSQL. Anywhere else the two are the same.
+/// Which position is wanted. The first three differ only where the source is a standby of PostgreSQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reach {
     /// The standby's, beyond which no replica has ever been.
@@ -93,6 +93,8 @@ pub enum Reach {
     Primary,
     /// The primary's, unless the decoder's URL names only standbys.
     NamedPrimary,
+    /// Only a position from which the log is of the source's present history, however far that has gone since.
+    History,
 }
 
 /// A decoder that asks for the primary's log.

@@ -69,6 +69,9 @@ impl Service for Node {
             Request::Commits { after, tip, .. } => lanes::send_commits(&stream()?, after, tip, link).await,
             Request::Spools { holdings, tip } => lanes::send_spools(&stream()?, holdings, tip, link).await,
             Request::BaseBackup => self.send_base_backup(&stream()?, link).await,
+            Request::Position { reach: Reach::History, .. } => {
+                link.sender.send(&Message::Tip(self.confirm_history().await?)).await
+            }
             Request::Position { tip, reach, .. } => {
                 let mut caught_up = pin!(self.catch_up_with(Instant::now(), reach));
                 // A new question would have a later moment, which a steady lag would never reach either.
@@ -76,8 +79,8 @@ impl Service for Node {
                     if self.has_gone_on_without(&stream()?, tip) {
                         return Err(Broken::Overruled(self.timeline().unwrap_or_default()));
                     }
-                    if timeout(STALE_AFTER, &mut caught_up).await.is_ok() {
-                        break;
+                    if let Ok(outcome) = timeout(STALE_AFTER, &mut caught_up).await {
+                        break outcome?;
                     }
                     if self.status.proved_term.lock().is_none() {
                         return Err(Broken::behind_the_source());
@@ -117,13 +120,16 @@ impl Service for Node {
 
 impl Node {
     /// Returns once every commit from before this moment has been released.
-    async fn catch_up_with(&self, moment: Instant, reach: Reach) {
+    async fn catch_up_with(&self, moment: Instant, reach: Reach) -> Result<(), Broken> {
         let (mut current_at, mut standby) = (self.current_at.subscribe(), self.status.slot.standby_lag.subscribe());
         let _ = current_at.wait_for(|&at| at >= Some(moment)).await;
         let is_standby = standby.borrow().is_some();
         let asks_primary = is_standby
             && match reach {
-                Reach::Source => false,
+                Reach::Source | Reach::History => false,
+                Reach::Primary if self.source.server.hosts().len() == 1 => {
+                    return Err(Broken::Peer("the source is a standby, whose lag only its primary can tell; name that in the decoder's URL too".into()));
+                }
                 Reach::Primary => true,
                 Reach::NamedPrimary => {
                     self.source.server.hosts().len() > 1 && !hosts::are_all_standbys(&self.source).await
@@ -134,6 +140,7 @@ impl Node {
             let replayed_by = Instant::now();
             let _ = current_at.wait_for(|&at| at >= Some(replayed_by)).await;
         }
+        Ok(())
     }
 
     /// While our own term lasts nobody has more of the log than we, so a tip beyond ours is of a lost history too.

@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_env::Moment;
-use freshet_net::peer::Vouch;
+use freshet_net::peer::{Broken, STALE_AFTER, Vouch};
 use freshet_stream::Stream;
 use freshet_types::{Lsn, Tip};
 use tokio::time::{sleep, timeout};
@@ -40,6 +40,17 @@ impl Node {
             vouch.terms.retain(|term| term.start >= withdrawn.lsn);
         }
         Some(vouch)
+    }
+
+    /// A position from which the stream's places in the WAL are those of the server as it runs after this call.
+    ///
+    /// That is where the session first caught up, and not where it began. A restore may lose no commit, and yet
+    /// put new ones where the stream had passed already.
+    pub(super) async fn confirm_history(&self) -> Result<Tip, Broken> {
+        let position = self.first_current.lock().ok_or_else(Broken::behind_the_source)?;
+        let is_held = timeout(STALE_AFTER, self.status.slot.confirm_held()).await.is_ok();
+        let is_same_session = *self.first_current.lock() == Some(position);
+        if is_held && is_same_session { Ok(position) } else { Err(Broken::behind_the_source()) }
     }
 
     async fn vouch_by_probes(&self, stream: &Stream) -> Infallible {

@@ -12,9 +12,8 @@ use std::time::Duration;
 use freshet_env::{Env, Task};
 use freshet_translate::SourceSnapshot;
 use freshet_types::{Lsn, Timestamp};
-use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 
 use super::sender_room::SenderRoom;
@@ -68,22 +67,31 @@ pub(crate) struct SlotStatus {
     /// `None` unless its server is a standby.
     pub standby_lag: watch::Sender<Option<StandbyLag>>,
     /// It was ours at some moment after this.
-    held_at: Mutex<Option<Instant>>,
+    held_at: watch::Sender<Option<Instant>>,
+    /// Somebody waits for that to move, and should not wait for the next probe.
+    look_wanted: Notify,
 }
 
 impl SlotStatus {
     /// Whether it was ours so lately that the source cannot have given us up for silent since.
     pub fn is_held(&self) -> bool {
-        self.held_at.lock().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
+        self.held_at.borrow().is_some_and(|at| at.elapsed() < SILENCE_BEFORE_TAKEOVER / 2)
     }
 
     /// Whether it was ours at some later moment, and we were not named as a synchronous standby.
     pub(crate) fn has_been_probed_since(&self, instant: Instant) -> bool {
-        self.held_at.lock().is_some_and(|at| at > instant)
+        self.held_at.borrow().is_some_and(|at| at > instant)
+    }
+
+    /// Returns once a server has said, after this call, that the slot is ours.
+    pub async fn confirm_held(&self) {
+        let (asked, mut held_at) = (Instant::now(), self.held_at.subscribe());
+        self.look_wanted.notify_one();
+        let _ = held_at.wait_for(|&at| at > Some(asked)).await;
     }
 
     pub fn note_lost(&self) {
-        *self.held_at.lock() = None;
+        self.held_at.send_replace(None);
     }
 }
 
@@ -152,7 +160,7 @@ async fn keep_probing(
         if is_named && holder.is_some() {
             return Err(Interruption::Reconnect("its synchronous_standby_names now includes Freshet".into()));
         }
-        *slot.held_at.lock() = is_held.then_some(instant);
+        slot.held_at.send_replace(is_held.then_some(instant));
         let (inserted, flushed, retained): (_, Lsn, _) =
             (wal::end_of_last_record(inserted.parse()?, segment_bytes), flushed.parse()?, retained.unwrap_or(0));
         // With this many waiting, the stream is so far behind that one fewer tells nobody less.
@@ -193,8 +201,20 @@ async fn keep_probing(
                 retained / 1_000_000_000
             );
         }
-        tokio::time::sleep(PERIOD).await;
+        rest(&mut sql, slot, holder.unwrap_or(0)).await?;
     }
+}
+
+/// Lets a [`PERIOD`] pass, during which it serves [`SlotStatus::confirm_held`].
+async fn rest(sql: &mut Connection, slot: &SlotStatus, holder: u32) -> Result<()> {
+    let until = Instant::now() + PERIOD;
+    while Instant::now() < until && timeout_at(until, slot.look_wanted.notified()).await.is_ok() {
+        let asked = Instant::now();
+        let is_held: bool =
+            sql.ask(&format!("SELECT to_json(EXISTS (SELECT FROM pg_stat_get_activity({holder})))")).await?;
+        slot.held_at.send_replace(is_held.then_some(asked));
+    }
+    Ok(())
 }
 
 /// Whether a process is computing or reading its disk, and not waiting for its client, a lock or more WAL.

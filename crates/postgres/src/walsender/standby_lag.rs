@@ -9,8 +9,9 @@
 //! | `pg_stat_wal_receiver` | it does not, and the user may read all statistics | the primary's and the standby's |
 //! | the last commit that was replayed | it does not | the same |
 //!
-//! An idle primary that cannot be asked gives few marks or none, and cannot be told from one that is cut off.
-//! Then nothing is proved, so `max_staleness` refuses. The lag that is shown is none, while the standby's receiver runs.
+//! Invariant: only a mark by our own clock proves anything. The others serve the lag that is shown: two clocks may
+//! differ, and a standby's sender may be another standby that has been cut off. An idle primary that cannot be asked
+//! gives few marks or none. The lag that is shown is then none, while the standby's receiver runs.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -106,7 +107,7 @@ impl Marks {
         loop {
             let asked = Instant::now();
             let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
-            self.0.lock().has_primary_answered = true;
+            self.0.lock().note_answer_of_primary();
             if timeline != Some(source.seen.note_timeline(None)) {
                 return Ok(());
             }
@@ -122,6 +123,13 @@ impl Marks {
 }
 
 impl State {
+    /// From now on all marks are by our own clock.
+    fn note_answer_of_primary(&mut self) {
+        if !std::mem::replace(&mut self.has_primary_answered, true) {
+            self.ahead.clear();
+        }
+    }
+
     /// A place before the last is no mark: a keepalive has only how far its sender has come.
     fn add(&mut self, end: Lsn, at: Instant) {
         if self.ahead.back().is_some_and(|&(last, _)| last > end) {
@@ -141,7 +149,7 @@ impl State {
         }
         if !self.has_primary_answered {
             let ago = |seconds: f64| asked.checked_sub(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
-            self.proved_through = self.proved_through.max(replay.commit_age.and_then(ago));
+            self.seemed_current_at = self.seemed_current_at.max(replay.commit_age.and_then(ago));
             if let Some((end, Some(at))) = replay.heard.map(|(end, age)| (Lsn(end), ago(age))) {
                 self.add(end, at);
             }
@@ -150,10 +158,11 @@ impl State {
             }
         }
         while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| end <= replayed) {
-            self.proved_through = self.proved_through.max(Some(at));
+            self.seemed_current_at = self.seemed_current_at.max(Some(at));
+            self.proved_through = self.proved_through.max(self.has_primary_answered.then_some(at));
         }
         // With nothing to go by, it has been behind since we began to look.
-        let current_at = self.seemed_current_at.max(self.proved_through).unwrap_or(asked);
+        let current_at = self.seemed_current_at.unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
         StandbyLag { proved_through: self.proved_through, apparent: asked.saturating_duration_since(current_at) }
     }

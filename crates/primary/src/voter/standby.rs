@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshet_consensus::Group;
-use freshet_net::peer::{Broken, STALE_AFTER};
+use freshet_net::peer::{Broken, RETRY_PAUSE, STALE_AFTER};
 use freshet_store::Store;
 use freshet_types::database::{Database, Isolation, ReadOnly, Transaction, View};
 use freshet_types::{Fault, Lsn, SqlError, SqlResult, SqlState};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const REPLAY_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -69,6 +69,13 @@ impl Database for Standby {
 
     async fn await_replay(&self, lsn: Lsn) {
         let _ = timeout(REPLAY_WAIT_MAX, self.reach(lsn)).await;
+    }
+
+    async fn confirm_history(&self, _: Duration) -> SqlResult<()> {
+        while self.catch_up().await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     async fn await_fresh(&self, _: Duration) -> SqlResult<()> {

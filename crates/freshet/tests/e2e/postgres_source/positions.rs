@@ -66,3 +66,26 @@ async fn a_replicas_position_holds_on_another_until_the_source_has_lost_commits(
     let seen = sql(&reader, "SELECT freshet_position()").await.remove(0);
     assert_eq!(sql(&reader, &format!("SELECT wait_for_lsn('{seen}', '60s')")).await, ["success"]);
 }
+
+#[tokio::test]
+async fn a_wait_does_not_pass_on_a_lost_history_while_the_decoder_is_down() {
+    let mut trio = Trio::start(ORDERS).await;
+    let far = Node::replica(&[&trio.replica], &[]).await;
+    let backup = trio.back_up().await;
+    trio.run(&format!("{LOST}; SELECT pg_switch_wal()")).await;
+    let readers = [trio.catch_up(&trio.replica).await, trio.catch_up(&far).await];
+    trio.restore(&backup).await;
+    trio.run("INSERT INTO orders VALUES (2, 'mine')").await;
+    let wait = format!("WAIT FOR LSN '{}'", trio.run("SELECT pg_current_wal_insert_lsn()").await[0]);
+    for reader in &readers {
+        assert_eq!(sql(reader, &format!("{wait} WITH (TIMEOUT '300ms', NO_THROW)")).await, ["timeout"]);
+    }
+    let unguarded = format!("SET max_source_silence = 0; {wait}");
+    assert_eq!(sql(&trio.replica.connect().await, &unguarded).await, ["success"], "the LSN has been given out twice");
+
+    trio.decoder.start();
+    for reader in &readers {
+        assert_eq!(sql(reader, &wait).await, ["success"]);
+        assert_eq!(sql(reader, "SELECT note FROM orders").await, ["mine"]);
+    }
+}

@@ -369,6 +369,31 @@ async fn with_the_same_choice_of_tables_it_needs_nobody() {
     trio.assert_returns("users").await;
 }
 
+/// An excluded table stays off under its later names, which only a node's disk remembers.
+#[tokio::test]
+async fn with_the_same_exclusion_it_needs_a_replica_or_else_a_person() {
+    let mut trio = Trio::start_with(USERS, &[PGOUTPUT[0], PGOUTPUT[1], SECRETS[1]]).await;
+    trio.run("ALTER TABLE audit RENAME TO archive").await;
+    trio.assert_returns("users").await;
+    trio.decoder.wipe();
+    trio.decoder.restart().await;
+    trio.assert_returns("users").await;
+    assert!(trio.replica.connect().await.simple_query("SELECT note FROM archive").await.is_err());
+
+    trio.decoder.wipe();
+    trio.replica.wipe();
+    trio.replica.start();
+    trio.decoder.start();
+    let asks_a_person = |status: &NodeStatus| status.cause.iter().any(|it| it.contains("run freshet source remove"));
+    assert_eq!(trio.decoder.wait_until("asks for a person", asks_a_person).await.totals.base_backups, 0);
+    trio.decoder.kill();
+    trio.run("ALTER TABLE archive RENAME TO audit").await;
+    trio.wait_on_source("NOT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'freshet')").await;
+    output_of(freshet().args(["source", "remove", "--source", &trio.postgres.url()]));
+    trio.decoder.restart().await;
+    trio.assert_returns("users").await;
+}
+
 #[tokio::test]
 async fn a_protection_is_lifted_by_the_name_that_its_flag_had() {
     let tables = r#"CREATE TABLE users (id int PRIMARY KEY, "Ann's" text); INSERT INTO users VALUES (1, 'open');

@@ -30,8 +30,19 @@ async fn follow(postgres: Postgres, hosts: &str, flags: &[&str]) -> Trio {
 async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
     let (on_standby, bounded) =
         (standby.connect().await, "SET max_staleness = '2s'; SELECT id FROM orders WHERE id = -1");
-    let reader = trio.replica.connect().await;
-    wait_for("a bounded read", async || reader.simple_query(bounded).await.ok()).await;
+    let names_primary = trio.decoder.flags[1].contains(&trio.postgres.address);
+    // Only the primary can prove that the standby is current.
+    let until_bound_is_judged = async |reader: &tokio_postgres::Client| {
+        wait_for("the outcome of a bounded read", async || match reader.simple_query(bounded).await {
+            Ok(_) => {
+                assert!(names_primary, "the bound has passed by the servers' clocks");
+                Some(())
+            }
+            Err(error) => (!names_primary && format!("{error:?}").contains("in the decoder's URL")).then_some(()),
+        })
+        .await
+    };
+    until_bound_is_judged(&trio.replica.connect().await).await;
 
     sql(&on_standby, "SELECT pg_wal_replay_pause()").await;
     let state = "SELECT pg_get_wal_replay_pause_state()";
@@ -43,17 +54,31 @@ async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
     sleep(Duration::from_secs(2)).await;
     trio.decoder.resume();
     trio.decoder.wait_until("has read the catalog since", |status| status.lag_seconds > Some(5.0)).await;
-    // A replica that starts waits for the primary's commits, if the URL names that.
-    if !trio.decoder.flags[1].contains(&trio.postgres.address) {
+    // A replica that starts answers once it has the standby's commits, or if the URL names the primary, that one's.
+    let mut starting = Node::new(Role::Replica, &["--upstream", &trio.decoder.peer_address]);
+    if names_primary {
+        starting.start();
+        let released = trio.decoder.status().await.position;
+        let status = starting.wait_until("has all that the standby has", |status| status.position > released).await;
+        assert!(!status.ready, "it lacks a commit from before its start");
+    } else {
         trio.replica.restart().await;
     }
     trio.replica.wait_until("shows the lag", |status| status.lag_seconds > Some(3.0)).await;
     let reader = trio.replica.connect().await;
+    let replayed = &sql(&on_standby, "SELECT pg_last_wal_replay_lsn()").await[0];
+    assert_eq!(sql(&reader, &format!("WAIT FOR LSN '{replayed}'")).await, ["success"], "the catalog is in doubt");
     assert!(sql(&reader, "SELECT id FROM orders WHERE id = -1").await.is_empty());
     assert_eq!(reader.simple_query(bounded).await.unwrap_err().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
 
     sql(&on_standby, "SELECT pg_wal_replay_resume()").await;
-    wait_for("a bounded read", async || reader.simple_query(bounded).await.ok()).await;
+    until_bound_is_judged(&reader).await;
+    if names_primary {
+        starting.wait_until("is ready", |status| status.ready).await;
+        assert_eq!(sql(&starting.connect().await, "SELECT id FROM orders WHERE id = -1").await, ["-1"]);
+    } else {
+        trio.catch_up(&trio.replica).await;
+    }
     assert_eq!(sql(&reader, "RESET max_staleness; SELECT id FROM orders WHERE id = -1").await, ["-1"]);
     trio.replica.wait_until("shows no lag", |status| status.lag_seconds < Some(1.0)).await;
 }

@@ -1,4 +1,4 @@
-//! Voters that have been removed, and are started again as they were.
+//! Voters that are started again as they once were, where no node that knows better reaches them.
 
 use std::fs;
 use std::process::Command;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::TABLE;
 use super::orders::execute;
-use crate::harness::{Group, Shows, expect_failure, output_of, wait_for};
+use crate::harness::{Group, Shows, connect, expect_failure, output_of, wait_for};
 
 /// An election may come in between, so it is run until it succeeds.
 async fn change(group: &Group, verb: &str, voter: usize) {
@@ -48,6 +48,29 @@ async fn removed_voters_elect_no_leader_of_their_own() {
     let leader = tokio::time::timeout(Duration::from_secs(15), group.leader_among(0..3)).await.ok();
     expect_failure("old-members-elect-a-second-leader", Shows::SometimesSaying("lacks an acknowledged order"), async {
         assert_eq!(leader, None, "one that lacks an acknowledged order takes writes");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nor_do_voters_whose_disks_are_all_old() {
+    let mut group = Group::start(3, &[]).await;
+    execute(&group.write_url(), TABLE).await;
+    group.voters.iter_mut().for_each(|voter| voter.kill());
+    for voter in &mut group.voters {
+        output_of(Command::new("cp").arg("-a").args([&voter.data, &voter.data.with_extension("old")]));
+        voter.start();
+    }
+    execute(&group.write_url(), "INSERT INTO orders VALUES (1) ON CONFLICT DO NOTHING").await;
+
+    group.voters.iter_mut().for_each(|voter| voter.wipe());
+    for voter in &mut group.voters {
+        fs::rename(voter.data.with_extension("old"), &voter.data).unwrap();
+        voter.start();
+    }
+    expect_failure("voters-on-old-disks-lead-until-a-follower-calls", Shows::Saying("an acknowledged order"), async {
+        let orders = async || connect(&group.write_url()).await.ok()?.query("SELECT FROM orders", &[]).await.ok();
+        assert_eq!(wait_for("a leader", orders).await.len(), 1, "it lacks an acknowledged order");
     })
     .await;
 }
