@@ -16,5 +16,6 @@ history. A position at or before the latest withdrawal is therefore refused too.
 | The server's start, held against the decoder's | Every restart would void all positions. And a restore that loses WAL but no commit gives out LSNs again that the stream has passed |
 | Every wait succeeds only after a probe that began after it | Sound. But a wait for a position that the replica has long had would take a round trip to the decoder and up to a probe's period of 50 ms, and would fail while the decoder restarts. A standby answers at once |
 
-None was built. Instead a wait obeys `max_source_silence`. A replica of the lost history has had no vouch since before the restore,
+At first none was built. Instead a wait obeyed `max_source_silence`. A replica of the lost history has had no vouch since before the restore,
 so a session whose bound is shorter than a restore cannot be misled, and pays nothing for each wait.
+That left the default wrong, so [the last option has since been built](bug-wait-passes-on-a-lost-history.md).

@@ -3,7 +3,6 @@
 **Open.**
 
 - **How it showed:** The source was put back to a backup while the decoder was down. The replica went on showing a row that the source had lost.
-  `WAIT FOR LSN` would pass a position that the source has given out again, too.
 - **Cause:** A replica that hears nothing cannot tell a restore from a pause.
 - **What a fix needs:** There is none while replicas answer without their decoder, as guarantee 6 promises. Take two runs in which the decoder dies
   at the same moment. In one the source is then restored, and in the other it is not. The replica has the same disk and gets the same messages in
@@ -14,6 +13,7 @@
   [if the server is unfit](bug-unfit-new-primary-leaves-lost-commits-shown.md), [if no frame can be sent](bug-restore-far-back-never-reaches-replicas.md),
   [if a peer is silent](bug-withdrawal-waits-for-silent-peers.md), [if the stream is new](bug-outdated-store-shows-lost-commits-for-seconds.md), and [if a disk is full](bug-full-disk-hides-a-restore.md).
   So it does if the decoder has lost its stream, and [waits for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md) or [for a source that is unfit](bug-emptied-decoder-and-unfit-source-hide-a-restore.md).
+- **Waits:** `WAIT FOR LSN` [no longer passes](bug-wait-passes-on-a-lost-history.md) meanwhile.
 - **The bound:** A replica now refuses once nobody has [vouched](236-a-bound-on-silence.md) for the source for five minutes. Within that time the bug stays.
 - **Test:** `lost_commits_are_withdrawn_while_the_decoder_is_down` in `crates/freshet/tests/e2e/postgres_source/lost_in_restores.rs`, marked as
   expected to fail. The lost row still showed 3 s after the restore.

@@ -9,5 +9,4 @@
 - **Fix:** After the second such error the slot is made without a snapshot (`source/slot.rs`), and each table is left for a copy of its own, which takes an ordinary
   one (`source/new_slot.rs`). If the catalog has changed meanwhile, the slot is first moved on, as before.
 - **Test:** `the_first_copy_begins_beside_transactions_that_roll_back_many_savepoints` and the next, in `crates/freshet/tests/e2e/postgres_source/new_slot.rs`.
-- **Cost:** Replicas then give up their old tables at once, and queries of each wait for its copy. Copies go three at a time. `verify` needs a slot's snapshot,
-  so beside such a load it still fails, and says why.
+- **Cost:** Replicas then give up their old tables at once, and queries of each wait for its copy. Copies go three at a time. `verify` [needed its own fix](bug-verify-fails-beside-many-savepoints.md).
