@@ -68,7 +68,7 @@ async fn begin_a_copy_behind_a_job(trio: &mut Trio) -> Client {
 
 #[tokio::test]
 async fn a_replica_that_must_fill_itself_from_a_new_stream_shows_no_lost_commit() {
-    let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
+    let mut trio = Trio::start(ORDERS).await;
     let far = Node::replica(&[&trio.replica], &[]).await;
     let backup = trio.back_up().await;
     trio.run(LOST).await;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use freshet_net::status::NodeStatus;
 use tokio_postgres::Client;
 
 use super::{Trio, decoder_at};
-use crate::harness::{Node, Postgres, connect, sql, wait_for};
+use crate::harness::{Node, Postgres, connect, reads_wal, sql, wait_for};
 
 pub const PGOUTPUT: [&str; 2] = ["--read", "pgoutput"];
 pub const WAL: [&str; 2] = ["--read", "wal"];
@@ -93,7 +94,7 @@ pub async fn assert_fits(node: &Node, work: impl Future<Output = ()>) {
 
 /// Whether a decoder's copy of all tables waits for an open writer, as it then does until that ends. A logical slot
 /// cannot be made meanwhile. A physical one can, and then the writer's table waits.
-pub(super) fn is_copy_held_by_a_job(status: &freshet_net::status::NodeStatus) -> bool {
-    let words = if crate::harness::reads_wal() { "waits for the open transaction" } else { "a copy must wait" };
+pub(super) fn is_copy_held_by_a_job(status: &NodeStatus) -> bool {
+    let words = if reads_wal() { "waits for the open transaction" } else { "a copy must wait" };
     status.cause.iter().any(|cause| cause.contains(words))
 }

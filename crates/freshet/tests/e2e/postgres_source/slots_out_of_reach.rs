@@ -5,9 +5,7 @@ use std::process::Command;
 use freshet_net::status::{Duty, Role};
 use tokio_postgres::Client;
 
-use super::promises::{
-    PGOUTPUT, allow_for, drop_slots, follow, follow_database, is_copy_held_by_a_job, wait_for_log, wait_for_row,
-};
+use super::promises::{PGOUTPUT, allow_for, drop_slots, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
 use crate::harness::{Node, only_pgoutput, output_of, sql, wait_for, within};
@@ -132,6 +130,7 @@ async fn a_later_clusters_slot_on_the_upgraded_server_outlasts_a_crash() {
 
 #[tokio::test]
 async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_streams() {
+    let _front_end = only_pgoutput();
     let postgres = source_with(ORDERS).await;
     let job = postgres.connect().await;
     sql(&job, "BEGIN; INSERT INTO orders VALUES (1)").await;
@@ -140,7 +139,7 @@ async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_stre
     first.flags.extend(both.clone());
     second.flags.extend(both);
     first.start();
-    first.wait_until("makes its slot", is_copy_held_by_a_job).await;
+    first.wait_until("makes its slot", |it| it.cause.iter().any(|cause| cause.contains("a copy must wait"))).await;
     second.start();
     first.pause();
     sql(&job, "COMMIT").await;
