@@ -1,8 +1,8 @@
 //! Holds commits back until the URL's standbys have received them, so that a failover to one loses nothing that
 //! replicas have shown. Each standby is asked itself, since the primary tells that only to privileged users.
 //!
-//! Invariant: the stream passes no place that an *awaited* standby lacks. A standby is awaited from when it has all
-//! that the stream had passed, until it has owed anything for [`PATIENCE`]. Progress does not extend that, or a job's
+//! Invariant: the stream passes no place that an *awaited* standby lacks. A standby is awaited from when it is less
+//! than [`LAG_MAX`] behind, until it has owed anything for [`PATIENCE`]. Progress does not extend that, or a job's
 //! WAL on a thin link would hold up every later commit.
 //!
 //! A standby that is cut off cannot be told from one that is gone, and may yet be promoted. Only the source's
@@ -24,6 +24,8 @@ use crate::Result;
 use crate::connection::{Connection, hosts};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A standby that is no further behind becomes awaited. It is less than the patience, so that it then stays so.
+const LAG_MAX: Duration = Duration::from_millis(4500);
 /// A session waits this long for a host's first answer.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// Between two questions to a standby that owes something. It grows with the wait.
@@ -40,6 +42,22 @@ pub(crate) struct StandbyReceipts {
     wanted: watch::Sender<Lsn>,
     /// How far it has been let go.
     granted: Mutex<Lsn>,
+}
+
+/// The places that the stream has wanted to pass in the last [`LAG_MAX`], oldest first.
+#[derive(Default)]
+struct RecentPlaces(VecDeque<(Lsn, Instant)>);
+
+impl RecentPlaces {
+    fn note(&mut self, place: Lsn, now: Instant) {
+        self.0.retain(|&(_, at)| now - at < LAG_MAX);
+        self.0.push_back((place, now));
+    }
+
+    /// Whether a standby that `has` so much has reached any of them.
+    fn are_reached(&self, has: Lsn, now: Instant) -> bool {
+        self.0.iter().any(|&(place, at)| place <= has && now - at < LAG_MAX)
+    }
 }
 
 impl StandbyReceipts {
@@ -68,12 +86,19 @@ impl StandbyReceipts {
             self.received.lock()[place] = lsn;
             moved.notify_one();
         };
-        let (mut sql, mut needed) = (None, *self.granted.lock());
+        let (mut sql, mut recent) = (None, RecentPlaces::default());
+        recent.note(*self.granted.lock(), Instant::now());
         let mut answer = timeout(FIRST_PATIENCE, ask(host, &mut sql)).await.ok().and_then(Result::ok).flatten();
+        if answer.is_some_and(|has| !recent.are_reached(has, Instant::now())) {
+            warn!(
+                "commits do not wait yet for {host}, which is behind; a failover to it would lose some that replicas show"
+            );
+        }
         loop {
-            if let Some(mut has) = answer.filter(|&has| has >= needed) {
+            if let Some(mut has) = answer.filter(|&has| recent.are_reached(has, Instant::now())) {
                 info!("commits wait until {host} has received them");
                 note(Some(has));
+                recent = RecentPlaces::default();
                 let mut owed = VecDeque::new();
                 while let Some(more) = self.await_more(host, &mut sql, has, &mut owed).await {
                     has = more;
@@ -84,7 +109,8 @@ impl StandbyReceipts {
                 );
             }
             note(None);
-            needed = *self.granted.lock();
+            let wanted = *self.wanted.borrow();
+            recent.note(wanted.max(*self.granted.lock()), Instant::now());
             sleep(IDLE_PAUSE).await;
             answer = ask(host, &mut sql).await.ok().flatten();
         }

@@ -1,6 +1,11 @@
 //! A host that is behind, or on another history, never passes for the source as it is.
 
 use std::fs;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep_until};
 
 use super::super::Trio;
 use super::super::promises::{wait_for_answer, wait_for_log, wait_for_row};
@@ -168,4 +173,50 @@ async fn a_replica_starts_while_one_of_two_standbys_is_down() {
     trio.postgres.stop().await;
     trio.replica.restart().await;
     assert_eq!(wait_for("an answer", async || count_under(&trio.replica, "").await).await, 1);
+}
+
+#[tokio::test]
+async fn a_standby_that_is_always_a_second_behind_comes_to_be_awaited() {
+    let (primary, mut standby) = servers(&[]).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let conninfo =
+        format!("primary_conninfo=postgres://freshet@{}/postgres?sslmode=disable", listener.local_addr().unwrap());
+    tokio::spawn(relay_a_second_late(listener, primary.address.clone()));
+    standby.restart_with(&conninfo).await;
+    let writer = primary.connect().await;
+    let writing = async {
+        loop {
+            sql(&writer, "INSERT INTO ticks DEFAULT VALUES; SELECT pg_sleep(0.01)").await;
+        }
+    };
+    let story = async {
+        let trio = follow(flags_for(&[&primary, &standby], ""), primary).await;
+        wait_for_log(&trio.decoder, "commits wait until").await;
+        trio
+    };
+    tokio::select! {
+        _ = story => {}
+        () = writing => {}
+    }
+}
+
+async fn relay_a_second_late(listener: TcpListener, upstream: String) {
+    while let Ok((near, _)) = listener.accept().await {
+        let Ok(far) = TcpStream::connect(&upstream).await else { continue };
+        let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.into_split(), far.into_split());
+        let (hold, mut held) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(async move { tokio::io::copy(&mut from_near, &mut to_far).await });
+        tokio::spawn(async move {
+            let mut bytes = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = from_far.read(&mut bytes).await {
+                let _ = hold.send((Instant::now() + Duration::from_secs(1), bytes[..length].to_vec()));
+            }
+        });
+        tokio::spawn(async move {
+            while let Some((due, bytes)) = held.recv().await {
+                sleep_until(due).await;
+                let _ = to_near.write_all(&bytes).await;
+            }
+        });
+    }
 }

@@ -1,11 +1,14 @@
 //! A standby shows a commit, then removes the files that it has dropped, and only then says that it has replayed it.
 
+use std::fs;
+use std::io::Write;
+
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::super::Trio;
-use super::super::promises::allow_for;
+use super::super::promises::{WAL, allow_for};
+use super::super::{Trio, reads_wal};
 use super::{ON_A_STANDBY, flags_for, follow, servers};
-use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
+use crate::harness::{Postgres, Shows, expect_failure, rows_or_refusal, sql, wait_for};
 
 /// The decoder's user is not told what replay waits for.
 const SCHEMA: &str = "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_data;
@@ -15,11 +18,16 @@ const SCHEMA: &str = "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_d
 const SCRATCH_FILES: &str = "DO $$ BEGIN FOR n IN 1..1000 LOOP CREATE SEQUENCE s; DROP SEQUENCE s; END LOOP; END $$";
 
 async fn start() -> (Trio, Postgres) {
+    start_with(&[]).await
+}
+
+async fn start_with(more_flags: &[&str]) -> (Trio, Postgres) {
     let (primary, standby) = servers(&[]).await;
     sql(&primary.connect().await, SCHEMA).await;
     standby.wait_until_streamed_from(&primary).await;
     let mut flags = flags_for(&[&primary, &standby], ON_A_STANDBY);
     flags[1] = flags[1].replace("freshet@", "reader@");
+    flags.extend(more_flags.iter().map(|flag| flag.to_string()));
     let trio = follow(flags, primary).await;
     trio.assert_returns("payments").await;
     (trio, standby)
@@ -36,10 +44,18 @@ impl Drop for Stopped {
 
 /// Commits the job, and stops replay as soon as that shows. On a busy machine the files may have gone by then.
 async fn commit_and_stop_replay(trio: &Trio, standby: &Postgres, job: &str) -> Stopped {
+    stop_replay_amid(standby, commit(trio, job)).await
+}
+
+async fn commit(trio: &Trio, job: &str) {
+    trio.run(&format!("{job}; INSERT INTO ticks DEFAULT VALUES; {SCRATCH_FILES}")).await;
+}
+
+/// `delivery` brings the standby a [`commit`].
+async fn stop_replay_amid(standby: &Postgres, delivery: impl Future<Output = ()>) -> Stopped {
     let watcher = standby.connect().await;
     let process = sql(&watcher, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").await;
     let process = Pid::from_raw(process[0].parse().unwrap()).unwrap();
-    let job = format!("{job}; INSERT INTO ticks DEFAULT VALUES; {SCRATCH_FILES}");
     let stop = async {
         // A pause between two looks would miss the moment.
         while !rows_or_refusal(&watcher, "TABLE ticks").await.is_ok_and(|rows| !rows.is_empty()) {
@@ -48,7 +64,7 @@ async fn commit_and_stop_replay(trio: &Trio, standby: &Postgres, job: &str) -> S
         kill_process(process, Signal::STOP).unwrap();
         Stopped(process)
     };
-    tokio::join!(trio.run(&job), stop).1
+    tokio::join!(delivery, stop).1
 }
 
 #[tokio::test]
@@ -59,6 +75,37 @@ async fn a_commit_is_not_applied_on_top_of_the_copy_that_has_it() {
     allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
     drop(stopped);
     trio.assert_returns("payments").await;
+}
+
+#[tokio::test]
+async fn nor_is_it_behind_a_standby_that_replays_from_an_archive() {
+    let (trio, standby) = start_with(if reads_wal() { &[] } else { &WAL }).await;
+    let (primary, slot) = (trio.postgres.connect().await, "FROM pg_replication_slots WHERE slot_name = 'standby'");
+    let end_streaming = format!(
+        "SELECT pg_terminate_backend(active_pid), pg_sleep(0.02) {slot}; SELECT pg_drop_replication_slot(slot_name) {slot}"
+    );
+    wait_for("streaming to end", async || primary.simple_query(&end_streaming).await.ok()).await;
+    commit(&trio, "ALTER TABLE payments ALTER cents TYPE bigint; INSERT INTO payments VALUES (2)").await;
+    let files = trio
+        .run("SELECT name FROM pg_ls_waldir() WHERE name <= (SELECT pg_walfile_name(pg_switch_wal() - 1)) ORDER BY 1")
+        .await;
+    let restore = async {
+        for name in files {
+            let [from, to] = [&trio.postgres, &standby].map(|server| server.data.join("pg_wal").join(&name));
+            match fs::File::options().write(true).open(to) {
+                Ok(mut begun) => begun.write_all(&fs::read(from).unwrap()).unwrap(),
+                Err(_) => standby.install(&format!("pg_wal/{name}"), &fs::read(from).unwrap()),
+            }
+        }
+    };
+    let stopped = stop_replay_amid(&standby, restore).await;
+    allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
+    drop(stopped);
+    let (replica, query) = (trio.replica.connect().await, "SELECT count(*) FROM payments, ticks");
+    let answer = async || rows_or_refusal(&replica, query).await.ok().filter(|rows| rows != &["0"]);
+    let shown = wait_for("the commit", answer).await;
+    let promise = async { assert!(shown == ["2"], "the replica has {shown:?} rows") };
+    expect_failure("archive-fed-standby-can-double-a-commit", Shows::SometimesSaying(r#"["3"] rows"#), promise).await;
 }
 
 #[tokio::test]
