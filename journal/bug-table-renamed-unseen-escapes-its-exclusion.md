@@ -1,11 +1,11 @@
-# A table that takes an excluded name and gives it up again, unseen by any decoder, is replicated
+# A table that took an excluded name and gave it up again, while no decoder ran, was replicated
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Security
-- **Found by:** Reading, while [renamed tables](bug-excluded-table-flows-once-renamed.md) were mended.
-- **How it showed:** With `--exclude audit`, that table is rotated twice while the decoder is down. The first old table stays excluded. The second is replicated.
-- **Cause:** A decoder that starts reads the catalog as it is then, and so does one that polls. Nothing there shows a table's earlier names, or the parent of a partition that has been detached.
-- **What a fix needs:** The catalog's history from the slot's position on. The physical WAL has it, but its records can be read only from the catalog's pages as they were. `pgoutput` has none of it. Until then, name the later table in `--exclude` too before the decoder starts.
-- **Test:** `a_table_that_has_had_an_excluded_name_only_while_no_decoder_ran_stays_excluded` in `crates/freshet/tests/e2e/postgres_source/lasting_exclusions.rs` is expected to fail.
-- **Cost:** None so far.
+- **Found by:** reading, while [renamed tables](bug-excluded-table-flows-once-renamed.md) were mended.
+- **How it showed:** With `--exclude audit`, that table was rotated twice while the decoder was down. The second old table was replicated. So was a partition that was made and detached meanwhile.
+- **Cause:** Nothing in the catalog says what a table was called before.
+- **Fix:** A session looks for traces. A table that the stream has never known stays off if it has been renamed, moved or detached since it was made, and has an excluded table's columns, or a key that is named for one. To keep off every such renamed table would lose the result of any migration that swaps tables. [One with neither trace](bug-table-that-leaves-no-trace-escapes-its-exclusion.md) still escapes.
+- **Test:** `lasting_exclusions::a_table_that_has_had_an_excluded_name_only_while_no_decoder_ran_stays_excluded`.
+- **Cost:** One scan of the catalog for each entry of `--exclude`, as a session begins. A mere lookalike that is made and renamed while no decoder runs needs `--lift`, and the log says so.

@@ -1,11 +1,11 @@
-# A decoder that was upgraded from 0.1.0 forgets, with its disk, to keep rows under row security off the nodes
+# A decoder that was upgraded from 0.1.0 forgot, with its disk, to keep rows under row security off the nodes
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Security
-- **Found by:** An independent model-run test of the operator's tools.
-- **How it showed:** It lost its disk, and was back 20 s before its replica. With no `--lift`, a protected row then reached both nodes' files. Replicas still apply the policies.
-- **Cause:** The digest that marks the publication or the slot leaves that protection out. So the source shows none, and the decoder waits only ten seconds for a replica.
-- **What a fix needs:** That protection in the digest. This changes the comment and the slot's name of every stream from 0.1.0 at its upgrade, and has not been tried.
-- **Test:** `a_stream_that_keeps_tables_with_row_security_off_leaves_a_trace_of_that` in `crates/freshet/tests/e2e/postgres_source/lasting_exclusions.rs` is expected to fail. It shows the cause only, since the whole story needs a build of 0.1.0.
-- **Cost:** None so far.
+- **Found by:** an independent model-run test of the operator's tools.
+- **How it showed:** It lost its disk, and was back 20 s before its replica. With no `--lift`, a protected row then reached both nodes' files.
+- **Cause:** The digest that marks the publication or the slot left that protection out.
+- **Fix:** It is in the digest. A comment that an earlier release wrote still counts as the stream's own.
+- **Test:** `lasting_exclusions::a_stream_that_keeps_tables_with_row_security_off_leaves_a_trace_of_that`. It used to check only the digest, and now tells the whole story.
+- **Cost:** Until `--lift row-security`, such a stream is like one with an exclusion: its physical slot is `freshet_sel_OID`, and a decoder that starts waits up to ten seconds for a replica.

@@ -55,13 +55,15 @@ impl Choices {
         ))
     }
 
-    /// Of the flags that keep something off the replicas, if any does.
+    /// A digest of the choices that keep something off the replicas, if any does.
     pub fn digest(&self) -> Option<u64> {
         let flags = |it: &Choices| {
             postcard::to_stdvec(&(&it.tables, &it.publication, &it.excluded, &it.excluded_columns))
                 .expect("choices are plain data")
         };
-        Some(flags(self)).filter(|ours| *ours != flags(&Choices::default())).map(|ours| xxh3_64(&ours))
+        let mut ours = flags(self);
+        ours.extend(self.keeps_guarded_tables_off().then_some(1));
+        (ours != flags(&Choices::default())).then(|| xxh3_64(&ours))
     }
 
     /// Whether tables with row security are set aside, as in a stream that 0.1.0 began.

@@ -108,6 +108,17 @@ impl ExcludedTables {
         }
     }
 
+    /// The tables that this entry of `--exclude` has named, and that are known to be the same still.
+    pub fn named_by(&self, flag: &str) -> Vec<Oid> {
+        self.0.lock().tables.iter().filter(|(_, it)| it.flag == flag && !it.is_in_doubt).map(|(&oid, _)| oid).collect()
+    }
+
+    /// Notes that this entry of `--exclude` may have named a table while no judge looked.
+    pub fn suspect(&self, table: Oid, flag: &str) {
+        let exclusion = || Exclusion { flag: flag.into(), marks: Vec::new(), is_in_doubt: false };
+        self.0.lock().tables.entry(table).or_insert_with(exclusion);
+    }
+
     /// The entry of `--exclude` that has once named the table with this oid and these marks.
     pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> [u32; 2]) -> Option<String> {
         let known = self.0.lock().tables.get(&table).cloned()?;

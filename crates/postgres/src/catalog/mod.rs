@@ -14,6 +14,7 @@ mod routines;
 pub(crate) mod rows;
 pub(crate) mod settings;
 pub(crate) mod texts;
+pub(crate) mod unseen_names;
 pub(crate) mod zones;
 
 use std::collections::BTreeMap;

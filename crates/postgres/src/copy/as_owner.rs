@@ -30,10 +30,19 @@ const BODY: &str = "
         PERFORM pg_catalog.set_config('search_path', 'pg_catalog', true), pg_catalog.set_config('standard_conforming_strings', 'on', true);
         EXECUTE $1;
     END";
-/// Those who may call a procedure that our user has just made.
+/// Those who may call a procedure that our user has just made, and the session's process.
 const CALLERS: &str = "
-    SELECT to_json(concat_ws(', ', 'PUBLIC', string_agg(grantee::regrole::text, ', '))) FROM pg_default_acl, aclexplode(defaclacl)
+    SELECT json_build_array(concat_ws(', ', 'PUBLIC', string_agg(grantee::regrole::text, ', ')), pg_backend_pid())
+    FROM pg_default_acl, aclexplode(defaclacl)
     WHERE defaclrole = quote_ident(current_user)::regrole AND defaclobjtype = 'f' AND grantee NOT IN (0, defaclrole)";
+
+/// A procedure's body begins with a comment that has the process of its session.
+const ORPHANS: &str = "
+    SELECT to_json(ARRAY(
+        SELECT concat(nspname, '.', proname, '(pg_catalog.text)') FROM pg_proc JOIN pg_namespace ON pg_namespace.oid = pronamespace
+        WHERE proname ~ '^freshet_reads_as_[0-9]+$' AND nspname ~ '^pg_temp_[0-9]+$' AND NOT pg_is_in_recovery()
+            AND has_schema_privilege(pronamespace, 'USAGE')
+            AND NOT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE starts_with(prosrc, concat('/* ', pid, ' */')))))";
 
 /// A role's oid, and its name as SQL spells it.
 #[derive(Clone, Deserialize)]
@@ -55,6 +64,18 @@ pub(crate) async fn owners(sql: &mut Connection, tables: impl Iterator<Item = Oi
     Ok(owners)
 }
 
+/// Drops the procedures of sessions that a crash has ended. PostgreSQL leaves them until their temporary schema is used
+/// again, and their owners cannot be dropped meanwhile. Only a superuser may use another session's schema.
+pub(crate) async fn drop_orphans(sql: &mut Connection) -> Result<()> {
+    for procedure in sql.ask::<Vec<String>>(ORPHANS).await? {
+        let ddl = format!("DROP PROCEDURE IF EXISTS {procedure}");
+        if let Some(refusal) = event_triggers::attempt(sql, "SET LOCAL lock_timeout = '100ms'", &ddl, "").await? {
+            warn!("cannot drop {procedure}, which a crash has left: {}", refusal.message);
+        }
+    }
+    Ok(())
+}
+
 impl Owner {
     /// Makes the procedure, outside a transaction. Returns `false` if a privilege or an event trigger stands in the way.
     pub async fn lend_rights(&self, sql: &mut Connection) -> Result<bool> {
@@ -68,11 +89,11 @@ impl Owner {
 
     async fn make_procedure(&self, sql: &mut Connection, after: &str) -> Result<bool> {
         let (Owner(_, name), procedure) = (self, self.procedure());
+        let (callers, process): (String, u32) = sql.ask_names(CALLERS).await?;
         let ddl = format!(
             "CREATE PROCEDURE {procedure}(pg_catalog.text) SECURITY DEFINER LANGUAGE plpgsql AS {};
-             REVOKE ALL ON PROCEDURE {procedure} FROM {}; ALTER PROCEDURE {procedure} OWNER TO {name}",
-            escape_literal(BODY),
-            sql.ask_names::<String>(CALLERS).await?
+             REVOKE ALL ON PROCEDURE {procedure} FROM {callers}; ALTER PROCEDURE {procedure} OWNER TO {name}",
+            escape_literal(&format!("/* {process} */{BODY}"))
         );
         let (spelling, before) = (sql.spelling().await?, "SET LOCAL check_function_bodies = off");
         let refusal = event_triggers::attempt(sql, before, &spelling.statements(&ddl), after).await?;

@@ -48,11 +48,13 @@ use tracing::warn;
 use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
 use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
 use crate::catalog::settings::{RolesDeadline, SettingsWatch};
+use crate::catalog::unseen_names;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
-use crate::copy::Site;
+use crate::copy::{Site, as_owner};
 use crate::history::{self, Verdict, last_commit};
 use crate::preflight::front_end;
+use crate::slot::flag_notes::FlagNote;
 use crate::slot::former_databases::FormerDatabases;
 use crate::slot::former_servers::FormerServers;
 use crate::slot::leftovers::Leftovers;
@@ -298,6 +300,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         in_time(slot.make_way_when_silent()).await?;
     }
     let traces = Traces::find(&mut sql, &source, slot.confirmed().await?).await?;
+    let has_notes = !traces.notes.is_empty();
     *status.fetched.lock() = None;
     *status.met.lock() = (source.server.pin().map(str::to_owned), slot.timeline);
     *status.position_limit.lock() = position_limit.limit();
@@ -325,6 +328,8 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     slot.check_is_not_replaced(shown.position.timeline)?;
     front_end::check_stands(&mut sql, unsettled, source.front_end()).await?;
     traces::rename_slot(&mut sql, &source).await?;
+    let flag_note = FlagNote::renew(&mut sql, &source, &catalog.choices, has_notes, shown.position.passed).await?;
+    unseen_names::keep_off(&mut sql, &source, &catalog).await?;
     let mut whereabouts = catalog.whereabouts.clone();
     let passed = catalog.is_whole.then_some(shown.position.passed);
     let former_databases = FormerDatabases::find(&mut sql, &source, &mut whereabouts, passed).await?;
@@ -351,6 +356,8 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
     status.heed(shown.tip, verdict);
 
+    as_owner::drop_orphans(&mut sql).await?;
+
     let bookmarks = Mutex::new(bookmarks);
     let session =
         Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness, bookmarks };
@@ -376,6 +383,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         never = proofs::show_proved(&status.proved_term, term, session.durable.clone(), awaits_slot) => match never {},
         ended = hosts::watch_for_promotion(&source, timeline) => ended,
         ended = hosts::watch_for_move(&source.server) => ended,
+        never = flag_note.drop_when_needless() => match never {},
         never = former_databases.keep_dropping() => match never {},
         never = former_servers.keep_dropping() => match never {},
         ended = prober::run(&env, &source, probes, &status.slot, holder, signs_of_life) => ended,

@@ -4,6 +4,7 @@
 //! transaction, since the source keeps nothing else for it.
 
 pub(crate) mod claim;
+pub(crate) mod flag_notes;
 pub(crate) mod former_databases;
 pub(crate) mod former_servers;
 pub(crate) mod leftovers;
@@ -129,8 +130,8 @@ impl<'a> Slot<'a> {
                  WHEN coalesce({CONFIRMED} > '{passed}', true)
                      THEN 'the slot has gone past what this decoder holds'
                  ELSE '' END)
-             FROM pg_replication_slots AS slot WHERE slot_name = {}",
-            name_in_sql(self.source, self.source.front_end())
+             FROM pg_replication_slots AS slot WHERE {}",
+            slot_names::is_named_in_sql(self.source, self.source.front_end())
         );
         match self.connection.ask::<Option<(Option<String>, String)>>(&query).await? {
             Some((Some(confirmed), problem)) if problem.is_empty() => Ok(confirmed.parse()?),
@@ -159,8 +160,9 @@ impl<'a> Slot<'a> {
             dropped.extend(self.connection.execute(&drop_slot).await?.first().map(|name| format!("slot {name}")));
         }
         let drop_orphans = format!(
-            "SELECT to_json(ARRAY(SELECT concat('slot ', slot_name, pg_drop_replication_slot(slot_name))
+            "{}; SELECT to_json(ARRAY(SELECT concat('slot ', slot_name, pg_drop_replication_slot(slot_name))
                                   FROM pg_replication_slots WHERE {}))",
+            flag_notes::drop_in_sql(self.source, &physical.is_some().to_string()),
             is_orphan_in_sql(self.source)
         );
         dropped.extend(self.connection.ask::<Vec<String>>(&drop_orphans).await?);

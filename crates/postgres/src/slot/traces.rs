@@ -1,13 +1,14 @@
 //! What a decoder that has lost its disk can learn of the last one from the source alone.
 //!
 //! Invariant: while anything is kept off the replicas, what we have on the source shows that. Our publication's comment has
-//! a digest of the flags, and a physical slot has [another name](crate::slot::slot_names). A logical slot beside a given publication
+//! a digest of the flags, and a physical slot has [another name](crate::slot::slot_names), and [a note](flag_notes) after a change.
+//! A logical slot beside a given publication
 //! shows nothing, but nor is it taken for ours without a node that knows.
 
 use freshet_translate::choices::Choices;
 use freshet_types::Lsn;
 
-use super::{claim, ownership, slot_names};
+use super::{claim, flag_notes, ownership, slot_names};
 use crate::connection::{Connection, hosts, in_time};
 use crate::{FrontEnd, Result, Source, publication};
 
@@ -21,13 +22,18 @@ pub(crate) struct Traces {
     has_selective_slot: bool,
     /// Of our publications.
     comments: Vec<String>,
+    /// The digests in our [notes](flag_notes).
+    pub notes: Vec<String>,
 }
 
 impl Traces {
     /// Whether a decoder with one of these could have left them all.
     pub fn could_be_of(&self, choices: [&Choices; 2]) -> bool {
-        let known = choices.map(publication::comment);
+        // Earlier releases left row security out of the digest.
+        let as_released = choices.map(|it| Choices { follows_policies: true, ..it.clone() });
+        let known = Vec::from_iter(choices.into_iter().chain(&as_released).map(publication::comment));
         self.comments.iter().all(|comment| comment == publication::COMMENT || known.contains(comment))
+            && self.notes.iter().all(|note| choices.iter().any(|it| flag_notes::digest_of(it).as_ref() == Some(note)))
             && (!self.has_selective_slot || choices.iter().any(|it| it.digest().is_some()))
     }
 
@@ -36,13 +42,14 @@ impl Traces {
             "SELECT json_build_array(
                  EXISTS (SELECT FROM pg_replication_slots WHERE {}),
                  EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = {}),
-                 ARRAY(SELECT {} FROM pg_publication WHERE {}))",
+                 ARRAY(SELECT {} FROM pg_publication WHERE {}), {})",
             ownership::is_named_in_sql(source),
             slot_names::physical_in_sql(source, true),
             publication::comment_in_sql(),
-            publication::is_ours_in_sql(source)
+            publication::is_ours_in_sql(source),
+            flag_notes::digests_in_sql(source)
         );
-        let (has_logical, has_selective, comments): (bool, bool, Vec<String>) = sql.ask(&query).await?;
+        let (has_logical, has_selective, comments, notes): (bool, bool, Vec<String>, _) = sql.ask(&query).await?;
         // A table or a column stays off under its later names, which no flag shows.
         let has_exclusions = !source.excluded_columns.is_empty() || !source.excluded.is_empty();
         let says_more = |comment: &String| {
@@ -50,7 +57,7 @@ impl Traces {
         };
         let keeps_more_off = has_selective || comments.iter().any(says_more);
         let has_nameless_slot = has_logical && comments.is_empty();
-        Ok(Traces { confirmed, has_nameless_slot, keeps_more_off, has_selective_slot: has_selective, comments })
+        Ok(Traces { confirmed, has_nameless_slot, keeps_more_off, has_selective_slot: has_selective, comments, notes })
     }
 }
 

@@ -8,7 +8,7 @@ mod directories;
 mod messages;
 mod recording;
 mod records;
-mod upgrade;
+pub mod upgrade;
 
 use std::path::PathBuf;
 

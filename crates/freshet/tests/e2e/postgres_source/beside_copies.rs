@@ -2,8 +2,8 @@
 
 mod commands;
 
-use super::promises::wait_for_answer;
-use super::{ORDERS, Trio};
+use super::promises::{WAL, allow_for, wait_for_answer, wait_for_log};
+use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::{Shows, expect_failure, freshet, output_of, sql, wait_for};
 
 const LETTERS: &str = "
@@ -58,4 +58,33 @@ async fn the_former_owner_of_a_table_can_be_dropped_during_its_copy() {
     let owned = trio.run(owned).await;
     let promise = async { assert_eq!(owned, ["table orders"]) };
     expect_failure("copy-leaves-a-procedure-that-fails-drop-role", Shows::Saying("freshet_reads_as"), promise).await;
+}
+
+#[tokio::test]
+async fn and_also_after_a_crash_of_the_source_amid_that_copy() {
+    let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1); CREATE ROLE old")).await;
+    trio.run("ALTER TABLE orders OWNER TO old").await;
+    trio.assert_returns("orders").await;
+    let _blocker = trio.begin("REINDEX INDEX orders_pkey").await;
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    trio.wait_on_source("count(*) > 0 FROM pg_proc WHERE proowner = 'old'::regrole").await;
+    trio.decoder.pause();
+    trio.postgres.restart().await;
+    trio.run("ALTER TABLE orders OWNER TO freshet").await;
+    trio.decoder.restart().await;
+    trio.run("DROP ROLE old").await;
+}
+
+/// The first copy gives up on a table after a minute.
+#[tokio::test]
+async fn a_first_copy_does_not_end_without_a_table_that_is_locked() {
+    let postgres = source_with(&format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
+    let locker = postgres.connect().await;
+    sql(&locker, "BEGIN; LOCK orders").await;
+    let mut decoder = decoder_at(&postgres.address, &WAL);
+    decoder.start();
+    wait_for_log(&decoder, "copying from the source").await;
+    let has_ended = allow_for(110, wait_for_log(&decoder, "leaves some to be copied later")).await;
+    let promise = async { assert!(!has_ended, "the copy has ended without its table") };
+    expect_failure("first-copy-ends-without-a-locked-table", Shows::Saying("without its table"), promise).await;
 }

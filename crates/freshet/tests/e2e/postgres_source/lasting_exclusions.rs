@@ -1,12 +1,12 @@
 //! An exclusion names something, and lasts through renames, moves and old disks until it is lifted.
 
 use freshet_net::status::Role;
-use freshet_postgres::Choices;
 
 use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
 use super::protections::assert_has_no_secret;
 use super::takeover::{put_back, snapshot_disk};
-use super::{ORDERS, Trio};
+use super::{ORDERS, Trio, decoder_at, source_with};
+use crate::formats::upgrade::inherit_row_security;
 use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
 
 const AUDIT: &str = "
@@ -63,10 +63,34 @@ async fn a_table_that_has_had_an_excluded_name_only_while_no_decoder_ran_stays_e
     trio.decoder.kill();
     trio.run("ALTER TABLE audit RENAME TO audit_1; CREATE TABLE audit (LIKE audit_1 INCLUDING ALL)").await;
     trio.run("INSERT INTO audit VALUES (2, 'hunter-3')").await;
-    trio.run("ALTER TABLE audit RENAME TO audit_2").await;
+    trio.run("ALTER TABLE audit RENAME TO audit_2; CREATE TABLE audit (line text PRIMARY KEY)").await;
+    trio.run("CREATE TABLE pay_2 PARTITION OF pay FOR VALUES IN (2); INSERT INTO pay VALUES (2, 'hunter-4')").await;
+    trio.run("ALTER TABLE audit SET SCHEMA attic; ALTER TABLE pay DETACH PARTITION pay_2").await;
+    trio.run("CREATE TABLE lookalike (LIKE audit_2 INCLUDING ALL); CREATE TABLE next (id int PRIMARY KEY, total int)")
+        .await;
+    trio.run("DROP TABLE orders; ALTER TABLE next RENAME TO orders").await;
     trio.decoder.restart().await;
-    let kept_off = assert_kept_off(&trio, &["audit_1", "audit_2"]);
-    expect_failure("table-renamed-unseen-escapes-its-exclusion", Shows::Saying("audit_2 is replicated"), kept_off)
+    assert_kept_off(&trio, &["audit_1", "audit_2", "attic.audit", "pay_2"]).await;
+    for table in ["orders", "lookalike"] {
+        trio.assert_returns(table).await;
+    }
+    trio.decoder.restart().await;
+    assert_kept_off(&trio, &["audit_2"]).await;
+    assert_mentions(&trio.decoder.log(), &["--lift exclude=audit_2"]);
+    trio.decoder.flags.push("--lift=exclude=audit_2".into());
+    trio.decoder.restart().await;
+    trio.assert_returns("audit_2").await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_unlike_any_which_has_had_that_name() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
+    trio.decoder.kill();
+    trio.run("DROP TABLE audit; CREATE TABLE audit (line text CONSTRAINT by_line PRIMARY KEY)").await;
+    trio.run("ALTER TABLE audit RENAME TO trail").await;
+    trio.decoder.restart().await;
+    let kept_off = assert_kept_off(&trio, &["trail"]);
+    expect_failure("table-that-leaves-no-trace-escapes-its-exclusion", Shows::Saying("trail is replicated"), kept_off)
         .await;
 }
 
@@ -148,8 +172,42 @@ async fn a_second_exclusion_outlasts_an_old_disk_while_every_replica_is_away() {
     let (mut trio, _job) = before_a_second_exclusion().await;
     trio.replica.kill();
     trio.decoder.start();
-    let shows = Shows::Saying("has gone on without the exclusion");
-    expect_failure("old-disk-with-no-replica-forgets-a-second-exclusion", shows, assert_sends_nothing(&trio)).await;
+    assert_waits_for_a_replica(&trio).await;
+    trio.replica.start();
+    assert_sends_nothing(&trio).await;
+}
+
+async fn assert_waits_for_a_replica(trio: &Trio) {
+    let waits = || trio.decoder.log().contains("start one that has its data");
+    wait_for("a decision", async || (waits() || trio.decoder.status().await.ready).then_some(())).await;
+    assert!(waits(), "the decoder has gone on without a replica");
+}
+
+#[tokio::test]
+async fn a_second_exclusion_needs_no_replica_on_a_current_disk_and_leaves_only_one_slot() {
+    let mut trio =
+        Trio::start_with(&format!("{ORDERS} {AUDIT} {USERS}"), &[WAL, ["--exclude", "audit,pay"]].concat()).await;
+    let job = trio.begin("INSERT INTO orders VALUES (1)").await;
+    trio.decoder.flags.push("--exclude-columns=users.password".into());
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+    trio.replica.kill();
+    trio.decoder.restart().await;
+    sql(&job, "COMMIT").await;
+    trio.wait_on_source("count(*) = 1 FROM pg_replication_slots").await;
+}
+
+#[tokio::test]
+async fn an_exclusion_outlasts_the_disk_and_the_slot_while_every_replica_is_away() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &[WAL, ["--exclude", "audit,pay"]].concat()).await;
+    trio.replica.kill();
+    trio.decoder.wipe();
+    drop_slots(&trio.postgres).await;
+    trio.decoder.flags.truncate(trio.decoder.flags.len() - 2);
+    trio.decoder.start();
+    let shows = Shows::Saying("has gone on without a replica");
+    expect_failure("decoder-that-loses-every-trace-forgets-its-exclusions", shows, assert_waits_for_a_replica(&trio))
+        .await;
 }
 
 #[tokio::test]
@@ -166,13 +224,51 @@ async fn a_decoder_of_the_built_in_primary_refuses_an_exclusion() {
     }
 }
 
-/// The source shows that something is kept off only if the stream's choices have a digest.
+/// A cluster whose stream keeps tables with row security off its nodes, as one from 0.1.0 does.
+async fn upgraded_from_the_first_release(schema: &str) -> Trio {
+    let postgres = source_with(schema).await;
+    let mut decoder = decoder_at(&postgres.address, &[]);
+    inherit_row_security(&decoder);
+    decoder.restart().await;
+    Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }
+}
+
 #[tokio::test]
 async fn a_stream_that_keeps_tables_with_row_security_off_leaves_a_trace_of_that() {
-    let upgraded = Choices { heeds_row_security: true, follows_policies: false, ..Choices::default() };
-    assert!(upgraded.keeps_guarded_tables_off());
-    let promise = async { assert!(upgraded.digest().is_some(), "it leaves no trace") };
-    expect_failure("upgraded-decoder-forgets-row-security-with-its-disk", Shows::Saying("no trace"), promise).await;
+    let guarded = "INSERT INTO users VALUES (1, 'hunter'); ALTER TABLE users ENABLE ROW LEVEL SECURITY";
+    let mut trio = upgraded_from_the_first_release(&format!("{ORDERS} {USERS} {guarded}")).await;
+    trio.assert_returns("orders").await;
+    trio.replica.terminate().await;
+    trio.decoder.wipe();
+    trio.decoder.start();
+    assert_waits_for_a_replica(&trio).await;
+    trio.replica.start();
+    trio.assert_returns("orders").await;
+    assert_mentions(&trio.wait_until_set_aside("users").await, &["--lift row-security"]);
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn such_a_stream_spools_no_row_of_a_job_that_enables_row_security() {
+    let trio = upgraded_from_the_first_release(USERS).await;
+    let job =
+        trio.begin("INSERT INTO users SELECT id, 'hunter-' || md5(id::text) FROM generate_series(1, 50000) id").await;
+    trio.wait_for_staging().await;
+    sql(&job, "ALTER TABLE users ENABLE ROW LEVEL SECURITY").await;
+    let promise = async { assert_has_no_secret(&trio.decoder) };
+    expect_failure("upgraded-stream-spools-a-job-that-enables-row-security", Shows::Saying("hunter"), promise).await;
+}
+
+#[tokio::test]
+async fn a_triggers_copy_of_an_excluded_value_stays_off_the_nodes() {
+    let log = "CREATE TABLE log (id int PRIMARY KEY, line text);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.id, NEW::text); RETURN NEW; END';
+        CREATE TRIGGER note AFTER INSERT ON users FOR EACH ROW EXECUTE FUNCTION note()";
+    let trio = Trio::start_with(&format!("{USERS} {log}"), &["--exclude-columns=users.password"]).await;
+    trio.run("INSERT INTO users VALUES (1, 'hunter')").await;
+    trio.catch_up(&trio.replica).await;
+    let promise = async { assert_has_no_secret(&trio.decoder) };
+    expect_failure("copies-of-excluded-values-reach-the-disks", Shows::Saying("hunter"), promise).await;
 }
 
 #[tokio::test]
@@ -203,4 +299,14 @@ async fn a_table_that_gets_the_oid_of_a_lost_excluded_one_is_replicated() {
     );
     trio.decoder.restart().await;
     wait_for_answer(&trio.replica, "SELECT count(*) FROM invoices", "0").await;
+}
+
+#[tokio::test]
+async fn the_rows_of_a_table_that_is_not_in_the_list_stay_out_of_a_listed_one() {
+    let log = "CREATE TABLE log (id int PRIMARY KEY, was users)";
+    let trio = Trio::start_with(&format!("{USERS} {log}"), &["--tables=log"]).await;
+    trio.run("INSERT INTO log VALUES (1, '(1,hunter)')").await;
+    trio.catch_up(&trio.replica).await;
+    let promise = async { assert_has_no_secret(&trio.decoder) };
+    expect_failure("unlisted-tables-row-type-is-not-private", Shows::Saying("hunter"), promise).await;
 }

@@ -17,10 +17,10 @@ async fn with_pgoutput_a_row_that_pg_surgery_removes_is_gone() {
 }
 
 /// Runs `life` while the decoder is paused, and returns whether the replica ever answers `query` with a row.
-async fn ever_shows(trio: &Trio, life: &str, query: &str) -> bool {
+async fn ever_shows(trio: &Trio, life: impl Future, query: &str) -> bool {
     let reader = trio.catch_up(&trio.replica).await;
     trio.decoder.pause();
-    trio.run(life).await;
+    life.await;
     trio.decoder.resume();
     let read = async { while rows_or_refusal(&reader, query).await.unwrap_or_default().is_empty() {} };
     tokio::select! {
@@ -43,7 +43,37 @@ async fn a_replica_does_not_deny_a_large_object_that_has_lived_between_two_readi
     let dangling = "SELECT 1 FROM documents WHERE NOT EXISTS (SELECT FROM pg_largeobject_metadata)";
     expect_failure("dump-misses-a-short-lived-large-object", Shows::SometimesSaying("denies the object"), async {
         for _ in 0..10 {
-            assert!(!ever_shows(&trio, &life, dangling).await, "the replica shows the row, and denies the object");
+            assert!(
+                !ever_shows(&trio, trio.run(&life), dangling).await,
+                "the replica shows the row, and denies the object"
+            );
+        }
+    })
+    .await;
+}
+
+/// A savepoint leaves a dead index entry, which a scan clears just as the type makes its own.
+#[tokio::test]
+async fn a_replica_does_not_deny_a_type_that_has_lived_between_two_readings() {
+    let trio =
+        Trio::start_with(&format!("{ORDERS} CREATE SCHEMA other; CREATE TABLE alive (id int PRIMARY KEY)"), &PGOUTPUT)
+            .await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM pg_type WHERE typname = 'alive'", "1").await;
+    let life = format!(
+        "SET enable_seqscan = off; SET enable_bitmapscan = off;
+         SELECT count(*) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = 'other'::regnamespace;
+         BEGIN; CREATE TYPE mood AS ENUM ('a'); INSERT INTO alive VALUES (1); COMMIT;
+         BEGIN; DROP TYPE mood; DELETE FROM alive; {FILL}; COMMIT"
+    );
+    let denied = "SELECT 1 FROM alive WHERE NOT EXISTS (SELECT FROM pg_type WHERE typname = 'mood')";
+    expect_failure("short-lived-type-can-go-unseen", Shows::SometimesSaying("denies the type"), async {
+        for _ in 0..10 {
+            let other = trio.begin("SAVEPOINT made; CREATE TYPE other.scrap AS ENUM ()").await;
+            let life = async {
+                sql(&other, "ROLLBACK TO made").await;
+                trio.run(&life).await
+            };
+            assert!(!ever_shows(&trio, life, denied).await, "the replica shows the row, and denies the type");
         }
     })
     .await;

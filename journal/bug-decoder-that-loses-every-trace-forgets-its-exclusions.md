@@ -1,0 +1,11 @@
+# A decoder that loses its disk and its slot, while every replica is away, goes by its flags alone
+
+**Open.**
+
+- **Kind:** Security
+- **Found by:** reading the manual and the journal against the promises.
+- **How it showed:** With flags that lack an earlier exclusion, it copies that table. So can one on an old disk whose slot has been dropped at its cap.
+- **Cause:** Nothing is left to tell this start from a first one.
+- **What a fix needs:** A mark that outlasts the slot. With the physical WAL the decoder writes nothing else on the source, and may lack the right to. Keep exclusions in the decoder's configuration.
+- **Test:** `lasting_exclusions::an_exclusion_outlasts_the_disk_and_the_slot_while_every_replica_is_away` is expected to fail.
+- **Cost:** None so far.
