@@ -51,7 +51,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A backup with a broken view succeeded, and loaded nothing](bug-backup-with-a-broken-view-loads-nothing.md)
 - Fixed: [A column that was dropped during a copy left its table unreadable](bug-column-dropped-during-a-copy-breaks-its-table.md)
 - Fixed: [A copy from a standby made that standby lose committed rows](bug-copy-corrupts-the-standby-beside-a-savepoint.md)
-- **Open:** [A dump can have old rows beside a sequence that was restarted during it](bug-dump-has-old-rows-and-a-restarted-sequence.md)
+- Fixed: [A dump can have old rows beside a sequence that was restarted during it](bug-dump-has-old-rows-and-a-restarted-sequence.md)
 - Fixed: [A dump had rows that its own constraints forbade](bug-dump-has-rows-that-its-constraints-forbid.md)
 - **Open:** [Rows are lost if repeated keys are deleted after their index is switched on again by hand](bug-duplicates-removed-after-a-failed-reindex-lose-rows.md)
 - **Open:** [Rows are lost if an index is switched off and on by hand while the decoder polls or is down](bug-index-switched-off-between-readings-loses-rows.md)
@@ -78,7 +78,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Rows and columns of a table from single-user mode never arrived](bug-column-added-to-a-single-user-table-never-arrives.md)
 - Fixed: [Behind a standby, a commit that drops many tables was applied on top of the copy that had it](bug-copy-from-a-standby-doubles-a-commit-that-drops-tables.md)
 - **Open:** [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](bug-dump-misses-a-short-lived-large-object.md)
+- Fixed: [After a replica restarted amid a migration, its kept copy could not read the altered table](bug-kept-copy-refuses-an-altered-table-after-a-restart.md)
 - **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](bug-pgoutput-misses-changes-by-pg-surgery.md)
+- **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](bug-voters-on-old-disks-lead-until-a-follower-calls.md)
 
 ## Wrong answers
 
@@ -328,14 +330,20 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view with a column like `sales_2024` was refused](bug-view-with-a-numbered-column-is-refused.md)
 - **Open:** [A condition on the text of a window's key is applied after the window, where PostgreSQL applies it before](bug-window-counts-equal-keys-that-print-otherwise.md)
 - Fixed: [A window met a union's arms out of turn](bug-window-meets-a-unions-arms-out-of-turn.md)
+- **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bug-bare-lsn-of-another-running-history-passes.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](bug-comments-and-indexes-reach-the-catalog-late.md)
 - **Open:** [An unused `WINDOW` on a denied column, and `has_table_privilege` in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](bug-dropped-subquery-needs-a-grant.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](bug-enum-from-single-user-mode-breaks-the-connection.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
+- Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](bug-max-staleness-trusts-two-servers-clocks.md)
 - **Open:** [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
+- **Open:** [With a polled catalog, a short-lived type or schema can go unseen](bug-short-lived-type-can-go-unseen.md)
 - Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](bug-sorted-return-query-loses-rows-before-a-caught-error.md)
 - **Open:** [A setting that only the source has, such as `wal_level`, is `42704` and not `0A000`](bug-sources-setting-is-called-unknown.md)
+- Fixed: [A standby that was always a second behind was never waited for](bug-standby-a-second-behind-is-never-waited-for.md)
+- **Open:** [`max_staleness` passes a stale answer on a machine whose clocks have all stood still](bug-stopped-clocks-pass-max-staleness.md)
+- Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](bug-wait-passes-on-a-lost-history.md)
 
 ## Security
 
@@ -400,7 +408,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A new grant opened a view's old definition to an open transaction](bug-new-grant-opens-an-old-definition.md)
 - Fixed: [A new role's login read every table for up to a second](bug-new-roles-login-reads-every-table.md)
 - Fixed: [A decoder on an old disk sent what had been excluded since](bug-old-disk-forgets-a-second-exclusion.md)
-- **Open:** [A decoder on an old disk forgets a later exclusion if every replica is away](bug-old-disk-with-no-replica-forgets-a-second-exclusion.md)
+- Fixed: [A decoder on an old disk forgets a later exclusion if every replica is away](bug-old-disk-with-no-replica-forgets-a-second-exclusion.md)
 - Fixed: [A later error in a pipeline undid DISCARD ALL](bug-pipelined-discard-all-is-undone.md)
 - Fixed: [A policy's error quoted a hidden row](bug-policys-error-quotes-a-hidden-row.md)
 - Fixed: [A policy's function went by memberships older than the rows](bug-policys-function-goes-by-old-memberships.md)
@@ -416,13 +424,18 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After SET ROLE, a tenant saw and ended the pool's other sessions](bug-set-role-still-sees-the-pools-other-queries.md)
 - Fixed: [A reader's own function decided a policy](bug-standard-body-follows-the-callers-search-path.md)
 - Fixed: [A function with its table's name took a column for its parameter](bug-standard-body-takes-a-column-for-its-parameter.md)
-- **Open:** [A table that takes an excluded name and gives it up again, unseen by any decoder, is replicated](bug-table-renamed-unseen-escapes-its-exclusion.md)
+- Fixed: [A table that takes an excluded name and gives it up again, unseen by any decoder, is replicated](bug-table-renamed-unseen-escapes-its-exclusion.md)
 - Fixed: [A node that could not read users.toml kept the sessions of removed users](bug-unreadable-users-file-keeps-removed-users.md)
-- **Open:** [A decoder that was upgraded from 0.1.0 forgets, with its disk, to keep rows under row security off the nodes](bug-upgraded-decoder-forgets-row-security-with-its-disk.md)
+- Fixed: [A decoder that was upgraded from 0.1.0 forgets, with its disk, to keep rows under row security off the nodes](bug-upgraded-decoder-forgets-row-security-with-its-disk.md)
 - Fixed: [`freshet user` commands that ran at once undid each other](bug-user-commands-at-once-undo-each-other.md)
 - Fixed: [A view's whole row lacked an excluded column](bug-views-whole-row-lacks-an-excluded-column.md)
+- **Open:** [Excluded values reach the disks through triggers' copies, renamed columns and defaults](bug-copies-of-excluded-values-reach-the-disks.md)
+- **Open:** [A decoder that loses its disk and its slot, while every replica is away, goes by its flags alone](bug-decoder-that-loses-every-trace-forgets-its-exclusions.md)
 - Fixed: [A mistyped list of columns excluded nothing](bug-mistyped-column-list-excludes-nothing.md)
 - Fixed: [A guard was not called for rows that `OFFSET` skips, in `EXISTS`, or as a needless sort key](bug-offset-skips-a-pages-guard.md)
+- **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](bug-table-that-leaves-no-trace-escapes-its-exclusion.md)
+- **Open:** [A table that is only left out of `--tables` does not make its row type private](bug-unlisted-tables-row-type-is-not-private.md)
+- **Open:** [A stream from 0.1.0 spools the rows of a job that enables row security](bug-upgraded-stream-spools-a-job-that-enables-row-security.md)
 
 ## Harm to the source
 
@@ -463,6 +476,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`--max-source-wal` was not enforced while no sender was free](bug-wal-cap-fails-when-no-sender-is-free.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](bug-busy-tables-copy-holds-one-long-snapshot.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](bug-commits-with-an-origin-use-up-transaction-ids.md)
+- Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](bug-crash-amid-a-copy-leaves-a-procedure.md)
 - Fixed: [While the list of large objects was locked, the source logged an error each second](bug-locked-large-objects-fill-the-sources-log.md)
 - **Open:** [The optional triggers withdraw a table that a statement only mentions, and slow long scripts](bug-optional-triggers-go-by-a-statements-text.md)
 - Fixed: [After a restore from a dump, a second cluster with the same `--slot` dropped the first one's slot](bug-second-cluster-drops-a-slot-after-a-restore.md)
@@ -603,6 +617,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A young replica whose MANIFEST was cut short never answered, or halted](bug-replica-with-a-cut-manifest-never-answers.md)
 - Fixed: [transaction_timeout spared a client that read no replies](bug-transaction-timeout-spares-a-stalled-pipeline.md)
 - Fixed: [A node exited if its disk was full at its first start on a new release](bug-upgraded-node-exits-on-a-full-disk.md)
+- **Open:** [A first copy ends without a table that stays locked for a minute](bug-first-copy-ends-without-a-locked-table.md)
+- Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](bug-old-decoder-disk-and-a-restart-wipe-replicas.md)
+- **Open:** [An open job that outgrows a node's disk holds up that node's commits](bug-open-job-that-outgrows-a-disk-stops-its-node.md)
 - Fixed: [A replica started late while one of two standbys was down](bug-replica-never-starts-while-one-of-two-standbys-is-down.md)
 - **Open:** [Replicas stand still while `synchronous_standby_names` matches the decoder](bug-replicas-stand-still-under-a-star-for-standbys.md)
 
@@ -716,7 +733,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](bug-set-tablespace-after-a-load-costs-a-copy.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](bug-slow-standby-makes-commits-wait-for-an-open-job.md)
 - Fixed: [After `pg_surgery`, each reconnect costs a copy until the next commit](bug-surgery-costs-a-copy-at-every-reconnect.md)
-- **Open:** [Built-in primary: the definitions of thousands of tables exceed `--memory`](bug-table-definitions-overrun-the-primarys-memory.md)
+- Fixed: [Built-in primary: the definitions of thousands of tables exceed `--memory`](bug-table-definitions-overrun-the-primarys-memory.md)
 - Fixed: [Many tenants' functions made every commit late, for good](bug-tenants-functions-make-every-commit-late.md)
 - **Open:** [Some windows over small partitions fail with `53200` and do not spill](bug-window-of-small-partitions-does-not-spill.md)
 - **Open:** [`mode`, `string_agg` and `array_agg` of one large group fail with `53200` and do not spill](bug-aggregate-of-one-large-group-does-not-spill.md)
@@ -760,3 +777,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`freshet user set`, run as root, locked everybody out](bug-user-set-as-root-locks-everyone-out.md)
 - Fixed: [`--log warning` turned the log off, and four other slips passed in silence](bug-mistyped-settings-pass-in-silence.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](bug-set-replica-identity-leaves-a-tsquery-key-aside.md)
+- Fixed: [`freshet verify` failed beside frequent `TRUNCATE`s](bug-verify-fails-beside-frequent-truncates.md)
+- Fixed: [`freshet verify` failed beside many rolled-back savepoints](bug-verify-fails-beside-many-savepoints.md)
+- Fixed: [`freshet verify` failed while a spare decoder was down](bug-verify-fails-while-a-spare-decoder-is-down.md)
+- Fixed: [`freshet verify` waited ten minutes at most](bug-verify-waits-ten-minutes-at-most.md)
