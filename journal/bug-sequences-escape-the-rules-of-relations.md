@@ -8,4 +8,4 @@
 - **Cause:** The functions that read a sequence checked only the caller's grant on the whole of it.
 - **Fix:** Its name goes through the same check as a table's. The functions then take a random ticket of that statement, which no client can name.
 - **Test:** `sequences_and_the_views_of_sessions_have_the_rules_of_other_relations`, in [postgres_source/roles/in_force.rs](../crates/freshet/tests/e2e/postgres_source/roles/in_force.rs).
-- **Cost:** A grant on a sequence's column is `0A000`, since the stream does not follow it.
+- **Cost:** The decoder keeps three more catalog rows for each sequence, to follow the grants on its columns.

@@ -5,23 +5,24 @@
 //! however names have been swapped. Policies, views and functions are text, and would not. They are part of a right, so if
 //! one that a statement uses has changed, the transaction must start again.
 
-use std::fmt::Display;
 use std::sync::Arc;
 
 use freshet_types::database::View;
-use freshet_types::rights::{READ_ALL_DATA, RelationRights, RoleId, SourceRights};
+use freshet_types::mirror::Mirror;
+use freshet_types::overrides::{has_kept_version, version_of};
+use freshet_types::rights::{PUBLIC, READ_ALL_DATA, RelationRights, RoleId, SourceRights};
 use freshet_types::roles::SourceRoles;
 use freshet_types::routine::{Routine, RoutineEntry};
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
-use freshet_value::locale::SourceOverrides;
+use freshet_value::locale::{Revoked, SourceOverrides};
 
 use crate::namespace::{SearchPath, is_reserved};
 use crate::policies;
-use crate::rights::{BoundRole, Privileges, later_view, rights_are_changing};
+use crate::rights::{BoundRole, Grants, Privileges, later_view, rights_are_changing};
 use crate::scalar::truncated;
 use crate::statement::Context;
 use crate::syntax::lexemes;
-use crate::system::{Age, current_mirror};
+use crate::system::{Age, being_read};
 
 /// Which columns of a relation a statement may use.
 #[derive(Clone, Default)]
@@ -74,9 +75,14 @@ impl<'a> RightsInForce<'a> {
         Ok(rights.map(|rights| RightsInForce { rights, snapshot, latest }))
     }
 
+    /// The view that the rights are of.
+    fn newest(&self) -> &dyn View {
+        self.latest.as_deref().unwrap_or(self.snapshot)
+    }
+
     /// The rights on a relation, unless there is none with this oid.
     pub fn find(&self, oid: u32) -> SqlResult<Option<Arc<RelationRights>>> {
-        RelationRights::read(oid, self.latest.as_deref().unwrap_or(self.snapshot))
+        RelationRights::read(oid, self.newest())
     }
 
     /// Fails unless the snapshot's definition of an object `is_among` the latest ones.
@@ -140,7 +146,10 @@ impl Request<'_> {
         if let Some(in_force) = in_force.filter(|_| self.kind == "view") {
             let TableName { schema, table } = self.name;
             in_force.check_definition(self.kind, table, context, |latest| {
-                latest.view_digests(schema, table).eq(context.locale.overrides.view_digests(schema, table))
+                has_kept_version(
+                    context.locale.overrides.view_digests(schema, table),
+                    latest.view_digests(schema, table),
+                )
             })?;
         }
         Ok(permit)
@@ -205,7 +214,6 @@ impl Request<'_> {
             .with_hint("Log in under the name of one."))
     }
 
-    /// The stream does not follow the grants on PostgreSQL's own relations. They are as new as those relations' rows.
     fn of_catalog(
         &self,
         login: &BoundRole,
@@ -214,8 +222,7 @@ impl Request<'_> {
         in_force: &RightsInForce<'_>,
         context: &Context,
     ) -> SqlResult<Readable> {
-        let view = in_force.snapshot;
-        let grants = login.mirrored_grants.of(&current_mirror(view, context)?, context.database_name(), view)?;
+        let grants = catalog_grants(login, in_force.newest(), context)?;
         let oid = oid.ok_or_else(rights_are_changing)?;
         let roles = &in_force.rights.roles;
         if grants.on_relation(roles, reader, oid).is_some_and(|it| it.has_any(Privileges::SELECT)) {
@@ -264,19 +271,12 @@ pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context
     let Some(role) = context.user.current_role() else { return Ok(()) };
     note_use_in_function(context);
     let in_force = RightsInForce::of(context, view)?.ok_or_else(rights_are_changing)?;
-    // The digest covers the function's grants and its owner too.
     in_force.check_definition("function", &routine.name, context, |latest| {
-        let digests = || latest.routines_named(&routine.name).map(|entry| entry.digest);
-        digests().any(|digest| digest == routine.digest) && !digests().any(|digest| digest == RoutineEntry::CHANGING)
+        is_unchanged_for(role, routine, latest, &in_force.rights)
     })?;
-    check_built_ins(
-        &routine.body,
-        Some(if routine.is_security_definer { routine.owner } else { role }),
-        context,
-        view,
-    )?;
-    // The function may read tables.
-    context.catalog.iter().try_for_each(|catalog| catalog.note_reading(Age::Tables))?;
+    if let Some(catalog) = context.catalog.as_ref().filter(|_| may_read_tables(routine, context)) {
+        catalog.note_reading(Age::Tables)?;
+    }
     let rights = in_force.rights;
     check_settled(role, &rights)?;
     if is_named {
@@ -289,35 +289,52 @@ pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context
     }
 }
 
-/// Fails if `text` may call a built-in function that the source has revoked from `role`. Ours do not match the source's
-/// overload by overload, so any call of such a name is refused, and not denied.
-pub(crate) fn check_built_ins(
-    text: &dyn Display,
-    role: Option<RoleId>,
-    context: &Context,
-    view: &dyn View,
-) -> SqlResult<()> {
-    let overrides = &*context.locale.overrides;
-    let may_be_closed = !overrides.closed_functions().is_empty() || context.may_have_old_snapshot();
-    let Some(role) = role.filter(|_| may_be_closed && !only_describes(context)) else { return Ok(()) };
-    let Some(RightsInForce { rights, latest, .. }) = RightsInForce::of(context, view)? else { return Ok(()) };
-    let later = match latest {
-        Some(latest) if !overrides.are_those_of(&*latest)? => Some(SourceOverrides::read(&*latest)?),
-        _ => None,
+/// Whether the `latest` overrides have this version of `routine`, and give `role` the same right to call it.
+fn is_unchanged_for(role: RoleId, routine: &Routine, latest: &SourceOverrides, rights: &SourceRights) -> bool {
+    let entries = latest.routines_named(&routine.name);
+    let mut same = entries.clone().filter(|entry| version_of(entry.digest) == version_of(routine.digest));
+    // While a digest changes, both ends of the change are listed.
+    let is_changing = entries.clone().any(|entry| entry.digest == RoutineEntry::CHANGING);
+    let may_call = |executors| rights.roles.is_among(role, executors);
+    same.clone().count() > usize::from(is_changing)
+        && (routine.executors.contains(&PUBLIC)
+            || same.all(|it| may_call(&it.executors) == may_call(&routine.executors)))
+}
+
+/// Whether a function's result may rest on a table, and so must not meet a mirror from before that table's last change.
+fn may_read_tables(routine: &Routine, context: &Context) -> bool {
+    let is_function = |name: &str| context.locale.overrides.routines_named(name).next().is_some();
+    let may_lead_to_table = |word: &str| {
+        let folded = word.to_ascii_lowercase();
+        ["from", "table", "execute"].contains(&&*folded) || is_function(&folded) || is_function(word.trim_matches('"'))
     };
-    let closed = later.as_ref().unwrap_or(overrides).closed_functions().iter();
-    let denied = Vec::from_iter(closed.filter(|(_, executors)| !rights.roles.is_among(role, executors)));
-    if denied.is_empty() {
-        return Ok(());
-    }
-    let text = text.to_string();
-    let is_blank = |word: &&str| word.trim().is_empty() || word.starts_with("--") || word.starts_with("/*");
-    let words = Vec::from_iter(lexemes(&text).filter(|word| !is_blank(word)));
-    let mut called = words.windows(2).filter(|pair| pair[1] == "(").map(|pair| pair[0].trim_matches('"'));
-    match called.find(|word| denied.iter().any(|(name, _)| name.eq_ignore_ascii_case(word))) {
-        Some(name) => Err(SqlError::unsupported(format_args!("{name}, which the source has revoked from this role,"))),
-        None => Ok(()),
-    }
+    routine.volatility != 'i' && lexemes(&routine.body).any(may_lead_to_table)
+}
+
+/// The built-in functions that the current role has lost, by the rights in force at `view`.
+pub(crate) fn revoked_built_ins(context: &Context, view: &dyn View) -> SqlResult<Revoked> {
+    let Some(role) = context.user.current_role().filter(|_| !only_describes(context)) else {
+        return Ok(Revoked::default());
+    };
+    let Some(in_force) = RightsInForce::of(context, view)? else { return Ok(Revoked::default()) };
+    let (known, newest) = (&*context.locale.overrides, in_force.newest());
+    let later = if known.are_those_of(newest)? { None } else { Some(SourceOverrides::read(newest)?) };
+    let (closed, rights) = (later.as_ref().unwrap_or(known).closed_functions(), &in_force.rights);
+    Ok(closed.iter().filter(|it| !rights.roles.is_among(role, &it.executors)).cloned().collect())
+}
+
+/// The grants on PostgreSQL's own relations. The stream does not follow those, so a wait for a mirror that covers its
+/// migrations would make them no surer. They are those of the newest mirror that the statement may go by.
+fn catalog_grants(login: &BoundRole, newest: &dyn View, context: &Context) -> SqlResult<Arc<Grants>> {
+    login.mirrored_grants.of(&Mirror::read(newest)?.ok_or_else(being_read)?, context.database_name(), newest)
+}
+
+/// The oid of a view in the source's `pg_catalog`, for a login that is a role.
+pub(crate) fn catalog_view_oid(name: &str, context: &Context, view: &dyn View) -> SqlResult<Option<u32>> {
+    let (Some(login), Some(in_force)) = (&context.user.role, RightsInForce::of(context, view)?) else {
+        return Ok(None);
+    };
+    Ok(catalog_grants(login, in_force.newest(), context)?.catalog_view(name))
 }
 
 /// Fails if the role has another name by now. A policy could take `current_user` for the next role that has this one.

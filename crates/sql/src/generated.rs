@@ -14,10 +14,15 @@ use crate::syntax::{self, Command};
 /// From this version of PostgreSQL on, only those are computed here. Their reader's settings count.
 const FIRST_WITH_VIRTUAL_COLUMNS: u32 = 18;
 
+/// Whether the columns that are computed here are stored on the source.
+pub fn are_stored(locale: &Locale) -> bool {
+    locale.conventions.major_version < FIRST_WITH_VIRTUAL_COLUMNS
+}
+
 /// Parses a [computed column's](freshet_types::Column::computed) expression, for a binder to put in the column's place.
 pub fn parse_generated(sql: &str, locale: &Locale) -> SqlResult<Expr> {
     let mut expr = expression(sql)?;
-    if locale.conventions.major_version < FIRST_WITH_VIRTUAL_COLUMNS
+    if are_stored(locale)
         && let ControlFlow::Break(error) = visit_expressions_mut(&mut expr, check_zone)
     {
         return Err(error);

@@ -31,6 +31,7 @@ pub mod routines;
 pub mod scalar;
 pub mod setting;
 pub mod setting_watch;
+pub mod stars;
 pub mod statement;
 pub mod syntax;
 pub mod system;

@@ -7,12 +7,19 @@ use freshet_types::database::View;
 use freshet_types::mirror::Mirror;
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
 
-use crate::access::{Permit, Readable, Request, check_built_ins};
+use crate::access::{Permit, Readable, Request, catalog_view_oid};
 use crate::namespace::{INFORMATION_SCHEMA, PG_CATALOG, Reference, SearchPath};
 use crate::policies;
 use crate::statement::Context;
 use crate::system::names::{RELATIONS, kind_of_relation};
 use crate::system::{self, Age, SystemRelation, current_mirror, views};
+
+/// The source's views that a node answers by itself. Each has the function that it calls there, and its count of arguments.
+const NODE_VIEWS: [(&str, &str, usize); 3] = [
+    ("pg_stat_activity", "pg_stat_get_activity", 1),
+    ("pg_settings", "pg_show_all_settings", 0),
+    ("pg_cursors", "pg_cursor", 0),
+];
 
 pub enum Found {
     Stored(Arc<Table>),
@@ -100,17 +107,7 @@ impl Reference<'_> {
             (context.catalog()?, oid.to_string().parse().map_err(|_| Malformed("a sequence's oid does not parse"))?);
         let request = Request { name: &name, kind: "sequence", within };
         check_listed(&request, context)?;
-        let Permit { readable, .. } = match request.check(|| Ok(Some(oid)), context, catalog.view()) {
-            // The stream does not follow those grants, and the mirror may be behind a REVOKE.
-            Err(denial)
-                if denial.state == SqlState::INSUFFICIENT_PRIVILEGE
-                    && catalog.grants(context)?.are_on_columns_of(oid) =>
-            {
-                return Err(SqlError::unsupported("a grant on a sequence's column")
-                    .with_hint("Grant SELECT on the whole sequence."));
-            }
-            permit => permit?,
-        };
+        let Permit { readable, .. } = request.check(|| Ok(Some(oid)), context, catalog.view())?;
         let ticket = (context.random.next_u64() >> 1) as i64;
         catalog.sequence_tickets.lock().insert(ticket, oid);
         let sql = format!(
@@ -169,9 +166,10 @@ fn find_exactly(
         Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
         // It stands in for a view of the source's, whose columns have other numbers.
         Found::System(_) if name.table.starts_with("pg_") => {
-            let reference = Reference { schema: Some(name.schema.clone()), table: name.table.clone() };
-            let oid = || Ok(RELATIONS.find(&reference, context)?.and_then(|(_, oid)| oid.to_string().parse().ok()));
-            match request.check(oid, context, view)?.readable {
+            if let Some((_, function, arguments)) = NODE_VIEWS.iter().find(|(view, ..)| *view == name.table) {
+                context.locale.revoked.check_call(function, *arguments)?;
+            }
+            match request.check(|| catalog_view_oid(&name.table, context, view), context, view)?.readable {
                 Readable::All => Permit::default(),
                 Readable::Columns { denial, .. } => return Err(SqlError::clone(&denial)),
             }
@@ -179,10 +177,6 @@ fn find_exactly(
         // It describes this node, and the source has no say in that.
         Found::System(_) => Permit::default(),
     };
-    let own_text = if let Found::View(_, query) = &found { Some(query) } else { None };
-    for text in own_text.into_iter().chain(policy.as_deref()) {
-        check_built_ins(&text.sql, context.user.current_role(), context, view)?;
-    }
     Ok(Some(Allowed { found, readable, policy }))
 }
 

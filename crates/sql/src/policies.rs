@@ -12,6 +12,7 @@
 use std::sync::Arc;
 
 use freshet_types::database::View;
+use freshet_types::overrides::has_kept_version;
 use freshet_types::rights::{POLICIES_SCHEMA, Policy, RoleId, Roles};
 use freshet_types::routine::BoundCalls;
 use freshet_types::{Malformed, SqlError, SqlResult, SqlState, Table, TableName, ViewQuery};
@@ -19,7 +20,7 @@ use freshet_value::locale::SourceOverrides;
 
 use crate::setting::switch;
 use crate::statement::Context;
-use crate::syntax::check_whole_rows;
+use crate::syntax::{check_whole_rows, lexemes};
 use crate::system::views::source_view;
 use crate::table_wait::TableWait;
 
@@ -55,14 +56,30 @@ impl Guarded<'_> {
         all.push(format!("({})", permissive.join(" OR ")));
         let sql = if permissive.is_empty() { "false".to_owned() } else { all.join(" AND ") };
         check_whole_rows(&sql)?;
-        Ok(ViewQuery { sql, source_oid: Some(self.oid), reader: Some(reader), calls, ..ViewQuery::default() })
+        let is_overloaded = |word: &str| context.locale.overrides.routines_named(word.trim_matches('"')).count() > 1;
+        let mut overloading = binding.iter().filter(|policy| {
+            policy.calls.as_ref().is_some_and(|it| !it.is_empty()) && lexemes(&policy.condition).any(is_overloaded)
+        });
+        let are_separate = binding.len() > 1 && !permissive.is_empty() && overloading.nth(1).is_some();
+        let separate_policies = binding.iter().filter(|_| are_separate).map(|&policy| policy.clone()).collect();
+        Ok(ViewQuery {
+            sql,
+            source_oid: Some(self.oid),
+            reader: Some(reader),
+            calls,
+            separate_policies,
+            ..ViewQuery::default()
+        })
     }
 
     /// Fails if a `later` view than the statement's has other policies for the table.
     pub fn check_unchanged(&self, context: &Context, later: &dyn View) -> SqlResult<()> {
         let (ours, name) = (&context.locale.overrides, self.oid.to_string());
-        let digests = |overrides: &SourceOverrides| Vec::from_iter(overrides.view_digests(POLICIES_SCHEMA, &name));
-        let are_same = ours.are_those_of(later)? || digests(ours) == digests(&SourceOverrides::read(later)?);
+        let are_same = ours.are_those_of(later)?
+            || has_kept_version(
+                ours.view_digests(POLICIES_SCHEMA, &name),
+                SourceOverrides::read(later)?.view_digests(POLICIES_SCHEMA, &name),
+            );
         if are_same { Ok(()) } else { Err(self.changing()) }
     }
 

@@ -51,8 +51,8 @@ pub struct OtherNames {
     pub altered_text_search: BTreeSet<String>,
     /// The sequences, but for those that [look like one](looks_like_sequence).
     pub sequences: BTreeSet<String>,
-    /// The built-in functions that have been revoked from `PUBLIC`, each with the roles that may still call it.
-    pub closed_functions: BTreeSet<(String, Vec<u32>)>,
+    /// The built-in functions that have been revoked from `PUBLIC`.
+    pub closed_functions: BTreeSet<ClosedFunction>,
 }
 
 impl OtherNames {
@@ -66,6 +66,20 @@ pub fn looks_like_sequence(name: &str) -> bool {
     name.contains("seq")
 }
 
+/// The part of a view's or a function's digest that changes only if the object itself is defined anew.
+pub fn version_of(digest: i64) -> i64 {
+    digest >> 32
+}
+
+/// Whether a view with the `earlier` digests has not been defined anew by the time of the `later` ones.
+pub fn has_kept_version(earlier: impl Iterator<Item = i64>, later: impl Iterator<Item = i64>) -> bool {
+    let (earlier, later) = (Vec::from_iter(earlier), Vec::from_iter(later));
+    let [ours] = earlier[..] else { return earlier == later };
+    // While a digest changes, both ends of the change are listed, and a zero.
+    let known = Vec::from_iter(later.iter().filter(|&&digest| digest != 0));
+    known.len() > later.len() - known.len() && known.iter().all(|&&digest| version_of(digest) == version_of(ours))
+}
+
 /// A function or operator of the source's own that has the name of a built-in one.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Overload {
@@ -75,6 +89,34 @@ pub struct Overload {
     /// How many of them have no default.
     pub required: u16,
     pub is_variadic: bool,
+}
+
+/// One way to invoke a built-in function that has been revoked from `PUBLIC`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClosedFunction {
+    pub name: String,
+    pub invocation: Invocation,
+    /// The oids of the types of its arguments. A cast has those from which and to which it converts.
+    pub types: Vec<u32>,
+    /// The roles that may still call it.
+    pub executors: Vec<u32>,
+}
+
+impl ClosedFunction {
+    /// Stands for an operand of a polymorphic type, or of one that replicas take for another.
+    pub const ANY_TYPE: u32 = 0;
+}
+
+/// How a statement comes to call a function.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Invocation {
+    /// By its name, which so many built-in `overloads` have.
+    Call {
+        overloads: u16,
+        has_fixed_arity: bool,
+    },
+    Operator(String),
+    Cast,
 }
 
 /// What CREATE CAST has made.

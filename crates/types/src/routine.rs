@@ -19,6 +19,9 @@ pub struct RoutineEntry {
     pub digest: i64,
     /// Whether a built-in function has the same name.
     pub has_built_in_namesake: bool,
+    /// The roles that may call it, unless all may. Format 8 lacks this, and its catalog patches apply to its bytes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub executors: Vec<u32>,
 }
 
 impl RoutineEntry {

@@ -123,6 +123,9 @@ pub struct ViewQuery {
     /// What its calls mean, if a source printed it.
     #[serde(skip)]
     pub calls: crate::routine::BoundCalls,
+    /// The policies that the condition is made of, if one name may mean another function in each.
+    #[serde(skip)]
+    pub separate_policies: Vec<crate::rights::Policy>,
 }
 
 impl Table {

@@ -1,16 +1,22 @@
 -- The database's own functions that a query can call. Each has a digest that changes whenever its definition would, and the
 -- oids of what that rests on. Of one in C only the signature counts, which spares an extension's thousands. It takes no lock.
 -- A restored source gives out transaction ids again, so the row's xmin cannot stand for its contents.
+-- The digest's upper half is its version, which leaves out the grants to single roles and the names of what the function uses.
 SELECT routine.oid, nspname AS schema, proname AS name,
     proname IN (SELECT proname FROM pg_proc WHERE oid < $FIRST_OWN) AS has_built_in_namesake,
-    1 | hashtextextended(concat_ws(' ',
-        routine.xmin, nspname, types.described, types.checks, printed.names,
+    (hashtextextended(concat_ws(' ',
+        CASE prokind WHEN 'a' THEN routine.xmin END, nspname, types.checks, is_public,
         prosrc, prosqlbody, proargdefaults, proconfig, prolang, provolatile, proisstrict, prosecdef, proowner, prorettype, proretset,
-        proargtypes, proallargtypes, proargmodes, proargnames, ARRAY(SELECT grantee FROM aclexplode(nullif(proacl, '{}')))
-    ), routine.oid::int8) AS digest,
+        proargtypes, proallargtypes, proargmodes, proargnames
+    ), routine.oid::int8) << 32) | 1 | (4294967295 & hashtextextended(
+        concat_ws(' ', routine.xmin, types.described, printed.names, grantees), routine.oid::int8
+    )) AS digest,
+    CASE WHEN is_public THEN '{}' ELSE grantees END AS executors,
     ARRAY(SELECT DISTINCT used::int8 FROM unnest(types.oids || printed.oids) AS used WHERE used >= $FIRST_OWN) AS uses
 FROM pg_proc AS routine
 JOIN pg_namespace ON pg_namespace.oid = pronamespace
+CROSS JOIN LATERAL (SELECT ARRAY(SELECT grantee::int8 FROM aclexplode(nullif(proacl, '{}')))) AS granted (grantees)
+CROSS JOIN LATERAL (SELECT proacl IS NULL OR 0 = ANY (grantees)) AS opened (is_public)
 LEFT JOIN LATERAL (
     SELECT * FROM (
 $TYPES

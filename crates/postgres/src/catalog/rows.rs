@@ -151,7 +151,9 @@ impl RowReader {
 fn may_be_kept(table: SystemTable) -> &'static str {
     match table {
         SystemTable::PgClass => "relpersistence <> 't' AND (relnamespace <> 99 OR relkind <> 'i')",
-        SystemTable::PgAttribute => "attnum > 0 AND attrelid IN (SELECT oid FROM pg_class WHERE reltype <> 0)",
+        SystemTable::PgAttribute => {
+            "attnum > 0 AND attrelid IN (SELECT oid FROM pg_class WHERE reltype <> 0 OR relkind = 'S')"
+        }
         SystemTable::PgConstraint => "(contype IN ('p', 'u', 'c', 'f', 'x') OR NOT convalidated)",
         SystemTable::PgProc => "prolang IN (12, 13) AND (prorettype = 'cstring'::regtype OR proname = 'citextin')",
         SystemTable::PgDepend => "classid = 'pg_type'::regclass AND deptype = 'e'",

@@ -17,7 +17,7 @@ use freshet_types::settings::{CollationDefinition, DatabaseSettings};
 use freshet_value::locale::{Collations, Encoding};
 use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::{collations, currency, hidden_defaults, passwords, zones};
@@ -82,21 +82,11 @@ pub(crate) struct RolesDeadline {
 }
 
 impl RolesDeadline {
-    /// Tells replicas that their roles are overdue whenever the `stream` advances too long after their reading.
-    pub async fn enforce<T>(
-        &self,
-        mut stream: watch::Receiver<T>,
-        changes: mpsc::Sender<DatabaseSettings>,
-    ) -> Infallible {
-        while stream.changed().await.is_ok() {
-            let since = *self.unread_since.lock().get_or_insert_with(Instant::now);
-            if since.elapsed() > ROLES_UNREAD_MAX {
-                let _ = changes.send(DatabaseSettings { are_roles_overdue: true, ..DatabaseSettings::default() }).await;
-                self.has_passed.store(true, Relaxed);
-            }
-            tokio::time::sleep(PAUSE).await;
-        }
-        std::future::pending().await
+    /// Notes that the stream advances. Returns whether replicas must first know that their roles are overdue.
+    pub fn is_missed(&self) -> bool {
+        let is_missed = self.unread_since.lock().get_or_insert_with(Instant::now).elapsed() > ROLES_UNREAD_MAX;
+        self.has_passed.fetch_or(is_missed, Relaxed);
+        is_missed
     }
 
     /// Notes that the roles have been read. Returns whether replicas must be told so.

@@ -1,9 +1,9 @@
 -- The database's own views, each with a digest that changes whenever the text of its query would: with its rule, and with
 -- the name of anything that the rule uses. A list of aliases goes by position, so all the columns of a relation count. It
--- takes no lock.
+-- takes no lock. The digest's upper half is its version, which changes only if the view itself is defined anew.
 --
 -- A table's policies for SELECT count as one more view. That has the table's oid, as its name too, and an empty schema.
-SELECT view.oid, schema, name, 1 | hashtextextended(concat_ws(' ',
+SELECT view.oid, schema, name, (hashtextextended(concat_ws(' ', version, options), view.oid::int8) << 32) | 1 | (4294967295 & hashtextextended(concat_ws(' ',
     version, options, ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = view.oid ORDER BY attnum),
     (
         SELECT sum(hashtextextended(concat(
@@ -18,7 +18,7 @@ SELECT view.oid, schema, name, 1 | hashtextextended(concat_ws(' ',
             SELECT refobjid FROM pg_depend WHERE classid = catalog AND objid = ANY (parts) AND refclassid = 'pg_class'::regclass
         ))
     )
-), view.oid::int8) AS digest
+), view.oid::int8)) AS digest
 FROM (
     SELECT view.oid, nspname::text, relname::text, rule.xmin::text, reloptions, rule.tableoid, ARRAY[rule.oid]
     FROM pg_rewrite AS rule JOIN pg_class AS view ON view.oid = ev_class JOIN pg_namespace ON pg_namespace.oid = relnamespace

@@ -473,7 +473,6 @@ impl Session {
             ended = reading_catalog => ended,
             never = standby_slots::keep(&self.source, &physical_slot, &self.durable) => match never {},
             never = leftovers.keep_dropping() => match never {},
-            never = self.status.roles_deadline.enforce(self.durable.clone(), changes.clone()) => match never {},
             ended = settings.run(&self.source, &currency, &self.status.roles_deadline, changes) => ended,
             () = self.status.copy_wanted.notified() => {
                 Err(Interruption::Recopy("a replica needs a base backup, and no other can give one".into()))

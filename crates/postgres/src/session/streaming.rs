@@ -81,6 +81,7 @@ impl Streaming<'_> {
         let mut proofs =
             Proofs::start(&self.session.env, &self.session.source, &self.translator.log, &mut self.outlet.sql).await?;
         let (mut meter, mut flood) = (CopyMeter::default(), FloodWatch::since(Instant::now()));
+        let mut are_roles_overdue = false;
         let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
@@ -102,6 +103,11 @@ impl Streaming<'_> {
             self.outlet.meanwhile(&mut self.translator.log, input).await??;
             if let Some(settings) = settings {
                 self.translator.log.commit_settings(&settings);
+                are_roles_overdue = false;
+            }
+            if !batch.is_empty() && self.session.status.roles_deadline.is_missed() && !are_roles_overdue {
+                are_roles_overdue = true;
+                self.translator.log.commit_settings(&DatabaseSettings { are_roles_overdue, ..Default::default() });
             }
             self.translator.log.commit_changes(page.as_slice());
             self.learn_catalog();

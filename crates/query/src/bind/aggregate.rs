@@ -163,7 +163,7 @@ impl Binder<'_> {
                 [arg]
                     if name == "count"
                         && !distinct
-                        && let Some(row) = binder.row_as_json(arg)? =>
+                        && let Some(row) = binder.counted_row(arg)? =>
                 {
                     vec![row]
                 }

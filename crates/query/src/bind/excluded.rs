@@ -9,7 +9,8 @@
 //! The columns after an excluded one also stand in other places than on the source. A client's `*`
 //! means the columns that a replica has, but the source's functions were written for all of them.
 
-use freshet_types::{SqlError, SqlResult, SqlState};
+use freshet_sql::namespace::Reference;
+use freshet_types::{SqlError, SqlResult, SqlState, Table};
 use sqlparser::ast::{self, SelectItem};
 
 use super::relation::Attribute;
@@ -21,17 +22,32 @@ impl Binder<'_> {
         self.excluded_columns.iter().any(|excluded| excluded == name)
     }
 
-    /// Fails if a whole row may lack an excluded column in the source's own text: a view, a policy or a function.
-    pub fn check_row_may_be_partial(&self) -> SqlResult<()> {
-        let may_guard = self.context.frame.depth > 0 || !self.views.is_empty();
-        refuse(may_guard && !self.excluded_columns.is_empty(), "a whole row here, beside an excluded column,")
+    /// Fails if the whole row of `columns` lacks an excluded one, in the source's own text: a view, a policy or a function.
+    pub fn check_row_is_whole(&self, columns: &[&Attribute]) -> SqlResult<()> {
+        let is_partial = columns.iter().any(|column| column.lacks_sibling);
+        refuse(is_partial && self.is_in_sources_text(), "a whole row here, beside an excluded column,")
     }
 
-    /// Fails if a `*` among `items` is a function's, and may stand for an excluded column on the source.
-    pub fn check_star(&self, items: &[SelectItem]) -> SqlResult<()> {
-        let is_read = self.unread_outputs != Some(items.as_ptr().addr());
-        let may_be_partial = self.context.frame.depth > 0 && !self.excluded_columns.is_empty();
-        refuse(is_read && may_be_partial, "* or a table's row type in a function, beside an excluded column,")
+    /// Fails if the source's own text reads a table whose every column is excluded. No column would tell of those.
+    pub fn check_has_column(&self, table: &Table) -> SqlResult<()> {
+        let lacks_all = table.columns.is_empty() && !table.excluded_columns.is_empty();
+        refuse(lacks_all && self.is_in_sources_text(), "a table here whose every column is excluded")
+    }
+
+    fn is_in_sources_text(&self) -> bool {
+        self.context.frame.depth > 0 || !self.views.is_empty()
+    }
+
+    /// Fails if a function's `*` or `table.*` among `items` stands for an excluded column on the source.
+    pub fn check_star(&mut self, items: &[SelectItem], table: Option<&Reference<'_>>) -> SqlResult<()> {
+        if self.context.frame.depth == 0 || self.unread_outputs == Some(items.as_ptr().addr()) {
+            return Ok(());
+        }
+        let is_covered = |column: &Attribute| {
+            table.is_none_or(|it| column.table.as_ref().is_some_and(|own| it.qualifies(column.schema.as_deref(), own)))
+        };
+        let is_partial = self.scope().attributes.iter().any(|column| column.lacks_sibling && is_covered(column));
+        refuse(is_partial, "* or a table's row type in a function, beside an excluded column,")
     }
 
     /// Takes the subquery of an EXISTS, whose `*` stands for nothing unless another clause uses it.

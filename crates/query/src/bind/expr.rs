@@ -190,6 +190,7 @@ impl Binder<'_> {
         let mut binder = scalar::Binder::new(&self.parameter_types, &[], &self.context.locale);
         let context = self.context;
         binder.labels = context.labels.as_deref();
+        binder.denial = self.denial();
         binder.stored_literals = context.stored_literals.as_deref();
         binder.caller = Some(caller(context, !self.views.is_empty())?);
         binder.bound_calls = self.views.last().map(|view| view.calls.clone()).unwrap_or_default();
@@ -240,6 +241,17 @@ impl Binder<'_> {
             depth: 0.into(),
         };
         Ok(bound.map(|(node, ty)| Ok(Typed::new(lower(&lowering, &node, ty)?, ty))))
+    }
+
+    /// When a revoked built-in function fails in the clause that is being bound.
+    fn denial(&self) -> scalar::Denial {
+        match self.scopes.last().map(|scope| scope.clause) {
+            Some(Clause::Output) if !self.views.is_empty() => scalar::Denial::IfComputed(None),
+            Some(Clause::GENERATED) if freshet_sql::generated::are_stored(&self.context.locale) => {
+                scalar::Denial::Never
+            }
+            _ => scalar::Denial::AtOnce,
+        }
     }
 
     fn resolve(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {

@@ -140,6 +140,7 @@ impl Binder<'_> {
         let columns = table.columns.iter().map(|column| (column.name.clone(), column.ty));
         let name = table.names();
         self.unlisted_tables += usize::from(!self.context.user.may_read(&name));
+        self.check_has_column(&table)?;
         self.excluded_columns.extend_from_slice(&table.excluded_columns);
         let scanned =
             self.scan(&table.name, provider, columns)?.collated(table.columns.iter().map(Derivation::of_column));
@@ -154,6 +155,7 @@ impl Binder<'_> {
         let key: Arc<[_]> = table.primary_key.iter().map(|&index| relation.attributes[index].id.clone()).collect();
         for attribute in &mut relation.attributes {
             attribute.key = (!key.is_empty()).then(|| key.clone());
+            attribute.lacks_sibling = !table.excluded_columns.is_empty();
         }
         Ok(relation)
     }
@@ -196,6 +198,7 @@ impl Binder<'_> {
         for arg in &call.arguments {
             let bound = self.in_scope(Vec::new(), rows, |it| it.expr_or(arg, Type::Int4))?;
             let Some(value) = bound.expr.as_literal().filter(|_| is_integer(bound.ty)) else { return Ok(None) };
+            self.context.locale.revoked.check_call(name, call.arguments.len())?;
             self.context.locale.overrides.check_call(name, &vec![Some(bound.ty); call.arguments.len()])?;
             ty = if bound.ty == Type::Int8 { Type::Int8 } else { ty };
             bounds.push(columns::value(value, bound.ty)?);

@@ -29,7 +29,7 @@ impl Binder<'_> {
 
     fn compute(&mut self, sql: &str, column: &Attribute, scanned: &Relation) -> SqlResult<Typed> {
         let expr = parse_generated(sql, &self.context.locale)?;
-        self.in_scope(scanned.attributes.clone(), Clause::Rows("a generated column"), |binder| {
+        self.in_scope(scanned.attributes.clone(), Clause::GENERATED, |binder| {
             let value = binder.expr_or(&expr, column.ty)?;
             Ok(Typed { expr: binder.cast(value, column.ty)?, ..column.typed() })
         })

@@ -177,6 +177,7 @@ impl Binder<'_> {
                 _ if shows_theirs => theirs.collation.clone(),
                 _ => ours.collation.clone(),
             };
+            let lacks_sibling = ours.lacks_sibling || theirs.lacks_sibling;
             // Where the merged column is one side's own, grouping by either name allows both.
             let attribute = match value.try_as_col() {
                 Some(id) => Attribute { table: None, ty, ..if *id == ours.id { ours } else { theirs } },
@@ -190,7 +191,7 @@ impl Binder<'_> {
                     Attribute { key: key.flatten(), ..attribute }
                 }
             };
-            attributes.push(Attribute { collation, declared, ..attribute });
+            attributes.push(Attribute { collation, declared, lacks_sibling, ..attribute });
         }
         attributes.extend(left.attributes.into_iter().chain(right.attributes));
         on.push(lit(true));

@@ -3,9 +3,11 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::logical_expr::utils::disjunction;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use freshet_sql::generated::expression;
 use freshet_sql::plan::Explain;
+use freshet_types::routine::BoundCalls;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, ViewQuery};
 
 use super::Binder;
@@ -18,22 +20,37 @@ use crate::error::Explained;
 impl Binder<'_> {
     /// The `rows` of `table` for which `policy` holds. The policy sees none of the names around it.
     pub fn guarded(&mut self, rows: Relation, table: &Table, policy: Arc<ViewQuery>) -> SqlResult<Relation> {
-        if self.views.contains(&policy) {
+        if self.views.iter().any(|outer| (outer.source_oid, outer.reader) == (policy.source_oid, policy.reader)) {
             let message = format!("infinite recursion detected in policy for relation \"{}\"", table.names().table);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
         self.check_view_depth()?;
         self.has_policy = true;
         let outer = (take(&mut self.scopes), take(&mut self.common_tables));
-        self.views.push(policy.clone());
-        let condition = self.in_scope(rows.attributes.clone(), Clause::Rows("a policy"), |binder| {
-            binder.condition(&expression(&policy.sql)?, "a policy")
-        });
-        self.views.pop();
+        let condition =
+            self.in_scope(rows.attributes.clone(), Clause::Rows("a policy"), |binder| binder.policy_condition(policy));
         (self.scopes, self.common_tables) = outer;
         let condition =
             condition.map_err(|error| refusal(format_args!("the policy of table {}", table.name), error))?;
         Ok(Relation { plan: build(rows.plan, |plan| behind_barrier(plan.filter(condition)?))?, ..rows })
+    }
+
+    fn policy_condition(&mut self, policy: Arc<ViewQuery>) -> SqlResult<Expr> {
+        if policy.separate_policies.is_empty() {
+            let text = expression(&policy.sql)?;
+            self.views.push(policy);
+            let condition = self.condition(&text, "a policy");
+            self.views.pop();
+            return condition;
+        }
+        let (mut all, mut any) = (Vec::new(), Vec::new());
+        for one in &policy.separate_policies {
+            let calls = BoundCalls { oids: one.calls.as_deref().map(Arc::from), executor: None };
+            let alone =
+                ViewQuery { sql: one.condition.clone(), calls, separate_policies: Vec::new(), ..(*policy).clone() };
+            if one.is_permissive { &mut any } else { &mut all }.push(self.policy_condition(alone.into())?);
+        }
+        Ok(all.into_iter().rfold(disjunction(any).unwrap_or(lit(false)), |later, first| first.and(later)))
     }
 
     /// What EXPLAIN answers for a report that reads what its user may not. Its real plan follows from samples of all rows,

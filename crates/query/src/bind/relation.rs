@@ -55,6 +55,8 @@ pub struct Attribute {
     pub is_function_value: bool,
     /// A stored table's column that an alias has given another name.
     pub is_renamed: bool,
+    /// Its table has an excluded column, so a row that holds this one is not whole.
+    pub lacks_sibling: bool,
     /// Merged by USING, and so reached only through its table's name.
     pub merged: bool,
     /// Its table's primary key. A query grouped by that may use this column too.
@@ -157,6 +159,7 @@ impl Binder<'_> {
             is_later: false,
             is_function_value: false,
             is_renamed: false,
+            lacks_sibling: false,
             merged: false,
             key: None,
             denial: None,

@@ -80,6 +80,15 @@ impl Binder<'_> {
 
     /// `None` unless it is a row.
     pub fn row_as_json(&mut self, arg: &FunctionArg) -> SqlResult<Option<Typed>> {
+        self.json_of_row(arg, true)
+    }
+
+    /// The same for `count`, which asks only whether there is a row, and so misses no excluded column.
+    pub fn counted_row(&mut self, arg: &FunctionArg) -> SqlResult<Option<Typed>> {
+        self.json_of_row(arg, false)
+    }
+
+    fn json_of_row(&mut self, arg: &FunctionArg, must_be_whole: bool) -> SqlResult<Option<Typed>> {
         let name = |name: String| Typed::new(lit(name), Type::Text);
         if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = arg
             && let Some(fields) = row_fields(expr)
@@ -101,7 +110,9 @@ impl Binder<'_> {
         // That of a function would be its value, and not an object.
         refuse(matches!(columns[..], [only] if only.is_function_value), "the whole row of a function")?;
         refuse(columns.iter().any(|column| column.is_renamed), "the whole row of a table whose columns have aliases")?;
-        self.check_row_may_be_partial()?;
+        if must_be_whole {
+            self.check_row_is_whole(&columns)?;
+        }
         let (has_key, mut members) = (columns[0].key.is_some(), Vec::new());
         for column in columns.into_iter().filter(|column| !column.is_system) {
             members.extend([name(column.name.clone()), seen_from(depth, column.if_granted()?)]);

@@ -27,6 +27,10 @@ pub enum Clause {
     Rows(&'static str),
 }
 
+impl Clause {
+    pub const GENERATED: Clause = Clause::Rows("a generated column");
+}
+
 pub struct Scope {
     pub attributes: Vec<Attribute>,
     pub clause: Clause,

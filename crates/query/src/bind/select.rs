@@ -177,14 +177,14 @@ impl Binder<'_> {
                 SelectItem::UnnamedExpr(expr) => (None, expr),
                 SelectItem::ExprWithAlias { expr, alias } => (Some(alias_name(alias)?), expr),
                 SelectItem::Wildcard(options) if plain(options) => {
-                    self.check_star(items)?;
+                    self.check_star(items, None)?;
                     values.extend(self.expand(None)?);
                     continue;
                 }
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
                     if plain(options) =>
                 {
-                    self.check_star(items)?;
+                    self.check_star(items, Some(&Reference::of(table)?))?;
                     values.extend(self.expand(Some(&Reference::of(table)?))?);
                     continue;
                 }

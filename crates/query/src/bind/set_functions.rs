@@ -107,6 +107,7 @@ impl Binder<'_> {
 
     fn arrays_of(&mut self, call: &TableCall<'_>) -> SqlResult<Vec<(Attribute, Typed)>> {
         let (name, table) = (call.name.as_str(), call.table_name());
+        self.context.locale.revoked.check_call(name, call.arguments.len())?;
         let plain = |function| SetColumn { name: None, function, has_arrays: false };
         match (set_columns(name), &call.arguments[..]) {
             (Some(columns), arrays @ [_, _, ..]) if name == "unnest" => {

@@ -128,6 +128,7 @@ impl Session<'_> {
             told_signature: lookup.map(|lookup| lookup.signature(body.signature())),
             literals: Vec::new(),
             zone: self.context.locale.zone.clone(),
+            transaction_time: self.context.transaction_time,
             wording: body.has_enum().then(|| body.with_types_kept(wording)),
             has_called_opaque_text: false.into(),
             claim: claim.into(),
@@ -368,7 +369,7 @@ impl Session<'_> {
     pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
         let name = Name::from(describe.name);
         let (statement, formats) = match describe.target_type {
-            b'S' => (self.statement(&name)?, None),
+            b'S' => (self.statement(&name)?, self.is_jdbc.then(Formats::text)),
             b'P' => self
                 .portals
                 .get(&name)

@@ -45,6 +45,7 @@ const SHORT_TEXT_BYTES_MAX: usize = 4 << 10;
 
 pub struct Session<'a> {
     client: &'a mut Client,
+    is_jdbc: bool,
     clock: Arc<dyn Clock>,
     context: Context,
     settings: Scoped,
@@ -72,6 +73,7 @@ pub struct Session<'a> {
 impl<'a> Session<'a> {
     pub fn new(
         client: &'a mut Client,
+        is_jdbc: bool,
         settings: Settings,
         mut context: Context,
         clock: Arc<dyn Clock>,
@@ -85,6 +87,7 @@ impl<'a> Session<'a> {
         context.activity.doing.lock().application = settings.get("application_name").to_owned();
         Session {
             client,
+            is_jdbc,
             clock,
             context,
             source_defaults,

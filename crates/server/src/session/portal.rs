@@ -16,6 +16,7 @@ use async_trait::async_trait;
 use freshet_sql::activity::OpenCursor;
 use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
 use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX, is_change_of_result_type};
+use freshet_sql::stars::with_star_as_parsed;
 use freshet_sql::statement::{Context, RowSink, Signature};
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View, check_undoubted};
@@ -158,7 +159,9 @@ impl Session<'_> {
         };
         let work = pin!(async {
             let (is_new, mut wait) = (matches!(state, State::Bound), TableWait::default());
+            let mut spelled_out = None;
             let tag = loop {
+                let plan = spelled_out.as_ref().unwrap_or(plan);
                 let may_outlast_locks = self.last_mark > *mark && outset.as_ref().is_some_and(Outset::locks_rows);
                 if is_new && limit.is_some() && may_outlast_locks {
                     *state = State::Stepping;
@@ -194,8 +197,14 @@ impl Session<'_> {
                 match attempt {
                     // A migration has come between the Parse and now. On the source it would have had to wait.
                     Err(error) if is_new && is_change_of_result_type(&error) && plan.only_reads() => {
-                        let mut before = Frozen(parsed_in.take().ok_or(error)?);
-                        *outset = Some(Box::pin(plan.outset(&mut before, context)).await?);
+                        if let Some(view) = parsed_in.take() {
+                            *outset = Some(Box::pin(plan.outset(&mut Frozen(view), context)).await?);
+                        } else if context.has_source() && statement.transaction_time == context.transaction_time {
+                            spelled_out =
+                                Some(Box::pin(with_star_as_parsed(plan, transaction, context)).await.ok_or(error)?);
+                        } else {
+                            return Err(error);
+                        }
                     }
                     Err(error) if is_new => wait.after(error, transaction, context).await?,
                     attempt => break attempt?,

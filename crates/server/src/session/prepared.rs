@@ -2,6 +2,7 @@
 //!
 //! Most opaque types have no binary form here, and a driver chooses formats by the types that a statement is said to
 //! have. So where it may yet ask for binary, such a column is described as `text`, whose two forms are the same bytes.
+//! JDBC never does: it has a fixed list of binary types, each of which has that form here.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use freshet_sql::memory::Claim;
 use freshet_sql::plan::Plan;
 use freshet_sql::statement::{OutputColumn, Signature};
 use freshet_sql::syntax::{Command, Wording};
-use freshet_types::{Type, Value};
+use freshet_types::{Timestamp, Type, Value};
 use freshet_value::format::{Format, has_binary_form, type_modifier, type_oid};
 use freshet_value::locale::TimeZone;
 use freshet_value::typing::element_type;
@@ -31,6 +32,8 @@ pub struct Prepared {
     /// The session's when it was parsed.
     pub zone: TimeZone,
     pub is_day_first: Option<bool>,
+    /// The start of the transaction that parsed it.
+    pub transaction_time: Timestamp,
     /// Kept if the signature has an enum, since a change of its labels calls for a new plan.
     pub wording: Option<Wording>,
     pub has_called_opaque_text: AtomicBool,
@@ -120,6 +123,7 @@ impl Prepared {
             told_signature: None,
             zone: self.zone.clone(),
             is_day_first: self.is_day_first,
+            transaction_time: self.transaction_time,
             wording: self.wording.clone(),
             has_called_opaque_text: self.has_called_opaque_text.load(Relaxed).into(),
             claim: self.claim.clone(),

@@ -15,7 +15,7 @@ use super::reads::{Meaning, TableRead};
 use super::select::Select;
 use super::simple_query::SimpleQuery;
 use super::{Tag, ddl, result_type_changed, subquery};
-use crate::access::{RoleStamp, check_built_ins};
+use crate::access::RoleStamp;
 use crate::scalar::{Binder, SetSource};
 use crate::statement::{Context, OutputColumn, RowSink, Signature};
 use crate::table_wait::TableWait;
@@ -223,9 +223,6 @@ impl Bound {
         execution: &mut Execution<'_>,
         sink: &mut dyn RowSink,
     ) -> SqlResult<Tag> {
-        if let Some(view) = execution.taken_view() {
-            check_built_ins(statement, execution.context.user.current_role(), execution.context, view)?;
-        }
         match &self.action {
             Action::Read(read) if let Some(tag) = read.execute(execution, sink).await? => Ok(tag),
             Action::Read(_) | Action::Analytical => {

@@ -78,7 +78,7 @@ impl<'a> Execution<'a> {
         Execution { context, ..self }
     }
 
-    /// The context to go on with, if the session's does not have the source's overrides as the statement's view does.
+    /// The context to go on with, if the session's does not have the source's overrides and rights as the statement's view does.
     pub async fn context_of_view(&mut self) -> SqlResult<Option<Box<Context>>> {
         if !self.context.locale.collations.is_from_source() {
             return Ok(None);
@@ -86,10 +86,12 @@ impl<'a> Execution<'a> {
         let view = self.view().await?;
         let has_overrides = self.context.locale.overrides.are_those_of(&*view)?;
         let path = crate::access::narrower_path(self.context, &*view)?;
-        if has_overrides && path.is_none() {
+        let revoked = crate::access::revoked_built_ins(self.context, &*view)?;
+        if has_overrides && path.is_none() && revoked == self.context.locale.revoked {
             return Ok(None);
         }
         let mut context = Box::new(self.context.clone());
+        context.locale.revoked = revoked;
         if !has_overrides {
             context.locale.overrides = Arc::new(SourceOverrides::read(&*view)?);
         }

@@ -14,6 +14,7 @@ use super::acl::{self, Grant, Privileges, privileges};
 const TABLES: [&str; 6] = ["pg_roles", "pg_auth_members", "pg_database", "pg_namespace", "pg_class", "pg_attribute"];
 /// Relations with lower oids were made by `initdb`, and are catalogs unless they are views.
 const FIRST_UNPINNED_OID: u32 = 12_000;
+const PG_CATALOG_OID: &str = "11";
 
 /// Who may do what on the source.
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub struct Grants {
     pub lacking: Option<&'static str>,
     schemas: FxHashMap<String, Owned>,
     relations: FxHashMap<u32, RelationGrants>,
+    /// The oids of the views in `pg_catalog`, by name.
+    catalog_views: FxHashMap<String, u32>,
     /// Those that this was read from, of each table.
     pages: Vec<Option<Vec<PageId>>>,
 }
@@ -89,7 +92,12 @@ impl Grants {
             schemas.insert(name.unwrap_or_default().to_owned(), owned(number(owner)?, list, "UC")?);
             Ok(())
         })?;
-        reader.scan("pg_class", ["oid", "relkind", "relowner", "relacl"], |[oid, kind, owner, list]| {
+        let mut catalog_views = FxHashMap::default();
+        let columns = ["oid", "relkind", "relowner", "relacl", "relnamespace", "relname"];
+        reader.scan("pg_class", columns, |[oid, kind, owner, list, schema, name]| {
+            if (schema, kind) == (Some(PG_CATALOG_OID), Some("v")) {
+                catalog_views.insert(name.unwrap_or_default().to_owned(), number(oid)?);
+            }
             let whole = owned(number(owner)?, list, if kind == Some("S") { "rwU" } else { "arwdDxtm" })?;
             let is_catalog = number::<u32>(oid)? < FIRST_UNPINNED_OID && kind != Some("v") || kind == Some("t");
             relations.insert(number(oid)?, RelationGrants { whole, is_catalog, columns: Vec::new() });
@@ -108,12 +116,17 @@ impl Grants {
                 Ok(())
             },
         )?;
-        Ok(Grants { roles, lacking: reader.lacking, schemas, relations, pages: pages_of(mirror) })
+        Ok(Grants { roles, lacking: reader.lacking, schemas, relations, catalog_views, pages: pages_of(mirror) })
     }
 
     /// Whether reading this mirror would give the same.
     pub fn are_those_of(&self, mirror: &Mirror) -> bool {
         self.pages == pages_of(mirror)
+    }
+
+    /// The oid of the view of this name in `pg_catalog`.
+    pub fn catalog_view(&self, name: &str) -> Option<u32> {
+        self.catalog_views.get(name).copied()
     }
 
     /// What `role` has on the schema, if there is one of this name.
@@ -137,11 +150,6 @@ impl Grants {
         let Some(RelationGrants { whole, columns, .. }) = self.relations.get(&relation) else { return Vec::new() };
         let granted = columns.iter().filter(|it| privileges(roles, role, whole.owner, &it.grants).has_any(wanted));
         granted.map(|column| column.number).collect()
-    }
-
-    /// Whether any column of the relation has grants of its own.
-    pub fn are_on_columns_of(&self, relation: u32) -> bool {
-        self.relations.get(&relation).is_some_and(|grants| !grants.columns.is_empty())
     }
 
     fn of_built_in_roles(roles: &Roles, role: RoleId, letters: &[(RoleId, &str)]) -> Privileges {

@@ -6,7 +6,7 @@ use freshet_types::routine::Routine;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlError, SqlResult};
 
-use crate::access::narrower_path;
+use crate::access::{narrower_path, revoked_built_ins};
 use crate::namespace::SearchPath;
 use crate::setting::SettingValues;
 use crate::statement::Context;
@@ -65,6 +65,7 @@ pub fn enter(routine: &Routine, context: &mut Context) -> SqlResult<()> {
 fn become_owner(routine: &Routine, context: &mut Context) -> SqlResult<()> {
     let view = context.frame.view().ok_or_else(|| SqlError::unsupported("SECURITY DEFINER here"))?;
     context.user = context.user.as_definer(routine.owner, view)?;
+    context.locale.revoked = revoked_built_ins(context, view)?;
     // `$user` now means the owner, who may use other schemas too.
     let sets_path = routine.settings.iter().any(|setting| setting.starts_with("search_path="));
     if !sets_path

@@ -4,10 +4,16 @@ use freshet_types::{SqlError, SqlResult, Type, Value};
 use sqlparser::ast;
 
 use super::{Binder, Scope};
+use crate::access::revoked_built_ins;
+use crate::rights::latest_view;
 use crate::statement::Context;
 
 pub fn constant(expr: &ast::Expr, ty: Type, context: &Context) -> SqlResult<Value> {
-    let mut binder = Binder::new(&[], &[], &context.locale);
+    let mut locale = context.locale.clone();
+    if context.user.role.is_some() && !matches!(expr, ast::Expr::Value(_)) {
+        locale.revoked = revoked_built_ins(context, &*latest_view(&*context.database)?)?;
+    }
+    let mut binder = Binder::new(&[], &[], &locale);
     let value = binder.argument(expr, ty, "EXECUTE")?;
     if !binder.parameters.is_empty() || !binder.sets.is_empty() {
         return Err(SqlError::unsupported(format_args!("the argument {expr}")));

@@ -96,7 +96,7 @@ impl Catalog {
         &*self.view
     }
 
-    /// Whether the statement names any of the database's own tables, views or functions.
+    /// Whether the statement names any of the database's own tables or views, or a function that may read one.
     pub(crate) fn reads_tables(&self) -> bool {
         self.age.get() == Some(&Age::Tables)
     }

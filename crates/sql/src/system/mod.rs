@@ -49,7 +49,7 @@ pub use drivers::TypeLookup;
 use freshet_types::{SqlResult, TableName, Value};
 pub use old_views::parse_view;
 pub use reading::SystemRelation;
-pub(crate) use reading::current_mirror;
+pub(crate) use reading::{being_read, current_mirror};
 pub use relations::{Kind, Relation, Relations};
 pub use roles::read_users;
 

@@ -63,9 +63,12 @@ impl Catalog {
 
     /// A catalog with every change that the stream has marked so far, unless this one has them all.
     fn await_later(&self, context: &Context) -> SqlResult<Option<Catalog>> {
-        let (mark, began) = (Mirror::last_mark(&*latest_view(&*context.database)?)?, Instant::now());
+        let latest = latest_view(&*context.database)?;
+        let (mark, began) = (Mirror::last_mark(&*latest)?, Instant::now());
         if mark == Mirror::last_mark(&*self.view)? {
-            return Ok(None);
+            // A grant that the stream does not follow changes the mirror, and leaves no mark.
+            let is_other = Mirror::read(&*latest)? != Mirror::read(&*self.view)?;
+            return Ok(is_other.then(|| Catalog::new(latest)));
         }
         while began.elapsed() < LATER_MIRROR_WAIT_MAX {
             let later = Catalog::new(latest_view(&*context.database)?);

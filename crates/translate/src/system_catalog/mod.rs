@@ -114,6 +114,8 @@ impl SystemCatalog {
             SystemTable::PgClass => true,
             SystemTable::PgType => view.get::<PgNamespace>(holder).is_some(),
             SystemTable::PgEnum | SystemTable::PgRange => view.get::<PgType>(holder).is_some(),
+            // A sequence's columns may have grants.
+            SystemTable::PgAttribute if view.get::<PgClass>(holder).is_some_and(|class| class.relkind == b'S') => true,
             _ => !table.is_of_relations() || view.get::<PgClass>(holder).is_some_and(|class| class.has_row_type()),
         };
         last.get_or_insert_with(|| (holder, look_up())).1

@@ -61,7 +61,7 @@ pub enum RowSecurity {
 }
 
 /// One of a table's policies for `SELECT`.
-#[derive(Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Policy {
     pub roles: Vec<RoleId>,
     pub is_permissive: bool,

@@ -5,12 +5,14 @@
 //! zone_names   how a statement names a zone     derivation   which collation an expression has
 //! encoding     the bytes of the source's text
 //! overrides    the source's own functions, operators, casts and names
+//! revoked      the built-in functions that the current role has lost
 //! ```
 
 mod collation;
 mod derivation;
 mod encoding;
 mod overrides;
+mod revoked;
 #[cfg(test)]
 mod tests;
 mod zone;
@@ -24,6 +26,7 @@ pub use self::collation::{CharacterClass, Collation, Collations, probe};
 pub use self::derivation::Derivation;
 pub use self::encoding::Encoding;
 pub use self::overrides::SourceOverrides;
+pub use self::revoked::Revoked;
 pub use self::zone::TimeZone;
 pub use self::zone_names::known_changes;
 
@@ -33,6 +36,8 @@ pub struct Locale {
     pub zone: TimeZone,
     pub collations: Arc<Collations>,
     pub overrides: Arc<SourceOverrides>,
+    /// Set for each statement, and again within a `SECURITY DEFINER` function.
+    pub revoked: Revoked,
     /// Whether `bytea_output` is `escape`.
     pub escapes_bytea: bool,
     /// The zone in which the running statement was prepared, if that was another.

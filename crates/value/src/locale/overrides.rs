@@ -3,7 +3,7 @@
 //! arguments, whether or not the source would prefer it.
 
 use freshet_types::database::View;
-use freshet_types::overrides::{Cast, Overload, Overrides, looks_like_sequence};
+use freshet_types::overrides::{Cast, ClosedFunction, Overload, Overrides, looks_like_sequence};
 use freshet_types::routine::RoutineEntry;
 use freshet_types::settings::CollationDefinition;
 use freshet_types::{SqlError, SqlResult, Type};
@@ -43,7 +43,7 @@ impl SourceOverrides {
     }
 
     /// The built-in functions that have been revoked from `PUBLIC`, each with the roles that may still call it.
-    pub fn closed_functions(&self) -> &std::collections::BTreeSet<(String, Vec<u32>)> {
+    pub fn closed_functions(&self) -> &std::collections::BTreeSet<ClosedFunction> {
         &self.listed.other_names.closed_functions
     }
 

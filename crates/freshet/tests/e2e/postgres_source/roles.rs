@@ -1,8 +1,11 @@
 //! A login that has the name of a source's role reads what that role may read on the source, and nothing else.
 
+mod built_ins;
 mod cursors;
+mod generated;
 mod in_force;
 mod logins;
+mod plain_use;
 
 use tokio_postgres::{Client, Config, NoTls};
 

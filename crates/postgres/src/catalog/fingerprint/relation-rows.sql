@@ -5,10 +5,12 @@ WITH class AS MATERIALIZED (
     WHERE oid BETWEEN low AND high AND relnamespace <> 'pg_toast'::regnamespace AND relpersistence <> 't'
 ), typed (oids) AS MATERIALIZED (
     SELECT ARRAY(SELECT oid FROM class WHERE reltype <> 0)
+), with_columns (oids) AS MATERIALIZED (
+    SELECT ARRAY(SELECT oid FROM class WHERE reltype <> 0 OR relkind = 'S')
 )
 SELECT owner, hashint8extended(version::text::int8, owner::int8 << 24 # member) >> 20 AS hash FROM (
     SELECT oid, 0::int8, xmin FROM class
-    UNION ALL SELECT attrelid, attnum, xmin FROM pg_attribute WHERE attrelid = ANY ((TABLE typed)::oid[]) AND attnum > 0
+    UNION ALL SELECT attrelid, attnum, xmin FROM pg_attribute WHERE attrelid = ANY ((TABLE with_columns)::oid[]) AND attnum > 0
     UNION ALL SELECT indrelid, indexrelid::int8, xmin FROM pg_index WHERE indrelid = ANY ((TABLE typed)::oid[])
     UNION ALL SELECT conrelid, oid::int8, xmin FROM pg_constraint WHERE conrelid = ANY ((TABLE typed)::oid[]) AND contype = 'f'
     UNION ALL SELECT prrelid, oid::int8, xmin FROM pg_publication_rel WHERE prrelid BETWEEN low AND high

@@ -76,6 +76,19 @@ impl SystemRelation {
         let is_shown = |name: &&str| self.mirrored.columns.iter().any(|it| it.name == *name && !it.is_withheld);
         format!("{}::oid", OWNER_COLUMNS.into_iter().find(is_shown).unwrap_or("0"))
     }
+
+    /// SQL for whether a row belongs to no temporary relation or type. Those come and go with the source's
+    /// sessions, and their definitions are not read, so replicas get none of their rows.
+    fn is_lasting(&self, name: &str, range: OidRange) -> String {
+        let (owner, condition) = (self.owner(), range.condition());
+        match name {
+            "pg_type" => "NOT pg_is_other_temp_schema(typnamespace)".into(),
+            _ if ["pg_class", "pg_rewrite"].contains(&name) || owner.ends_with("relid::oid") => {
+                format!("{owner} NOT IN (SELECT oid FROM pg_class WHERE oid {condition} AND relpersistence = 't')")
+            }
+            _ => "true".into(),
+        }
+    }
 }
 
 impl Catalogs {
@@ -138,7 +151,8 @@ impl Catalogs {
         let limit = if relation.mirrored.columns.iter().all(|column| column.is_withheld) { "1" } else { "ALL" };
         let readable = if name == "pg_authid" { "pg_roles" } else { name };
         let (columns, condition) = (columns.collect::<Vec<_>>().join(", "), self.is_within(relation, range));
-        format!("SELECT {columns} FROM {readable} WHERE {condition} LIMIT {limit}")
+        let is_lasting = relation.is_lasting(name, range);
+        format!("SELECT {columns} FROM {readable} WHERE {condition} AND {is_lasting} LIMIT {limit}")
     }
 
     fn is_within(&self, relation: &SystemRelation, range: OidRange) -> String {

@@ -228,6 +228,7 @@ impl QueryBinder<'_> {
         alias: Option<&TableAlias>,
     ) -> SqlResult<()> {
         let refusal = || SqlError::unsupported(format_args!("{name} in FROM here"));
+        self.context.locale.revoked.check_call(name, arguments.len())?;
         self.context.locale.overrides.check_call(name, &vec![None; arguments.len()])?;
         let arguments: Vec<_> = arguments.iter().map(|argument| self.expr(argument)).collect::<SqlResult<_>>()?;
         // Each of these has no more rows than its argument has bytes.

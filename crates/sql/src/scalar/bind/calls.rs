@@ -61,6 +61,7 @@ impl Binder<'_> {
         {
             return Ok(value);
         }
+        self.check_may_call(call)?;
         match (&*name, arguments.len()) {
             ("coalesce" | "greatest" | "least", 1..) => {
                 let declared = Declared::common(arguments.iter().map(|argument| argument.declared));
@@ -125,6 +126,8 @@ impl Binder<'_> {
             _ => return Err(unsupported(expr)),
         };
         let arguments: Vec<_> = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
+        let on_source = if name == "strpos" { "position" } else { name };
+        self.check_revoked(|revoked| revoked.check_call(on_source, arguments.len()))?;
         self.locale.overrides.check_call(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
         self.call(name, arguments)
     }

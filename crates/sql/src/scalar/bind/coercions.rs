@@ -31,6 +31,7 @@ impl Binder<'_> {
         let ty = self.type_of(data_type)?;
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
+            self.check_revoked(|revoked| revoked.check_cast(Type::Jsonb, ty))?;
             let scalar = self.call(&format!("jsonb to {}", catalog_name(ty)), vec![value])?;
             return Ok(Typed::new(self.coerce(scalar, ty, Coercion::Explicit)?, ty));
         }
@@ -99,6 +100,7 @@ impl Binder<'_> {
             Typed { expr, .. } => (expr, to),
         };
         self.locale.overrides.check_cast(from, to, coercion)?;
+        self.check_revoked(|revoked| revoked.check_cast(from, to))?;
         if !can_cast(from, to, coercion) {
             return Err(cannot_cast(from, to));
         }

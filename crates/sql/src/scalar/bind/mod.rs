@@ -19,6 +19,7 @@ mod operators;
 mod overloads;
 mod positions;
 mod predicates;
+mod revoked;
 mod routines;
 mod rows;
 mod sets;
@@ -38,6 +39,7 @@ use freshet_value::typing::{element_type, is_collatable, unbounded};
 pub use oids::system_type;
 pub use overloads::check_overloads;
 pub use predicates::comparison_type;
+pub use revoked::Denial;
 pub use routines::TableFunction;
 pub use rows::row_fields;
 pub use sets::{SetSource, Subquery, SubqueryUse, elements_of};
@@ -139,6 +141,7 @@ pub struct Binder<'a> {
     pub bound_calls: BoundCalls,
     /// What a plan that is kept assumes of those.
     pub routine_uses: Vec<RoutineUse>,
+    pub denial: Denial,
     /// The functions whose bodies are being bound, innermost last.
     inlined: Vec<inlining::Inlined>,
     subqueries_met: usize,
@@ -171,6 +174,7 @@ impl<'a> Binder<'a> {
             caller: None,
             bound_calls: BoundCalls::default(),
             routine_uses: Vec::new(),
+            denial: Denial::default(),
             inlined: Vec::new(),
             subqueries_met: 0,
             operand_collations: Derivation::Default,
@@ -192,6 +196,7 @@ impl<'a> Binder<'a> {
             return Err(expression_too_deep(DEPTH_MAX));
         }
         let value = match self.resolved(expr)? {
+            Some(value) if let ast::Expr::Function(call) = expr => self.check_may_call(call).map(|()| value)?,
             Some(value) => value,
             None => {
                 self.nodes += 1;
@@ -211,7 +216,7 @@ impl<'a> Binder<'a> {
         let is_char = oids::is_cast_to_char(expr);
         let value = if is_char { Typed { collation: Derivation::implicit("C"), ..value } } else { value };
         if self.depth == 0 {
-            return Ok(value);
+            return self.unless_denied(value);
         }
         if !is_char {
             self.operand_collations = self.operand_collations.merge(&value.collation)?;
@@ -318,10 +323,12 @@ impl<'a> Binder<'a> {
                     Typed::constant(freshet_types::Value::Text(field.to_string().replace(['\'', '"'], "")), Type::Text),
                     self.bind(expr)?,
                 ];
+                self.check_revoked(|revoked| revoked.check_call("extract", 2))?;
                 self.call("extract", arguments)
             }
             AtTimeZone { timestamp, time_zone } => {
                 let arguments = vec![self.bind(time_zone)?, self.bind(timestamp)?];
+                self.check_revoked(|revoked| revoked.check_call("timezone", 2))?;
                 self.call("timezone", arguments)
             }
             Ceil { .. } | Floor { .. } | Overlay { .. } | Position { .. } | Substring { .. } | Trim { .. } => {

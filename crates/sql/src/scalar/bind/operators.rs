@@ -38,6 +38,12 @@ impl Binder<'_> {
                 {
                     Err(refusal)
                 }
+                value
+                    if let Err(refusal) =
+                        self.check_revoked(|it| it.check_operator(&operator.to_string(), &[value.ty])) =>
+                {
+                    Err(refusal)
+                }
                 value if value.ty == Some(Type::Interval) && *operator == UnaryOperator::Minus => {
                     self.call("-", vec![value])
                 }

@@ -39,7 +39,8 @@ impl Binder<'_> {
         Ok(())
     }
 
-    pub(super) fn check_operator(&self, symbol: impl ToString, left: &Typed, right: &Typed) -> SqlResult<()> {
+    pub(super) fn check_operator(&mut self, symbol: impl ToString, left: &Typed, right: &Typed) -> SqlResult<()> {
+        self.check_revoked(|revoked| revoked.check_operator(&symbol.to_string(), &[left.ty, right.ty]))?;
         let overrides = &self.locale.overrides;
         if overrides.have_overloads() {
             overrides.check_call(&symbol.to_string(), &[left.ty, right.ty])
@@ -51,8 +52,11 @@ impl Binder<'_> {
     /// An operand whose type is open takes the other's, for which there is always a comparison.
     pub(super) fn check_comparison(&self, purpose: Purpose, left: Option<Type>, right: Option<Type>) -> SqlResult<()> {
         let symbols: &[&str] = if purpose == Purpose::Equality { &["=", "<>"] } else { &["<", "<=", ">", ">="] };
-        symbols
-            .iter()
-            .try_for_each(|symbol| self.locale.overrides.check_call(symbol, &[left.or(right), right.or(left)]))
+        let operands = [left.or(right), right.or(left)];
+        for symbol in symbols {
+            self.locale.revoked.check_operator(symbol, &operands)?;
+            self.locale.overrides.check_call(symbol, &operands)?;
+        }
+        Ok(())
     }
 }

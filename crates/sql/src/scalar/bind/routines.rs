@@ -99,7 +99,8 @@ impl<'a> Binder<'a> {
         let (all, described) =
             (candidates(&name, caller)?, Vec::from_iter(arguments.iter().map(|it| described(None, false, it))));
         let own = self.among_bound(&all);
-        if own.is_empty() && !all.is_empty() {
+        // The source's functions of this name are all out of the search path, or not bound to this text.
+        if own.is_empty() && self.locale.overrides.routines_named(&name.table).next().is_some() {
             return Ok(None);
         }
         let knows_all_casts = !self.locale.overrides.have_implicit_casts();

@@ -34,9 +34,20 @@ pub(super) static FUNCTIONS: &[Function] = &[
     volatile("pg_last_xact_replay_timestamp", TimestampTz, |a| {
         Ok(a.context.database.last_commit_time().map_or(Value::Null, |time| Value::Timestamp(time.0 as i64)))
     }),
+    Function { arguments: &[Text, Bool], ..stable("revoked call", Bool, deny) },
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];
+
+/// Raises a [denial that was put off](crate::scalar::Denial). It takes the message, and whether the source would deny too.
+fn deny(a: Arguments<'_>) -> SqlResult<Value> {
+    let state = if a.values[1] == Value::Bool(true) {
+        SqlState::INSUFFICIENT_PRIVILEGE
+    } else {
+        SqlState::FEATURE_NOT_SUPPORTED
+    };
+    Err(SqlError::new(state, a.text(0)?))
+}
 
 /// Gives false if there is no such session.
 fn signal(a: Arguments<'_>, send: fn(&Activity)) -> SqlResult<Value> {

@@ -2,6 +2,7 @@
 //! the source.
 
 mod kept_definitions;
+mod messages;
 mod pools;
 
 use std::process::Command;

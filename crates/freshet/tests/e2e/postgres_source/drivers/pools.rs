@@ -5,7 +5,7 @@ use tokio_postgres::types::Type;
 
 use super::DIRECTORY;
 use crate::clients::python;
-use crate::harness::{Shows, expect_failure, output_of, sql, wait_for};
+use crate::harness::{output_of, sql, wait_for};
 use crate::postgres_source::Trio;
 
 const SCHEMA: &str = "
@@ -116,10 +116,7 @@ async fn a_described_statement_gives_a_driver_that_reads_text_the_sources_types(
     trio.assert_returns("devices").await;
     let told = |url: String| output_of(python().args([&format!("{DIRECTORY}/pools.py"), "described", &url, &url]));
     let (wanted, given) = (told(trio.postgres.url()), told(trio.replica.url()));
-    expect_failure("jdbc-values-change-type-at-the-fifth-run", Shows::Saying("another type"), async {
-        assert_eq!(given, wanted, "the column has another type");
-    })
-    .await;
+    assert_eq!(given, wanted, "the column has another type");
 }
 
 #[tokio::test]
@@ -129,10 +126,7 @@ async fn a_temporary_table_on_the_source_leaves_no_index_without_its_definition(
     sql(&job, "CREATE TEMPORARY TABLE staging (id int PRIMARY KEY); CREATE TABLE later (id int PRIMARY KEY)").await;
     wait_for("the catalog", async || trio.read("SELECT 1 FROM pg_class WHERE relname = 'later'").await.pop()).await;
     let undefined = trio.read("SELECT indexname FROM pg_indexes WHERE indexdef IS NULL").await;
-    expect_failure("temporary-table-on-the-source-fails-jdbc-metadata", Shows::Saying("staging_pkey"), async {
-        assert!(undefined.is_empty(), "{undefined:?}");
-    })
-    .await;
+    assert!(undefined.is_empty(), "{undefined:?}");
 }
 
 #[tokio::test]
@@ -142,12 +136,14 @@ async fn a_statement_that_is_parsed_and_run_in_one_transaction_outlasts_a_migrat
     let replica = trio.replica.connect().await;
     sql(&replica, "BEGIN").await;
     let statement = replica.prepare("SELECT * FROM entries WHERE id = 1").await.unwrap();
+    let report =
+        replica.prepare("SELECT DISTINCT 8, e.*, 9 FROM entries e WHERE id + 0 = $1 ORDER BY 5").await.unwrap();
     trio.run("ALTER TABLE entries ADD COLUMN note text").await;
     trio.assert_returns("entries").await;
-    expect_failure("uncached-asyncpg-fails-beside-a-migration", Shows::Saying("cached plan"), async {
-        assert_eq!(replica.query_one(&statement, &[]).await.unwrap().len(), 3);
-    })
-    .await;
+    assert_eq!(replica.query_one(&statement, &[]).await.unwrap().len(), 3);
+    assert_eq!(replica.query_one(&report, &[&1]).await.unwrap().get::<_, i32>(4), 9);
+    sql(&replica, "COMMIT").await;
+    assert_eq!(replica.query(&statement, &[]).await.unwrap_err().code().unwrap().code(), "0A000");
 }
 
 #[tokio::test]

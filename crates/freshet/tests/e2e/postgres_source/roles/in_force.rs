@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 
-use crate::harness::{Shows, assert_mentions, expect_failure, sql};
+use crate::harness::{assert_mentions, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 
@@ -126,13 +126,21 @@ async fn sequences_and_the_views_of_sessions_have_the_rules_of_other_relations()
         SELECT last_value FROM closed.invoices
         SELECT last_value FROM orders
         TABLE last_order
+        SELECT last_value FROM tickets
+        SELECT is_called FROM tickets
         SELECT has_table_privilege(oid, 'SELECT'), has_any_column_privilege(oid, 'SELECT') FROM pg_class WHERE relkind = 'S' ORDER BY oid
         SELECT count(*) FROM pg_stat_activity
         SET app.key = 'secret'; SELECT setting FROM pg_settings WHERE name = 'app.key'";
     let trio = with_notes(schema, &[]).await;
     let sessions = trio.sessions_of("ann").await;
     sessions.assert_same(queries).await;
-    assert_mentions(&answer(&sessions.replica, "SELECT last_value FROM tickets").await.unwrap_err(), &["0A000"]);
+    for change in
+        ["REVOKE SELECT (last_value) ON TABLE tickets FROM ann", "GRANT SELECT (is_called) ON TABLE tickets TO ann"]
+    {
+        trio.run(change).await;
+        trio.catch_up(&trio.replica).await;
+        sessions.assert_same("SELECT last_value FROM tickets \n SELECT is_called FROM tickets").await;
+    }
 }
 
 #[tokio::test]
@@ -146,7 +154,7 @@ async fn what_is_excluded_does_not_pass_for_absent_in_a_view() {
     let trio = with_notes(schema, &["--exclude-columns=people.sealed_by", "--exclude=marker"]).await;
     let sessions = trio.sessions_of("ann").await;
     assert_mentions(&answer(&sessions.replica, "TABLE directory").await.unwrap_err(), &["0A000"]);
-    sessions.assert_same("TABLE documents \n TABLE for_outsiders").await;
+    sessions.assert_same("SELECT id, documents.* FROM people, documents \n TABLE for_outsiders").await;
 }
 
 #[tokio::test]
@@ -159,27 +167,14 @@ async fn an_excluded_column_is_not_taken_for_a_function() {
 }
 
 #[tokio::test]
-async fn a_revoked_built_in_function_runs_only_for_those_who_keep_it() {
-    let trio =
-        with_notes("CREATE VIEW hashed AS SELECT md5(body) FROM notes; GRANT SELECT ON hashed TO ann", &[]).await;
-    let sessions = trio.sessions_of("ann").await;
-    let queries = "SELECT md5('a') \n SELECT pg_catalog.md5('a') FROM pg_am LIMIT 1 \n TABLE hashed";
-    sessions.assert_same(queries).await;
-    trio.run("REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC; INSERT INTO marker VALUES (1)").await;
-    trio.assert_returns("marker").await;
-    for query in queries.lines() {
-        assert_mentions(&answer(&sessions.replica, query).await.expect_err(query), &["0A000", "revoked"]);
+async fn an_open_snapshot_loses_a_revoked_catalog() {
+    let trio = with_notes("", &[]).await;
+    for catalog in ["pg_stat_activity", "pg_proc"] {
+        let (sessions, later) = (trio.sessions_of("ann").await, trio.replica_as("ann").await);
+        let query = format!("SELECT count(*) > 0 FROM {catalog}");
+        sessions.assert_same(&format!("{query} \n BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE marker")).await;
+        trio.run(&format!("REVOKE SELECT ON {catalog} FROM PUBLIC")).await;
+        wait_for("a denial", async || answer(&later, &query).await.err().filter(|it| !it.starts_with("55006"))).await;
+        sessions.assert_same(&format!("SELECT has_table_privilege('{catalog}', 'SELECT') \n {query}")).await;
     }
-    trio.sessions_of("freshet").await.assert_same(queries).await;
-}
-
-#[tokio::test]
-async fn a_revoked_built_in_function_does_not_run_behind_its_operator() {
-    let trio = with_notes("REVOKE EXECUTE ON FUNCTION textcat FROM PUBLIC", &[]).await;
-    let (sessions, query) = (trio.sessions_of("ann").await, "SELECT 'a'::text || 'b'::text");
-    assert_mentions(&answer(&sessions.source, query).await.unwrap_err(), &["42501"]);
-    expect_failure("revoked-built-in-function-runs-where-it-is-not-named", Shows::Saying("it has run"), async {
-        assert!(answer(&sessions.replica, query).await.is_err(), "it has run");
-    })
-    .await;
 }

@@ -1,10 +1,12 @@
 //! A login that a replica cannot vouch for is refused.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use freshet_net::status::Role;
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Node, Postgres, Shows, assert_mentions, expect_failure, sql, wait_for};
+use crate::harness::{Node, Postgres, assert_mentions, sql, wait_for};
 use crate::postgres_source::roles::log_in;
 use crate::postgres_source::{ORDERS, Trio, decoder_as, decoder_at, source_with};
 use crate::security::{Secrets, refusal};
@@ -59,22 +61,39 @@ async fn a_role_is_locked_out_while_the_source_takes_no_more_connections() {
     log_in(&trio.replica.sql_address, "newcomer", "postgres").await.unwrap();
 }
 
+/// The source's process that serves the decoder's reading of the roles is paused. A lock on a catalog would not do: it
+/// also holds up a polled catalog, and with no commit arriving a login is rightly let in.
 #[tokio::test]
 async fn nobody_logs_in_while_commits_arrive_and_the_roles_cannot_be_read() {
-    let trio = Trio::start(ORDERS).await;
+    const ROLES_UNREAD_MAX: Duration = Duration::from_secs(20);
+    let trio = Trio::start(&format!("{ORDERS} CREATE ROLE leaver LOGIN")).await;
     trio.assert_returns("orders").await;
-    let source = trio.postgres.connect().await;
-    // This holds up the reading of the roles, and every new connection that could replace the one that waits.
-    let lock = trio.begin("LOCK TABLE pg_db_role_setting").await;
-    let write =
-        wait_for("a refusal", async || sql(&source, "INSERT INTO orders SELECT count(*) FROM orders").await.pop());
-    let refused = wait_for("a refusal", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.err());
-    let shows = Shows::SometimesSaying("gave up waiting for a refusal");
-    expect_failure("locked-out-role-logs-in-while-one-connection-hangs", shows, async {
-        let said = tokio::select! { said = refused => said, said = write => said };
-        assert_mentions(&said, &["57P03", "roles"]);
+    let reader = "SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND state = 'idle'
+        AND query LIKE '%pg_conf_load_time%pg_db_role_setting%' AND state_change < now() - interval '0.3 s'";
+    let pid = wait_for("the reader of roles", async || trio.run(reader).await.pop()).await;
+    let paused = Paused(Pid::from_raw(pid.parse().unwrap()).unwrap());
+    kill_process(paused.0, Signal::STOP).unwrap();
+    trio.run("ALTER ROLE leaver NOLOGIN").await;
+    trio.catch_up(&trio.replica).await;
+    // The decoder's own count began before this, so no slowness makes a commit seem later than it is.
+    trio.catch_up(&trio.replica).await;
+    let unread_since = Instant::now();
+    wait_for("a commit after the limit", async || {
+        let is_late = unread_since.elapsed() > ROLES_UNREAD_MAX;
+        trio.catch_up(&trio.replica).await;
+        is_late.then_some(())
     })
     .await;
-    sql(&lock, "ROLLBACK").await;
+    log_in(&trio.replica.sql_address, "leaver", "postgres").await.expect_err("a role that is locked out");
+    drop(paused);
     wait_for("a login", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.ok()).await;
+}
+
+/// A process that goes on once this is dropped.
+struct Paused(Pid);
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::CONT);
+    }
 }

@@ -1,7 +1,6 @@
 //! A stored definition means the objects that the source bound it to.
 
 use super::Login;
-use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const DOCS: &str = "
@@ -162,7 +161,7 @@ async fn each_of_two_policies_calls_its_own_overload() {
     ))
     .await;
     let login = Login { trio: &trio, user: "alice" };
-    login.assert_alike(&[], &["TABLE docs"]).await;
-    let promise = login.assert_alike(&["TABLE docs"], &[]);
-    expect_failure("two-policies-with-two-overloads-close-the-table", Shows::Saying("several forms of"), promise).await;
+    login
+        .assert_alike(&["TABLE docs", "SELECT * FROM docs WHERE id = 1", "SELECT * FROM docs WHERE id = 2"], &[])
+        .await;
 }

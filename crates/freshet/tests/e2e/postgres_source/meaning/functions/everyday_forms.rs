@@ -88,11 +88,12 @@ async fn an_unset_setting_that_a_policy_names_through_a_helper_is_null() {
         CREATE ROLE web LOGIN IN ROLE pg_read_all_data; CREATE ROLE reader LOGIN REPLICATION;
         GRANT CREATE ON DATABASE postgres TO reader; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
         CREATE FUNCTION setting(name text) RETURNS text STABLE LANGUAGE sql AS 'SELECT current_setting(name, true)';
+        CREATE FUNCTION by_default(x text DEFAULT current_setting('app.team', true)) RETURNS text RETURN x;
+        CREATE FUNCTION in_body() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN setting('app.region'); END$$;
         ALTER TABLE t OWNER TO reader, ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (setting('app.user') IS NULL)";
     let trio = Trio::start_as("reader", schema, &[]).await;
     let login = Login { trio: &trio, user: "web" };
-    let (promise, shows) = (login.assert_alike(&["TABLE t"], &[]), Shows::Saying("0A000 reading app.user"));
-    expect_failure("policy-with-a-settings-helper-is-refused", shows, promise).await;
+    login.assert_alike(&["TABLE t", "SELECT by_default(), in_body()"], &[]).await;
 }
 
 #[tokio::test]
@@ -104,6 +105,5 @@ async fn a_function_may_use_the_star_of_a_table_that_has_no_excluded_column() {
             AS 'SELECT o.* FROM orders o JOIN users u ON u.id = buyer'";
     let trio = Trio::start_with(schema, &["--exclude-columns", "users.password"]).await;
     let login = Login { trio: &trio, user: "freshet" };
-    let (promise, shows) = (login.assert_alike(&["SELECT * FROM starred()"], &[]), Shows::Saying("excluded column"));
-    expect_failure("star-of-another-table-is-refused-in-a-function", shows, promise).await;
+    login.assert_alike(&["SELECT * FROM starred()"], &[]).await;
 }
