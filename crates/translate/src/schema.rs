@@ -63,6 +63,33 @@ pub struct TableSchema {
     /// No publication can have it, and `LOCK` does not take it.
     #[serde(default)]
     pub is_materialized_view: bool,
+    #[serde(default)]
+    pub key_history: KeyHistory,
+}
+
+/// What it takes to tell whether a table's unique indexes have been enforced all the time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyHistory {
+    /// The key's. `None` if there is no key, or an earlier release has stored the schema.
+    pub index: Option<IndexRow>,
+    /// The files of the unique indexes that may not have checked every row.
+    pub lapsed_files: Vec<u32>,
+}
+
+/// One version of an index's row in `pg_index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexRow {
+    pub oid: Oid,
+    pub written_by: SourceXid,
+    /// PostgreSQL writes the row of an index that stays valid only to change one of these.
+    pub flags: [bool; 4],
+}
+
+impl IndexRow {
+    /// Whether the row has been changed and changed back, as by switching the index off and on.
+    pub fn is_edited_in(self, later: IndexRow) -> bool {
+        (self.oid, self.flags) == (later.oid, later.flags) && self.written_by != later.written_by
+    }
 }
 
 /// A file's tablespace and number.
@@ -203,6 +230,11 @@ impl TableSchema {
             let remedy = "start the decoder with --read pgoutput, or give the table another replica identity".into();
             self.obstacle.get_or_insert(Obstacle { reason, remedy });
         }
+    }
+
+    /// Whether the index of its key may have been switched off between this schema and a later one.
+    pub fn key_may_lapse_until(&self, later: &TableSchema) -> bool {
+        self.key_history.index.zip(later.key_history.index).is_some_and(|(old, new)| old.is_edited_in(new))
     }
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {

@@ -12,10 +12,11 @@
 //!
 //! `--lift exclude-columns=TABLE.COLUMN` overrides all three.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Judging;
 use super::choice::{Candidate, schema_of_candidate};
+use super::lapses::FormerKey;
 use super::rules::Rules;
 use crate::Catalog;
 use crate::pgoutput::Oid;
@@ -31,6 +32,8 @@ pub struct Precedent {
     /// Whether `columns` was derived from all the followed tables under the present flags. If not,
     /// a namesake can be told for new only if some column of its name has been excluded before.
     pub is_complete: bool,
+    /// By table.
+    pub keys: BTreeMap<Oid, FormerKey>,
 }
 
 impl Precedent {
@@ -39,6 +42,7 @@ impl Precedent {
         Precedent {
             columns: catalog.protections().kept_off.without_tables(),
             is_complete: !catalog.is_before_first_copy(),
+            keys: catalog.tables.iter().map(|(&oid, it)| (oid, FormerKey::before_a_fresh_copy(&it.schema))).collect(),
         }
     }
 }

@@ -8,12 +8,14 @@
 //! 2. [`Judging::wanted_texts`] names what only the server can print of those, which is usually
 //!    nothing. [`Judge::learn`] takes the answers.
 //! 3. [`Judging::table`] and [`Judging::access_paths`] describe each table.
-//! 4. [`Judge::remember`] notes the outcome, since a column that has been excluded stays so.
+//! 4. [`Judge::remember`] notes the outcome, since a column that has been excluded stays so, and
+//!    an index that has [lapsed](lapses) too.
 
 mod bounds;
 mod choice;
 mod grants;
 mod kept_off;
+mod lapses;
 pub mod namesakes;
 mod obstacle;
 mod paths;
@@ -29,6 +31,7 @@ use std::sync::Arc;
 use choice::Candidate;
 pub use grants::RightsWatch;
 pub use kept_off::Precedent;
+pub use lapses::FormerKey;
 use rights::Rights;
 pub use rules::{Rules, ServerFacts};
 use rustc_hash::FxHashMap;
@@ -139,6 +142,10 @@ impl Judge {
         let columns = &mut self.precedent.columns.0;
         columns.extract_if((oid, 0)..=(oid, ColumnNumber::MAX), |_, _| true).for_each(drop);
         columns.extend(KeptOff::among(schema.into_iter(), &self.rules.choices).0);
+        match schema {
+            Some(schema) => self.precedent.keys.insert(oid, FormerKey::of(schema)),
+            None => self.precedent.keys.remove(&oid),
+        };
         if schema.is_some_and(|schema| schema.obstacle.is_some()) {
             self.set_aside.insert(oid);
         } else {

@@ -157,6 +157,12 @@ impl Checks<'_> {
         if table.indexes.iter().any(|index| index.indisprimary && table.can_identify(index, index.key_columns())) {
             return fail("it does not log its primary key", format!("run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"));
         }
+        let is_identity =
+            |oid| table.indexes.iter().any(|it| it.indexrelid == oid && (it.indisprimary || it.indisreplident));
+        if let Some(index) = table.lapsed.iter().find(|index| is_identity(index.oid)) {
+            let remedy = format!("run REINDEX INDEX {}", self.judging.name_of(index));
+            return fail("the index of its key has been switched off, so rows may share a key", remedy);
+        }
         let fit = table.indexes.iter().find(|index| table.can_identify(index, &index.indkey));
         let fit = fit.and_then(|index| self.judging.view.get::<PgClass>(index.indexrelid));
         let identity = fit.map_or("FULL".into(), |index| format!("USING INDEX {}", self.quote(&index.relname)));
@@ -165,7 +171,9 @@ impl Checks<'_> {
                 && !table.all_of(index.key_columns(), |column| !column.typing.prints_ambiguously)
         };
         let reason = match table.indexes.iter().any(is_ambiguous) {
-            true => "its key has a type such as tsquery, of which different values may have one text",
+            true => {
+                "its key has a type such as tsquery, or a composite that has lost a field, of which different values may have one text"
+            }
             false => "it has no replica identity, and publishing it would make its updates fail",
         };
         fail(reason, format!("run ALTER TABLE {name} REPLICA IDENTITY {identity}"))

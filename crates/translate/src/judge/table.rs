@@ -12,14 +12,15 @@ use tracing::warn;
 use super::Judging;
 use super::choice::{Candidate, has_rows};
 use super::kept_off::Withheld;
+use super::lapses::index_row;
 use super::texts::{TextKey, TextKind};
 use super::typing::Typing;
 use crate::characters::Encoding;
 use crate::choices::ColumnName;
 use crate::pgoutput::Oid;
-use crate::schema::{Attribute, ColumnNumber, MISSING_BYTES_MAX, Storage, TableSchema};
+use crate::schema::{Attribute, ColumnNumber, KeyHistory, MISSING_BYTES_MAX, Storage, TableSchema};
 use crate::system_catalog::MissingValue;
-use crate::system_catalog::rows::{PgAttrdef, PgAttribute, PgConstraint, PgDatabase, PgIndex};
+use crate::system_catalog::rows::{PgAttrdef, PgAttribute, PgClass, PgConstraint, PgDatabase, PgIndex};
 use crate::types::forms;
 
 /// A chosen table, before it is judged fit or not.
@@ -28,6 +29,8 @@ pub(super) struct Table<'a> {
     /// Those that have not been dropped.
     pub columns: Vec<Column<'a>>,
     pub indexes: Vec<PgIndex>,
+    /// Those of them that have [lapsed](super::lapses).
+    pub lapsed: Vec<PgClass>,
     /// The replica identity. Under `FULL`, any index will do that could have been it.
     pub key: Option<PgIndex>,
     /// The name of a child that `--exclude` leaves out.
@@ -61,12 +64,14 @@ impl Table<'_> {
 
     /// Whether an index tells all rows apart at every moment by these columns of it, which are sent.
     pub fn can_identify(&self, index: &PgIndex, numbers: &[i16]) -> bool {
-        let is_kept_up = index.indisvalid && index.indisready;
+        let is_kept_up =
+            index.indisvalid && index.indisready && self.lapsed.iter().all(|it| it.oid != index.indexrelid);
         let is_always_unique = index.indisunique && index.indimmediate && is_kept_up && !index.indpred.0;
         is_always_unique && self.all_of(numbers, |it| it.is_sent && it.is_never_null && !it.typing.prints_ambiguously)
     }
 
-    fn find_key(&self) -> Option<PgIndex> {
+    /// Among equals it keeps to the `former` columns, since another key would cost a copy.
+    fn find_key(&self, former: &[ColumnNumber]) -> Option<PgIndex> {
         let class = &self.candidate.class;
         let is_identity = |index: &&PgIndex| match (class.relkind, class.relreplident) {
             (b'm', _) => false,
@@ -75,7 +80,9 @@ impl Table<'_> {
             (_, identity) => identity == b'f',
         };
         let fit = self.indexes.iter().filter(is_identity).filter(|it| self.can_identify(it, it.key_columns()));
-        fit.min_by_key(|index| (!index.indisprimary, index.indexrelid)).cloned()
+        let is_other =
+            |it: &PgIndex| it.key_columns().iter().map(|&number| number as ColumnNumber).ne(former.iter().copied());
+        fit.min_by_key(|index| (!index.indisprimary, is_other(index), index.indexrelid)).cloned()
     }
 }
 
@@ -101,8 +108,10 @@ impl Judging<'_> {
             excluded_children.extend(child.is_excluded.then(|| self.name_of(&child.class)));
         }
         let excluded_child = excluded_children.into_iter().min();
-        let mut table = Table { candidate, columns, indexes: view.of(oid), key: None, excluded_child };
-        table.key = table.find_key();
+        let indexes = view.of(oid);
+        let lapsed = if has_rows(&candidate.class) { self.lapsed_among(oid, &indexes) } else { Vec::new() };
+        let mut table = Table { candidate, columns, indexes, lapsed, key: None, excluded_child };
+        table.key = table.find_key(self.judge.precedent.keys.get(&oid).map_or(&[], |former| &former.columns));
 
         let key_oid = table.key.as_ref().map_or(0, |key| {
             constraints
@@ -184,6 +193,10 @@ impl Judging<'_> {
             obstacle: self.obstacle(table),
             storage: (reads_wal && has_rows(class)).then(storage),
             is_materialized_view,
+            key_history: KeyHistory {
+                index: table.key.as_ref().filter(|_| has_rows(class)).map(index_row),
+                lapsed_files: table.lapsed.iter().map(|index| index.relfilenode).collect(),
+            },
         }
     }
 

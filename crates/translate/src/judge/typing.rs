@@ -67,8 +67,11 @@ impl Judging<'_> {
         let types: Arc<[_]> = rows.iter().map(|row| self.describe_type(row, &mut parts)).collect();
         parts.sort();
         let row_types = rows.iter().filter(|row| row.typrelid != 0);
+        // PostgreSQL checks no index again when a field is dropped, though that may have told two keys apart.
+        let has_lost_field = |row: &PgType| self.view.of::<PgAttribute>(row.typrelid).iter().any(|it| it.attisdropped);
         Typing {
-            prints_ambiguously: types.iter().any(SourceType::prints_ambiguously),
+            prints_ambiguously: types.iter().any(SourceType::prints_ambiguously)
+                || row_types.clone().any(has_lost_field),
             types,
             parts: parts.into(),
             private_rows: row_types.filter_map(|row| self.private_rows_in(row.typrelid)).min(),

@@ -40,6 +40,8 @@ pub fn doubt(before: &TableSchema, after: &TableSchema) -> Option<String> {
 pub fn doubt_of_values(before: &TableSchema, after: &TableSchema, is_rewritten: bool) -> Option<String> {
     let doubt = if before.key != after.key {
         "its key has changed"
+    } else if before.key_may_lapse_until(after) {
+        "the index of its key may have been switched off for a while"
     } else if after.key.is_empty() && !after.is_keyed_by_place() && has_other_whole_rows(before, after) {
         "it has no key, and its columns have changed"
     } else if before.money_locale().zip(after.money_locale()).is_some_and(|(old, new)| old != new) {

@@ -131,6 +131,8 @@ system_tables! {
         /// Loaders switch this off by hand, and nothing then keeps a valid index unique.
         indisready: bool,
         indisreplident: bool,
+        indisclustered: bool,
+        indcheckxmin: bool,
         indkey: Vec<i16>,
         indcollation: Vec<Oid>,
         indclass: Vec<Oid>,

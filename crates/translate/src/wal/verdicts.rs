@@ -104,6 +104,9 @@ fn claim(
         if writing.has_changes && writing.is_exact && !tells_old_rows(identified, last) {
             return Err("it was updated under another replica identity".into());
         }
+        if schema.as_ref().is_some_and(|then| then.key_history.lapsed_files != last.key_history.lapsed_files) {
+            return Err("it was written while a unique index was switched off".into());
+        }
         if is_fixed(writing) {
             let schema = schema.filter(|_| writing.rows_gone == 0 || writing.target == target);
             let schema = schema.ok_or("a job wrote its rows before they could be followed")?;
@@ -192,6 +195,7 @@ pub(super) fn spare_copies(xid: SourceXid, open: &mut Open, altered: &[Oid], log
             from.can_stream()
                 && from.is_keyed_by_place() == schema.is_keyed_by_place()
                 && (&from.key, from.key_oid) == (&schema.key, schema.key_oid)
+                && !from.key_may_lapse_until(schema)
         });
         let key_altered_by = schema.storage.iter().map(|it| it.key_altered_by).filter(|_| !schema.key.is_empty());
         let has_made_key = key_altered_by.chain([schema.altered_by]).all(is_its);

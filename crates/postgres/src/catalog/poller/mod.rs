@@ -25,7 +25,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_translate::judge::{Judge, Precedent, RightsWatch};
+use freshet_translate::judge::{FormerKey, Judge, Precedent, RightsWatch};
 use freshet_translate::pgoutput::{Oid, SourceXid};
 use freshet_translate::protections::KeptOff;
 use freshet_translate::system_catalog::rows::PgClass;
@@ -381,7 +381,9 @@ impl<'a> CatalogPoller<'a> {
             source.seen.excluded_tables.retain(|oid| self.rows.view().get::<PgClass>(oid).is_some());
             let mut columns = std::mem::take(&mut self.inherited);
             columns.merge(KeptOff::among(self.tables.schemas.borrow().values(), &source.choices()));
-            let judge = catalog::new_judge(sql, source, Precedent { columns, is_complete: self.has_stream }).await?;
+            let keys = self.tables.schemas.borrow().iter().map(|(&oid, schema)| (oid, FormerKey::of(schema))).collect();
+            let precedent = Precedent { columns, is_complete: self.has_stream, keys };
+            let judge = catalog::new_judge(sql, source, precedent).await?;
             self.undelivered_rights.extend(self.rights.compare_all(&judge, self.rows.view()));
             let mut affected = self.judge.insert(judge).all(self.rows.view());
             affected.extend(self.tables.oids());

@@ -70,8 +70,7 @@ async fn one_of_two_unique_indexes_is_rebuilt() {
                   ALTER TABLE users REPLICA IDENTITY FULL; INSERT INTO users VALUES (1, 'a')";
     let trio = Trio::settled(schema, "users").await;
     trio.run("REINDEX INDEX CONCURRENTLY by_id").await;
-    expect_failure("reindex-concurrently-costs-a-copy", Shows::Saying("needless copies"), trio.assert_spared("users"))
-        .await;
+    trio.assert_spared("users").await;
 }
 
 #[tokio::test]
