@@ -14,9 +14,10 @@ use crate::connection::{Connection, array, from_json, in_time};
 pub(crate) struct Writers {
     /// The virtual ids of those that hold a lock for writing, with their processes. A prepared transaction has none.
     holders: Vec<(String, Option<u32>)>,
-    /// A standby does not see its primary's locks, so there all transactions count: the oldest that is running, and
-    /// the first that has not begun.
-    on_standby: Option<(u64, u64)>,
+    /// A standby does not see its primary's locks, so there all transactions count that come before this one.
+    on_standby: Option<u64>,
+    /// The oldest transaction that is running. A prepared one outlasts a standby's promotion.
+    oldest: u64,
     /// The table's size with its long values, or while it is locked, what its statistics say.
     pub bytes: u64,
 }
@@ -33,10 +34,10 @@ impl Writers {
              ), held AS MATERIALIZED (SELECT * FROM locks WHERE granted AND NOT pg_is_in_recovery())
              SELECT coalesce(json_object_agg(oid, json_build_object(
                  'holders', ARRAY(SELECT json_build_array(virtualtransaction, pid) FROM held WHERE relation = oid),
-                 'on_standby', CASE WHEN pg_is_in_recovery() THEN json_build_array(
-                     pg_snapshot_xmin(now)::text::int8,
+                 'on_standby', CASE WHEN pg_is_in_recovery() THEN
                      pg_snapshot_xmax(now)::text::int8 + age(pg_snapshot_xmax(now)::xid)
-                 ) END,
+                 END,
+                 'oldest', pg_snapshot_xmin(now)::text::int8,
                  'bytes', coalesce(
                      CASE WHEN NOT ARRAY[oid, reltoastrelid] && ARRAY(SELECT relation FROM locks WHERE mode <> 'RowExclusiveLock')
                          THEN pg_relation_size(oid) + coalesce(pg_relation_size(reltoastrelid), 0) END,
@@ -60,7 +61,7 @@ impl Writers {
     }
 
     pub fn have_ended(&self, now: &Writers) -> bool {
-        let has_passed = self.on_standby.zip(now.on_standby).is_none_or(|((_, next), (oldest, _))| oldest >= next);
+        let has_passed = self.on_standby.is_none_or(|next| now.oldest >= next);
         has_passed && self.first_remaining(now).is_none()
     }
 

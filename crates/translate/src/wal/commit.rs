@@ -192,13 +192,19 @@ fn check_ledger(open: &Open, readers: &mut RowReaders, Translator { log, current
             _ => {}
         }
     }
+    // The source has said that a savepoint was rolled back, and the WAL has no such record.
+    let is_misled = committing.awaited_rollback.is_some()
+        || committing.passed_over.iter().any(|&subxid| open.subxids.contains(subxid) == Ok(true));
     for Delivery { file, writing, sent_to } in open.ledger.deliveries() {
         let table = next_files.get(&file).copied().or_else(|| {
             let oid = readers.table_in(file, log)?;
             Some((oid, next_ids.get(&oid).copied().unwrap_or_else(|| current_id(oid))))
         });
-        let Some((oid, Some(id))) = table else { continue };
-        let is_sent = sent_to == Some(id) && committing.awaited_rollback.is_none();
+        let Some((oid, id)) = table else { continue };
+        // A copy makes up for rows that were left out for its sake, but not for those of a savepoint that lives.
+        let filled = log.catalog().tables.get(&oid).filter(|it| is_misled && it.filling.is_some());
+        let Some(id) = id.or(filled.map(|table| table.id)) else { continue };
+        let is_sent = sent_to == Some(id) && !is_misled;
         let is_truncated = || open.files.as_ref().is_some_and(|files| files.is_truncated_after(oid, writing));
         // A table that is spoiled has no destination, and will be copied anyway.
         if !is_sent && !is_truncated() && committing.destination(oid, id).is_some() {

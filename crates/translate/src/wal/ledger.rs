@@ -7,6 +7,8 @@
 //! > If replicas answer for a table after a commit, then each surviving change of that table's file,
 //! > since its last truncation, has gone to the id that the table then has.
 //!
+//! A table that is being copied is held only to this: no savepoint that survives was taken for aborted.
+//!
 //! A table that breaks the rule is copied, and refuses from that same commit on. That is a net and
 //! no fix, so it is logged as a bug. It cannot see wrong values, repeats, or WAL that was never read.
 //!

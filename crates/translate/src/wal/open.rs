@@ -27,7 +27,7 @@ use crate::{Interruption, Result};
 
 /// What a subtransaction takes while it is in memory, with the spare room of a map and a list.
 const SUBXID_BYTES: usize = 32;
-/// It makes the withdrawal that follows a rollback, and so is passed over by the next rollback.
+/// It makes the withdrawals that no record stands for, which the next rollback passes over.
 const NOBODY: SourceXid = 0;
 const NO_FILE: File = File { tablespace: 0, database: 0, number: 0 };
 
@@ -82,13 +82,32 @@ pub(super) struct Open {
     /// Those that have left the buffer.
     #[serde(skip)]
     pub chunks: Chunks,
+    #[serde(skip)]
+    loose_chunks: Option<LooseChunks>,
     /// The tables in which it may have changed a key unseen, if their replica identity was not what we think.
     pub updated_without_key: FxHashSet<Oid>,
     /// What has become of the changes that have left the buffer.
     pub ledger: Ledger,
 }
 
+/// What the last long values that a transaction has logged are waiting for. A value's id is unique only
+/// within its table, so they must be forgotten before a row of any other comes.
+#[derive(Clone, Copy, PartialEq)]
+enum LooseChunks {
+    /// The next row, unless the command ends first. The rows of a catalog or a rewrite never come.
+    NextRow,
+    /// An upsert's confirmation, unless an index's expression writes first. The upsert's table is then copied.
+    Confirmation,
+}
+
 impl Open {
+    /// Has the long values so far forgotten, when the buffer is translated up to here.
+    fn withdraw_chunks(&mut self) {
+        let (kind, tids, new) = (Kind::Withdrawal, Tids::default(), Tuple(&[]));
+        self.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, tids, writing: None, old: None, new });
+        self.loose_chunks = None;
+    }
+
     pub fn has_edits(&self) -> bool {
         self.is_streamed || self.buffer.bytes() > 0
     }
@@ -118,6 +137,16 @@ impl Open {
     }
 
     fn add_edit(&mut self, xid: SourceXid, file: File, edit: Edit, tids: Tids, sight: Sight) -> Result<(), Malformed> {
+        let is_nested = !matches!(edit, Edit::Confirm | Edit::Withdraw | Edit::Delete(_));
+        if is_nested && self.loose_chunks == Some(LooseChunks::Confirmation) {
+            self.withdraw_chunks();
+        }
+        self.loose_chunks = match edit {
+            Edit::InsertChunk(_) => Some(LooseChunks::NextRow),
+            Edit::InsertTentatively(_) => self.loose_chunks.and(Some(LooseChunks::Confirmation)),
+            Edit::Delete(_) => self.loose_chunks,
+            _ => None,
+        };
         let is_plain = self.files.is_none() && sight.catalog.as_ref().is_none_or(|catalog| catalog.version().is_none());
         let mut note = |is_insert, sight| self.files.get_or_insert_default().note_row(xid, file, is_insert, sight);
         let writing = match edit {
@@ -304,8 +333,11 @@ impl OpenTransactions {
         log: &Sequencer,
     ) -> Result<()> {
         let top = self.top_of(xid)?;
-        let open = self.by_xid.get_mut(&top).filter(|open| lsn >= open.resumed_at);
-        if let Some(files) = open.and_then(|open| open.files.as_mut()) {
+        let Some(open) = self.by_xid.get_mut(&top).filter(|open| lsn >= open.resumed_at) else { return Ok(()) };
+        if open.loose_chunks == Some(LooseChunks::NextRow) {
+            open.withdraw_chunks();
+        }
+        if let Some(files) = &mut open.files {
             files.guesses.note_invalidations(xid, oids, log);
         }
         Ok(())
@@ -451,8 +483,7 @@ impl OpenTransactions {
         open.ledger.roll_back(is_void);
         open.files.iter_mut().for_each(|files| files.roll_back(is_void));
         if open.has_edits() {
-            let (kind, tids, new) = (Kind::Withdrawal, Tids::default(), Tuple(&[]));
-            open.buffer.push(Buffered { xid: NOBODY, file: NO_FILE, kind, tids, writing: None, old: None, new });
+            open.withdraw_chunks();
         }
         if open.is_streamed {
             translator.roll_back(top, is_void)?;

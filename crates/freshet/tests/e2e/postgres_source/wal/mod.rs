@@ -5,6 +5,7 @@ mod catalog_rows;
 mod following;
 mod going_on;
 mod loads;
+mod long_values;
 mod new_files;
 mod no_identity;
 mod opaque;

@@ -198,20 +198,49 @@ async fn a_savepoint_that_has_logged_nothing_is_not_believed_to_have_aborted() {
     trio.assert_streamed("orders").await;
 }
 
-/// This source calls a savepoint aborted that has committed, so the decoder leaves its rows out.
+/// Loads a table in a savepoint, and has the source call that aborted. A new session then leaves its rows out.
+async fn commit_and_deny(postgres: &Postgres, table: &str) {
+    let (source, rows) = (postgres.connect().await, "SELECT generate_series(1, 8000), repeat('x', 900)");
+    sql(&source, &format!("BEGIN; SAVEPOINT kept; INSERT INTO {table} {rows}; COMMIT")).await;
+    let savepoint = sql(&source, &format!("SELECT max(xmin::text::int8) FROM {table}")).await.remove(0);
+    let lie = format!(
+        "ALTER FUNCTION pg_xact_status RENAME TO true_status;
+         CREATE FUNCTION pg_catalog.pg_xact_status(xid8) RETURNS text
+             RETURN CASE $1 WHEN '{savepoint}' THEN 'aborted' ELSE true_status($1) END"
+    );
+    sql(&source, &lie).await;
+}
+
+/// A standby of 16.1 says the same of a prepared transaction's savepoints, once it has restarted.
+#[tokio::test]
+async fn the_ledger_has_a_copy_begin_again_whose_streamed_rows_were_left_out() {
+    let (postgres, first) = source_amid("INSERT INTO orders SELECT generate_series(-9000, -2)").await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
+    decoder.start();
+    decoder.wait_until("waits", |it| it.cause.as_ref().is_some_and(|cause| cause.contains("orders waits"))).await;
+    // A copy in ranges waits for this one only once it has begun.
+    let second = postgres.connect().await;
+    let process =
+        sql(&second, "BEGIN; INSERT INTO orders VALUES (0); SELECT 'process ' || pg_backend_pid()").await.remove(0);
+    sql(&first, "COMMIT").await;
+    decoder.wait_until("waits again", |it| it.cause.as_ref().is_some_and(|cause| cause.contains(&process))).await;
+    let begun = decoder.status().await.position;
+    decoder.wait_until("has stored that", |status| status.position > begun).await;
+    decoder.terminate().await;
+    commit_and_deny(&postgres, "orders").await;
+    let log = tempfile::NamedTempFile::new().unwrap();
+    decoder.start_logging_to(log.reopen().unwrap());
+    wait_for("the alarm", async || fs::read_to_string(log.path()).unwrap().find("went astray")).await;
+    sql(&second, "COMMIT").await;
+    Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres }.assert_returns("orders").await;
+}
+
 #[tokio::test]
 async fn the_ledger_has_a_table_copied_whose_rows_were_left_out() {
     let mut trio = Trio::reading_wal(EVENTS).await;
     trio.assert_returns("events").await;
     trio.decoder.kill();
-    trio.run(&format!("BEGIN; SAVEPOINT kept; {} COMMIT", events(1, 8000))).await;
-    let savepoint = trio.run("SELECT xmin FROM events LIMIT 1").await.remove(0);
-    trio.run(&format!(
-        "ALTER FUNCTION pg_xact_status RENAME TO true_status;
-         CREATE FUNCTION pg_catalog.pg_xact_status(xid8) RETURNS text
-             RETURN CASE $1 WHEN '{savepoint}' THEN 'aborted' ELSE true_status($1) END"
-    ))
-    .await;
+    commit_and_deny(&trio.postgres, "events").await;
     // An alarm in the usual log would fail the test.
     let log = tempfile::NamedTempFile::new().unwrap();
     trio.decoder.start_logging_to(log.reopen().unwrap());
