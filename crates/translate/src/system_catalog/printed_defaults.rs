@@ -7,6 +7,7 @@ use super::field::MissingValue;
 use super::rows::{PgAttribute, PgClass, PgType, Row};
 use super::view::View;
 use crate::pgoutput::Oid;
+use crate::schema::MISSING_BYTES_MAX;
 
 /// What one commit has done to the way in which values print.
 #[derive(Default)]
@@ -31,8 +32,8 @@ impl Reprinting {
         }
     }
 
-    /// The columns whose texts are no longer right, with their new values. A mere label gets its
-    /// new name. Within another value, it makes that [outdated](MissingValue::Outdated).
+    /// The columns whose texts are no longer right, with their new values. A label gets its new name,
+    /// also in an array. Within another value, it makes that [outdated](MissingValue::Outdated).
     pub fn columns(self, view: View) -> Vec<PgAttribute> {
         let row_types = self.reshaped.iter().filter_map(|&oid| Some(view.get::<PgClass>(oid)?.reltype)).collect();
         let enums = self.labels.iter().map(|(&oid, names)| (BTreeSet::from([oid]), Some(names)));
@@ -47,6 +48,12 @@ impl Reprinting {
                         MissingValue::Printed { text, is_long }
                     }
                     Some(names) if !names.keys().any(may_have) => continue,
+                    Some(names)
+                        if is_array_of_enum(view, column.atttypid)
+                            && let Some(text) = rename_elements(&text, names) =>
+                    {
+                        MissingValue::Printed { text, is_long }
+                    }
                     _ => MissingValue::Outdated,
                 };
                 reprinted.push(column);
@@ -54,6 +61,41 @@ impl Reprinting {
         }
         reprinted
     }
+}
+
+/// The text of an array of labels, as `array_out` prints it under their new `names`. `None` if either text is too long
+/// to be whole.
+fn rename_elements(array: &str, names: &BTreeMap<String, String>) -> Option<String> {
+    let printed = BTreeMap::from_iter(names.iter().map(|(old, new)| (as_element(old), as_element(new))));
+    let (mut renamed, mut start, mut is_quoted, mut is_escaped) = (String::new(), 0, false, false);
+    for (at, character) in array.char_indices() {
+        match character {
+            _ if is_escaped => is_escaped = false,
+            '\\' => is_escaped = true,
+            '"' => is_quoted = !is_quoted,
+            '{' | ',' | '}' if !is_quoted => {
+                // Only the array's bounds come just before a brace that opens.
+                let old = &array[start..at];
+                renamed += printed.get(old).filter(|_| character != '{').map_or(old, String::as_str);
+                renamed.push(character);
+                start = at + 1;
+            }
+            _ => {}
+        }
+    }
+    (array.len().max(renamed.len()) <= MISSING_BYTES_MAX).then_some(renamed)
+}
+
+fn as_element(label: &str) -> String {
+    let is_special = |character| "\"\\{}, \t\n\r\x0b\x0c".contains(character);
+    match label.is_empty() || label.eq_ignore_ascii_case("null") || label.contains(is_special) {
+        true => format!("\"{}\"", label.replace('\\', "\\\\").replace('"', "\\\"")),
+        false => label.into(),
+    }
+}
+
+fn is_array_of_enum(view: View, oid: Oid) -> bool {
+    view.get::<PgType>(oid).is_some_and(|it| it.is_array() && is_enum(view, it.typelem))
 }
 
 /// Whether a type is an enum, or a domain over one.

@@ -123,7 +123,10 @@ impl WalReader {
     pub fn new(format: WalFormat, position: SourcePosition, confirmed: Lsn, backlog_start: Option<Lsn>) -> WalReader {
         let old = position.restart.zip(backlog_start);
         let old = old.and_then(|(restart, from)| Some((from, restart.recent_from, restart.latest_old_xid?)));
-        let live_from = old.map_or(confirmed, |(_, recent_from, _)| live_start(position, recent_from, confirmed));
+        // With no old transaction, nothing is needed from the slot on, and a crash may have put that in WAL that is gone.
+        let has_proof = (confirmed..position.last_commit.end).contains(&position.last_commit.start);
+        let recent = position.restart.filter(|restart| old.is_some() || has_proof && restart.latest_old_xid.is_none());
+        let live_from = recent.map_or(confirmed, |restart| live_start(position, restart.recent_from, confirmed));
         let mut live = Cursor::new(format, live_from, old.map_or(Scope::All, |(.., xid)| Scope::After(xid)));
         live.resume_after(position.last_commit);
         live.rolled_back = position.restart.and_then(|restart| Some((restart.latest_old_xid?, position.passed)));

@@ -123,6 +123,10 @@ impl<'a> TableCopies<'a> {
             {
                 piece.failure = Some(failure);
             }
+            Ok(Copied::Failed(oid, Failure::Unfit(obstacle))) => {
+                let pause = piece.time_spent_on(oid) * RETRY_FACTOR;
+                piece.unfit.insert(oid, (obstacle, pause.max(RETRY_PAUSE_MIN)));
+            }
             Ok(Copied::Failed(oid, failure)) => self.fail(place, oid, failure, translator),
             Ok(Copied::Done(mark)) => {
                 let mark = mark.expect("the readers of a session leave marks");
@@ -144,11 +148,13 @@ impl<'a> TableCopies<'a> {
 
     fn fail(&mut self, place: usize, oid: Oid, failure: Failure, Translator { log, tables, .. }: &mut Translator) {
         let piece = &mut self.pieces[place];
-        let Some(member) = piece.members.remove(&oid).filter(|it| tables.is_copying(log, oid, it.id)) else { return };
-        // A table is not made to wait for the others of its batch, and a range loses little.
-        let share = (member.bytes as f64 + 1.0) / (piece.bytes() + member.bytes + 1) as f64;
+        let spent = piece.time_spent_on(oid);
+        if !piece.members.remove(&oid).is_some_and(|it| tables.is_copying(log, oid, it.id)) {
+            return;
+        }
+        // A range loses little.
         let is_costly = !matches!(failure, Failure::Altered(_)) && piece.reading.is_some() && piece.has_one_snapshot();
-        let pause = if is_costly { piece.began.elapsed().mul_f64(share) * RETRY_FACTOR } else { Duration::ZERO };
+        let pause = if is_costly { spent * RETRY_FACTOR } else { Duration::ZERO };
         self.queue.put_off(oid, pause.max(RETRY_PAUSE_MIN));
         if let Failure::Passing(_) = failure {
             self.troubled.entry(oid).or_insert(piece.began);
@@ -187,9 +193,13 @@ impl<'a> TableCopies<'a> {
         for _ in 0..self.pieces.len() {
             let mut piece = self.pieces.pop_front().expect("they were counted");
             piece.forget_void_members(translator);
+            let is_passed = piece.kept_at.is_some_and(|lsn| lsn <= translator.log.source_position().passed);
+            if is_passed {
+                piece.give_up_unfit(translator).into_iter().for_each(|(oid, pause)| self.queue.put_off(oid, pause));
+            }
             if piece.members.is_empty() {
                 piece.rows.abort(&mut translator.log);
-            } else if piece.kept_at.is_some_and(|lsn| lsn <= translator.log.source_position().passed) {
+            } else if is_passed {
                 for (&oid, failure) in piece.members.keys().zip(&piece.failure) {
                     let lost =
                         if let Failure::Unfit(_) = failure { self.queue.waited(oid) } else { piece.began.elapsed() };
@@ -308,7 +318,7 @@ impl<'a> TableCopies<'a> {
             // Its long values lie elsewhere, and make each page so much heavier.
             let range_pages = pages.div_ceil(bytes.div_ceil(pace.range_bytes).max(1));
             let Some(extent) = copy.next(&Vec::from_iter(own.map(|piece| &piece.extent)), range_pages) else { return };
-            let (member, schema) = (Member { id: table.id, bytes }, table.schema.clone());
+            let (member, schema) = (Member { id: table.id, version: table.version, bytes }, table.schema.clone());
             let mut target = Target::new(table.id, table.schema.clone(), extent.clone());
             let reading = if let Extent::Sweep { .. } = extent {
                 let readers = pace.readers - self.large_readers();
@@ -351,7 +361,7 @@ impl<'a> TableCopies<'a> {
                 continue;
             };
             self.queue.remove(oid);
-            members.insert(oid, Member { id, bytes });
+            members.insert(oid, Member { id, version: translator.log.catalog().tables[&oid].version, bytes });
             let mut target = Target::new(id, translator.log.catalog().tables[&oid].schema.clone(), Extent::Table);
             target.patience = large_readers.is_none().then_some(PATIENCE_MIN);
             targets.push(target);

@@ -1,11 +1,12 @@
 //! One piece of a copy, from its snapshot until it is kept.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshet_translate::Translator;
 use freshet_translate::copies::{CopiedRows, Extent, Measure};
 use freshet_translate::pgoutput::Oid;
-use freshet_translate::schema::TableSchema;
+use freshet_translate::schema::{Obstacle, TableSchema};
 use freshet_types::{Lsn, TableId};
 use tokio::time::Instant;
 
@@ -31,6 +32,8 @@ pub(super) struct Piece {
     pub read_bytes: u64,
     /// Of a piece of a copy in ranges. It counts only if the table is still the same once the stream has passed the piece.
     pub failure: Option<Failure>,
+    /// The whole tables in which it has met a row that replicas cannot hold, each with the pause before its next copy.
+    pub unfit: BTreeMap<Oid, (Obstacle, Duration)>,
     /// Once it has been read, the place in the source's WAL that the stream must pass.
     pub kept_at: Option<Lsn>,
 }
@@ -38,6 +41,8 @@ pub(super) struct Piece {
 #[derive(Clone, Copy)]
 pub(super) struct Member {
     pub id: TableId,
+    /// Of the schema by which it is read.
+    pub version: u64,
     /// Of the whole table on the source, with its long values.
     pub bytes: u64,
 }
@@ -66,6 +71,7 @@ impl Piece {
             file_bytes: 0,
             read_bytes: 0,
             failure: None,
+            unfit: BTreeMap::new(),
             kept_at: None,
         }
     }
@@ -87,7 +93,13 @@ impl Piece {
         self.members.values().map(|member| member.bytes).sum()
     }
 
-    /// About how many of those it has read.
+    /// One table's part of the time so far. It is not made to wait for the others of its batch.
+    pub fn time_spent_on(&self, oid: Oid) -> Duration {
+        let bytes = self.members.get(&oid).map_or(0, |member| member.bytes);
+        self.began.elapsed().mul_f64((bytes + 1) as f64 / (self.bytes() + 1) as f64)
+    }
+
+    /// About how many bytes of its tables it has read.
     pub fn copied_bytes(&self) -> u64 {
         (self.bytes() as f64 * self.share * self.read_bytes as f64 / self.file_bytes.max(1) as f64) as u64
     }
@@ -100,6 +112,21 @@ impl Piece {
         let has_columns =
             |oid| self.schema.as_ref().is_none_or(|it| it.columns == log.catalog().tables[&oid].schema.columns);
         self.members.retain(|&oid, member| tables.is_copying(log, oid, member.id) && has_columns(oid));
+    }
+
+    /// Takes out the unfit tables, once the stream has passed it. Returns each with its pause.
+    pub fn give_up_unfit(&mut self, Translator { log, tables, .. }: &mut Translator) -> Vec<(Oid, Duration)> {
+        let mut pauses = Vec::new();
+        for (oid, (obstacle, pause)) in std::mem::take(&mut self.unfit) {
+            let Some(member) = self.members.remove(&oid) else { continue };
+            if member.version == log.catalog().tables[&oid].version {
+                tables.set_aside(log, oid, obstacle);
+            } else {
+                tables.recopy(log, oid, "it was altered during the last copy".into());
+            }
+            pauses.push((oid, pause));
+        }
+        pauses
     }
 
     /// Commits its rows, and the progress that they make. Returns the tables that need no further piece.

@@ -1,11 +1,9 @@
 //! Migrations that the manual says cost no copy, in the circumstances that make that hard.
 
-use std::time::Duration;
-
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Shows, expect_failure, sql, wait_for};
+use crate::harness::{Node, sql, wait_for};
 
 const TASKS: &str = "CREATE TYPE state AS ENUM ('open', 'done'); CREATE TABLE tasks (id int PRIMARY KEY, state state);
                      INSERT INTO tasks VALUES (1, 'done');";
@@ -65,6 +63,31 @@ async fn a_label_is_renamed_within_the_default_that_old_rows_have() {
 }
 
 #[tokio::test]
+async fn a_label_is_renamed_within_a_default_that_is_a_row() {
+    let users = "CREATE TYPE step AS (state state); CREATE TABLE users (id int); INSERT INTO users VALUES (1), (2);
+                 ALTER TABLE users REPLICA IDENTITY FULL, ADD step step DEFAULT '(done)'";
+    let trio = Trio::settled(&format!("{TASKS} {users}"), "users").await;
+    trio.run_each(&["ALTER TYPE state RENAME VALUE 'done' TO 'closed'", "UPDATE users SET id = 3 WHERE id = 1"]).await;
+    trio.wait_for_hand_overs(2).await;
+    trio.assert_returns("users").await;
+}
+
+#[tokio::test]
+async fn several_labels_are_renamed_in_a_row_beside_such_a_default() {
+    let users = "CREATE TABLE users (id int); INSERT INTO users VALUES (1), (2);
+                 ALTER TABLE users REPLICA IDENTITY FULL, ADD states state[] DEFAULT '[0:2]={done,NULL,open}'";
+    let trio = Trio::settled(&format!("{TASKS} {users}"), "users").await;
+    trio.assert_returns("tasks").await;
+    for names in [r#"'done' TO 'a "{b,\'"#, "'open' TO 'null'", r#"'a "{b,\' TO 'all done'"#] {
+        trio.run(&format!("ALTER TYPE state RENAME VALUE {names}")).await;
+    }
+    trio.run("UPDATE users SET id = 3 WHERE id = 1").await;
+    trio.assert_spared("users").await;
+    trio.assert_spared("tasks").await;
+    assert!(!trio.decoder.log().contains("prints otherwise"), "polling could take the renames for a swap");
+}
+
+#[tokio::test]
 async fn one_of_two_unique_indexes_is_rebuilt() {
     let schema = "CREATE TABLE users (id int NOT NULL CONSTRAINT by_id UNIQUE, email text NOT NULL UNIQUE);
                   ALTER TABLE users REPLICA IDENTITY FULL; INSERT INTO users VALUES (1, 'a')";
@@ -98,19 +121,17 @@ async fn a_crash_puts_the_slot_back_into_wal_that_is_gone_and_not_needed() {
     trio.postgres.crash();
     std::fs::remove_file(trio.postgres.data.join("pg_wal").join(segment)).unwrap();
     trio.postgres.restart().await;
-    expect_failure("crash-after-a-checkpoint-costs-a-copy-of-all-tables", Shows::Saying("asked for WAL"), async {
-        let refusal = wait_for("a refusal", async || trio.postgres.log().find("has already been removed"));
-        tokio::select! {
-            _ = refusal => panic!("the decoder has asked for WAL that it does not need"),
-            _ = trio.catch_up(&trio.replica) => assert_eq!(trio.copies().await, 1),
-        }
-    })
-    .await;
+    trio.assert_streamed("orders").await;
+    assert!(
+        !trio.postgres.log().contains("has already been removed"),
+        "the decoder has asked for WAL that it does not need"
+    );
 }
 
 #[tokio::test]
 async fn a_copy_meets_a_new_label_before_the_stream_does() {
-    let postgres = source_with(TASKS).await;
+    let mut postgres = source_with(TASKS).await;
+    postgres.restart_with("log_statement=all").await;
     let (writer, source) = (postgres.connect().await, postgres.connect().await);
     sql(&writer, "BEGIN; INSERT INTO tasks VALUES (2, 'open')").await;
     let mut decoder = decoder_at(&postgres.address, &["--read", "wal", "--copy-range", "8MB"]);
@@ -122,13 +143,9 @@ async fn a_copy_meets_a_new_label_before_the_stream_does() {
     sql(&source, "ALTER TYPE state ADD VALUE 'late'").await;
     sql(&source, "INSERT INTO tasks VALUES (3, 'late')").await;
     sql(&writer, "COMMIT").await;
-    let warning = wait_for("a warning", async || decoder.log().find("tasks is set aside"));
-    let warning = tokio::time::timeout(Duration::from_secs(30), warning).await;
+    wait_for("the copy", async || postgres.log().find(r#"FROM ONLY "public"."tasks""#)).await;
     kill_process(sender, Signal::CONT).unwrap();
-    expect_failure("new-label-sets-a-table-aside-during-its-copy", Shows::Saying("set aside"), async {
-        assert!(warning.is_err(), "a sound table was set aside");
-    })
-    .await;
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     trio.assert_returns("tasks").await;
+    assert!(!trio.decoder.log().contains("tasks is set aside"), "a sound table was set aside");
 }
