@@ -10,6 +10,7 @@ mod new_files;
 mod no_identity;
 mod opaque;
 mod records;
+mod replay;
 mod restarts;
 mod resuming;
 mod setup;

@@ -1,0 +1,85 @@
+//! Copies tables from recorded scenes, each under one snapshot. A copy lasts for a whole step, so that step falls within it.
+
+use std::collections::BTreeMap;
+
+use freshet_pgwal::event::Tid;
+use freshet_translate::copies::CopiedRows;
+use freshet_translate::pgoutput::{Datum, Oid, Row};
+use freshet_translate::schema::TableSchema;
+use freshet_translate::{Codec, CopySnapshot, Layout, Scratch, Translator};
+use freshet_types::{Lsn, Run, TableId};
+
+use super::recording::Scene;
+
+#[derive(Default)]
+pub struct Copier {
+    /// For each id and version of a table that has needed a copy, those who were then writing it.
+    awaited: BTreeMap<(TableId, u64), Vec<(Oid, String)>>,
+    pieces: Vec<Piece>,
+}
+
+struct Piece {
+    oid: Oid,
+    id: TableId,
+    /// `None` once they have been committed.
+    rows: Option<CopiedRows>,
+    kept_at: Lsn,
+}
+
+impl Copier {
+    /// Starts each copy that can start. It is kept once the stream has passed `kept_at`.
+    pub fn start(&mut self, translator: &mut Translator, scene: &Scene, next_reading: u64, kept_at: Lsn) {
+        let Translator { log, tables, .. } = &*translator;
+        for table in Vec::from_iter(log.unsettled_tables().filter(|it| tables.awaits_copy(log, it)).cloned()) {
+            let (oid, writers) = (table.schema.oid, &scene.activity.writers);
+            let its_writers = || writers.iter().filter(|writer| writer.0 == oid).cloned().collect();
+            let awaited = self.awaited.entry((table.id, table.version)).or_insert_with(its_writers);
+            if awaited.iter().any(|writer| writers.contains(writer)) {
+                continue;
+            }
+            let snapshot = CopySnapshot::OnPrimary(scene.activity.snapshot.clone());
+            let Some(id) = translator.begin_copy(oid, snapshot, next_reading) else { continue };
+            translator.log.commit_catalog();
+            let (mut rows, changes) = (CopiedRows::new(vec![id]), encode(&table.schema, id, scene));
+            if !changes.is_empty() {
+                rows.add(&mut translator.log, Run::pack(&changes).unwrap());
+            }
+            self.pieces.push(Piece { oid, id, rows: Some(rows), kept_at });
+        }
+    }
+
+    /// Drops the copies that have been given up, and ends those that the stream has passed.
+    pub fn keep(&mut self, translator: &mut Translator) {
+        self.pieces.retain_mut(|Piece { oid, id, rows, kept_at }| {
+            if !translator.tables.is_copying(&translator.log, *oid, *id) {
+                rows.take().into_iter().for_each(|rows| rows.abort(&mut translator.log));
+                return false;
+            }
+            if let Some(rows) = rows.take_if(|_| *kept_at <= translator.log.source_position().passed) {
+                rows.commit(&mut translator.log);
+            }
+            let is_whole = rows.is_none() && !translator.has_held_rows(*id);
+            if is_whole {
+                translator.tables.finish_copy(&mut translator.log, *oid, 0);
+            }
+            !is_whole
+        });
+        translator.log.try_to_finish_copy_of_all();
+    }
+}
+
+fn encode(schema: &TableSchema, id: TableId, scene: &Scene) -> Vec<u8> {
+    let (codec, mut scratch, mut changes) = (Codec::new(&Layout::of(schema)), Scratch::default(), Vec::new());
+    for texts in &scene.tables[&schema.table] {
+        let row = Row::from_iter(
+            texts[1..].iter().map(|it| it.as_ref().map_or(Datum::Null, |it| Datum::Text(it.as_bytes()))),
+        );
+        if schema.is_keyed_by_place() {
+            let place = Tid::parse(texts[0].as_ref().unwrap().as_bytes()).unwrap();
+            codec.copied_at(id, place, &row, &mut scratch, &mut changes).unwrap();
+        } else {
+            codec.copied(id, &row, &mut scratch, &mut changes).unwrap();
+        }
+    }
+    changes
+}

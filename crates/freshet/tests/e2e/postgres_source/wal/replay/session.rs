@@ -1,0 +1,299 @@
+//! Drives the real translator and reader of the WAL over a recording, in the order in which
+//! `session/{mod,wal_feed,streaming}.rs` of the crate `postgres` drive them over a server.
+
+use freshet_pgwal::pages::Pages;
+use freshet_translate::following::{CatalogReading, Follower};
+use freshet_translate::pgoutput::SourceXid;
+use freshet_translate::{
+    Awaited, Budget, Catalog, Encoding, ResumingJobs, Sequencer, Sizes, SourceSnapshot, Translator, WalLane, WalNeed,
+    WalReader, failover,
+};
+use freshet_types::{Lsn, Restart, SourcePosition};
+
+use super::copier::Copier;
+use super::poller::{Poller, choices, new_judge};
+use super::recording::{Recording, Scene};
+use super::replica::{FIRST_POSITION, Replica};
+
+/// Each row makes a run and each record a frame. A job gets a bookmark at every chance, and is soon old.
+const TINY: Sizes = Sizes { run_bytes: 1, frame_bytes: 1, recent_wal_bytes: 600, round_wal_bytes: 1, round_factor: 0 };
+/// So that some rows are still buffered at their commit, and some transactions stay small.
+const SMALL: Sizes = Sizes { run_bytes: 320, ..TINY };
+/// Of a session, once its source has come to the last scene.
+const IDLE_TURNS_MAX: usize = 8;
+
+/// How every session of one replay works.
+#[derive(Clone, Copy, Debug)]
+pub struct Manner {
+    /// If not, the catalog is only ever polled.
+    pub follows_catalog: bool,
+    /// The source position stands still until a commit needs it to move, as behind a slow standby.
+    pub is_held_back: bool,
+    pub buffers_rows: bool,
+}
+
+/// All that outlasts a session, as of the end of one frame.
+#[derive(Clone)]
+pub struct Durable {
+    replica: Replica,
+    catalog: Catalog,
+    position: SourcePosition,
+    stream_end: Lsn,
+    /// The scene that the source has come to.
+    pub now: usize,
+    /// What the last session took for the server's time of start: its real restarts, and the feigned ones.
+    server_start: (usize, usize),
+}
+
+/// What has become of the source's slot and server between two sessions.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    OnlyOurs,
+    /// As after a crash of one of the server's processes.
+    SlotPutBack,
+    ServerRestarted,
+    ServerCrashed,
+}
+
+/// What a session has done.
+#[derive(Default)]
+pub struct Outcome {
+    pub frames: Vec<Durable>,
+    pub has_resumed: bool,
+    pub had_backlog: bool,
+    pub has_followed: bool,
+    /// The replica has all of the last scene. If not, the story has restarted the server.
+    pub is_done: bool,
+}
+
+impl Durable {
+    /// A decoder that has just made its slot, and has all tables to copy.
+    pub fn at_first(recording: &Recording) -> Durable {
+        let (now, catalog) = (recording.slot_made, Catalog { choices: choices(), ..Catalog::default() });
+        let (scene, mut poller) = (&recording.scenes[now], Poller::new(recording, &catalog));
+        poller.read(scene, false);
+        let mut log = Sequencer::new(FIRST_POSITION, FIRST_POSITION, SourcePosition::default(), catalog);
+        log.begin_copy_of_all(poller.tables.into_values().map(|(schema, _)| schema).collect());
+        let catalog = log.catalog_mut();
+        (catalog.is_whole, catalog.first_whole_xid) = (true, Some(scene.layout.next_xid));
+        log.restart_at(scene.end);
+        log.restart_from(Restart { from: scene.end, recent_from: scene.end, latest_old_xid: None });
+        let (batch, mut replica) = (log.finish_frame(), Replica::default());
+        replica.apply(&batch.frame);
+        let (catalog, position, stream_end) = (batch.catalog.unwrap(), batch.source_position, batch.frame.end);
+        Durable { replica, catalog, position, stream_end, now, server_start: (scene.restarts, 0) }
+    }
+}
+
+pub struct Session<'a> {
+    recording: &'a Recording,
+    manner: Manner,
+    durable: Durable,
+    translator: Translator,
+    reader: WalReader,
+    poller: Poller,
+    copier: Copier,
+    /// How far each lane's sender has come.
+    live_sent: Lsn,
+    backlog_sent: Lsn,
+    /// The catalog's rows are read for the follower once all transactions before this one have ended.
+    joins_after: Option<u64>,
+    outcome: Outcome,
+}
+
+impl<'a> Session<'a> {
+    /// Runs one session, and checks the replica after each of its frames.
+    pub fn run(recording: &'a Recording, manner: Manner, durable: Durable, fault: Fault) -> Outcome {
+        let mut session = Session::start(recording, manner, durable, fault);
+        session.stream();
+        Outcome { has_followed: session.translator.is_following_catalog(), ..session.outcome }
+    }
+
+    fn start(recording: &'a Recording, manner: Manner, mut durable: Durable, fault: Fault) -> Session<'a> {
+        let (scene, bookmarks, end) = (&recording.scenes[durable.now], durable.replica.bookmarks(), durable.stream_end);
+        let mut log = Sequencer::keeping(&bookmarks, end, end, durable.position, durable.catalog.clone());
+        let is_put_back = matches!(fault, Fault::SlotPutBack | Fault::ServerCrashed);
+        let confirmed = if is_put_back { recording.redo } else { durable.position.needed_from() };
+        let is_feigned = matches!(fault, Fault::ServerRestarted | Fault::ServerCrashed);
+        let server_start = (scene.restarts, durable.server_start.1 + usize::from(is_feigned));
+        if std::mem::replace(&mut durable.server_start, server_start) != server_start {
+            log.fall_back_to_slot(confirmed);
+            failover::enter_restart(&mut log);
+        }
+        let (position, mut poller) = (log.source_position(), Poller::new(recording, log.catalog()));
+        let sizes = if manner.buffers_rows { SMALL } else { TINY };
+        let mut translator = Translator::within(Budget { sizes, ..Budget::default() }, log);
+        learn_catalog(&mut translator, &mut poller, scene, manner.is_held_back);
+
+        let mut jobs = ResumingJobs::read(bookmarks, &format!("{server_start:?}"), &mut translator);
+        let aborted = aborted_among(jobs.subtransactions().unwrap(), scene);
+        let resumed = jobs.cut_back(aborted, &mut translator).unwrap();
+        let latest_old_xid = position.restart.and_then(|restart| restart.latest_old_xid);
+        let is_job_running = latest_old_xid.is_some_and(|xid| scene.activity.in_sessions.contains(&xid));
+        let (needed_from, backlog_start) = match resumed.needed_from(position.restart, confirmed) {
+            Some(from) => (from, WalReader::backlog_of_resumed(position, from)),
+            None => (confirmed, WalReader::backlog_start(position, confirmed, is_job_running)),
+        };
+        let outcome =
+            Outcome { has_resumed: resumed.count() > 0, had_backlog: backlog_start.is_some(), ..Outcome::default() };
+        let mut reader = WalReader::new(recording.format, position, needed_from, backlog_start);
+        reader.resume(resumed);
+        if reader.has_backlog() {
+            reader.narrow_backlog(scene.activity.snapshot.clone(), scene.end);
+        }
+        let [live_sent, backlog_sent] = [reader.live_from(), backlog_start.unwrap_or_default()].map(Pages::page_of);
+        let (copier, joins_after) = Default::default();
+        Session {
+            recording,
+            manner,
+            durable,
+            translator,
+            reader,
+            poller,
+            copier,
+            live_sent,
+            backlog_sent,
+            joins_after,
+            outcome,
+        }
+    }
+
+    fn scene(&self) -> &'a Scene {
+        &self.recording.scenes[self.durable.now]
+    }
+
+    /// The source takes a step whenever the session has read all its WAL.
+    fn stream(&mut self) {
+        loop {
+            while self.live_sent < self.scene().end {
+                self.take_turn();
+            }
+            match self.recording.scenes.get(self.durable.now + 1) {
+                Some(next) if next.restarts > self.scene().restarts => {
+                    self.durable.now += 1;
+                    return self.send();
+                }
+                Some(_) => self.durable.now += 1,
+                None => break,
+            }
+            self.read_catalog(self.manner.is_held_back);
+        }
+        for _ in 0..IDLE_TURNS_MAX {
+            self.read_catalog(false);
+            self.take_turn();
+            if self.durable.position.passed == self.scene().end && self.durable.replica.is_settled(self.scene()) {
+                self.outcome.is_done = true;
+                return;
+            }
+        }
+        panic!("the replica never comes to answer for every table");
+    }
+
+    fn read_catalog(&mut self, is_held_back: bool) {
+        let scene = self.scene();
+        learn_catalog(&mut self.translator, &mut self.poller, scene, is_held_back);
+    }
+
+    fn take_turn(&mut self) {
+        self.translate();
+        if self.manner.follows_catalog && !self.translator.is_following_catalog() {
+            self.join();
+        }
+        let scene = self.scene();
+        let kept_at = self.recording.scenes.get(self.durable.now + 1).unwrap_or(scene).end;
+        self.copier.keep(&mut self.translator);
+        self.copier.start(&mut self.translator, scene, self.poller.moment.number + 1, kept_at);
+        self.send();
+    }
+
+    /// Translates one step of the live lane. The backlog gains on it slowly, unless it is read for joining.
+    fn translate(&mut self) {
+        let (recording, end) = (self.recording, self.scene().end);
+        let mut live = (self.live_sent < end).then(|| recording.next_message(&mut self.live_sent));
+        let mut backlog_steps = if self.reader.feeder().is_some() || live.is_none() { usize::MAX } else { 3 };
+        loop {
+            match self.reader.read(&mut self.translator).unwrap() {
+                WalNeed::Catalog(Awaited::Texts) => self.reader.feeder().unwrap().learn_texts(Vec::new()),
+                WalNeed::Catalog(Awaited::Reading | Awaited::Glance) => self.read_catalog(false),
+                WalNeed::Room => {}
+                WalNeed::Bytes(lane) => {
+                    let may_have_arrived = backlog_steps > 0 && self.reader.takes_backlog() && self.backlog_sent < end;
+                    if lane == WalLane::Backlog || may_have_arrived {
+                        backlog_steps = backlog_steps.saturating_sub(1);
+                        self.reader.push(WalLane::Backlog, recording.next_message(&mut self.backlog_sent)).unwrap();
+                    } else if let Some(message) = live.take() {
+                        self.reader.push(WalLane::Live, message).unwrap();
+                    } else {
+                        return;
+                    }
+                }
+            }
+            if self.translator.log.is_frame_full() {
+                self.pass_over_aborted();
+                self.send();
+            }
+        }
+    }
+
+    fn pass_over_aborted(&mut self) {
+        let (scene, translator) = (self.scene(), &mut self.translator);
+        aborted_among(translator.take_old_jobs(), scene).into_iter().for_each(|xid| translator.pass_over(xid));
+        for writer in aborted_among(translator.take_old_writers(), scene) {
+            let aborted = aborted_among(translator.subtransactions_near(writer), scene);
+            translator.pass_over_savepoint(writer, aborted).unwrap();
+        }
+    }
+
+    fn join(&mut self) {
+        let scene = self.scene();
+        assert_eq!(self.reader.take_failure_to_join(), None);
+        if self.reader.feeder().is_none() && !self.reader.has_backlog() {
+            let follower = Follower::new(&scene.layout, &Encoding::Utf8, &self.translator.budget);
+            (self.backlog_sent, self.joins_after) =
+                (Pages::page_of(follower.redo_point()), Some(scene.layout.next_xid));
+            self.reader.join(follower);
+        }
+        let snapshot = scene.activity.snapshot.clone();
+        if self
+            .joins_after
+            .take_if(|&mut next| snapshot.sees_all_of(&SourceSnapshot { next, running: Vec::new() }))
+            .is_some()
+        {
+            let reading = CatalogReading {
+                catalog: (*scene.catalog).clone(),
+                snapshot,
+                until: scene.end,
+                used_by_views: Vec::new(),
+            };
+            self.reader.feeder().unwrap().learn(reading, new_judge(self.recording), self.translator.log.catalog());
+        }
+        self.reader.hand_over(&mut self.translator);
+    }
+
+    fn send(&mut self) {
+        let (batch, Session { recording, durable, .. }) = (self.translator.log.finish_frame(), &mut *self);
+        let [before, shown] = [durable.position, batch.source_position].map(|it| recording.scene_at(it.passed));
+        durable.replica.apply(&batch.frame);
+        if durable.replica.has_changed || before != shown {
+            durable.replica.assert_shows(&recording.scenes[shown]);
+        }
+        (durable.position, durable.stream_end) = (batch.source_position, batch.frame.end);
+        if let Some(catalog) = batch.catalog {
+            durable.catalog = catalog;
+        }
+        self.outcome.frames.push(self.durable.clone());
+    }
+}
+
+fn learn_catalog(translator: &mut Translator, poller: &mut Poller, scene: &Scene, is_held_back: bool) {
+    let mut readings = poller.read(scene, translator.is_following_catalog());
+    if is_held_back {
+        readings.latest.flushed = translator.readings.latest.flushed.max(translator.log.source_position().passed);
+    }
+    translator.learn_catalog(&mut readings);
+}
+
+fn aborted_among(mut xids: Vec<SourceXid>, scene: &Scene) -> Vec<SourceXid> {
+    xids.retain(|xid| scene.activity.aborted.contains(xid));
+    xids
+}
