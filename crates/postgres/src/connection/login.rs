@@ -50,11 +50,13 @@ const SETTINGS: [(&str, &str); 26] = [
 
 /// Those that not every version has, or that the URL's `options` may overrule. The sender streams a transaction
 /// once the changes of all open ones fill `logical_decoding_work_mem`. With no `wal_sender_timeout`, it would look for
-/// our reports after every row.
+/// our reports after every row. A shutdown waits that long for a silent decoder, so a shorter one of the server's is kept.
 const PREFERENCES: &str = "
     SELECT set_config(name, value, false) FROM pg_settings
     JOIN (VALUES ('logical_decoding_work_mem', '1MB'), ('idle_session_timeout', '0'), ('transaction_timeout', '0'),
-                 ('client_connection_check_interval', '1s'), ('wal_sender_timeout', '1min'))
+                 ('client_connection_check_interval', '1s'), ('wal_sender_timeout', (
+                     SELECT CASE WHEN seconds = 0 THEN 60 ELSE least(60, greatest(5, seconds)) END || 's'
+                     FROM CAST(extract(epoch FROM current_setting('wal_sender_timeout')::interval) AS int) AS seconds)))
         AS wanted (name, value) USING (name)
     WHERE source <> 'client'";
 

@@ -240,7 +240,7 @@ impl FrontEnd for Node {
                  start that, or take it out of synchronized_standby_slots"
                     .into(),
             ),
-            Phase::Streaming => None,
+            Phase::Streaming => self.status.late_standby.cause(),
         };
         status.duty = match &followed {
             Some(_) => Some(Duty::Standby),

@@ -65,6 +65,7 @@ use crate::slot::{self, Slot, claim, standby_slots};
 use crate::walsender;
 use crate::walsender::gatherer::Gatherer;
 use crate::walsender::prober::{self, Probe, SlotStatus};
+use crate::walsender::standby_receipts::LateStandby;
 use crate::{FrontEnd, Interruption, Result, Source, preflight};
 use sender_failures::SenderFailures;
 use side_readings::SideReadings;
@@ -86,6 +87,7 @@ pub(crate) struct SessionStatus {
     pub host: Mutex<Option<String>>,
     pub slot: SlotStatus,
     pub mirror: MirrorTrouble,
+    pub late_standby: Arc<LateStandby>,
     /// A replica needs a store, and only a fresh copy can give it one.
     pub copy_wanted: Notify,
     /// The tables that the operator wants copied again. A session looks whenever it wakes, as for each probe.
@@ -428,7 +430,8 @@ impl Session {
         };
         let confirmed = confirmed.unwrap_or(log.source_position().needed_from());
         let leftovers = in_time(Leftovers::of(&self.source, &mut slot.connection, !self.source.reads_wal())).await?;
-        let mailbox = Mailbox::default();
+        let mut mailbox = Mailbox::default();
+        mailbox.receipts.late = self.status.late_standby.clone();
         let mut poller = CatalogPoller::start(&self.source, for_poller, log.catalog(), &mailbox).await?;
         let currency = poller.share_currency(&mut slot.connection).await?;
         let failures = &self.status.sender_failures;

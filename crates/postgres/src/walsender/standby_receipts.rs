@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::sql_client::Server;
@@ -26,6 +27,7 @@ use crate::connection::{Connection, hosts};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A standby that is no further behind becomes awaited. It is less than the patience, so that it then stays so.
 const LAG_MAX: Duration = Duration::from_millis(4500);
+const LAG_NOTABLE: Duration = Duration::from_millis(500);
 /// A session waits this long for a host's first answer.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// Between two questions to a standby that owes something. It grows with the wait.
@@ -42,6 +44,19 @@ pub(crate) struct StandbyReceipts {
     wanted: watch::Sender<Lsn>,
     /// How far it has been let go.
     granted: Mutex<Lsn>,
+    pub late: Arc<LateStandby>,
+}
+
+/// The awaited standby that has last been notably late, and when.
+#[derive(Default)]
+pub(crate) struct LateStandby(Mutex<Option<(String, Instant)>>);
+
+impl LateStandby {
+    /// What `status` says of it, if that was just now.
+    pub fn cause(&self) -> Option<String> {
+        let (host, _) = self.0.lock().clone().filter(|(_, at)| at.elapsed() < PATIENCE)?;
+        Some(format!("commits wait until the standby {host} has received them; see to it, or take it out of the URL"))
+    }
 }
 
 /// The places that the stream has wanted to pass in the last [`LAG_MAX`], oldest first.
@@ -101,6 +116,9 @@ impl StandbyReceipts {
                 recent = RecentPlaces::default();
                 let mut owed = VecDeque::new();
                 while let Some(more) = self.await_more(host, &mut sql, has, &mut owed).await {
+                    if owed[0].1.elapsed() > LAG_NOTABLE {
+                        *self.late.0.lock() = Some((host.to_string(), Instant::now()));
+                    }
                     has = more;
                     note(Some(has));
                 }

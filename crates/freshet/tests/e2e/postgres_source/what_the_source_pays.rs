@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
-use super::promises::{PGOUTPUT, allow_for, wait_for_answer, wait_for_log};
+use super::promises::{PGOUTPUT, allow_for, follow, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Shows, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for, within};
 
 #[tokio::test]
 async fn a_restored_publication_gives_no_slot_to_a_decoder_that_makes_its_own() {
@@ -86,4 +86,14 @@ async fn replicas_go_on_while_any_standby_may_be_synchronous() {
     trio.run("INSERT INTO orders VALUES (1)").await;
     let promise = within(2, "the row", wait_for_answer(&trio.replica, "SELECT count(*) FROM orders", "1"));
     expect_failure("replicas-stand-still-under-a-star-for-standbys", Shows::Saying("the row"), promise).await;
+}
+
+/// A shutdown waits for each sender.
+#[tokio::test]
+async fn the_sender_of_a_paused_decoder_ends_at_the_servers_own_timeout() {
+    let postgres = Postgres::start_with(&["wal_level=logical", "wal_sender_timeout=5s"]).await;
+    let trio = follow(postgres, &[]).await;
+    trio.decoder.pause();
+    let is_gone = "NOT EXISTS (SELECT FROM pg_stat_replication WHERE state <> 'startup')";
+    assert!(allow_for(45, trio.wait_on_source(is_gone)).await, "it waits for a minute");
 }

@@ -192,6 +192,7 @@ async fn a_standby_that_is_always_a_second_behind_comes_to_be_awaited() {
     let story = async {
         let trio = follow(flags_for(&[&primary, &standby], ""), primary).await;
         wait_for_log(&trio.decoder, "commits wait until").await;
+        trio.decoder.wait_until("names it", |it| it.cause.iter().any(|cause| cause.contains(&standby.address))).await;
         trio
     };
     tokio::select! {

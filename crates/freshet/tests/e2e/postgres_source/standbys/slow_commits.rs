@@ -15,7 +15,7 @@ const SCHEMA: &str = "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_d
     GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot TO reader;
     CREATE TABLE payments (cents int); ALTER TABLE payments REPLICA IDENTITY FULL; INSERT INTO payments VALUES (1);
     ALTER PUBLICATION reports ADD TABLE payments";
-const SCRATCH_FILES: &str = "DO $$ BEGIN FOR n IN 1..1000 LOOP CREATE SEQUENCE s; DROP SEQUENCE s; END LOOP; END $$";
+const SCRATCH_FILES: &str = "DO $$ BEGIN FOR n IN 1..2000 LOOP CREATE SEQUENCE s; DROP SEQUENCE s; END LOOP; END $$";
 
 async fn start() -> (Trio, Postgres) {
     start_with(&[]).await
@@ -57,8 +57,11 @@ async fn stop_replay_amid(standby: &Postgres, delivery: impl Future<Output = ()>
     let process = sql(&watcher, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").await;
     let process = Pid::from_raw(process[0].parse().unwrap()).unwrap();
     let stop = async {
-        // A pause between two looks would miss the moment.
-        while !rows_or_refusal(&watcher, "TABLE ticks").await.is_ok_and(|rows| !rows.is_empty()) {
+        // A pause between two looks would miss the moment. The job's locks must have gone too.
+        while !rows_or_refusal(&watcher, "SELECT 1 FROM ticks, orders, payments")
+            .await
+            .is_ok_and(|rows| !rows.is_empty())
+        {
             assert!(!watcher.is_closed(), "the standby has gone");
         }
         kill_process(process, Signal::STOP).unwrap();
@@ -70,7 +73,7 @@ async fn stop_replay_amid(standby: &Postgres, delivery: impl Future<Output = ()>
 #[tokio::test]
 async fn a_commit_is_not_applied_on_top_of_the_copy_that_has_it() {
     let (trio, standby) = start().await;
-    let job = "ALTER TABLE payments ALTER cents TYPE bigint; INSERT INTO payments VALUES (2)";
+    let job = "ALTER TABLE payments ADD currency text DEFAULT 'EUR'; INSERT INTO payments VALUES (2)";
     let stopped = commit_and_stop_replay(&trio, &standby, job).await;
     allow_for(4, wait_for("a copy", async || (trio.copies_of("payments") > 0).then_some(()))).await;
     drop(stopped);
@@ -85,7 +88,7 @@ async fn nor_is_it_behind_a_standby_that_replays_from_an_archive() {
         "SELECT pg_terminate_backend(active_pid), pg_sleep(0.02) {slot}; SELECT pg_drop_replication_slot(slot_name) {slot}"
     );
     wait_for("streaming to end", async || primary.simple_query(&end_streaming).await.ok()).await;
-    commit(&trio, "ALTER TABLE payments ALTER cents TYPE bigint; INSERT INTO payments VALUES (2)").await;
+    commit(&trio, "ALTER TABLE payments ADD currency text DEFAULT 'EUR'; INSERT INTO payments VALUES (2)").await;
     let files = trio
         .run("SELECT name FROM pg_ls_waldir() WHERE name <= (SELECT pg_walfile_name(pg_switch_wal() - 1)) ORDER BY 1")
         .await;
@@ -113,12 +116,19 @@ async fn a_new_column_does_not_show_before_the_rows_of_its_commit() {
     let (trio, standby) = start().await;
     let job = "ALTER TABLE orders ADD paid bool DEFAULT false; UPDATE orders SET paid = true";
     let (replica, stopped) = (trio.replica.connect().await, commit_and_stop_replay(&trio, &standby, job).await);
-    let half = wait_for("half of the commit", async || {
-        rows_or_refusal(&replica, "SELECT paid FROM orders").await.is_ok_and(|rows| rows == ["f"]).then_some(())
-    });
-    assert!(!allow_for(3, half).await, "the replica has shown half of the commit");
-    drop(stopped);
-    trio.assert_returns("orders").await;
+    let first_answer = async {
+        loop {
+            if let Ok(rows) = rows_or_refusal(&replica, "SELECT paid FROM orders").await {
+                return rows;
+            }
+        }
+    };
+    let resume = async {
+        allow_for(3, std::future::pending()).await;
+        drop(stopped);
+        trio.assert_returns("orders").await;
+    };
+    assert_eq!(tokio::join!(first_answer, resume).0, ["t"], "the replica has shown half of the commit");
 }
 
 #[tokio::test]
