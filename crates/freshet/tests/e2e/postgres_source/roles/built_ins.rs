@@ -78,7 +78,8 @@ async fn a_revoked_built_in_function_runs_only_for_those_who_keep_it() {
         sessions.source.batch_execute("DISCARD PLANS").await.unwrap();
         sessions.assert_same(queries).await;
     }
-    in_snapshot.assert_same("SELECT md5('a')").await;
+    // Within a transaction, the source hears of the change when it next takes a lock.
+    in_snapshot.assert_same("TABLE notes \n SELECT md5('a')").await;
 }
 
 #[tokio::test]
