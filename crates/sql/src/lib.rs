@@ -13,6 +13,7 @@
 
 pub mod access;
 pub mod activity;
+pub mod callees;
 pub mod error;
 pub mod generated;
 pub mod hidden;

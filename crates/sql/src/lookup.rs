@@ -163,6 +163,10 @@ fn find_exactly(
             view.check_available(table).map(|()| permit)?
         }
         Found::View(_, query) => request.check(|| Ok(query.source_oid), context, view)?,
+        // It is a function on the source, whose rows the mirror has.
+        Found::System(_) if name.table == "pg_get_keywords" => {
+            context.locale.revoked.check_call(&name.table, 0).map(|()| Permit::default())?
+        }
         Found::System(table) if table.oid().is_some() => request.check(|| Ok(table.oid()), context, view)?,
         // It stands in for a view of the source's, whose columns have other numbers.
         Found::System(_) if name.table.starts_with("pg_") => {

@@ -21,6 +21,7 @@ pub trait SettingValues: Send + Sync {
 }
 
 /// What a call of `set_config` has asked for. The session makes the change when the statement has ended.
+#[derive(PartialEq)]
 pub struct SettingChange {
     pub name: String,
     pub value: Option<String>,

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use freshet_sql::activity::OpenCursor;
+use freshet_sql::callees::await_definitions;
 use freshet_sql::error::syntax_error;
 use freshet_sql::plan::{Tag, result_type_changed};
 use freshet_sql::scalar::constant;
@@ -16,6 +17,7 @@ use super::name::Name;
 use super::portal::{Delivery, Held, Portal, State, no_portal};
 use super::prepared::Body;
 use super::rows::{Call, Formats, Outcome};
+use crate::client::{Client, attend};
 
 impl Session<'_> {
     pub(super) async fn prepare_named(&mut self, Named { name, statement, wording }: &Named) -> SqlResult<()> {
@@ -84,6 +86,10 @@ impl Session<'_> {
         let name = Name::new(query.name.as_bytes());
         self.check_new_portal(&name)?;
         let wording = Wording { declared: types.iter().copied().map(Some).collect(), ..query.wording.clone() };
+        let Client { requests, replies } = &mut *self.client;
+        let mut wait = Box::pin(await_definitions(&query.wording.text, &self.context));
+        attend(requests, replies, &self.context.interrupt, wait.as_mut()).await?;
+        drop(wait);
         let body = self.prepare(Some(Command::Data(query.statement.clone())), &wording).await?;
         if body.signature().parameters.len() > parameters.len() {
             return Err(freshet_sql::error::no_parameter(format_args!("${}", parameters.len() + 1)));
@@ -110,11 +116,16 @@ impl Session<'_> {
         let (name, command) =
             (Name::new(cursor.as_bytes()), if let Delivery::Nowhere = delivery { "MOVE" } else { "FETCH" });
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
-        let rows = match self.run_for(&mut portal, count, delivery).await? {
+        let outcome = self.run_for(&mut portal, count, delivery).await;
+        // A cursor that has failed gives no more rows, but its driver will still close it.
+        if outcome.is_err() {
+            (portal.state, portal.outset) = (State::Done(None), None);
+        }
+        self.portals.insert(name, portal);
+        let rows = match outcome? {
             Some(Outcome::Data(tag)) => tag.rows(),
             _ => count.unwrap_or(0),
         };
-        self.portals.insert(name, portal);
         Ok(Outcome::Data(Tag::counted(command, rows)))
     }
 

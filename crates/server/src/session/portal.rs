@@ -16,6 +16,7 @@ use async_trait::async_trait;
 use freshet_sql::activity::OpenCursor;
 use freshet_sql::memory::{Claim, Memory, Tally, footprint, out_of_memory};
 use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX, is_change_of_result_type};
+use freshet_sql::setting::SettingChange;
 use freshet_sql::stars::with_star_as_parsed;
 use freshet_sql::statement::{Context, RowSink, Signature};
 use freshet_sql::table_wait::TableWait;
@@ -344,9 +345,24 @@ impl Cursor {
             }
             sent += count as u64;
         }
+        check_changes_are_of_sent_rows(&context.setting_changes.lock(), sent as usize, self.rows.len())?;
         self.count_at_least(self.bytes_if_stopped, &context.memory)?;
         Ok(None)
     }
+}
+
+/// Fails if a query that stops may have called `set_config` for a row that PostgreSQL would not have computed yet,
+/// unless every row has made the same calls.
+fn check_changes_are_of_sent_rows(changes: &[SettingChange], sent: usize, unsent: usize) -> SqlResult<()> {
+    let is_of_every_row = |change: &SettingChange| {
+        let mut namesakes = changes.iter().filter(|other| other.name == change.name);
+        namesakes.clone().count() >= sent + unsent && namesakes.all(|other| other == change)
+    };
+    if unsent == 0 && changes.len() <= sent || changes.iter().all(is_of_every_row) {
+        return Ok(());
+    }
+    Err(SqlError::unsupported("fetching only some rows of a query whose rows call set_config differently")
+        .with_hint("Choose one row, with WHERE or LIMIT."))
 }
 
 struct Discard;

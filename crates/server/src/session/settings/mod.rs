@@ -331,7 +331,9 @@ impl Settings {
     }
 
     pub fn reported(&self) -> impl Iterator<Item = ParameterStatus> {
-        let reported = SETTINGS.iter().filter(|setting| setting.reported);
+        // A pooler keeps each client's search path only if the server reports it, as PostgreSQL does from 18 on.
+        let reports_path = self.source().is_some_and(|source| source.identity.version >= 180_000);
+        let reported = SETTINGS.iter().filter(move |it| it.reported || reports_path && it.name == "search_path");
         reported.map(|setting| ParameterStatus::new(setting.name.to_owned(), self.get(setting.name).to_owned()))
     }
 

@@ -130,7 +130,7 @@ fn similarity(a: Arguments<'_>) -> SqlResult<f32> {
 }
 
 fn is_similar(a: Arguments<'_>) -> SqlResult<Value> {
-    let threshold = super::settings::value_of(THRESHOLD_SETTING, a.context)?.unwrap_or("0.3");
+    let threshold = super::settings::extensions_value_of(THRESHOLD_SETTING, a.context)?.unwrap_or("0.3");
     let Value::Float(threshold) = parse_text(threshold, Type::Float8, &a.context.locale)? else {
         return Err(mistyped());
     };

@@ -27,7 +27,15 @@ const fn function(
 
 /// The session's value of a setting. Fails if it has none here, and may have one on the source.
 pub(super) fn value_of<'a>(name: &str, context: &'a Context) -> SqlResult<Option<&'a str>> {
-    let value = context.setting(name);
+    unless_withheld(name, context.setting(name), context)
+}
+
+/// The same for a setting of an extension. A reset leaves that empty here, and at the server's value on the source.
+pub(super) fn extensions_value_of<'a>(name: &str, context: &'a Context) -> SqlResult<Option<&'a str>> {
+    unless_withheld(name, context.setting(name).filter(|value| !value.is_empty()), context)
+}
+
+fn unless_withheld<'a>(name: &str, value: Option<&'a str>, context: &Context) -> SqlResult<Option<&'a str>> {
     if value.is_some() || !context.settings.as_ref().is_some_and(|settings| settings.is_withheld(name)) {
         return Ok(value);
     }

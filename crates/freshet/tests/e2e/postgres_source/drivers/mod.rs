@@ -4,6 +4,7 @@
 mod kept_definitions;
 mod messages;
 mod pools;
+mod sessions;
 
 use std::process::Command;
 

@@ -116,6 +116,13 @@ def long_setting():
     print(session.execute("SELECT length(current_setting('app.projects'))").fetchone()[0])
 
 
+def reported_path():
+    session = connect()
+    for statement in b"SELECT", b"SET search_path = acme", b"BEGIN; SET LOCAL search_path = bolt", b"COMMIT":
+        session.pgconn.exec_(statement)
+        print(session.info.parameter_status("search_path"))
+
+
 def described():
     session = connect(application_name="PostgreSQL JDBC Driver")
     session.pgconn.prepare(b"devices", b"SELECT active FROM devices")

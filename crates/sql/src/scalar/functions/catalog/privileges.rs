@@ -223,8 +223,19 @@ fn on_relation(q: &Question<'_>, wanted: Privileges, counts: impl Fn(i16) -> boo
         }
     }
     let Some((role, roles, grants)) = &q.grants()? else { return Ok(Some(q.by_access(wanted))) };
+    let is_gone = grants.on_relation(roles, *role, oid).is_none();
+    let oid = if is_gone { present_oid(q, &name)?.unwrap_or(oid) } else { oid };
     let on_a_column = || grants.columns_with(roles, *role, oid, wanted).into_iter().any(&counts);
     Ok(grants.on_relation(roles, *role, oid).map(|whole| whole.has_any(wanted) || on_a_column()))
+}
+
+/// The relation that has a name by now. In an old snapshot too, the source looks names up in its latest catalog.
+fn present_oid(q: &Question<'_>, name: &freshet_types::TableName<'_>) -> SqlResult<Option<u32>> {
+    let (catalog, context) = (q.catalog()?, q.a.context);
+    let schema = catalog.look_up(Index::of("pg_namespace", &["nspname"], "oid"), &name.schema, context)?.flatten();
+    let key = format!("{} {}", schema.unwrap_or_default(), name.table);
+    let oid = catalog.look_up(Index::of("pg_class", &["relnamespace", "relname"], "oid"), &key, context)?;
+    Ok(oid.flatten().and_then(|oid| oid.parse().ok()))
 }
 
 /// `row_security_active`. A login that is no role passes no policy.
