@@ -5,6 +5,7 @@
 //! of the fork, would take itself to have the new commits. Two restores of one history know nothing of each other, so
 //! the clock keeps them apart: it moves the place where they go on faster than any log grows. Where the later one goes
 //! on from an earlier place all the same, the other has [leapt over](freshet_types::History::has_leapt_over) that.
+//! A voter that a follower of another restore has stopped needs no clock: it goes on beyond that follower.
 
 use std::sync::Arc;
 
@@ -28,6 +29,8 @@ const CLOCK_ORIGIN: Timestamp = Timestamp(1_767_225_600_000_000);
 const POSITIONS_PER_MICROSECOND: u64 = 1 << 10;
 /// Over a century. A clock that is further ahead would leave no positions to use.
 const CLOCK_MICROS_MAX: u64 = 1 << 52;
+/// Nor may a follower's word use them up.
+const GIVEN_OUT_MAX: Lsn = Lsn(3 << 61);
 
 /// What the new voter has.
 pub struct Contents {
@@ -46,11 +49,17 @@ pub struct Contents {
 pub async fn from_voter(env: &Env, options: &PrimaryOptions) -> Result<Contents, Fault> {
     let witnessed = Wal::dismiss_witness(env, &options.data)?;
     let position = Directory::make_alone(env, options)?;
+    let given_out = behind::furthest_shown(env, &options.data).unwrap_or(position).min(GIVEN_OUT_MAX);
     behind::forget(env, &options.data)?;
     let wal = Directory::new(env, options).open_wal()?.expect("it has just been made alone");
     let time = last_heartbeat(&wal.log())?;
     drop(wal);
-    Ok(Contents { position, time, is_cut_short: position < witnessed, tables: begin_first_term(env, options).await? })
+    Ok(Contents {
+        position,
+        time,
+        is_cut_short: position < witnessed,
+        tables: begin_first_term(env, options, given_out).await?,
+    })
 }
 
 /// For [`from_store`], where [`from_voter`] has found the store in `options.data` ahead of its WAL. That is so just after a
@@ -85,7 +94,7 @@ pub async fn from_store(
     store.flush()?;
     drop((store, snapshot, old));
     Directory::adopt(env, options, database, position)?;
-    Ok(Contents { position, time: None, is_cut_short: false, tables: begin_first_term(env, options).await? })
+    Ok(Contents { position, time: None, is_cut_short: false, tables: begin_first_term(env, options, position).await? })
 }
 
 /// As small commits, at the first positions of the log.
@@ -112,11 +121,12 @@ async fn copy_rows(from: &Snapshot, table: TableId, to: &Store) -> Result<(), Fa
     }
 }
 
-/// Starts the voter once, and reads every row that it then has.
-async fn begin_first_term(env: &Env, options: &PrimaryOptions) -> Result<Vec<(String, u64)>, Fault> {
+/// Starts the voter once, and reads every row that it then has. Some history is known to reach `given_out`.
+async fn begin_first_term(env: &Env, options: &PrimaryOptions, given_out: Lsn) -> Result<Vec<(String, u64)>, Fault> {
     let primary = Primary::start(env, PrimaryOptions { is_restoring: true, ..options.clone() }).await?;
     let (snapshot, before) = (primary.store().snapshot(), primary.store().applied());
-    primary.skip_positions(leap(before, env.clock.now()));
+    let from = given_out.max(before);
+    primary.skip_positions(from - before + leap(from, env.clock.now()));
     primary.finish_commits().await;
     let has_skipped = primary.store().applied() - before > RESTORE_GAP;
     primary.stop().await;

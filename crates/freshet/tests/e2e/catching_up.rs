@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use std::{fs, io};
 
-use freshet_net::status::Role;
+use freshet_net::status::{NodeStatus, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
@@ -135,6 +135,40 @@ async fn nor_if_both_restores_keep_running() {
     let waited = rows_or_refusal(&replica.connect().await, &format!("WAIT FOR LSN '{position}'")).await;
     let is_refused = async { assert!(waited.is_err(), "the replica lacks that write") };
     expect_failure("bare-lsn-of-another-running-history-passes", Shows::Saying("lacks that write"), is_refused).await;
+}
+
+/// The clock has gone back between the two, so it would put the second restore before the first.
+#[tokio::test]
+async fn a_voter_that_is_restored_again_is_not_stopped_by_a_decoder_of_the_first_restore() {
+    let mut original = Node::primary(&[]).await;
+    sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY)").await;
+    original.kill();
+    let machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1_800_000_060)]);
+    let mut first = restore(&original);
+    first.restart().await;
+    let mut decoder = Node::decoder(&first, &[]).await;
+    sql(&first.connect().await, "INSERT INTO t VALUES (1)").await;
+    decoder.catch_up_with(&first).await;
+    decoder.terminate().await;
+    let says = |status: &NodeStatus, words| status.cause.iter().any(|cause| cause.contains(words));
+
+    decoder.flags = vec!["--source".into(), original.peer_address.clone()];
+    decoder.start();
+    original.start();
+    original.wait_until("stops", |status| says(status, "its disk is behind")).await;
+    original.terminate().await;
+    decoder.terminate().await;
+    machine.set(Setting::StoppedClock, 1_800_000_000);
+    let mut second = restore(&original);
+    second.restart().await;
+    decoder.flags = vec!["--source".into(), second.peer_address.clone()];
+    decoder.start();
+    wait_for("one of the two to stop", async || {
+        assert!(!says(&second.status().await, "its disk is behind"), "the restore has accepted that loss");
+        says(&decoder.status().await, "another history").then_some(())
+    })
+    .await;
+    sql(&second.connect().await, "INSERT INTO t VALUES (2)").await;
 }
 
 /// Whether a replica of the `first` passes the position of a write to the `second`, and lacks it.

@@ -22,6 +22,7 @@ use freshet_env::Env;
 use freshet_log::control;
 use freshet_store::Store;
 use freshet_types::{Comparison, Fault, Lsn, Tip};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -100,16 +101,35 @@ pub fn advice(why: &str) -> String {
     )
 }
 
+/// What the file keeps.
+#[derive(Serialize, Deserialize)]
+struct Finding {
+    why: String,
+    /// If the voter only waits for a log that goes this far.
+    awaited: Option<Lsn>,
+    /// The furthest position that any follower has shown.
+    #[serde(default)]
+    furthest: Option<Lsn>,
+}
+
 /// Fails as the voter did when it was shown to be behind. If it only waited then, returns the position that it waited for.
 pub fn recall(env: &Env, data: &Path) -> Result<Option<Lsn>, Fault> {
-    match control::read::<(String, Option<Lsn>)>(env, &path(data)) {
+    match control::read::<Finding>(env, &path(data)) {
         Err(Fault::Damaged { .. }) => Err(Fault::Diverged("it was shown so before this start".into())),
-        read => read?.map(|(why, awaited)| awaited.ok_or(Fault::Diverged(why))).transpose(),
+        read => read?.map(|it| it.awaited.ok_or(Fault::Diverged(it.why))).transpose(),
     }
 }
 
-pub fn remember(env: &Env, data: &Path, why: &str, awaited: Option<Lsn>) -> Result<(), Fault> {
-    control::write(env, &path(data), &(why, awaited))
+/// The furthest position by which the voter was shown to be behind. A restore must go on beyond it.
+pub fn furthest_shown(env: &Env, data: &Path) -> Option<Lsn> {
+    let finding = control::read::<Finding>(env, &path(data)).ok()??;
+    finding.furthest.max(finding.awaited)
+}
+
+/// Keeps why the voter has stopped, or the position that it awaits, and how far its followers are.
+pub fn remember(env: &Env, data: &Path, why: &str, awaited: Option<Lsn>, followers: &Followers) -> Result<(), Fault> {
+    let furthest = followers.furthest().max(furthest_shown(env, data));
+    control::write(env, &path(data), &Finding { why: why.into(), awaited, furthest })
 }
 
 pub fn forget(env: &Env, data: &Path) -> Result<(), Fault> {

@@ -68,10 +68,10 @@ impl Lifecycle {
     }
 
     async fn stay_stopped(&self, why: &str) -> Result<(), Fault> {
-        let Node { env, options, group, .. } = &*self.node;
+        let Node { env, options, group, followers, .. } = &*self.node;
         error!("{}", behind::advice(why));
         group.stand_aside(behind::advice(why));
-        let remembering = env.room.insist(|| behind::remember(env, &options.data, why, None));
+        let remembering = env.room.insist(|| behind::remember(env, &options.data, why, None, followers));
         tokio::join!(group.tell_others(), remembering).1?;
         std::future::pending().await
     }
@@ -146,7 +146,7 @@ impl Lifecycle {
             let Some(why) = lack(&admission).map(|why| behind::of_the_group(&why)) else { break };
             trouble.alarm(behind::advice(&why));
             if std::mem::replace(&mut awaited, held) != held {
-                behind::remember(env, &options.data, &why, held).or_else(Fault::unless_full_disk)?;
+                behind::remember(env, &options.data, &why, held, followers).or_else(Fault::unless_full_disk)?;
             }
             stopping.run_until_cancelled(sleep(env.jittered(options.election_timeout))).await.ok_or(Fault::Stopping)?;
         }

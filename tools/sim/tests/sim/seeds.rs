@@ -1,8 +1,8 @@
 //! A few hundred whole clusters. `make simulate` runs many more.
 
-use freshet_sim::{Event, FaultKind, Plan, simulate, simulate_many};
+use freshet_sim::{Event, FaultKind, Plan, simulate};
 
-use crate::{run, threads};
+use crate::run;
 
 #[test]
 fn without_faults_every_promise_holds() {
@@ -28,16 +28,7 @@ fn one_seed_gives_one_run() {
 
 #[test]
 fn under_faults_every_promise_holds_and_every_situation_arises() {
-    let batch = simulate_many(0..800, threads(), 2, Plan::draw);
-    // Seed 147 is expected to fail, by an open bug: a lone voter that is restored twice stops for a
-    // decoder that followed the first restore. See journal/442-open-bugs-with-no-test.md.
-    let failures = Vec::from_iter(batch.failures.iter().map(|(seed, violation)| format!("seed {seed}: {violation}")));
-    let is_open_bug =
-        |failure: &str| failure.starts_with("seed 147: delivery") && failure.contains("its disk is behind");
-    assert!(
-        matches!(&failures[..], [only] if is_open_bug(only)),
-        "only seed 147 should fail, and it must: {failures:?}"
-    );
+    let batch = run(800, Plan::draw);
     let missed: Vec<_> = Event::ALL.iter().filter(|&&event| batch.coverage.count(event) < 5).collect();
     assert!(missed.is_empty(), "too few runs reached {missed:?}:\n{}", batch.coverage);
 }
