@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Node;
 use crate::connection::hosts;
+use crate::walsender::standby_lag::StandbyLag;
 
 /// How long replicas must have asked in vain before the source is troubled. A donor may be restarting.
 const BASE_BACKUP_PATIENCE: Duration = Duration::from_secs(10);
@@ -136,7 +137,10 @@ impl Node {
                 }
             };
         if asks_primary {
-            let _ = standby.wait_for(|lag| lag.is_none_or(|lag| lag.proved_through >= Some(moment))).await;
+            // A host that has never answered may be no primary, and must not keep every replica from starting.
+            let through =
+                |lag: StandbyLag| if reach == Reach::Primary { lag.proved_through } else { lag.reckoned_through };
+            let _ = standby.wait_for(|lag| lag.is_none_or(|lag| through(lag) >= Some(moment))).await;
             let replayed_by = Instant::now();
             let _ = current_at.wait_for(|&at| at >= Some(replayed_by)).await;
         }

@@ -13,7 +13,7 @@ mod pacing;
 pub(crate) mod prober;
 mod replay_gate;
 pub(crate) mod sender_room;
-mod standby_lag;
+pub(crate) mod standby_lag;
 pub(crate) mod standby_receipts;
 pub(crate) mod xact_status;
 

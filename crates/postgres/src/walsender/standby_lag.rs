@@ -37,6 +37,8 @@ const IDLE_AFTER: Duration = Duration::from_millis(250);
 pub(crate) struct StandbyLag {
     /// It has every commit that its primary had made by this moment.
     pub proved_through: Option<Instant>,
+    /// The same, but by the servers' clocks if the primary has never answered.
+    pub reckoned_through: Option<Instant>,
     /// For people: how far behind it seems to be.
     pub apparent: Duration,
 }
@@ -48,6 +50,7 @@ struct State {
     /// Oldest first, and so in the order of their places.
     ahead: VecDeque<(Lsn, Instant)>,
     proved_through: Option<Instant>,
+    reckoned_through: Option<Instant>,
     /// The latest moment with which it has seemed current.
     seemed_current_at: Option<Instant>,
     has_primary_answered: bool,
@@ -68,9 +71,16 @@ struct Replay {
 
 impl Marks {
     pub fn new() -> Marks {
-        let (ahead, proved_through, seemed_current_at, has_primary_answered) = Default::default();
+        let (ahead, proved_through, reckoned_through, seemed_current_at, has_primary_answered) = Default::default();
         let received = (Lsn::ZERO, Instant::now());
-        Marks(Mutex::new(State { ahead, proved_through, seemed_current_at, has_primary_answered, received }))
+        Marks(Mutex::new(State {
+            ahead,
+            proved_through,
+            reckoned_through,
+            seemed_current_at,
+            has_primary_answered,
+            received,
+        }))
     }
 
     /// `None` if the server is not a standby.
@@ -149,7 +159,7 @@ impl State {
         }
         if !self.has_primary_answered {
             let ago = |seconds: f64| asked.checked_sub(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
-            self.seemed_current_at = self.seemed_current_at.max(replay.commit_age.and_then(ago));
+            self.reckoned_through = self.reckoned_through.max(replay.commit_age.and_then(ago));
             if let Some((end, Some(at))) = replay.heard.map(|(end, age)| (Lsn(end), ago(age))) {
                 self.add(end, at);
             }
@@ -158,12 +168,16 @@ impl State {
             }
         }
         while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| end <= replayed) {
-            self.seemed_current_at = self.seemed_current_at.max(Some(at));
+            self.reckoned_through = self.reckoned_through.max(Some(at));
             self.proved_through = self.proved_through.max(self.has_primary_answered.then_some(at));
         }
         // With nothing to go by, it has been behind since we began to look.
-        let current_at = self.seemed_current_at.unwrap_or(asked);
+        let current_at = self.seemed_current_at.max(self.reckoned_through).unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
-        StandbyLag { proved_through: self.proved_through, apparent: asked.saturating_duration_since(current_at) }
+        StandbyLag {
+            proved_through: self.proved_through,
+            reckoned_through: self.reckoned_through,
+            apparent: asked.saturating_duration_since(current_at),
+        }
     }
 }
