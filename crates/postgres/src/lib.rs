@@ -101,6 +101,8 @@ pub struct Seen {
     has_other_reader: AtomicBool,
     /// The server has hung up in the middle of the schemas, as it does if a slow link leaves them unread for a second.
     has_lost_schemas: AtomicBool,
+    /// A session has begun since this decoder started, so its settings are not mistaken.
+    has_had_session: AtomicBool,
     /// Another decoder had the slot when we wanted it.
     was_turned_away: AtomicBool,
     /// When that last happened, if it was making the first copy of its stream.

@@ -26,6 +26,7 @@ use freshet_types::{Fault, Frame, Located, Lsn, Progress, Record, SourcePosition
 use tokio::time::Instant;
 use tracing::info;
 
+use crate::halted_tables::HaltingTables;
 use crate::held_place::HeldPlace;
 use crate::kept_copies::Shelf;
 use crate::node::Node;
@@ -52,6 +53,8 @@ pub(crate) async fn apply(
     let mut applier = Applier {
         held_place: HeldPlace::in_store(&node.env, node.directory.store(&current)),
         held_at: held_at(&node),
+        halting: HaltingTables::default(),
+        is_disowning: false,
         node,
         stream,
         end: store.applied(),
@@ -114,6 +117,9 @@ struct Applier {
     deferred: Vec<DeferredCommit>,
     held_place: HeldPlace,
     held_at: Option<Lsn>,
+    halting: HaltingTables,
+    /// The whole store has just been kept, and this frame gives up all its tables.
+    is_disowning: bool,
 }
 
 impl Applier {
@@ -132,6 +138,7 @@ impl Applier {
                     self.node.raise_doubt();
                 }
                 self.node.keep_copy_of(&self.store, Shelf::Kept)?;
+                self.is_disowning = true;
             }
             if matches!(located.record, Record::StreamCommit { .. } | Record::StreamAbort { .. }) {
                 self.store.announce(end)?;
@@ -164,7 +171,7 @@ impl Applier {
             }
             self.end = end;
         }
-        self.end = frame.end;
+        (self.end, self.is_disowning) = (frame.end, false);
         self.commit_staged_copies()?;
         let read = |unapplied: u64| Some(unapplied.saturating_sub(frame.payload.len() as u64));
         let _ = self.node.unapplied_bytes.fetch_update(Relaxed, Relaxed, read);
@@ -181,9 +188,24 @@ impl Applier {
             self.publish().await?;
         }
         let forgotten = if mark == Showing::Hold { Ok(()) } else { self.held_place.forget() };
-        Passing::follow(&mut self.node.parts.write().passing, mark, &self.store);
+        self.move_readers(|it| Passing::follow(&mut it.node.parts.write().passing, mark, &it.store));
         self.held_at = held_at(&self.node);
         forgotten
+    }
+
+    /// Takes a `step` that may move readers on, and keeps their last snapshot if they lose a table by it.
+    fn move_readers<T>(&mut self, step: impl FnOnce(&Applier) -> T) -> T {
+        if !self.halting.update(&self.store) {
+            return step(self);
+        }
+        let before = self.node.parts.read().newest_shown();
+        let outcome = step(self);
+        let after = self.node.parts.read().newest_shown();
+        let last_read = before.zip(after).and_then(|(before, after)| self.halting.pass(before, &after));
+        if let Some(last_read) = last_read.filter(|_| !self.is_disowning && has_source_rows(&self.store)) {
+            self.node.hold_last_read(last_read);
+        }
+        outcome
     }
 
     fn note_held_place(&mut self, is_caught_up: bool) -> Result<(), Fault> {
@@ -262,7 +284,7 @@ impl Applier {
                 self.store.announce(self.end)?;
             }
             self.write_batch().await?;
-            self.store.publish(self.end, self.end)?;
+            self.move_readers(|it| it.store.publish(it.end, it.end))?;
             *self.node.moved_at.lock() = Instant::now();
         }
         if let Some(time) = self.source_commit.take() {

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! kept/<seconds since 1970>-<position>/       a data directory of its own, with a store and no stream
-//! outdated/<seconds since 1970>-<position>/   the same, of a store that is merely being replaced
+//! outdated/<seconds since 1970>-<position>/   the same, of a store or of tables that are merely being replaced
 //! ```
 //!
 //! A copy is made of hard links, so it takes room only as the replica moves on from those files.
@@ -49,10 +49,13 @@ pub(crate) enum Shelf {
 }
 
 /// The commits that a copy shows. Its store may have later ones.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Contents {
     through: Lsn,
     history: History,
+    /// The tables for whose sake an outdated copy is held, unless it stands for a whole store.
+    #[serde(default)]
+    halted_tables: Vec<String>,
 }
 
 impl Contents {
@@ -69,8 +72,8 @@ pub(crate) struct KeptCopies {
     env: Env,
     data: PathBuf,
     inherited_files: &'static [&'static str],
-    /// The whole copies in `outdated`, and where each ends. Held while any copy is made, moved or removed.
-    outdated: Mutex<Vec<(PathBuf, Option<Tip>)>>,
+    /// The whole copies in `outdated`, and what each has. Held while any copy is made, moved or removed.
+    outdated: Mutex<Vec<(PathBuf, Option<Contents>)>>,
     /// The whole copies in `kept`, oldest first.
     listed: watch::Sender<Vec<PathBuf>>,
 }
@@ -115,18 +118,30 @@ impl KeptCopies {
 
     /// Where the last outdated copy ends, if there is one.
     pub fn outdated_tip(&self) -> Option<Tip> {
-        self.outdated.lock().last()?.1
+        self.outdated.lock().last()?.1.as_ref().map(Contents::tip)
+    }
+
+    /// How many copies lie in `outdated`.
+    pub fn outdated_count(&self) -> usize {
+        self.outdated.lock().len()
     }
 
     /// Keeps what `view` shows of the store, unless a kept copy has come further in the same log. That is so
     /// when the replica comes to a loss again after a crash, or is fed an old stream. Blocks.
-    pub fn keep(&self, store: &Store, view: &Snapshot, database: DatabaseId, shelf: Shelf) -> Result<(), Fault> {
+    pub fn keep(
+        &self,
+        store: &Store,
+        view: &Snapshot,
+        database: DatabaseId,
+        shelf: Shelf,
+        halted_tables: Vec<String>,
+    ) -> Result<(), Fault> {
         let mut outdated = self.outdated.lock();
         self.look(&mut outdated);
-        let contents = Contents { through: view.lsn(), history: store.history().through(view.lsn()) };
+        let contents = Contents { through: view.lsn(), history: store.history().through(view.lsn()), halted_tables };
         let is_kept =
             self.list().iter().filter_map(|dir| contents_of(&self.env, dir)).any(|it| it.include(contents.tip()));
-        if is_kept || outdated.iter().any(|(_, tip)| *tip == Some(contents.tip())) {
+        if is_kept || outdated.iter().flat_map(|(_, it)| it).any(|it| it.tip() == contents.tip()) {
             return Ok(());
         }
         let name = format!("{:010}-{:X}", self.env.clock.now().0 / 1_000_000, view.lsn().0);
@@ -139,11 +154,11 @@ impl KeptCopies {
         Ok(())
     }
 
-    /// Keeps or removes each outdated copy, as `judge` says of its end. Blocks, if there is one.
-    pub fn settle_outdated(&self, judge: impl Fn(Tip) -> Fate) -> Result<(), Fault> {
+    /// Keeps or removes each outdated copy, as `judge` says of its end and its halted tables. Blocks, if there is one.
+    pub fn settle_outdated(&self, judge: impl Fn(Tip, &[String]) -> Fate) -> Result<(), Fault> {
         let (disk, mut outdated) = (&self.env.disk, self.outdated.lock());
-        for (dir, tip) in outdated.clone() {
-            match tip.map_or(Fate::Keep, &judge) {
+        for (dir, contents) in outdated.clone() {
+            match contents.map_or(Fate::Keep, |it| judge(it.tip(), &it.halted_tables)) {
                 Fate::Undecided => continue,
                 // The mark goes first, so that half a copy is never taken for one. The next look removes the rest.
                 Fate::Remove => control::remove(&self.env, &dir.join(MARK))?,
@@ -192,9 +207,9 @@ impl KeptCopies {
         disk.create(&dir.join(MARK)).and_then(|_| disk.sync_dir(dir)).map_err(Fault::disk(dir))
     }
 
-    fn look(&self, outdated: &mut Vec<(PathBuf, Option<Tip>)>) {
-        let with_tip = |dir: PathBuf| (dir.clone(), contents_of(&self.env, &dir).map(|contents| contents.tip()));
-        *outdated = self.whole_copies(Shelf::Outdated).into_iter().map(with_tip).collect();
+    fn look(&self, outdated: &mut Vec<(PathBuf, Option<Contents>)>) {
+        let with_contents = |dir: PathBuf| (dir.clone(), contents_of(&self.env, &dir));
+        *outdated = self.whole_copies(Shelf::Outdated).into_iter().map(with_contents).collect();
         self.listed.send_replace(self.whole_copies(Shelf::Kept));
     }
 
@@ -237,7 +252,7 @@ mod tests {
                 let mut point = RecoveryPoint::at(Lsn::FIRST + end);
                 point.history.push(Term { start: Lsn::FIRST, id });
                 let store = directory.create_store(&directory.next_store(DatabaseId(1)), &point).unwrap();
-                copies.keep(&store, &store.snapshot(), DatabaseId(1), Shelf::Kept).unwrap();
+                copies.keep(&store, &store.snapshot(), DatabaseId(1), Shelf::Kept, Vec::new()).unwrap();
                 copies.list().len()
             };
             assert_eq!([(900, 1), (500, 1), (600, 2), (950, 1)].map(count_after), [1, 1, 2, 3]);

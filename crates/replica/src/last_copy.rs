@@ -6,6 +6,7 @@
 //! | its stream is withdrawn, and no such frame comes | kept |
 //! | it is to be replaced, and nobody vouches for it | kept |
 //! | it is to be replaced, with a vouch | held until one vouch covers both it and a successor that answers |
+//! | readers [lose a table](crate::halted_tables) for over a second | held likewise, and until that table is back |
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,7 @@ use freshet_types::{Fault, KeyRange, SqlResult, Table, TableId, TableState};
 use tokio::time::sleep;
 use tracing::debug;
 
+use crate::halted_tables::{LastRead, are_back};
 use crate::kept_copies::{Fate, Shelf};
 use crate::node::Node;
 use crate::source_history::has_source_rows;
@@ -26,6 +28,10 @@ use crate::source_history::has_source_rows;
 const STILL_AFTER: Duration = Duration::from_secs(3);
 /// A decoder that reaches the source vouches every 6 s at least, and each hop can add one.
 const LIVE_VOUCH_AGE_MAX: Duration = Duration::from_secs(10);
+/// Most copies of a table end sooner, and so cost no checkpoint.
+const LAST_READ_IN_MEMORY_MAX: Duration = Duration::from_secs(1);
+/// So many [`LastRead`]s are held in memory, and as many on disk.
+const LAST_READS_MAX: usize = 32;
 
 impl Node {
     /// Call this before the store gives up rows of PostgreSQL's. If it fails, they must not go.
@@ -33,8 +39,12 @@ impl Node {
     /// While readers are held within a stretch, the store's end has commits that they lack. But it may
     /// refuse a table that they can read, if the source was altering that. Both are then kept.
     pub fn keep_copy_of(&self, store: &Store, shelf: Shelf) -> Result<(), Fault> {
+        self.store_last_reads(store, Duration::ZERO, usize::MAX)?;
         if shelf == Shelf::Kept {
-            self.kept_copies.settle_outdated(|_| Fate::Keep)?;
+            let is_superseded =
+                |halted: &[String]| !halted.is_empty() && has_source_rows(store) && self.shows_again(halted);
+            self.kept_copies
+                .settle_outdated(|_, halted| if is_superseded(halted) { Fate::Remove } else { Fate::Keep })?;
         }
         let Some(database) = (*self.database.lock()).filter(|_| has_source_rows(store)) else { return Ok(()) };
         let (shown, end) = (self.parts.read().newest_shown(), store.snapshot());
@@ -46,7 +56,60 @@ impl Node {
         };
         let shown = shown.filter(|shown| shown.lsn() < end.lsn() && has_more(shown));
         let end = at_end.is_none_or(|tables| !tables.is_empty()).then_some(end);
-        shown.iter().chain(&end).try_for_each(|view| self.kept_copies.keep(store, view, database, shelf))
+        shown.iter().chain(&end).try_for_each(|view| self.kept_copies.keep(store, view, database, shelf, Vec::new()))
+    }
+
+    /// Holds a snapshot until its tables are back, or it has been stored.
+    pub fn hold_last_read(&self, last_read: LastRead) {
+        self.drop_needless_last_reads();
+        let held = &mut self.parts.write().last_reads;
+        if held.len() < LAST_READS_MAX {
+            held.push(last_read);
+        }
+        self.has_last_read.notify_one();
+    }
+
+    fn drop_needless_last_reads(&self) {
+        let held = self.parts.read().last_reads.clone();
+        for needless in held.iter().filter(|it| self.shows_again(&it.tables)) {
+            self.parts.write().last_reads.retain(|it| it.view.lsn() != needless.view.lsn());
+        }
+    }
+
+    fn shows_again(&self, halted_tables: &[String]) -> bool {
+        let shown = self.parts.read().newest_shown();
+        shown.is_some_and(|shown| are_back(&shown, halted_tables))
+    }
+
+    /// Moves the snapshots that have been held for `age_min` to the disk, while that has under `count_max`.
+    fn store_last_reads(&self, store: &Store, age_min: Duration, count_max: usize) -> Result<(), Fault> {
+        self.drop_needless_last_reads();
+        let Some(database) = *self.database.lock() else { return Ok(()) };
+        let held = self.parts.read().last_reads.clone();
+        for LastRead { view, tables, since } in held {
+            if since.elapsed() >= age_min && self.kept_copies.outdated_count() < count_max {
+                self.kept_copies.keep(store, &view, database, Shelf::Outdated, tables)?;
+                self.parts.write().last_reads.retain(|it| it.view.lsn() != view.lsn());
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the last snapshot of each table that stays away. Returns only if that fails.
+    pub async fn keep_halted_tables(&self, store: &Store) -> Result<(), Fault> {
+        loop {
+            while !self.parts.read().last_reads.is_empty() {
+                sleep(LAST_READ_IN_MEMORY_MAX).await;
+                if self.env.room.check().is_err()
+                    && self.vouch.age(&*self.env.clock).is_some_and(|age| age <= LIVE_VOUCH_AGE_MAX)
+                {
+                    self.parts.write().last_reads.clear();
+                }
+                self.store_last_reads(store, LAST_READ_IN_MEMORY_MAX, LAST_READS_MAX)
+                    .or_else(Fault::unless_full_disk)?;
+            }
+            self.has_last_read.notified().await;
+        }
     }
 
     /// Keeps the store whenever it stands still in a withdrawn stream. Returns only if that fails.
@@ -68,16 +131,18 @@ impl Node {
 
     /// Holds an upstream's report against the copies of outdated stores.
     pub fn judge_outdated_copies(&self, report: &ProgressReport) {
-        let judge = |outdated| {
+        let judge = |outdated, halted_tables: &[String]| {
+            let are_tables_back = halted_tables.is_empty() || self.shows_again(halted_tables);
             if self.source_history.tells_of_loss(report, outdated) {
-                return Fate::Keep;
+                // Tables that are back are kept with the whole store, which then settles this copy.
+                return if halted_tables.is_empty() || !are_tables_back { Fate::Keep } else { Fate::Undecided };
             }
             let Some(vouch) = &report.vouch else { return Fate::Undecided };
             let successor = {
                 let parts = self.parts.read();
                 parts.store.as_ref().filter(|_| parts.is_ready).map(Store::tip)
             };
-            let is_succeeded = successor.is_some_and(|tip| vouch.covers(tip));
+            let is_succeeded = are_tables_back && successor.is_some_and(|tip| vouch.covers(tip));
             let is_room_needed = self.has_met_full_disk.load(Relaxed) || self.env.room.check().is_err();
             match vouch.covers(outdated) {
                 true if is_succeeded || is_room_needed && vouch.age <= LIVE_VOUCH_AGE_MAX => Fate::Remove,

@@ -17,6 +17,7 @@ mod backlog_limit;
 mod collations;
 mod confirmations;
 mod directory;
+mod halted_tables;
 mod held_place;
 mod kept_copies;
 mod last_copy;
@@ -158,7 +159,11 @@ pub struct Replica {
 impl Replica {
     pub fn start(env: &Env, options: ReplicaOptions, peers: Box<dyn Listener>) -> Result<Replica, Fault> {
         let refusal = match (options.is_salvage, kept_copies::is_kept_copy(env, &options.data)) {
-            (true, false) => Some("--salvage serves only a kept copy; give --data one that `freshet status` names"),
+            (true, false) if !matches!(directory::DataDirectory::new(env, &options).current_store(), Ok(Some(_))) => {
+                Some(
+                    "--salvage serves only a kept copy, as `freshet status` names them, or a stopped replica's directory",
+                )
+            }
             (false, true) => Some("--data is a kept copy of lost commits; pass --salvage to read it"),
             (false, false) if options.upstreams.is_empty() => {
                 Some("a replica needs a decoder or another replica to follow; pass --upstream")

@@ -11,7 +11,7 @@ use freshet_stream::lanes::Consumer;
 use freshet_stream::{LatestVouch, RETAIN_BYTES_MIN, Stream, Trouble};
 use freshet_types::{DatabaseId, Lsn, Timestamp, Tip, Xid};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -20,6 +20,7 @@ use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
 use crate::confirmations::Confirmations;
 use crate::directory::DataDirectory;
+use crate::halted_tables::LastRead;
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
@@ -49,6 +50,8 @@ pub(crate) struct Node {
     pub outdated: Mutex<Option<Tip>>,
     /// The disk has been full since a store was last found outdated.
     pub has_met_full_disk: AtomicBool,
+    /// [`Parts::last_reads`] has grown.
+    pub has_last_read: Notify,
     pub source_history: SourceHistory,
     /// How often [`Node::raise_doubt`] has been called. It changes only while `parts` is locked for writing.
     pub doubts: watch::Sender<u64>,
@@ -88,6 +91,8 @@ pub(crate) struct Parts {
     pub outdated_view: Option<Snapshot>,
     /// Of the store, or of the stopgap while there is no store.
     pub passing: Option<Passing>,
+    /// Of the store. None is on disk yet.
+    pub last_reads: Vec<LastRead>,
     /// A position of the store's by which the copy of all tables had ended. Its rows may come later.
     pub copied_by: Arc<OnceLock<Lsn>>,
 }
@@ -157,6 +162,7 @@ impl Node {
             options,
             database: Mutex::default(),
             has_met_full_disk: AtomicBool::new(false),
+            has_last_read: Notify::new(),
             source_history: SourceHistory::default(),
             doubts: watch::Sender::default(),
             vouch: LatestVouch::default(),

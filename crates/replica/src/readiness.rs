@@ -71,6 +71,7 @@ pub(crate) async fn track(node: Arc<Node>, stream: Stream, store: Store) -> Resu
         ended = tracking => ended,
         never = stream.detect_forks(&ask) => match never {},
         failed = node.keep_when_withdrawn(&store) => failed,
+        failed = node.keep_halted_tables(&store) => failed,
     }
 }
 

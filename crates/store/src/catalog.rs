@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use freshet_types::memo::Memo;
-use freshet_types::{Fault, RefusedColumn, Table, TableState};
+use freshet_types::{Change, Fault, Lsn, Op, RefusedColumn, Table, TableState};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -38,12 +38,25 @@ pub struct Troubles {
     pub known: Mutex<BTreeMap<Vec<u8>, TroubledTable>>,
     /// The keys that must be read again. `None` stands for all.
     pub unread: Mutex<Option<BTreeSet<Vec<u8>>>>,
+    /// For [`Store::take_halted_tables`](crate::Store::take_halted_tables).
+    pub halted: Mutex<Vec<(String, Lsn)>>,
 }
 
 impl Troubles {
-    /// The engine has a new version under this key of the catalog.
-    pub fn note_written(&self, key: &[u8]) {
+    /// This key of the catalog must be read again.
+    pub fn note_unread(&self, key: &[u8]) {
         self.unread.lock().iter_mut().for_each(|keys| _ = keys.insert(key.to_vec()));
+    }
+
+    /// The engine has a new version of a row of the catalog.
+    pub fn note_written(&self, position: Lsn, change: &Change) {
+        self.note_unread(change.key);
+        if matches!(change.op, Op::Insert | Op::Update)
+            && let Ok(table) = Table::from_catalog_row(change.row)
+            && table.state != TableState::Streaming
+        {
+            self.halted.lock().push((table.name, position));
+        }
     }
 }
 

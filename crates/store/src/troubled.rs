@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use freshet_types::database::View;
-use freshet_types::{SqlResult, Table, TableState};
+use freshet_types::{Lsn, SqlResult, Table, TableState};
 
 use crate::Store;
 use crate::catalog::TroubledTable;
@@ -23,7 +23,7 @@ impl Store {
             for key in written.map_or_else(|| catalog_keys(shared), Ok)? {
                 let (table, is_lasting) = self.read_trouble(&key)?;
                 if !is_lasting {
-                    watch.note_written(&key);
+                    watch.note_unread(&key);
                 }
                 match table {
                     Some(table) => known.insert(key, table),
@@ -35,6 +35,12 @@ impl Store {
         // After a failure, the next call starts over.
         read().inspect_err(|_| *watch.unread.lock() = None)?;
         Ok(known.values().cloned().collect())
+    }
+
+    /// The names of the tables for which a definition that does not stream has been written since the last
+    /// call, each with that change's position. It need not have been published yet.
+    pub fn take_halted_tables(&self) -> Vec<(String, Lsn)> {
+        std::mem::take(&mut self.0.shared.visibility.troubles.halted.lock())
     }
 
     /// Also says whether the answer lasts until the key is written again.

@@ -73,8 +73,8 @@ impl<'a> VersionWriter<'a> {
         let mut batches = [self.batch, self.moves].into_iter().filter(|batch| !batch.is_empty());
         batches.try_for_each(|batch| self.shared.engine.write(batch))?;
         self.shared.indexes.note_written(&self.versions);
-        for (.., change) in self.versions.iter().filter(|(.., change)| change.table == TableId::CATALOG) {
-            self.shared.visibility.troubles.note_written(change.key);
+        for (position, _, change) in self.versions.iter().filter(|(.., change)| change.table == TableId::CATALOG) {
+            self.shared.visibility.troubles.note_written(*position, change);
         }
         Ok(())
     }

@@ -68,7 +68,8 @@ pub struct Args {
     #[arg(long, value_name = "DEFINITION")]
     add_index: Vec<AddedIndex>,
 
-    /// Follow nobody, and answer from a kept copy of commits that PostgreSQL may have lost, which --data names
+    /// Follow nobody, and answer from a kept copy of commits that PostgreSQL may have lost, or from a stopped
+    /// replica's directory, which --data names
     #[arg(long)]
     salvage: bool,
 

@@ -4,6 +4,7 @@
 //! Invariant: this takes no more than a login. Evidence of a loss is heeded at once, from any host. A mere lack of proof
 //! is heeded only from the host that we would follow, and unless no session can come, only once it has lasted.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_translate::lineage::{Lineage, Loss};
@@ -63,6 +64,8 @@ pub(super) struct Judge {
     /// The start of a server that has all of the stream up to this tip.
     proved: Mutex<Option<(String, Tip)>>,
     doubt: Mutex<Option<(Doubt, Instant)>>,
+    /// Since when each look at the chosen host has met a stranger, or a server that has been replaced.
+    strange_since: Mutex<Option<Instant>>,
 }
 
 #[derive(PartialEq)]
@@ -78,7 +81,10 @@ impl Judge {
     pub async fn chosen(&self, source: &Source, shown: &Shown, prospect: Prospect, has_partner: bool) -> Option<Loss> {
         let is_due = self.is_due() || prospect == Prospect::WaitsForAPerson;
         let lineage = shown.lineage.as_ref().filter(|_| is_due)?;
-        let (mut sql, server_start, timeline, impression) = self.look(source, shown, lineage).await.ok()??;
+        let strange_since = self.strange_since.lock().take();
+        let Some((mut sql, server_start, timeline, impression)) = self.look(source, shown, lineage).await.ok()? else {
+            return self.note_stranger(source, strange_since);
+        };
         source.seen.note_timeline(Some(timeline));
         let (replayed, is_pressing) = match impression {
             Impression::Continues => {
@@ -122,6 +128,13 @@ impl Judge {
             }
         };
         join_all(source.server.hosts().into_iter().map(look)).await.into_iter().flatten().next()
+    }
+
+    /// A stranger that stays at the only address where we have followed the source has taken its place.
+    fn note_stranger(&self, source: &Source, since: Option<Instant>) -> Option<Loss> {
+        let has_stayed = self.strange_since.lock().insert(since.unwrap_or_else(Instant::now)).elapsed() > PATIENCE;
+        let is_our_address = source.seen.has_had_session.load(Relaxed) && hosts::others(&source.server).is_empty();
+        (has_stayed && is_our_address).then_some(Loss::Unproved)
     }
 
     fn is_due(&self) -> bool {

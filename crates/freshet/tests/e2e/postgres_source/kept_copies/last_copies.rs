@@ -2,11 +2,12 @@
 
 use super::super::copies::FORGETFUL;
 use super::super::lost_in_restores::{LOST, put_back};
+use super::super::promises::wait_for_row;
 use super::super::takeover::wait_until_it_forgets;
-use super::super::{ORDERS, Trio, decoder_at};
+use super::super::{ORDERS, Trio, decoder_at, source_with};
 use super::{kept_by, salvage};
 use crate::harness::link::{Link, State};
-use crate::harness::{sql, wait_for};
+use crate::harness::{Shows, expect_failure, freshet, output_of, sql, wait_for, within};
 
 /// What each kept copy answers, oldest first.
 async fn salvage_all(trio: &Trio, query: &str) -> Vec<String> {
@@ -129,7 +130,7 @@ async fn commits_that_only_the_stream_has_after_a_crash_are_kept() {
     let backup = trio.back_up().await;
     let (stores, flushed) = (trio.replica.data.join("store"), trio.replica.data.with_extension("flushed"));
     trio.replica.terminate().await;
-    crate::harness::output_of(std::process::Command::new("cp").arg("-a").args([&stores, &flushed]));
+    output_of(std::process::Command::new("cp").arg("-a").args([&stores, &flushed]));
     trio.replica.restart().await;
     let orders = "INSERT INTO orders SELECT (i * 50 + g)::int8 * 48271 % 2147483647 FROM generate_series(1, 50) g";
     trio.run(&format!("DO $$ BEGIN FOR i IN 1..16000 LOOP {orders}; COMMIT; END LOOP; END $$")).await;
@@ -142,4 +143,79 @@ async fn commits_that_only_the_stream_has_after_a_crash_are_kept() {
     trio.decoder.restart().await;
     trio.replica.restart().await;
     assert_eq!(salvage_all(&trio, "SELECT count(*) FROM orders").await, ["800000"]);
+}
+
+/// An open writer keeps the table's copy from beginning.
+#[tokio::test]
+async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
+    for (is_source_lost, is_replica_killed) in [(true, false), (true, true), (false, true)] {
+        let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY)")).await;
+        let backup = trio.back_up().await;
+        trio.run(LOST).await;
+        trio.assert_returns("orders").await;
+        let writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+        output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+        let reader = trio.catch_up(&trio.replica).await;
+        wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
+        let outdated = trio.replica.data.join("outdated");
+        let copies = || std::fs::read_dir(&outdated).into_iter().flatten().flatten();
+        if is_replica_killed {
+            wait_for("a whole copy", async || copies().find(|it| it.path().join("kept-copy").exists())).await;
+            trio.replica.restart().await;
+        }
+        if is_source_lost {
+            trio.restore(&backup).await;
+            trio.decoder.restart().await;
+            trio.assert_returns("orders").await;
+            assert_eq!(salvage(kept_by(&trio.replica).await.remove(0), "SELECT note FROM orders").await, ["lost"]);
+        } else {
+            sql(&writer, "COMMIT").await;
+            wait_for("the copy to go", async || copies().next().is_none().then_some(())).await;
+            assert!(kept_by(&trio.replica).await.is_empty());
+        }
+    }
+}
+
+/// As after a restore from a dump.
+#[tokio::test]
+async fn a_store_is_kept_once_another_server_has_taken_the_sources_address() {
+    let mut trio = Trio::start(&format!("{ORDERS} {LOST}")).await;
+    let mut restored = source_with(ORDERS).await;
+    restored.crash();
+    trio.catch_up(&trio.replica).await;
+    put_back(&mut trio, &restored.data).await;
+    trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty() && !status.ready).await;
+    assert_eq!(salvage_all(&trio, "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn a_stopped_replica_can_be_read_with_no_source_and_then_goes_on() {
+    let mut trio = Trio::start(ORDERS).await;
+    trio.run(LOST).await;
+    trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    trio.replica.terminate().await;
+    assert_eq!(salvage(trio.replica.data.clone(), "SELECT note FROM orders").await, ["lost"]);
+
+    trio.decoder.restart().await;
+    trio.replica.restart().await;
+    trio.assert_same("orders").await;
+    assert_eq!(trio.replica.status().await.totals.base_backups, 0);
+}
+
+/// The decoder rests for a second between two readings of sequences. The story is told again if one slips in.
+#[tokio::test]
+async fn a_sequence_can_be_dumped_once_the_source_is_lost() {
+    let mut trio = Trio::start("CREATE TABLE orders (id serial PRIMARY KEY)").await;
+    let reader = trio.catch_up(&trio.replica).await;
+    expect_failure("pg-dump-fails-once-the-source-is-lost", Shows::Saying("the sequence's value"), async {
+        for _ in 0..30 {
+            trio.run("INSERT INTO orders DEFAULT VALUES").await;
+            trio.catch_up(&trio.replica).await;
+            trio.decoder.kill();
+            within(3, "the sequence's value", sql(&reader, "SELECT last_value FROM orders_id_seq")).await;
+            trio.decoder.restart().await;
+        }
+    })
+    .await;
 }
