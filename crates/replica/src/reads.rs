@@ -52,7 +52,7 @@ impl Reads {
     }
 
     /// Asks from which position the log is of the source's present history.
-    async fn ask_history(&self) -> Option<Tip> {
+    pub async fn ask_history(&self) -> Option<Tip> {
         let database = (*self.0.database.lock())?;
         let tip = self.when_ready(Store::tip).ok()?;
         ask_position(&self.0, database, tip, HOPS_MAX, Reach::History, WhileBehind::GiveUp).await.ok()
@@ -162,8 +162,11 @@ impl Database for Reads {
 
     async fn confirm_history(&self, silence_max: Duration) -> SqlResult<()> {
         while !silence_max.is_zero() {
+            if self.0.options.is_salvage {
+                return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "a kept copy has no source to confirm a wait"));
+            }
             self.check_silence(silence_max)?;
-            let Some(position) = self.0.confirmations.next(self.ask_history()).await else {
+            let Some(position) = self.0.confirmations.next().await else {
                 sleep(REPLAY_WAIT_MAX).await;
                 continue;
             };

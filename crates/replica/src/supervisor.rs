@@ -30,6 +30,7 @@ use tracing::{info, warn};
 use crate::kept_copies::Shelf;
 use crate::node::{Node, Parts};
 use crate::passing::Passing;
+use crate::reads::Reads;
 use crate::staging::Staging;
 use crate::{applier, held_place, offline, readiness, stopgap, upstreams};
 
@@ -38,9 +39,11 @@ const TOO_LARGE_PAUSE: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(node: Arc<Node>) -> Result<(), Fault> {
     let share = |upstream| role_names::share(&node.env, &node.options.role_names, upstream, || *node.database.lock());
+    let reads = Reads(node.clone());
     tokio::select! {
         biased;
         never = node.kept_copies.tend() => match never {},
+        never = node.confirmations.serve(|| reads.ask_history()) => match never {},
         _ = join_all(node.options.upstreams.iter().map(String::as_str).map(share)) => unreachable!("there is an upstream"),
         ended = make_attempts(node.clone()) => ended,
     }

@@ -13,10 +13,11 @@ use freshet_env::Moment;
 use freshet_net::peer::{Broken, STALE_AFTER, Vouch};
 use freshet_stream::Stream;
 use freshet_types::{Lsn, Tip};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Node;
 use crate::session::has_all_shown;
+use crate::walsender::standby_lag::StandbyLag;
 
 /// How often a session's probes are turned into a vouch.
 const PROBED_PERIOD: Duration = Duration::from_millis(200);
@@ -48,7 +49,14 @@ impl Node {
     /// put new ones where the stream had passed already.
     pub(super) async fn confirm_history(&self) -> Result<Tip, Broken> {
         let position = self.first_current.lock().ok_or_else(Broken::behind_the_source)?;
-        let is_held = timeout(STALE_AFTER, self.status.slot.confirm_held()).await.is_ok();
+        let (asked, mut standby) = (Instant::now(), self.status.slot.standby_lag.subscribe());
+        let confirming = async {
+            self.status.slot.confirm_held().await;
+            // A standby runs on when its primary is restored.
+            let is_followed = |lag: StandbyLag| !lag.has_primary_answered || lag.followed_at >= Some(asked);
+            let _ = standby.wait_for(|lag| lag.is_none_or(is_followed)).await;
+        };
+        let is_held = timeout(STALE_AFTER, confirming).await.is_ok();
         let is_same_session = *self.first_current.lock() == Some(position);
         if is_held && is_same_session { Ok(position) } else { Err(Broken::behind_the_source()) }
     }

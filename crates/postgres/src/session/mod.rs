@@ -203,7 +203,8 @@ fn check_is_same(database: DatabaseId, followed: DatabaseId) -> Result<()> {
     }
     Err(Interruption::Setup(
         "it is not the database, or not the slot, that this decoder has followed; \
-         correct the settings, or empty the directories of the decoder and every replica"
+         correct the settings, or empty the directories of the decoder and every replica, \
+         after reading any commits that the source has lost with `freshet replica --salvage`"
             .into(),
     ))
 }

@@ -39,6 +39,9 @@ pub(crate) struct StandbyLag {
     pub proved_through: Option<Instant>,
     /// The same, but by the servers' clocks if the primary has never answered.
     pub reckoned_through: Option<Instant>,
+    pub has_primary_answered: bool,
+    /// The primary was still in the standby's history at some moment after this.
+    pub followed_at: Option<Instant>,
     /// For people: how far behind it seems to be.
     pub apparent: Duration,
 }
@@ -54,6 +57,9 @@ struct State {
     /// The latest moment with which it has seemed current.
     seemed_current_at: Option<Instant>,
     has_primary_answered: bool,
+    /// When the primary was first and last asked over one connection, and so in one run of that server.
+    primary_asked: Option<(Instant, Instant)>,
+    replayed: Lsn,
     /// How far it has received, and since when.
     received: (Lsn, Instant),
 }
@@ -72,8 +78,10 @@ struct Replay {
 impl Marks {
     pub fn new() -> Marks {
         let (ahead, proved_through, reckoned_through, seemed_current_at, has_primary_answered) = Default::default();
-        let received = (Lsn::ZERO, Instant::now());
+        let (primary_asked, replayed, received) = (None, Lsn::ZERO, (Lsn::ZERO, Instant::now()));
         Marks(Mutex::new(State {
+            primary_asked,
+            replayed,
             ahead,
             proved_through,
             reckoned_through,
@@ -109,16 +117,18 @@ impl Marks {
         std::future::pending().await
     }
 
-    /// Returns if that is on another timeline than the one we follow, where its places would mean nothing.
+    /// Returns if that is on another timeline than the one we follow, or has been put back to before the
+    /// standby. Its places would then mean nothing.
     async fn ask_one_primary(&self, source: &Source) -> Result<()> {
         let mut primary = hosts::connect_to_primary(&source.server).await?;
         let query = format!("SELECT json_build_array({}, {}, {})", wal::INSERTED, wal::FLUSHED, wal::PRIMARYS_TIMELINE);
         let (segment_bytes, mut last_end) = (wal::segment_bytes(&mut primary).await?, Lsn::ZERO);
+        let connected = Instant::now();
         loop {
-            let asked = Instant::now();
+            let (asked, replayed) = (Instant::now(), self.0.lock().replayed);
             let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
             self.0.lock().note_answer_of_primary();
-            if timeline != Some(source.seen.note_timeline(None)) {
+            if timeline != Some(source.seen.note_timeline(None)) || inserted.parse::<Lsn>()? < replayed {
                 return Ok(());
             }
             // A standby is sent only what is flushed, and an open transaction's last records may not be for long.
@@ -127,6 +137,7 @@ impl Marks {
             }
             last_end = wal::end_of_last_record(inserted.parse()?, segment_bytes);
             self.0.lock().add(last_end, asked);
+            self.0.lock().primary_asked = Some((connected, asked));
             sleep(PERIOD).await;
         }
     }
@@ -154,6 +165,7 @@ impl State {
 
     fn take(&mut self, replay: &Replay, asked: Instant) -> StandbyLag {
         let (replayed, received) = (Lsn(replay.replayed), Lsn(replay.received));
+        self.replayed = replayed;
         if self.received.0 != received {
             self.received = (received, asked);
         }
@@ -174,7 +186,10 @@ impl State {
         // With nothing to go by, it has been behind since we began to look.
         let current_at = self.seemed_current_at.max(self.reckoned_through).unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
+        let followed = self.primary_asked.filter(|&(first, _)| self.proved_through >= Some(first));
         StandbyLag {
+            has_primary_answered: self.has_primary_answered,
+            followed_at: followed.map(|(_, last)| last),
             proved_through: self.proved_through,
             reckoned_through: self.reckoned_through,
             apparent: asked.saturating_duration_since(current_at),

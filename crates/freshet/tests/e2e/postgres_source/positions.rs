@@ -1,11 +1,16 @@
 //! The positions that clients wait for behind PostgreSQL.
 
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio_postgres::error::SqlState;
 
 use super::lost_in_restores::{LOST, follow_a_standby, keep_writing};
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio};
-use crate::harness::{Node, sql};
+use crate::harness::link::{Link, State};
+use crate::harness::{DEADLINE, Node, sql, within};
 
 /// The next record's place is then past a page's header, where the WAL of an idle source never ends.
 /// On a primary the decoder writes a record to move it on, but on a standby it cannot.
@@ -88,4 +93,28 @@ async fn a_wait_does_not_pass_on_a_lost_history_while_the_decoder_is_down() {
         assert_eq!(sql(reader, &wait).await, ["success"]);
         assert_eq!(sql(reader, "SELECT note FROM orders").await, ["mine"]);
     }
+}
+
+/// Ten waits begin each second, so each question outlasts some of them.
+#[tokio::test]
+async fn waits_pass_again_after_a_stall_in_which_they_have_timed_out() {
+    let mut trio = Trio::start(ORDERS).await;
+    let link = Link::to(&trio.decoder.peer_address).await;
+    trio.replica.flags = vec!["--upstream".into(), link.address.clone()];
+    trio.replica.restart().await;
+    let wait = async || sql(&trio.replica.connect().await, "WAIT FOR LSN '0/1' WITH (TIMEOUT '4s', NO_THROW)").await;
+    let (mut waits, mut ticks) = (FuturesUnordered::new(), tokio::time::interval(Duration::from_millis(100)));
+    link.set(State::Cut);
+    within(DEADLINE.as_secs(), "a wait to pass", async {
+        loop {
+            tokio::select! {
+                _ = ticks.tick(), if waits.len() < 50 => waits.push(wait()),
+                Some(outcome) = waits.next() => match outcome == ["success"] {
+                    true => break,
+                    false => link.set(State::Distant),
+                },
+            }
+        }
+    })
+    .await;
 }

@@ -148,6 +148,8 @@ async fn without_credentials_the_operator_reads_all_under_any_name() {
     trio.replica.terminate().await;
     let mut reader = as_kept_copy(&trio.replica, Node::new(Role::Replica, &["--salvage"]));
     reader.restart().await;
+    let wait = reader.connect().await.simple_query("WAIT FOR LSN '0/1' WITH (TIMEOUT '60s')").await;
+    assert_mentions(&refusal(wait), &["57P03"]);
     for user in ["weak", "locked"] {
         let client = log_in(&reader.sql_address, user, "freshet").await.unwrap();
         assert_eq!(sql(&client, "SELECT note FROM orders").await, ["lost"]);

@@ -221,3 +221,22 @@ async fn relay_a_second_late(listener: TcpListener, upstream: String) {
         });
     }
 }
+
+#[tokio::test]
+async fn neither_a_wait_nor_a_bound_passes_behind_a_standby_whose_primary_was_restored() {
+    let (mut primary, standby) = servers(&[]).await;
+    let backup = primary.data.with_extension("backup");
+    primary.stop().await;
+    crate::harness::output_of(std::process::Command::new("cp").arg("-a").args([&primary.data, &backup]));
+    primary.restart().await;
+    let mut trio = follow(flags_for(&[&primary, &standby], ON_A_STANDBY), primary).await;
+    trio.run("SELECT pg_switch_wal(); INSERT INTO orders VALUES (1)").await;
+    let reader = trio.catch_up(&trio.replica).await;
+    assert_eq!(sql(&reader, "WAIT FOR LSN '0/1'").await, ["success"]);
+
+    super::super::lost_in_restores::put_back(&mut trio, &backup).await;
+    let written = &trio.run("INSERT INTO orders VALUES (2); COMMIT; SELECT pg_current_wal_insert_lsn()").await[0];
+    let wait = format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '3s')");
+    assert!(reader.simple_query(&wait).await.is_err(), "the replica lacks that write");
+    assert_eq!(fresh_count(&trio.replica).await, None);
+}
