@@ -20,7 +20,8 @@ and `Follower` then read that WAL, with [sizes](../crates/translate/src/budget.r
 Each story is searched three times: with the catalog polled, with it followed, and with it followed while the source position
 is held back. A session is ended after every frame by each of seven outages. These keep or put back the slot, restart the server
 or not, and let the source go on by no step, a few, or all. The next session is ended after every one of its own frames too. For
-those pairs the outages take turns, since all 49 combinations would take about thirty times as long; `REPLAY_ALL=1` tries them.
+those pairs the outages take turns, since all 49 combinations would take about thirty times as long. `REPLAY_ALL=1` tries them,
+and has not been run to its end.
 
 After every frame, each table that a model of a replica would answer for must have the source's rows at that position. In the
 end all must answer, and the ledger must never have raised its alarm.
@@ -46,12 +47,12 @@ name no frame and no fault.
 | `job-is-lost-when-another-resumes` | Found: three rows were lost |
 | `prepared-savepoint-older-than-the-slot-is-lost` | Found: an update was lost |
 | `job-resumed-twice-repeats-its-rows` | Found, with the position held back: an update came without the row that it is based on |
-| `reloaded-table-is-empty-after-a-restart` | Missed |
+| `reloaded-table-is-empty-after-a-restart` | Missed at first; now found: the table was empty |
 
 The last needs a frame to fill amid the rows that a commit still has buffered, and so a row that is much larger than its WAL.
-The story of reloads has since gained a compressed value.
+It was found once the story of reloads had gained a compressed value.
 
-In the present code it has found nothing, also with 120 generated stories.
+In the present code it has found nothing, also with 120 generated stories. The usual stories pass on PostgreSQL 15 and 18.
 
 ## What it cannot see
 

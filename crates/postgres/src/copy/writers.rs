@@ -75,6 +75,20 @@ impl Writers {
     }
 
     fn first_remaining<'a>(&self, now: &'a Writers) -> Option<&'a (String, Option<u32>)> {
-        now.holders.iter().find(|(id, _)| self.holders.iter().any(|(awaited, _)| awaited == id))
+        // On 14.0, `MarkAsPreparingGuts` gives a transaction a new id of this form, so it may be any of ours.
+        let is_renamed = |id: &str| id.starts_with("-1/");
+        now.holders.iter().find(|(id, _)| self.holders.iter().any(|(awaited, _)| awaited == id || is_renamed(id)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_writer_is_still_awaited_if_preparing_has_changed_its_id() {
+        let held_by = |id: &str| Writers { holders: vec![(id.into(), None)], on_standby: None, oldest: 0, bytes: 0 };
+        let have_ended = ["3/7", "-1/740", "4/2"].map(|later| held_by("3/7").have_ended(&held_by(later)));
+        assert_eq!(have_ended, [false, false, true]);
     }
 }
