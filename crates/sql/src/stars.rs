@@ -16,15 +16,22 @@ use crate::syntax::{Wording, printed};
 pub async fn with_star_as_parsed(plan: &Plan, txn: &mut dyn Transaction, context: &Context) -> Option<Arc<Plan>> {
     let signature = plan.signature();
     let mut statement = Statement::clone(&plan.statement());
-    spell_out(&mut statement, signature.columns.as_deref()?)?;
     let declared = signature.parameters.iter().copied().map(Some).collect();
-    let wording = Wording { text: printed(&statement), declared };
+    let starred = Wording { text: printed(&statement), declared };
+    let (present, _) = Plan::prepare(&starred, plan.statement(), txn, context).await.ok()?;
+    let told = signature.columns.as_deref()?;
+    let star_end = spell_out(&mut statement, told)?;
+    // Unless the star has only grown at its end, a name may have passed to another column.
+    if !present.signature().columns.as_ref()?.starts_with(&told[..star_end]) {
+        return None;
+    }
+    let wording = Wording { text: printed(&statement), ..starred };
     let (spelled, _) = Plan::prepare(&wording, statement.into(), txn, context).await.ok()?;
     (spelled.signature() == signature && plan.check_labels(&spelled).is_ok()).then_some(spelled)
 }
 
-/// `None` unless the outermost select list has exactly one star. The columns of several could not be told apart.
-fn spell_out(statement: &mut Statement, told: &[OutputColumn]) -> Option<()> {
+/// Returns where the star's columns end. `None` unless the outermost select list has exactly one star.
+fn spell_out(statement: &mut Statement, told: &[OutputColumn]) -> Option<usize> {
     let Statement::Query(query) = statement else { return None };
     let SetExpr::Select(select) = &mut *query.body else { return None };
     let items = &mut select.projection;
@@ -44,6 +51,7 @@ fn spell_out(statement: &mut Statement, told: &[OutputColumn]) -> Option<()> {
             table => Expr::CompoundIdentifier([table, &[name]].concat()),
         })
     });
+    let end = at + columns.len();
     items.splice(at..=at, columns);
-    Some(())
+    Some(end)
 }

@@ -245,8 +245,14 @@ impl Binder<'_> {
 
     /// When a revoked built-in function fails in the clause that is being bound.
     fn denial(&self) -> scalar::Denial {
+        const FIRST_NORMAL_OID: u32 = 16384;
+        // The planner may drop a denial that is put off, as a constant sort key. In a user's view that could open rows.
+        let is_built_in = |view: &freshet_types::ViewQuery| {
+            view.reader.is_none() && view.source_oid.is_some_and(|oid| oid < FIRST_NORMAL_OID)
+        };
+        let is_of_catalog = !self.views.is_empty() && self.views.iter().all(|view| is_built_in(view));
         match self.scopes.last().map(|scope| scope.clause) {
-            Some(Clause::Output) if !self.views.is_empty() => scalar::Denial::IfComputed(None),
+            Some(Clause::Output) if is_of_catalog => scalar::Denial::IfComputed(None),
             Some(Clause::GENERATED) if freshet_sql::generated::are_stored(&self.context.locale) => {
                 scalar::Denial::Never
             }

@@ -196,7 +196,11 @@ impl<'a> Session<'a> {
             Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
             Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
             Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
-            Request::Message(Frontend::Parse(parse)) => self.parse(parse).await,
+            Request::Message(Frontend::Parse(parse)) => {
+                // asyncpg's user may have chosen JDBC's settings.
+                self.is_jdbc = self.is_jdbc && !parse.name.as_ref().is_some_and(|name| name.starts_with("__asyncpg"));
+                self.parse(parse).await
+            }
             Request::Message(Frontend::Describe(describe)) => self.describe(describe),
             Request::Message(Frontend::Close(close)) => self.close(close),
             // Replies leave whenever input runs dry, so Flush needs nothing. The rest are the

@@ -60,6 +60,7 @@ pub fn in_select_list(query: &SimpleQuery<'_>, binder: &mut Binder<'_>) -> SqlRe
                 source = Source::Series(bounds, column);
             }
             Some((function, [Unnamed(FunctionArgExpr::Expr(seconds))], alias)) if is_named(function, "pg_sleep") => {
+                binder.locale.revoked.check_call("pg_sleep", 1)?;
                 let value = Typed::new(Expr::Constant(Value::Text(String::new())), Type::Text);
                 items.push(Item { name: alias.as_deref().unwrap_or("pg_sleep").to_owned(), value });
                 source = Source::Sleep(binder.argument(seconds, Type::Float8, "pg_sleep")?);
@@ -99,6 +100,7 @@ pub fn plain_call(item: &SelectItem) -> Option<Call<'_>> {
 
 fn series(arguments: &[FunctionArg], name: &str, binder: &mut Binder<'_>) -> SqlResult<(Box<[Expr; 3]>, Column)> {
     let refused = || SqlError::unsupported("generate_series of anything but two or three integers");
+    binder.locale.revoked.check_call(SERIES, arguments.len())?;
     let arguments = binder.arguments(arguments)?;
     let types: Vec<_> = arguments.iter().filter_map(|argument| argument.ty).collect();
     if types.is_empty() || types.iter().any(|ty| !matches!(ty, Type::Int2 | Type::Int4 | Type::Int8)) {

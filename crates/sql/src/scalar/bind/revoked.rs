@@ -1,7 +1,7 @@
 //! Holds each call, operator and cast to the [built-in functions that the role has lost](Revoked).
 //!
 //! PostgreSQL checks `EXECUTE` in `ExecInitFunc`, for all that is left after planning. A view's column
-//! that nobody reads is gone by then, so there a denial is put off until the column is computed.
+//! that nobody reads is gone by then. So in the catalog's views a denial waits until the column is computed.
 
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::locale::Revoked;

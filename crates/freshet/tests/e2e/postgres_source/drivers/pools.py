@@ -123,6 +123,11 @@ def reported_path():
         print(session.info.parameter_status("search_path"))
 
 
+async def with_jdbcs_settings():
+    session = await asyncpg.connect(sys.argv[2], server_settings={"TimeZone": "UTC", "client_encoding": "UTF8", "DateStyle": "ISO"})
+    print(len(await session.fetch("SELECT int4range(1, 2)")))
+
+
 def described():
     session = connect(application_name="PostgreSQL JDBC Driver")
     session.pgconn.prepare(b"devices", b"SELECT active FROM devices")

@@ -81,6 +81,11 @@ async fn a_time_may_come_with_an_offset() {
 }
 
 #[tokio::test]
+async fn asyncpg_is_not_taken_for_jdbc() {
+    assert_both_print("with_jdbcs_settings", "1").await;
+}
+
+#[tokio::test]
 async fn a_tenants_setting_may_be_long() {
     assert_both_print("long_setting", "100000").await;
 }
@@ -143,6 +148,12 @@ async fn a_statement_that_is_parsed_and_run_in_one_transaction_outlasts_a_migrat
     assert_eq!(replica.query_one(&statement, &[]).await.unwrap().len(), 3);
     assert_eq!(replica.query_one(&report, &[&1]).await.unwrap().get::<_, i32>(4), 9);
     sql(&replica, "COMMIT").await;
+    assert_eq!(replica.query(&statement, &[]).await.unwrap_err().code().unwrap().code(), "0A000");
+
+    sql(&replica, "BEGIN").await;
+    let statement = replica.prepare("SELECT * FROM entries").await.unwrap();
+    trio.run("ALTER TABLE entries RENAME note TO old_note; ALTER TABLE entries ADD COLUMN note text").await;
+    trio.assert_returns("entries").await;
     assert_eq!(replica.query(&statement, &[]).await.unwrap_err().code().unwrap().code(), "0A000");
 }
 

@@ -1,6 +1,6 @@
 //! A built-in function that the source has revoked runs in no spelling, and closes nothing else.
 
-use crate::harness::assert_mentions;
+use crate::harness::{Shows, assert_mentions, expect_failure};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 
@@ -11,6 +11,10 @@ const SCHEMA: &str = "
     CREATE TABLE guarded (id int PRIMARY KEY); INSERT INTO guarded VALUES (1);
     ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY hashing ON guarded USING (md5(id::text) > '');
     CREATE VIEW hashed AS SELECT id, md5(body) FROM notes;
+    CREATE VIEW first_by_hash AS SELECT id FROM notes ORDER BY md5(body) LIMIT 1;
+    CREATE VIEW spread AS SELECT jsonb_array_elements('[1]') FROM notes;
+    CREATE TABLE drawn (id int PRIMARY KEY); INSERT INTO drawn VALUES (1); ALTER TABLE drawn ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY by_lot ON drawn USING (id = (SELECT id FROM notes ORDER BY md5(body) LIMIT 1));
     CREATE FUNCTION inlined(text) RETURNS text LANGUAGE sql AS 'SELECT md5($1)';
     CREATE FUNCTION defined(text) RETURNS text LANGUAGE sql SECURITY DEFINER AS 'SELECT inlined($1)';
     CREATE FUNCTION by_default(x text DEFAULT md5('a')) RETURNS text LANGUAGE sql AS 'SELECT x';
@@ -39,7 +43,12 @@ async fn a_revoked_built_in_function_runs_only_for_those_who_keep_it() {
         TABLE hashed
         SELECT * FROM hashed WHERE id = 1
         SELECT id FROM hashed WHERE md5 > ''
-        SELECT id FROM hashed
+        TABLE first_by_hash
+        TABLE drawn
+        SELECT count(*) FROM spread
+        SELECT pg_sleep(0)
+        SELECT generate_series(1, 2)
+        SELECT * FROM generate_series(1, 2)
         TABLE guarded
         TABLE notes
         SELECT digest FROM notes WHERE id = 1
@@ -72,7 +81,8 @@ async fn a_revoked_built_in_function_runs_only_for_those_who_keep_it() {
     in_snapshot.assert_same("BEGIN ISOLATION LEVEL REPEATABLE READ \n SELECT md5('a')").await;
     let functions = "md5(text), md5(bytea), set_config, version, pg_get_expr(pg_node_tree, oid), pg_stat_get_activity,
                      pg_show_all_settings, bool_and, row_number, jsonb_array_elements";
-    revoke(&trio, functions).await;
+    let series = trio.run("SELECT oid::regprocedure FROM pg_proc WHERE proname = 'generate_series'").await.join(", ");
+    revoke(&trio, &format!("{functions}, pg_sleep, {series}")).await;
     // The source has folded the call in its kept plan, and does not watch built-in functions.
     for sessions in &all {
         sessions.source.batch_execute("DISCARD PLANS").await.unwrap();
@@ -97,4 +107,14 @@ async fn a_revoked_built_in_function_does_not_run_behind_its_operator() {
         }
     }
     sessions.assert_same("SELECT id - 1, body = 'a', id::int8, upper(body), ARRAY[1] || ARRAY[2] FROM notes").await;
+}
+
+#[tokio::test]
+async fn a_views_other_columns_can_be_read_beside_a_revoked_built_in() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("notes").await;
+    revoke(&trio, "md5(text), md5(bytea)").await;
+    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("denied for function md5"));
+    let promise = sessions.assert_same("SELECT id FROM hashed");
+    expect_failure("unread-column-with-a-revoked-built-in-closes-its-view", shows, promise).await;
 }

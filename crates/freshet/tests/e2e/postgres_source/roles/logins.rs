@@ -84,7 +84,13 @@ async fn nobody_logs_in_while_commits_arrive_and_the_roles_cannot_be_read() {
         is_late.then_some(())
     })
     .await;
-    log_in(&trio.replica.sql_address, "leaver", "postgres").await.expect_err("a role that is locked out");
+    // The decoder would soon give its connection up, and read the roles on another. On a slow machine it may have.
+    trio.decoder.pause();
+    let said = log_in(&trio.replica.sql_address, "leaver", "postgres").await.expect_err("a role that is locked out");
+    if !said.contains("not permitted to log in") {
+        assert_mentions(&said, &["57P03", "roles"]);
+    }
+    trio.decoder.resume();
     drop(paused);
     wait_for("a login", async || log_in(&trio.replica.sql_address, "freshet", "postgres").await.ok()).await;
 }
