@@ -14,6 +14,7 @@
   A [short query](283-from-as-a-tree.md) runs a subquery only for the rows that reach it, so only reports still have the bug.
   A long answer is [held back, or begins again on the second plan](349-holding-an-answer-back.md), before any row is sent.
   If that fails too, [a third plan](420-a-third-plan.md) runs each correlated subquery of an expression once for each outer row.
+  An outer condition with no subquery of its own [reaches the tables before a `LATERAL`](bug-view-runs-its-lateral-for-rows-that-are-filtered-out.md).
 - **What is left:** There is no third plan for `LATERAL`, in a function or a write, past 1,000 runs, or for a subquery that is volatile or shares rows with the query around it. There the second plan
   fails at once in any other join's key, as under a subquery's `LIMIT` or `GROUP BY`, in a key of a sort, a group or a window, the subquery of an `EXISTS` or `IN` in `WHERE`, and a
   value that a further subquery uses. So does the condition of a subquery with a `LIMIT` in a fenced view. A write's query holds no rows back. A query that [acts](bug-second-plan-acts-twice.md) has no second plan.

@@ -56,6 +56,10 @@ pub enum Declared {
     Domain(u32),
     /// An array whose elements may be of a domain, or what has been made from one.
     Unknown,
+    /// A `name` that is held as text. Only expressions have it, and it is stored nowhere.
+    Name,
+    /// The same for a `"char"`.
+    Char,
 }
 
 impl Declared {
@@ -71,7 +75,11 @@ impl Declared {
 
     /// Of an array that is made from values, or a value that is taken from an array.
     pub fn through_array(all: impl IntoIterator<Item = Declared>) -> Declared {
-        if all.into_iter().all(|it| it == Declared::Base) { Declared::Base } else { Declared::Unknown }
+        if all.into_iter().all(|it| matches!(it, Declared::Base | Declared::Name | Declared::Char)) {
+            Declared::Base
+        } else {
+            Declared::Unknown
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use crate::error::mistyped;
 use crate::format::{
     Format, MICROS_PER_DAY, date_of, is_infinite_timestamp, midnight_of, parse_text, type_name, write_text,
 };
+use crate::known::Known;
 use crate::locale::{Encoding, Locale};
 use crate::network::Network;
 use crate::numeric::{self, Rounding};
@@ -18,6 +19,8 @@ use crate::typing::{check_known, is_integer, is_string, rank, unbounded};
 pub enum Coercion {
     /// As an operand or argument.
     Implicit,
+    /// The same, for a value that is only compared. A date past all timestamps then stays past them.
+    Comparison,
     /// Into a column.
     Assignment,
     /// By CAST or `::`.
@@ -35,10 +38,12 @@ pub fn can_cast(from: Type, to: Type, coercion: Coercion) -> bool {
         (Type::Json, Type::Jsonb, ..) | (Type::Jsonb, Type::Json, ..) => Coercion::Assignment,
         (Type::Opaque(it), ..) if it.has_own_cast => return false,
         (_, Type::Opaque(_), ..) if !crate::known::can_parse(to) => return false,
+        (Type::Opaque(_), Type::Text, ..) if Known::of(from) == Some(Known::Name) => Coercion::Implicit,
+        _ if is_string(from) && Known::of(to) == Some(Known::Name) => Coercion::Implicit,
         (Type::Citext(_), Type::Text | Type::Varchar(_), ..) => Coercion::Implicit,
         (Type::Array(from), Type::Array(to), ..) => return can_cast(*from, *to, coercion),
         (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time, ..) => Coercion::Assignment,
-        (Type::Time, Type::Interval, ..) => Coercion::Assignment,
+        (Type::Time, Type::Interval, ..) => Coercion::Comparison,
         _ if is_text(to) => Coercion::Assignment,
         _ if is_text(from) => Coercion::Explicit,
         (Type::Bool, Type::Int4, ..) | (Type::Int4, Type::Bool, ..) => Coercion::Explicit,
@@ -77,6 +82,13 @@ pub fn cannot_cast(from: Type, to: Type) -> SqlError {
 pub fn cast(value: Value, from: Type, to: Type, coercion: Coercion, locale: &Locale) -> SqlResult<Value> {
     if !can_cast(from, to, coercion) {
         return Err(cannot_cast(from, to));
+    }
+    if let (&Value::Date(1..), Type::Timestamp | Type::TimestampTz, Coercion::Comparison) = (&value, to, coercion) {
+        // As in `date_cmp_timestamp_internal`, only infinity is later.
+        return match convert(value, from, to, locale) {
+            Err(error) if error.state.code() == "22008" => Ok(Value::Timestamp(i64::MAX - 1)),
+            outcome => outcome,
+        };
     }
     match (convert(value, from, to, locale)?, to) {
         (number @ (Value::Numeric(_) | Value::BigNumeric(_)), Type::Numeric(Some((precision, scale)))) => {

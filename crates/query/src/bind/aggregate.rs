@@ -16,6 +16,7 @@ use freshet_sql::scalar::Purpose;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
+use freshet_value::known::Known;
 use freshet_value::locale::Derivation;
 use freshet_value::typing::{Category, category, check_known, is_collatable, is_string, unbounded};
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
@@ -202,6 +203,10 @@ impl Binder<'_> {
 
     fn aggregate(&mut self, name: &str, args: &[Typed], mut feed: Feed) -> SqlResult<Typed> {
         use Type::*;
+        if let ("sum" | "avg", [time @ Typed { ty: Time, .. }]) = (name, args) {
+            let interval = Typed::new(self.cast(time.clone(), Interval)?, Interval);
+            return self.aggregate(name, &[interval], feed);
+        }
         let args = &self.draw_once(args, &mut feed)?[..];
         let [value, rest @ ..] = args else { return Err(no_such_function(name, args)) };
         let (ty, expr) = (unbounded(value.ty), value.expr.clone());
@@ -280,7 +285,10 @@ impl Binder<'_> {
             }
             ("min" | "max", Oid(_), []) => native(extreme(), freshet_value::format::oid::OID),
             ("min" | "max", Inet | Cidr, []) => native(extreme(), Inet),
-            ("min" | "max", Interval | Enum(_) | Citext(_) | Array(_), []) => {
+            ("min" | "max", _, [])
+                if matches!(ty, Interval | Enum(_) | Citext(_) | Array(_))
+                    || Known::of(ty) == Some(Known::Position) =>
+            {
                 self.keyed_extreme(value.clone(), |binder, keyed| binder.fold(extreme(), vec![keyed], Bytea, &feed))
             }
             ("sum", Interval, []) => native(Fold::SumOfIntervals.function(), Interval),

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use freshet_sql::routines::RoutineUse;
 use freshet_types::SqlResult;
 
-use super::guards::can_fail;
+use super::guards::{any_can_fail, can_fail};
 use super::refuse;
 use super::relation::{Relation, build};
 use super::shared::count_nodes;
@@ -90,9 +90,18 @@ pub fn hold(rows: Relation, places: impl IntoIterator<Item = usize>) -> SqlResul
     Ok(Relation { plan: holding(rows.plan, columns).explained()?, ..rows })
 }
 
+/// Has every column that can fail computed, whether or not anything reads it.
+pub fn hold_all(rows: Relation) -> SqlResult<Relation> {
+    let may_fail = |&place: &usize| any_can_fail(&[rows.attributes[place].id.clone()].into(), &rows.plan);
+    let places = Vec::from_iter((0..rows.attributes.len()).filter(may_fail));
+    hold(rows, places)
+}
+
 /// Whether a column of `rows` may fail, and so guard a query that does not read it.
 pub fn may_guard(rows: &LogicalPlan) -> bool {
-    let computes = |node: &LogicalPlan| matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
+    let computes = |node: &LogicalPlan| {
+        matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Window(_))
+    };
     count_nodes(rows, |node| computes(node) && node.expressions().iter().any(can_fail)) > 0
 }
 

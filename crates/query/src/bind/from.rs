@@ -117,6 +117,9 @@ impl Binder<'_> {
             }
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 let relation = self.query(subquery)?;
+                self.empty_tables.extend(
+                    alias.iter().filter(|_| relation.attributes.is_empty()).map(|it| super::identifier(&it.name)),
+                );
                 self.renumber(relation)?.aliased(alias.as_ref())
             }
             TableFactor::NestedJoin { table_with_joins, alias } => {

@@ -114,6 +114,12 @@ pub fn any_can_fail(columns: &HashSet<Column>, rows: &LogicalPlan) -> bool {
             let mut values = places.iter().map(|&place| &projection.expr[place]);
             any_can_fail(&columns_of(values.clone()), &projection.input) || values.any(can_fail)
         }
+        LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => {
+            let is_meant =
+                |call: &Expr| matches!(call, Expr::Alias(call) if columns.iter().any(|id| id.name == call.name));
+            let calls = Vec::from_iter(rows.expressions().into_iter().filter(is_meant));
+            calls.iter().any(can_fail) || any_can_fail(&(columns | &columns_of(&calls)), rows.inputs()[0])
+        }
         LogicalPlan::Union(union) => union.inputs.iter().any(|arm| {
             any_can_fail(&places.iter().map(|&place| arm.schema().qualified_field(place).into()).collect(), arm)
         }),

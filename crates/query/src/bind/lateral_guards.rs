@@ -16,7 +16,7 @@ use super::relation::filtered;
 use super::shared::kept_scan;
 use crate::error::Explained;
 
-pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> SqlResult<LogicalPlan> {
+pub fn guard_laterals(from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> SqlResult<LogicalPlan> {
     // Rows that a subquery or a WITH query has kept have other ids than its columns, so only this FROM's own gain a condition.
     for scan in unfilled(&from).into_iter().filter_map(kept_scan) {
         let index = kept.iter().position(|(id, _)| *id == scan.id).expect("rows are kept before they are scanned");
@@ -25,18 +25,28 @@ pub fn guard_laterals(mut from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> 
             kept[index].1 = filtered(guard_laterals(kept[index].1.clone(), &all, kept)?, vec![all])?;
         }
     }
+    guard_copies(from, filter)
+}
+
+/// [`guard_laterals`], but for the tables that have been kept.
+pub fn guard_copies(mut from: LogicalPlan, filter: &Expr) -> SqlResult<LogicalPlan> {
     for tables in copied_tables(&from) {
         let guarded = filtered(tables.clone(), conditions_on(&tables, &from, filter))?;
-        let replaced = from.transform_down(|node| {
-            Ok(if node == tables {
-                Transformed::new(guarded.clone(), true, TreeNodeRecursion::Jump)
-            } else {
-                Transformed::no(node)
-            })
-        });
-        from = replaced.explained()?.data;
+        from = replace_all(from, &tables, &guarded)?;
     }
     Ok(from)
+}
+
+/// `plan` with `new` in the place of each copy of `old`.
+pub fn replace_all(plan: LogicalPlan, old: &LogicalPlan, new: &LogicalPlan) -> SqlResult<LogicalPlan> {
+    let replaced = plan.transform_down(|node| {
+        Ok(if node == *old {
+            Transformed::new(new.clone(), true, TreeNodeRecursion::Jump)
+        } else {
+            Transformed::no(node)
+        })
+    });
+    Ok(replaced.explained()?.data)
 }
 
 /// What WHERE asks of `tables`. If that can fail, what the inner joins ask of them comes first, as in PostgreSQL.
@@ -63,7 +73,7 @@ pub fn guards_of_side(condition: &Expr, tables: &LogicalPlan) -> Guards {
 }
 
 /// What lies before each LATERAL subquery that can fail, largest first.
-fn copied_tables(plan: &LogicalPlan) -> Vec<LogicalPlan> {
+pub fn copied_tables(plan: &LogicalPlan) -> Vec<LogicalPlan> {
     let copied = |node: &LogicalPlan| match node {
         LogicalPlan::Join(join) if matches!(join.join_type, Inner | Left) => {
             let is_copied = matches!(join.right.exists(|node| Ok(*node == *join.left)), Ok(true));

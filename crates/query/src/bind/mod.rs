@@ -9,6 +9,7 @@ mod collations;
 mod collected;
 mod domain;
 mod drawn;
+mod early_conditions;
 mod effects;
 mod excluded;
 mod expr;
@@ -61,6 +62,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value, ViewQuery};
 use sqlparser::ast;
 
+use self::early_conditions::Partitioning;
 use self::effects::CallCounts;
 pub use self::failures::{carry_failures, may_fail_late};
 use self::guards::Copying;
@@ -138,6 +140,12 @@ struct Binder<'a> {
     has_doubtful_using: bool,
     /// Whether the left side's column is then held to that too, so that the two names mean one column.
     equates_using: bool,
+    /// Whether subqueries that are written alike in one scope are bound alike, so that one can be found as a key of GROUP BY.
+    equates_subqueries: bool,
+    has_subquery: bool,
+    /// The aliases of the subqueries in FROM that have no columns, and so are in no scope.
+    empty_tables: Vec<String>,
+    partitionings: Vec<Partitioning>,
     kept: Kept,
     /// The name of each scalar subquery's column, by the address of the subquery in its syntax tree.
     subquery_names: BTreeMap<usize, String>,
@@ -209,6 +217,10 @@ impl<'a> Binder<'a> {
             keeps_rows: false,
             has_doubtful_using: false,
             equates_using: false,
+            equates_subqueries: false,
+            has_subquery: false,
+            empty_tables: Vec::new(),
+            partitionings: Vec::new(),
             kept: Kept::new(),
             subquery_names: BTreeMap::new(),
         }
@@ -224,10 +236,14 @@ impl<'a> Binder<'a> {
             move || interrupt.check(),
             || loop {
                 let report = self.report(statement);
-                let mut equates_using = self.equates_using;
+                let (mut equates_using, mut equates_subqueries) = (self.equates_using, self.equates_subqueries);
                 let (copying, keeps_rows) = match &report {
                     Err(error) if self.has_doubtful_using && !equates_using && tells_columns_apart(error.state) => {
                         equates_using = true;
+                        (Copying::Allowed, self.keeps_rows)
+                    }
+                    Err(error) if self.has_subquery && !equates_subqueries && tells_columns_apart(error.state) => {
+                        equates_subqueries = true;
                         (Copying::Allowed, self.keeps_rows)
                     }
                     Err(error) if self.copying == Copying::Done && is_refusal(error.state) => {
@@ -237,7 +253,14 @@ impl<'a> Binder<'a> {
                     _ => return report,
                 };
                 let fresh = Binder::new(self.view.clone(), self.context, self.parameters, declared.clone());
-                *self = Binder { copying, keeps_rows, equates_using, runner: self.runner.take(), ..fresh };
+                *self = Binder {
+                    copying,
+                    keeps_rows,
+                    equates_using,
+                    equates_subqueries,
+                    runner: self.runner.take(),
+                    ..fresh
+                };
             },
         )
     }

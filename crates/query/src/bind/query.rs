@@ -15,7 +15,7 @@ use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
 
 use super::domain::is_correlated;
-use super::effects::{check_acts_for_all, cut, hold, may_guard};
+use super::effects::{check_acts_for_all, cut, hold, hold_all, may_guard};
 use super::failures::has_effects;
 use super::limits::QUERY_DEPTH;
 use super::order::named_output;
@@ -72,6 +72,10 @@ impl Binder<'_> {
             SetExpr::Query(inner) => self.deeper(QUERY_DEPTH, |binder| binder.clauses(inner, order))?,
             body => {
                 let relation = self.body(body)?;
+                // With these clauses PostgreSQL cannot merge a union into its reader, and so drops none of its columns.
+                let stands_apart = with.is_some() || !order.is_empty() || limit_clause.is_some() || fetch.is_some();
+                let is_held = stands_apart && self.is_table && self.calls.guards > before.guards;
+                let relation = if is_held { hold_all(relation)? } else { relation };
                 self.order(relation, order, matches!(body, SetExpr::SetOperation { .. }))?
             }
         };
@@ -87,7 +91,13 @@ impl Binder<'_> {
         match body {
             SetExpr::Select(select) => self.select(select, &[]),
             SetExpr::Query(query) => self.query(query),
-            SetExpr::Values(values) => self.values(values),
+            SetExpr::Values(values) => {
+                // PostgreSQL merges only a lone row into its reader.
+                let (before, rows) = (self.calls, self.values(values)?);
+                let is_held =
+                    self.calls.volatile > before.volatile || self.calls.guards > before.guards && values.rows.len() > 1;
+                if is_held && self.is_table { hold_all(rows) } else { Ok(rows) }
+            }
             SetExpr::SetOperation { .. } => {
                 let (relation, has_duplicates) = self.set_operations(body)?;
                 let relation = if has_duplicates { self.distinct(relation)? } else { relation };

@@ -54,6 +54,8 @@ pub struct Scope {
     pub window_parameters: Vec<(usize, Type)>,
     /// The outputs that have a subquery, by their places and as written.
     pub subquery_outputs: Vec<(usize, ast::Expr)>,
+    /// Its subqueries, as written and as bound, if those that are written alike are to be bound alike.
+    pub subqueries: Vec<(ast::Expr, Typed)>,
 }
 
 impl Binder<'_> {
@@ -82,6 +84,7 @@ impl Binder<'_> {
             drawn_for_windows: Vec::new(),
             window_parameters: Vec::new(),
             subquery_outputs: Vec::new(),
+            subqueries: Vec::new(),
         });
         let bound = bind(self);
         for (index, ty) in std::mem::take(&mut self.scope().window_parameters) {
@@ -157,7 +160,9 @@ impl Binder<'_> {
         let is_table = |scope: &Scope| scope.attributes.iter().any(|column| column.table.as_ref() == Some(&name));
         Err(match table {
             Some(table) => table.not_in_from(),
-            None if self.scopes.iter().any(is_table) => SqlError::unsupported("using a whole row as a value"),
+            None if self.scopes.iter().any(is_table) || self.empty_tables.contains(&name) => {
+                SqlError::unsupported("using a whole row as a value")
+            }
             None => undefined_column(&name, format_args!("\"{name}\"")),
         })
     }

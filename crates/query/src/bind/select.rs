@@ -68,7 +68,8 @@ impl Binder<'_> {
             let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
                 let filter = binder.in_clause(Clause::Rows("WHERE"), |binder| binder.condition(filter, "WHERE"))?;
-                plan = build(guard_laterals(plan, &filter, &mut binder.kept)?, |plan| plan.filter(filter))?;
+                plan = guard_laterals(plan, &filter, &mut binder.kept)?;
+                plan = build(binder.with_early_conditions(plan, &filter)?, |plan| plan.filter(filter))?;
             }
             let having =
                 |binder: &mut Self| select.having.as_ref().map(|it| binder.condition(it, "HAVING")).transpose();
@@ -105,7 +106,7 @@ impl Binder<'_> {
                 input_order.clear();
                 if let Some(having) = having {
                     let having = grouping.rewrite(having)?;
-                    plan = build(plan, |plan| plan.filter(having))?;
+                    plan = build(binder.with_early_conditions(plan, &having)?, |plan| plan.filter(having))?;
                 }
                 let values = outputs.values.iter_mut().map(|(_, value)| &mut value.expr);
                 let values = values.chain(sets.iter_mut().map(|(_, array)| &mut array.expr));
@@ -117,6 +118,10 @@ impl Binder<'_> {
                 !matches!(select.distinct, Some(Distinct::Distinct)) && !windows.iter().any(|(_, call)| reorders(call));
             let has_windows = !windows.is_empty();
             binder.outputs_make_rows = aggregates || has_windows || !sets.is_empty();
+            if has_windows {
+                let columns = binder.scope().attributes.clone();
+                binder.note_partitioning(&windows, &columns);
+            }
             plan = hold_keys(with_drawn(plan, drawn)?, windows.iter().map(|(_, call)| call))?;
             plan = with_windows(plan, windows, &input_order)?;
             // A window keeps conditions out even if nothing reads it, and DataFusion then drops it.
@@ -260,7 +265,9 @@ impl Binder<'_> {
         let keys = on.iter().map(|&index| self.key(Purpose::Equality, rows.attributes[index].typed()));
         let keys = keys.collect::<SqlResult<_>>()?;
         let rank = self.attribute("rank", Type::Int8);
-        let ranked = rank.defined_as(row_number(keys, sorts[leading..].to_vec()));
+        let numbering = row_number(keys, sorts[leading..].to_vec());
+        self.note_partitioning(&[(rank.clone(), numbering.clone())], &rows.attributes);
+        let ranked = rank.defined_as(numbering);
         let plan = build(rows.plan, |plan| plan.window([ranked])?.filter(rank.expr().eq(lit(1_u64))))?;
         Relation { plan, ..rows }.fenced()
     }

@@ -7,7 +7,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Operator, Subquery, exists, sc
 use freshet_sql::error::syntax_error;
 use freshet_sql::plan::simplified_exists;
 use freshet_sql::scalar::{Purpose, row_fields};
-use freshet_types::{SqlError, SqlResult, Type};
+use freshet_types::{Declared, SqlError, SqlResult, Type};
 use freshet_value::locale::Derivation;
 use sqlparser::ast::{self, BinaryOperator};
 
@@ -20,6 +20,18 @@ use super::{Binder, refuse};
 impl Binder<'_> {
     /// `None` for any other expression.
     pub fn subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
+        let Some(value) = self.new_subquery(expr)? else { return Ok(None) };
+        self.has_subquery = true;
+        if self.equates_subqueries {
+            if let Some((_, earlier)) = self.scope().subqueries.iter().find(|(written, _)| written == expr) {
+                return Ok(Some(earlier.clone()));
+            }
+            self.scope().subqueries.push((expr.clone(), value.clone()));
+        }
+        Ok(Some(value))
+    }
+
+    fn new_subquery(&mut self, expr: &ast::Expr) -> SqlResult<Option<Typed>> {
         let (test, negated) = match expr {
             ast::Expr::Subquery(query) => return Ok(Some(self.scalar_subquery(query)?)),
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. }) => {
@@ -79,6 +91,9 @@ impl Binder<'_> {
         let member = only_column(&rows.attributes)?.typed().seen_from_outside();
         let is_literal = self.is_untyped(value);
         let mut value = self.expr_or(value, member.ty)?;
+        if is_literal && member.declared == Declared::Name {
+            value = self.apply("name", vec![value])?;
+        }
         if is_literal && member.collation == Derivation::Name {
             value.collation = Derivation::implicit("C");
         }

@@ -26,7 +26,7 @@ impl Binder<'_> {
                 attribute.collation = Derivation::implicit("C");
             }
         }
-        Ok(relation.named(Some(&name.schema), &name.table))
+        Ok(relation.declared(table.columns.iter().map(|column| column.declared)).named(Some(&name.schema), &name.table))
     }
 
     /// A query's answer, in which each `regclass` or its kin has become a name.

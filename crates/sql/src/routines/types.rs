@@ -138,6 +138,8 @@ impl Types<'_> {
         let declared = match kind(oid) {
             Some(('d', _)) => Declared::Domain(oid),
             Some(('a', element)) if matches!(kind(element), Some(('d', _))) => Declared::Unknown,
+            _ if oid == NAME => Declared::Name,
+            _ if oid == CHAR => Declared::Char,
             _ => Declared::Base,
         };
         let limit = match base_oid(self.routine, oid) {
@@ -145,7 +147,8 @@ impl Types<'_> {
             CHAR | CHAR_ARRAY => Limit::Char,
             _ => Limit::None,
         };
-        let collation = self.routine.types.get(&oid).and_then(|it| it.collation.as_deref()).map(Into::into);
+        let collation = self.routine.types.get(&oid).and_then(|it| it.collation.as_deref());
+        let collation = collation.or((limit != Limit::None).then_some("C")).map(Into::into);
         Ok(Descriptor { ty: self.of(oid)?, facts: TypeFacts { collation, declared, limit } })
     }
 

@@ -352,10 +352,10 @@ fn enclose_grouping_keys(tokens: &mut Vec<TokenWithSpan>) {
             (None, _) => {}
         }
         match token {
-            Token::LParen => {
+            Token::LParen | Token::LBracket => {
                 open.push(Parenthesis { lists_keys: matches!(last, ROLLUP | CUBE | SETS), ..Parenthesis::default() })
             }
-            Token::RParen => drop(open.pop()),
+            Token::RParen | Token::RBracket => drop(open.pop()),
             _ => {}
         }
         last = keyword_of(&tokens[at]);

@@ -142,7 +142,9 @@ pub fn only_reads(statement: &ast::Statement) -> bool {
 /// One of a text's [`statements`].
 pub fn parse(statement: &str) -> SqlResult<Command> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, statement).tokenize_with_location();
-    let mut tokens = tokens.map_err(|cause| syntax_error(format!("syntax error: {cause}")))?;
+    let mut tokens = tokens.map_err(|cause| {
+        lacking::refusal_of_bytes(statement).unwrap_or_else(|| syntax_error(format!("syntax error: {cause}")))
+    })?;
     let maybe_deep = depth::check_tokens(&tokens)?;
     dialect::respell(&mut tokens)?;
     rare_forms::spell_out(&mut tokens);
@@ -152,9 +154,9 @@ pub fn parse(statement: &str) -> SqlResult<Command> {
     let has_set_config = set_config::is_named(&tokens);
     let mut words = Words::new(tokens);
     let mut data = |words: &mut Words| {
-        let refusal = || dialect::other_ddl(statement).or_else(|| lacking::refusal(statement));
-        let mut tree = words.statement().map_err(|error| refusal().unwrap_or(error))?;
-        words.end().map_err(|error| lacking::refusal(statement).unwrap_or(error))?;
+        let refusal = |error: &SqlError| dialect::other_ddl(statement).or_else(|| lacking::refusal(statement, error));
+        let mut tree = words.statement().map_err(|error| refusal(&error).unwrap_or(error))?;
+        words.end().map_err(|error| lacking::refusal(statement, &error).unwrap_or(error))?;
         if maybe_deep {
             depth::check_tree(&tree)?;
         }

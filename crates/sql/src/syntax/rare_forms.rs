@@ -5,6 +5,7 @@
 //! | `x BETWEEN SYMMETRIC a AND b` | `x BETWEEN SYMMETRIC (a) AND b`, which is [taken for a call](symmetric_bound) |
 //! | `x IN ((SELECT 4), 7)` | `x IN (COALESCE((SELECT 4)), 7)` |
 //! | `SELECT WHERE c` | `SELECT FROM (SELECT 1) AS "no table" WHERE c` |
+//! | `(TABLE t)` | `(SELECT * FROM t)` |
 //! | `'1 day'::interval PRECEDING` | `('1 day'::interval) PRECEDING` |
 
 use std::collections::BTreeMap;
@@ -19,6 +20,9 @@ use super::dialect::{keyword_of, visible};
 /// What can come after a whole query, and go on with it.
 const QUERY_TAILS: [Keyword; 8] = [UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH, FOR];
 
+/// The most tokens in the name of a frame offset's type.
+const TYPE_TOKENS_MAX: usize = 7;
+
 /// The texts to put before the token at each place.
 type Additions = BTreeMap<usize, String>;
 
@@ -32,6 +36,7 @@ pub fn spell_out(tokens: &mut Vec<TokenWithSpan>) {
             _ if is_name => {}
             BETWEEN => _ = enclose_bound(tokens, at, &mut added),
             IN => _ = enclose_first_member(tokens, at, &mut added),
+            TABLE => _ = select_table(tokens, at, &mut added),
             SELECT => add_table(tokens, at, &mut added),
             PRECEDING | FOLLOWING => _ = enclose_frame_offset(tokens, at, &mut added),
             _ => {}
@@ -114,7 +119,13 @@ fn enclose_first_member(tokens: &[TokenWithSpan], keyword: usize, added: &mut Ad
 /// The parser allows no cast after a string that begins a frame's offset, though PostgreSQL prints views so.
 fn enclose_frame_offset(tokens: &[TokenWithSpan], keyword: usize, added: &mut Additions) -> Option<()> {
     let mut before = (0..keyword).rev().filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_)));
-    let (cast, string, clause) = (before.nth(1)?, before.next()?, before.next()?);
+    // A type has a few words, and perhaps a precision: `interval day to second(3)`.
+    let is_of_type = |at: usize| {
+        matches!(tokens[at].token, Token::Word(_) | Token::Number(..) | Token::LParen | Token::RParen | Token::Comma)
+    };
+    let cast =
+        before.by_ref().take(TYPE_TOKENS_MAX + 1).find(|&at| !is_of_type(at) || keyword_of(&tokens[at]) == AND)?;
+    let (string, clause) = (before.next()?, before.next()?);
     let is_offset = tokens[cast].token == Token::DoubleColon
         && matches!(tokens[string].token, Token::SingleQuotedString(_))
         && matches!(keyword_of(&tokens[clause]), ROWS | RANGE | GROUPS | BETWEEN | AND);
@@ -134,4 +145,15 @@ fn add_table(tokens: &[TokenWithSpan], select: usize, added: &mut Additions) {
     if visible(tokens, select + 1).next().is_none_or(|next| ends_list(&tokens[next])) {
         added.entry(select + 1).or_default().push_str(r#" FROM (SELECT 1) AS "no table""#);
     }
+}
+
+/// The parser takes `TABLE t` for no subquery, and reads too far after one that is an arm of a set operation.
+fn select_table(tokens: &mut [TokenWithSpan], table: usize, added: &mut Additions) -> Option<()> {
+    let before = tokens[..table].iter().rfind(|it| !matches!(it.token, Token::Whitespace(_)))?;
+    let begins_query =
+        before.token == Token::LParen || matches!(keyword_of(before), UNION | INTERSECT | EXCEPT | ALL | DISTINCT);
+    begins_query.then(|| {
+        tokens[table].token = Token::make_keyword("SELECT");
+        added.entry(table + 1).or_default().push_str(" * FROM");
+    })
 }

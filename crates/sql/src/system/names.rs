@@ -56,7 +56,9 @@ pub fn parse_name_in<'a>(spelled: &'a str, context: &Context) -> SqlResult<Refer
 }
 
 fn parts_of(spelled: &str) -> SqlResult<Vec<Cow<'_, str>>> {
-    split_names(spelled, '.').ok_or_else(|| SqlError::new(SqlState::INVALID_NAME, "invalid name syntax"))
+    let parts =
+        split_names(spelled, '.').ok_or_else(|| SqlError::new(SqlState::INVALID_NAME, "invalid name syntax"))?;
+    Ok(parts.iter().map(|part| crate::scalar::truncated(part).to_owned().into()).collect())
 }
 
 impl Objects {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use freshet_types::database::View;
 use freshet_types::mirror::{ANSWERS, Mirror, MirroredRelation};
 use freshet_types::overrides::LARGE_OBJECTS;
-use freshet_types::{SqlError, SqlResult, SqlState, TableName, Type, Value};
+use freshet_types::{Declared, SqlError, SqlResult, SqlState, TableName, Type, Value};
 use freshet_value::cast::output;
 use freshet_value::format::oid::system_type;
 use freshet_value::format::parse_printed;
@@ -152,6 +152,7 @@ pub struct SystemRelation {
 pub struct SystemColumn {
     pub name: String,
     pub ty: Type,
+    pub declared: Declared,
 }
 
 enum Rows {
@@ -161,7 +162,9 @@ enum Rows {
 
 /// A type that we lack is shown as text.
 fn column(name: &str, type_oid: u32) -> SystemColumn {
-    SystemColumn { name: name.to_owned(), ty: system_type(type_oid).unwrap_or(Type::Text) }
+    const NAME: u32 = 19;
+    let declared = if type_oid == NAME { Declared::Name } else { Declared::Base };
+    SystemColumn { name: name.to_owned(), ty: system_type(type_oid).unwrap_or(Type::Text), declared }
 }
 
 impl SystemRelation {

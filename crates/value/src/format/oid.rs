@@ -45,7 +45,7 @@ pub fn system_type(oid: u32) -> Option<Type> {
     })
 }
 
-/// No value of ours has it, but JDBC looks up its length.
+/// The type of a parameter that stands beside a `name`.
 pub fn name_type() -> Type {
     opaque(19, "name")
 }

@@ -2,14 +2,16 @@
 //! up types, and those that JDBC asks for in binary once it has run a statement five times. A built-in range
 //! can be read as a parameter, but not written.
 
-use freshet_types::{Interned, OpaqueType, SqlResult, Type, TypeName, Value};
+use freshet_types::{Interned, Lsn, OpaqueType, SqlResult, Type, TypeName, Value};
 
 use super::{array, invalid_binary, parse_text, time_of_day, write_text};
 use crate::interval::MICROS_PER_SECOND;
+use crate::known::position::PG_LSN;
 use crate::locale::Locale;
 use crate::typing;
 
 const CHAR: u32 = 18;
+const NAME: u32 = 19;
 const INT2VECTOR: u32 = 22;
 const OID: u32 = 26;
 const OIDVECTOR: u32 = 30;
@@ -49,6 +51,11 @@ pub fn parse(bytes: &[u8], ty: Type) -> SqlResult<Value> {
     let oid = |bytes: &[u8]| bytes.try_into().map(u32::from_be_bytes).map_err(|_| invalid_binary(ty));
     match super::type_oid(ty) {
         OID => Ok(Value::Text(oid(bytes)?.to_string())),
+        PG_LSN => {
+            let position = bytes.try_into().map(u64::from_be_bytes).map_err(|_| invalid_binary(ty))?;
+            Ok(Value::Text(Lsn(position).to_string()))
+        }
+        NAME => parse_text(super::utf8(bytes)?, ty, Locale::c()),
         OID_ARRAY => {
             let oids =
                 array::parse_binary(bytes, CatalogType::Oid.into(), &|bytes| Ok(Value::Int(oid(bytes)?.into())))?;

@@ -5,6 +5,7 @@ pub mod hstore;
 pub mod json_path;
 mod letters;
 pub mod ltree;
+pub mod position;
 pub mod range;
 pub mod text_search;
 pub mod trigrams;
@@ -13,6 +14,7 @@ use freshet_types::row::Field;
 use freshet_types::{Interned, OpaqueType, SqlResult, Times, Type, TypeName, Value, key};
 
 use self::hstore::Hstore;
+use self::position::PG_LSN;
 use self::range::Range;
 use self::text_search::{Query, Vector};
 use crate::composite::built_in_name;
@@ -24,10 +26,11 @@ pub const TSVECTOR: u32 = 3614;
 pub const TSQUERY: u32 = 3615;
 pub const JSONPATH: u32 = 4072;
 /// `postgres --single` gives users oids below 16384.
+const NAME_BYTES_MAX: usize = 63;
 const FIRST_USER_OID: u32 = 12_000;
 
 /// Those that a statement can name: the oid, that of its arrays, the name, and what it is.
-const BUILT_IN: [(u32, u32, &str, Known); 9] = [
+const BUILT_IN: [(u32, u32, &str, Known); 10] = [
     (3904, 3905, "int4range", Known::Range(Type::Int4)),
     (3926, 3927, "int8range", Known::Range(Type::Int8)),
     (3906, 3907, "numrange", Known::Range(Type::Numeric(None))),
@@ -37,6 +40,7 @@ const BUILT_IN: [(u32, u32, &str, Known); 9] = [
     (TSVECTOR, 3643, "tsvector", Known::TsVector),
     (TSQUERY, 3645, "tsquery", Known::TsQuery),
     (JSONPATH, 4073, "jsonpath", Known::JsonPath),
+    (PG_LSN, 3221, "pg_lsn", Known::Position),
 ];
 
 /// What an opaque type is.
@@ -50,6 +54,9 @@ pub enum Known {
     Hstore,
     Ltree,
     Lquery,
+    Position,
+    /// It is compared as the text that it becomes unasked.
+    Name,
     /// Its values sort as their texts do: `bit`, `varbit`, `macaddr` and `macaddr8`.
     SortedAsText,
     /// Its values sort by the digits in their texts: `oid` and `xid8`.
@@ -72,9 +79,10 @@ impl Known {
         let Type::Opaque(it) = ty else { return None };
         Some(match (it.name.oid, it.name.name.as_str()) {
             (774 | 829 | 1560 | 1562, _) => Known::SortedAsText,
+            (19, _) => Known::Name,
             (26 | 5069, _) => Known::Unsigned,
-            // "char", tid, money, timetz, pg_lsn, the multiranges but that of numerics, and some arrays.
-            (18 | 27 | 790 | 1266 | 3220 | 4451 | 4533..=4536, _) => Known::PrintedOneWay,
+            // "char", tid, money, timetz, the multiranges but that of numerics, and some arrays.
+            (18 | 27 | 790 | 1266 | 4451 | 4533..=4536, _) => Known::PrintedOneWay,
             (775 | 791 | 1028 | 1040 | 1270 | 1561 | 1563 | 3643 | 3905 | 3909 | 3911 | 3913 | 3927, _) => {
                 Known::PrintedOneWay
             }
@@ -105,9 +113,11 @@ pub fn find_built_in(is_meant: impl Fn(u32, &str) -> bool) -> Option<Type> {
 /// What can be told of two values of an opaque type.
 pub fn comparable(ty: Type) -> Comparable {
     match Known::of(ty) {
-        Some(Known::Range(_) | Known::Ltree | Known::SortedAsText | Known::Unsigned) => Comparable::Order,
+        Some(Known::Range(_) | Known::Ltree | Known::Position | Known::SortedAsText | Known::Unsigned) => {
+            Comparable::Order
+        }
         Some(Known::TsVector | Known::Hstore | Known::PrintedOneWay) => Comparable::Equality,
-        Some(Known::TsQuery | Known::JsonPath | Known::Lquery) | None => Comparable::No,
+        Some(Known::TsQuery | Known::JsonPath | Known::Lquery | Known::Name) | None => Comparable::No,
     }
 }
 
@@ -119,6 +129,7 @@ pub(crate) fn append_key(text: &str, ty: Type, out: &mut Vec<u8>) -> SqlResult<(
         // A dot would sort after the hyphen of a longer label.
         Some(Known::Ltree) => append(&text.replace('.', " ")),
         Some(Known::Unsigned) => out.extend(text.parse::<u64>().map_err(|_| mistyped())?.to_be_bytes()),
+        Some(Known::Position) => out.extend(position::parse(text)?.0.to_be_bytes()),
         _ => append(text),
     }
     Ok(())
@@ -139,6 +150,8 @@ pub(crate) fn parse(text: &str, ty: Type, locale: &Locale) -> SqlResult<Value> {
         Some(Known::JsonPath) => json_path::Path::parse(text).map(|_| Value::Text(text.to_owned()))?,
         Some(Known::Ltree) => ltree::check_path(text, locale).map(|()| Value::Text(text.to_owned()))?,
         Some(Known::Lquery) => ltree::check_pattern(text, locale).map(|()| Value::Text(text.to_owned()))?,
+        Some(Known::Position) => position::to_value(position::parse(text)?, locale.conventions.major_version),
+        Some(Known::Name) => Value::Text(text[..text.floor_char_boundary(NAME_BYTES_MAX)].to_owned()),
         _ => return Err(typing::opaque(ty)),
     })
 }

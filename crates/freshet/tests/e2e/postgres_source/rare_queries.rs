@@ -674,10 +674,13 @@ async fn a_key_of_a_subquery_is_not_computed_for_a_dropped_row() {
 
 #[tokio::test]
 async fn a_key_of_a_lateral_subquery_is_not_computed_for_a_dropped_row() {
-    let queries = ["SELECT other FROM (SELECT id, other FROM shares LEFT JOIN LATERAL (
+    let found = "SELECT other FROM (SELECT id, other FROM shares LEFT JOIN LATERAL (
             SELECT id AS other FROM wanted WHERE wanted.id = note::int ORDER BY 1 LIMIT 1
-        ) AS first ON true) AS found WHERE id = 1"];
-    let answers = answers(&format!("{SHARES}; {PARTS}"), &queries).await;
+        ) AS first ON true) AS found";
+    let (by_value, by_subquery) =
+        (format!("{found} WHERE id = 1"), format!("{found} WHERE id = (SELECT bit_or(1) FROM shares)"));
+    assert_right_or_refused(&answers(&format!("{SHARES}; {PARTS}"), &[by_value.as_str()]).await);
+    let answers = answers(&format!("{SHARES}; {PARTS}"), &[by_subquery.as_str()]).await;
     expect_failure("subquery-fails-for-a-row-that-is-dropped", Shows::Saying("22P02"), async {
         assert_right_or_refused(&answers)
     })

@@ -12,6 +12,7 @@ use crate::plan::output::Item;
 use crate::plan::refuse;
 use crate::plan::simple_query::Clauses;
 use crate::plan::tree::{Admits, NODES_MAX, Query, Source};
+use crate::routines::RoutineUse;
 use crate::scalar::{Expr, Typed};
 use crate::statement::check_width;
 
@@ -34,7 +35,11 @@ impl QueryBinder<'_> {
             // PostgreSQL adds them to the clauses within the parentheses.
             SetExpr::Query(_) => return Err(SqlError::unsupported("clauses after parentheses here")),
             body => {
-                let Block { query, items } = self.body(body)?;
+                let (reads, Block { mut query, items }) = (self.reads.len(), self.body(body)?);
+                // PostgreSQL cannot merge such a union into its reader, and so drops none of its columns.
+                if self.calls_since(reads).any(RoutineUse::may_guard) {
+                    query.held_outputs = (0..items.len()).collect();
+                }
                 let output = |key: &ast::OrderByExpr| {
                     let item = named_output(&key.expr, &items)?;
                     item.map(|item| item.value.clone()).ok_or_else(|| SqlError::unsupported("this order here"))
@@ -92,6 +97,7 @@ impl QueryBinder<'_> {
             (self.nodes + width * values.rows.len() > NODES_MAX, "so many VALUES here"),
         ])?;
         self.levels.push(Level::default());
+        let reads = self.reads.len();
         let rows = values.rows.iter().map(|row| row.iter().map(|cell| self.expr(cell)).collect());
         let mut rows: Vec<Vec<Typed>> = rows.collect::<SqlResult<_>>()?;
         self.levels.pop();
@@ -101,7 +107,12 @@ impl QueryBinder<'_> {
         let item = |(value, number): (&Typed, usize)| Item { name: format!("column{number}"), value: value.clone() };
         let items = rows[0].iter().zip(1..).map(item).collect();
         let rows = rows.into_iter().map(|row| row.into_iter().map(|cell| cell.expr).collect());
-        self.all_of(Source::Values(rows.collect()), items)
+        let mut block = self.all_of(Source::Values(rows.collect()), items)?;
+        // PostgreSQL merges only a lone row into its reader.
+        if self.calls_since(reads).any(|call| call.must_run() || call.may_guard() && values.rows.len() > 1) {
+            block.query.held_outputs = (0..width).collect();
+        }
+        Ok(block)
     }
 
     /// Converts the values of one column to the type and the collation that they have in common.

@@ -103,11 +103,12 @@ impl<'a> QueryBinder<'a> {
 
     /// A value in the form in which it is compared with others of the same expression.
     pub(super) fn key(&mut self, value: Typed, purpose: Purpose) -> SqlResult<Expr> {
-        self.convert(|scalar| {
-            let ty = comparison_type([&value])?;
-            let collation = scalar.collation_for(purpose, ty, [&value])?;
-            scalar.comparable(value, ty, collation)
-        })
+        let ty = comparison_type([&value])?;
+        let collation = self.convert(|scalar| scalar.collation_for(purpose, ty, [&value]))?;
+        let has_twins = matches!(ty, Type::Numeric(_) | Type::Float4 | Type::Float8 | Type::Char(_) | Type::Interval);
+        self.has_inexact_key |=
+            purpose == Purpose::Equality && (has_twins || !ty.key_is_exact() || collation.is_some());
+        self.convert(|scalar| scalar.comparable(value, ty, collation))
     }
 
     pub(super) fn boolean(&mut self, expr: &ast::Expr) -> SqlResult<Expr> {

@@ -68,6 +68,8 @@ struct QueryBinder<'a> {
     depth: usize,
     is_volatile: bool,
     changes_settings: bool,
+    /// Whether rows have been grouped or partitioned by a type whose equal values can look different.
+    has_inexact_key: bool,
     runs_routines: bool,
     nodes: usize,
 }
@@ -116,6 +118,7 @@ pub fn bind(
         depth: 0,
         is_volatile: false,
         changes_settings: false,
+        has_inexact_key: false,
         runs_routines: false,
         nodes: 0,
     };

@@ -11,6 +11,7 @@ use crate::namespace::Reference;
 use crate::plan::order::{SortKey, named_output};
 use crate::plan::output::Item;
 use crate::plan::refuse;
+use crate::plan::rewrite::pushdown::only_compares;
 use crate::plan::simple_query::Clauses;
 use crate::plan::source::{is_named, plain_call};
 use crate::plan::tree::{Joined, NODES_MAX, Query, Slot, Source};
@@ -50,6 +51,15 @@ impl QueryBinder<'_> {
             (has_set && (grouping.is_some() || !windows.is_empty()), "unnest after groups or windows here"),
         ])?;
         filter.extend(conditions);
+        if self.has_inexact_key {
+            // PostgreSQL asks such a condition before it groups, and so does a report.
+            let tells_apart = |table: &Joined| {
+                let of_rows = filter.iter().filter(|_| matches!(table.source, Source::Queries { .. }));
+                let of_groups = grouping.iter().flat_map(|grouping| &grouping.having);
+                of_rows.chain(of_groups).any(|condition| !only_compares(&condition.expr, &table.slots))
+            };
+            refuse(&[(tables.iter().any(tells_apart), "a condition that may tell equal keys apart here")])?;
+        }
         let holds_order = may_guard && sorted.iter().any(|key| has_guard(&key.expr, &tables, &self.slots));
         let query =
             Query { tables, filter, grouping, windows, held_outputs, holds_order, distinct, ..Query::default() };
@@ -68,6 +78,7 @@ impl QueryBinder<'_> {
         let keys = clauses.order.iter().zip(sorted);
         let order = self.convert(|scalar| keys.map(|(key, value)| SortKey::new(key, value, scalar)).collect())?;
         let (offset, limit) = (self.row_count(clauses.offset, "OFFSET")?, self.row_count(clauses.limit, "LIMIT")?);
+        refuse(&[(offset.is_some() && self.changes_settings, "set_config beside OFFSET here")])?;
         // Even if it has been inlined, a call is made for the rows that are skipped.
         self.runs_routines |= offset.is_some() && self.calls_since(0).any(RoutineUse::may_guard);
         Ok(Query { order, offset, limit, ..query })

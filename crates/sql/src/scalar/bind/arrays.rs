@@ -144,6 +144,11 @@ impl Binder<'_> {
         is_all: bool,
         array: Typed,
     ) -> SqlResult<Typed> {
+        let is_given = matches!(array.expr, Expr::Constant(_) | Expr::Parameter(_));
+        let array = match array.ty.is_none() && value.declared == Declared::Name {
+            true => Typed { collation: Derivation::implicit("C"), ..self.call("cut to names", vec![array])? },
+            false => array,
+        };
         let element = match array.ty {
             None => None,
             Some(ty) => Some(element_type(ty).ok_or_else(|| SqlError::unsupported("ANY or ALL of this type"))?),
@@ -152,7 +157,6 @@ impl Binder<'_> {
         self.check_comparison(comparison.into(), value.ty, element)?;
         let collation = self.collation_for(comparison.into(), ty, [&value, &array])?;
         // As a set, it can be searched for by key.
-        let is_given = matches!(array.expr, Expr::Constant(_) | Expr::Parameter(_));
         let is_plain = collation.is_none() && !needs_key(ty) && !matches!(ty, Type::Char(_));
         if is_given && is_plain && comparison == Comparison::Equal && !is_all {
             let elements = SetSource::Elements(self.coerce(array, array_type(ty)?, Coercion::Implicit)?, ty);

@@ -133,12 +133,26 @@ impl Binder<'_> {
     }
 
     pub fn call(&mut self, name: &str, arguments: Vec<Typed>) -> SqlResult<Typed> {
+        let arguments = arguments.into_iter().map(|it| self.name_as_text(it)).collect::<SqlResult<_>>()?;
+        let arguments = self.positions_as_text(name, arguments)?;
         let given: Vec<_> = arguments.iter().map(|argument| argument.ty).collect();
         if let Some(call) = PolymorphicCall::resolve(name, &given)? {
             let arguments = arguments.into_iter().map(|it| self.as_argument_of(name, it)).collect::<SqlResult<_>>()?;
             return self.polymorphic(call, arguments);
         }
-        let function = Function::resolve(name, &given)?;
+        let function = match Function::resolve(name, &given) {
+            // A time becomes an interval where nothing takes it as it is.
+            Err(error)
+                if let [at] = Vec::from_iter((0..given.len()).filter(|&at| given[at] == Some(Type::Time)))[..]
+                    && error.state == SqlState::UNDEFINED_FUNCTION =>
+            {
+                let mut arguments = arguments;
+                let interval = self.coerce(arguments[at].clone(), Type::Interval, Coercion::Assignment)?;
+                arguments[at] = Typed::new(interval, Type::Interval);
+                return self.call(name, arguments).map_err(|_| error);
+            }
+            function => function?,
+        };
         if self.source_types.is_none() && function.reads_catalog() {
             return Err(SqlError::unsupported(format_args!("{name} outside a query")));
         }
@@ -153,7 +167,8 @@ impl Binder<'_> {
         } else {
             self.collated_call(function, &collations, arguments)?
         };
-        Ok(Typed::new(expr, function.returns))
+        let result = Typed { declared: super::oids::declared_result(name), ..Typed::new(expr, function.returns) };
+        if name.ends_with("_lsn") { self.as_position(result) } else { Ok(result) }
     }
 
     /// Unlike `||`, this takes NULL for the empty string.

@@ -3,11 +3,12 @@
 use freshet_types::{Column, SqlError, SqlResult, SqlState, Times, Type, TypeName, Value};
 use freshet_value::cast::{Coercion, can_cast, cannot_cast, cast, changes_nothing};
 use freshet_value::format::{catalog_name, parse_text, source_name, type_name};
+use freshet_value::known::Known;
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::typing::{array_type, element_type, unbounded};
 use sqlparser::ast;
 
-use super::{Binder, Typed, positions};
+use super::{Binder, Typed};
 use crate::namespace::Reference;
 use crate::scalar::{Expr, StoredLiterals, type_of};
 
@@ -21,14 +22,17 @@ impl Binder<'_> {
             let time = self.explicit_cast(value, &whole(None, zone))?;
             return self.call("with precision", vec![time, Typed::constant(Value::Int(places as i64), Type::Int4)]);
         }
-        self.check_type_name(data_type)?;
-        if positions::is_position_type(data_type) {
-            return self.call("pg_lsn", vec![value]);
+        if let Some(interval) = self.printed_interval(&value, data_type) {
+            return Ok(interval);
         }
+        self.check_type_name(data_type)?;
         if let Some(value) = self.catalog_cast(&value, data_type)? {
             return Ok(value);
         }
         let ty = self.type_of(data_type)?;
+        if value.ty.is_none() && Known::of(ty) == Some(Known::Position) {
+            return self.as_position(value);
+        }
         if value.ty == Some(Type::Jsonb) && !can_cast(Type::Jsonb, ty, Coercion::Explicit) {
             self.locale.overrides.check_cast(Type::Jsonb, ty, Coercion::Explicit)?;
             self.check_revoked(|revoked| revoked.check_cast(Type::Jsonb, ty))?;
@@ -53,10 +57,10 @@ impl Binder<'_> {
     /// A type that is built in, or one that a column of the source has.
     pub(super) fn type_of(&self, data_type: &ast::DataType) -> SqlResult<Type> {
         match (super::oids::system_type(data_type).map_or_else(|| type_of(data_type), Ok), data_type) {
-            (Err(error), ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)))
+            (Err(_), ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)))
                 if matches!(**element, ast::DataType::Custom(..)) =>
             {
-                array_type(self.type_of(element)?).map_err(|_| error)
+                array_type(self.type_of(element)?)
             }
             (Err(error), ast::DataType::Custom(name, _)) if error.state == SqlState::UNDEFINED_OBJECT => {
                 match (&self.source_types, self.locale.collations.is_from_source()) {

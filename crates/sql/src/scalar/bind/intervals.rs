@@ -1,8 +1,9 @@
 //! Times and intervals that have a syntax of their own: `interval '1' day`, `make_interval(days => 1)` and `'today'`.
 
 use freshet_types::{SqlError, SqlResult, Type, Value};
-use freshet_value::cast::Coercion;
+use freshet_value::cast::{Coercion, output};
 use freshet_value::format::parse_text;
+use freshet_value::locale::Locale;
 use sqlparser::ast::{self, DateTimeField, FunctionArg, FunctionArgExpr};
 
 use super::{Binder, Typed};
@@ -51,6 +52,25 @@ impl Binder<'_> {
             None => return Ok(None),
         };
         self.coerce(time, ty, Coercion::Explicit).map(Some)
+    }
+
+    /// `'2 days'::interval day`, as PostgreSQL prints `interval '2' day`. `None` unless the fields change nothing.
+    pub(super) fn printed_interval(&self, value: &Typed, data_type: &ast::DataType) -> Option<Typed> {
+        let ast::DataType::Interval { fields: Some(fields), precision: None } = data_type else { return None };
+        let Typed { expr: Expr::Constant(Value::Text(text)), ty: None, .. } = value else { return None };
+        let parsed = parse_text(text, Type::Interval, self.locale).ok()?;
+        let Value::Interval(it) = &parsed else { return None };
+        let is_whole = match fields.to_string().rsplit(' ').next()? {
+            "YEAR" => (it.months % 12, it.days, it.micros) == (0, 0, 0),
+            "MONTH" => (it.days, it.micros) == (0, 0),
+            "DAY" => it.micros == 0,
+            "HOUR" => it.micros % 3_600_000_000 == 0,
+            "MINUTE" => it.micros % 60_000_000 == 0,
+            _ => true,
+        };
+        // The fields also decide how other spellings are read, such as '1:30'.
+        let is_as_printed = output(&parsed, Type::Interval, Locale::c()).is_ok_and(|printed| printed == *text);
+        (is_whole && is_as_printed).then(|| Typed::constant(parsed, Type::Interval))
     }
 
     pub(super) fn interval(&mut self, literal: &ast::Interval) -> SqlResult<Typed> {

@@ -14,6 +14,7 @@ mod extensions;
 mod generic;
 mod inlining;
 mod intervals;
+mod names;
 mod oids;
 mod operators;
 mod overloads;
@@ -33,6 +34,7 @@ use freshet_types::{Column, Declared, SqlError, SqlResult, SqlState, Type, Value
 use freshet_value::cast::Coercion;
 use freshet_value::composite::fields_of;
 use freshet_value::format::{parse_text, type_name};
+use freshet_value::known::Known;
 use freshet_value::locale::{Derivation, Locale};
 use freshet_value::numeric::NUMERIC;
 use freshet_value::typing::{element_type, is_collatable, unbounded};
@@ -391,7 +393,8 @@ impl<'a> Binder<'a> {
                 let Some(number @ 1..=PARAMETERS_MAX) = name.strip_prefix('$').and_then(|n| n.parse().ok()) else {
                     return Err(no_parameter(name));
                 };
-                Ok(self.parameter(number - 1))
+                let value = self.parameter(number - 1);
+                if value.ty.and_then(Known::of) == Some(Known::Name) { self.as_name(value) } else { Ok(value) }
             }
             other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
         }

@@ -2,7 +2,7 @@
 //! A `name` and a `"char"` are text. Like all names in system tables they sort by their bytes, so psql works whatever the
 //! collation of the database. Only text that is cast to a name keeps the collation that it had.
 
-use freshet_types::{OidKind, SqlError, SqlResult, Type, Value};
+use freshet_types::{Declared, OidKind, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::format::oid::{OID, kind_name, kind_named, named_kind, needs_names, vector_element};
 use freshet_value::known::find_built_in;
@@ -44,6 +44,16 @@ pub fn system_type(data_type: &DataType) -> Option<Type> {
         name if let Some(ty) = find_built_in(|_, known| known == name) => ty,
         name => Type::Oid(kind_named(name)?),
     })
+}
+
+/// What PostgreSQL takes for the type of a built-in function's result.
+pub(super) fn declared_result(function: &str) -> Declared {
+    match function {
+        "\"char\"" => Declared::Char,
+        "name of oid" | "current_schemas" => Declared::Base,
+        _ if GIVE_NAMES.contains(&function) => Declared::Name,
+        _ => Declared::Base,
+    }
 }
 
 fn type_name(data_type: &DataType) -> Option<std::borrow::Cow<'_, str>> {

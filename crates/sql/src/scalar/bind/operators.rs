@@ -4,6 +4,7 @@ use freshet_types::{Declared, SqlError, SqlResult, SqlState, Type};
 use freshet_value::arithmetic::Arithmetic;
 use freshet_value::cast::Coercion;
 use freshet_value::compare::Comparison;
+use freshet_value::known::Known;
 use freshet_value::typing::{Category, category, check_known, is_string, operand};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 
@@ -153,8 +154,22 @@ impl Binder<'_> {
         right: &ast::Expr,
     ) -> SqlResult<Typed> {
         use BinaryOperator::*;
-        let known =
-            [Eq, NotEq, Lt, LtEq, Gt, GtEq, PGRegexMatch, PGRegexNotMatch, PGLikeMatch, PGNotLikeMatch, PGILikeMatch];
+        let known = [
+            Eq,
+            NotEq,
+            Lt,
+            LtEq,
+            Gt,
+            GtEq,
+            PGRegexMatch,
+            PGRegexNotMatch,
+            PGRegexIMatch,
+            PGRegexNotIMatch,
+            PGLikeMatch,
+            PGNotLikeMatch,
+            PGILikeMatch,
+            PGNotILikeMatch,
+        ];
         let before = self.nodes;
         let operands = [self.bind(left)?, self.bind(right)?];
         if let Some(value) = self.extension_operator(Some(schema), symbol, operands.each_ref())? {
@@ -227,7 +242,10 @@ impl Binder<'_> {
         for part in &parts[1..] {
             let next = self.bind(part)?;
             self.check_operator("||", &joined, &next)?;
-            joined = match (joined.ty, next.ty) {
+            // Neither has a `||` of its own.
+            let as_joined =
+                |ty| if matches!(Known::of(ty), Some(Known::Position | Known::Name)) { Type::Text } else { ty };
+            joined = match (joined.ty.map(as_joined), next.ty.map(as_joined)) {
                 (Some(Type::Array(_) | Type::Opaque(_)), _)
                 | (_, Some(Type::Array(_) | Type::Opaque(_)))
                 | (Some(Type::Jsonb), Some(Type::Jsonb) | None)

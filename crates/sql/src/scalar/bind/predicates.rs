@@ -13,7 +13,7 @@ use super::collations::{self, Purpose, sort_key};
 use super::domains::check_literals_among;
 use super::errors::{describe, no_such_operator};
 use super::positions::is_position;
-use super::{Binder, Typed, condition, number, row_fields, unsupported};
+use super::{Binder, Typed, condition, row_fields, unsupported};
 use crate::scalar::{Expr, StoredLiterals};
 use crate::syntax::symmetric_bound;
 
@@ -124,6 +124,9 @@ impl Binder<'_> {
         }
         self.check_operator(format_args!("{}{symbol}", if negated { "!" } else { "" }), &value, &pattern)?;
         check_known([value.ty, pattern.ty].into_iter().flatten())?;
+        if value.ty.or(pattern.ty) == Some(Type::Bytea) {
+            return Err(SqlError::unsupported("LIKE of bytea"));
+        }
         let (symbol, value) = match value.ty {
             Some(ty @ Type::Citext(_)) => {
                 let collation = value.collation.clone();
@@ -148,7 +151,20 @@ impl Binder<'_> {
             return Ok(value);
         }
         self.check_operator(symbol, &value, &pattern)?;
-        Ok(condition(self.operator_call(symbol.trim_start_matches('!'), value, pattern)?.expr, symbol.starts_with('!')))
+        let test = match value.ty {
+            // Each of the extension's operators ignores case.
+            Some(ty @ Type::Citext(_)) => {
+                let collations = [value.collation.clone(), pattern.collation.clone()];
+                let value = self.generic(Generic::CitextOperand, [(value, ty)], Type::Text, None)?.expr;
+                let texts = [value, self.coerce(pattern, Type::Text, Coercion::Implicit)?].into_iter().zip(collations);
+                self.call(
+                    "~*",
+                    texts.map(|(text, collation)| Typed { collation, ..Typed::new(text, Type::Text) }).collect(),
+                )?
+            }
+            _ => self.operator_call(symbol.trim_start_matches('!'), value, pattern)?,
+        };
+        Ok(condition(test.expr, symbol.starts_with('!')))
     }
 
     /// `value LIKE ANY (patterns)` and its kin.
@@ -172,10 +188,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn compare(&mut self, left: Typed, comparison: Comparison, right: Typed) -> SqlResult<Expr> {
-        if is_position(&left) || is_position(&right) {
-            let distance = self.distance(left, right)?;
-            return self.compare(distance, comparison, number("0")?);
-        }
+        let [left, right] = self.side_by_side(left, right)?;
         let ty = comparison_type([&left, &right])?;
         match self.collation_for(comparison.into(), ty, [&left, &right])? {
             // An equality of keys can serve a join.
@@ -187,11 +200,22 @@ impl Binder<'_> {
         }
     }
 
+    /// The operands of a comparison, of which one may make the other a position or a name.
+    fn side_by_side(&mut self, left: Typed, right: Typed) -> SqlResult<[Typed; 2]> {
+        if is_position(&left) || is_position(&right) {
+            return Ok([self.as_position(left)?, self.as_position(right)?]);
+        }
+        let (left, right) = (self.name_as_text(left)?, self.name_as_text(right)?);
+        let left = self.beside(left, &right)?;
+        self.beside(right, &left).map(|right| [left, right])
+    }
+
     pub(super) fn comparable_pair(&mut self, purpose: Purpose, left: Typed, right: Typed) -> SqlResult<Box<[Expr; 2]>> {
         // An `oidvector` sorts by its length first, unlike the array that stands for it.
         if purpose != Purpose::Equality && [&left, &right].into_iter().any(Typed::is_vector) {
             return Err(SqlError::unsupported("the order of an oidvector or an int2vector"));
         }
+        let [left, right] = self.side_by_side(left, right)?;
         let ty = comparison_type([&left, &right])?;
         let collation = self.collation_for(purpose, ty, [&left, &right])?;
         let form = if purpose == Purpose::Equality { Binder::equatable } else { Binder::comparable };
@@ -218,7 +242,13 @@ impl Binder<'_> {
         {
             literals.note(number, Type::Text, value.expr.clone());
         }
-        let expr = self.coerce(value, ty, Coercion::Implicit)?;
+        let coercion = match value.ty {
+            Some(from @ (Type::Date | Type::Time)) => {
+                self.locale.overrides.check_cast(from, ty, Coercion::Implicit).map(|()| Coercion::Comparison)?
+            }
+            _ => Coercion::Implicit,
+        };
+        let expr = self.coerce(value, ty, coercion)?;
         let expr = match ty {
             Type::Char(_) => self.coerce(Typed::new(expr, ty), Type::Text, Coercion::Implicit)?,
             _ => expr,
@@ -253,7 +283,10 @@ pub fn comparison_type<'v>(values: impl IntoIterator<Item = &'v Typed>) -> SqlRe
         if common != ty {
             check_known([common, ty])?;
         }
-        common = operand(common, ty).ok_or_else(|| no_such_operator(&describe(first, "=", value)))?;
+        common = match (common, ty) {
+            (Type::Time, Type::Interval) | (Type::Interval, Type::Time) => Type::Interval,
+            _ => operand(common, ty).ok_or_else(|| no_such_operator(&describe(first, "=", value)))?,
+        };
     }
     match common {
         Type::Json => Err(no_such_operator("json = json")),

@@ -418,8 +418,12 @@ impl<'a> Binder<'a> {
         if let Some(columns) = members_of(ty) {
             return Ok(Returned { ty, columns, is_row: true });
         }
+        let sorts_by_byte = whole.facts.limit == Limit::Char;
         // A result has its domain's collation only if no argument has any to pass on.
-        whole.facts.collation.take_if(|_| inputs.iter().any(|input| input.ty.is_some_and(is_collatable)));
+        whole
+            .facts
+            .collation
+            .take_if(|_| !sorts_by_byte && inputs.iter().any(|input| input.ty.is_some_and(is_collatable)));
         let name = outputs.pop().map(|output| output.name).unwrap_or_default();
         Ok(Returned { ty, columns: vec![Member { name, of: whole }], is_row: false })
     }

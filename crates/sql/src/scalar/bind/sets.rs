@@ -100,6 +100,7 @@ impl Binder<'_> {
         mut members: Vec<Typed>,
         look_up: fn(&mut Self, Typed, Vec<Typed>) -> SqlResult<Expr>,
     ) -> SqlResult<Expr> {
+        let value = self.name_as_text(value)?;
         check_literals_among([&value].into_iter().chain(&members))?;
         let mut tests = Vec::new();
         if members.iter().filter(|member| member.expr.is_fixed()).count() > 1 {
@@ -120,7 +121,8 @@ impl Binder<'_> {
     }
 
     /// As in PostgreSQL, the constants of an IN list take the type that they and the value have in common.
-    fn listed_constants(&mut self, value: Typed, mut members: Vec<Typed>) -> SqlResult<Expr> {
+    fn listed_constants(&mut self, value: Typed, members: Vec<Typed>) -> SqlResult<Expr> {
+        let mut members = members.into_iter().map(|it| self.beside(it, &value)).collect::<SqlResult<Vec<_>>>()?;
         let collation = Derivation::of_all(members.iter().map(|member| &member.collation))?;
         let mut known = std::iter::once(&value).chain(&members).filter_map(|member| member.ty);
         if let Some(ty) = known.next().and_then(|first| known.try_fold(first, common)).map(unbounded) {

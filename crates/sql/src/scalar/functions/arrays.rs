@@ -69,8 +69,16 @@ pub(super) static FUNCTIONS: &[Polymorphic] = &[
     function("array of one", &[Element], ARRAY, |a| list([Ok(a.values[0].clone())])).taking_nulls(),
     function("checked array", &[ARRAY], ARRAY, |a| a.array(0)?.to_value()),
     function("array of names", &[ARRAY, INT], ARRAY, names),
+    function("cut to names", &[ARRAY], ARRAY, cut_to_names),
     function("array or empty", &[ARRAY], ARRAY, |a| or_empty(a, 0)?.to_value()).taking_nulls(),
 ];
+
+fn cut_to_names(a: Arguments<'_>) -> SqlResult<Value> {
+    a.array(0)?.map(|element| match element {
+        Value::Text(name) => Ok(Value::Text(crate::scalar::names::truncated(&name).to_owned())),
+        null => Ok(null),
+    })
+}
 
 fn names(a: Arguments<'_>) -> SqlResult<Value> {
     let bytes_max = a.integer(1)? as usize;

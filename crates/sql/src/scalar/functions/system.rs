@@ -1,11 +1,12 @@
 //! Functions that ask about the node, or draw on its randomness. A position in the log is given as text.
 
 use freshet_types::Type::{Bool, Float8, Int4, Text, TimestampTz, Uuid};
-use freshet_types::{Lsn, Numeric, SqlError, SqlResult, SqlState, Value};
+use freshet_types::{Lsn, Numeric, SourcePosition, SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Function, NUMERIC, immutable, stable, text, volatile};
 use crate::activity::Activity;
 use crate::rights::Oversight;
+use crate::statement::Context;
 use crate::system::{SERVER_VERSION, server_version};
 use crate::wait::{Target, parse_lsn};
 
@@ -81,7 +82,13 @@ fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
 }
 
 fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
-    if a.context.database.is_replica() { text(a.context.database.position()?.to_string()) } else { Ok(Value::Null) }
+    let Context { database, frame, .. } = a.context;
+    match frame.view().filter(|_| frame.depth > 0) {
+        _ if !database.is_replica() => Ok(Value::Null),
+        // A function may go on to read the rows, and has only its caller's snapshot for that.
+        Some(view) => text(SourcePosition::passed_in(view)?.unwrap_or(view.lsn()).to_string()),
+        None => text(database.position()?.to_string()),
+    }
 }
 
 fn position(a: Arguments<'_>, index: usize) -> SqlResult<Lsn> {

@@ -3,7 +3,7 @@
 use super::super::Trio;
 use super::super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
 use super::assert_all_right;
-use crate::harness::{Shows, expect_failure, wait_for};
+use crate::harness::wait_for;
 
 async fn assert_right_through_indexes(schema: &str, queries: &[&str]) {
     let trio = Trio::start(schema).await;
@@ -81,11 +81,12 @@ async fn positions_compare_as_numbers_wherever_they_come_from() {
         "WITH here AS (SELECT coalesce(pg_last_wal_replay_lsn(), '0/1000000') AS lsn) SELECT lsn > '0/FF' FROM here",
         &format!("SELECT max(lsn), max(lsn) - min(lsn) FROM {positions}"),
         &format!("SELECT lsn FROM {positions} ORDER BY lsn"),
+        "SELECT greatest('0/2008F38'::pg_lsn, '0/10000138'), (SELECT '0/a'::pg_lsn) IN ('0/0A', '0/1'), 'at ' || '0/a'::pg_lsn",
+        "SELECT lsn - '0/0', pg_wal_lsn_diff(lsn, '0/1'), is_past(lsn), lsn = '0/02008f38' FROM marks ORDER BY lsn DESC",
     ];
-    let answers = Answers::to_each(&Trio::start("").await, &queries).await;
-    let shows = Shows::Saying(r#"Ok(["t"]), and not ["f"]"#);
-    expect_failure("stale-replica-says-it-has-passed-a-position", shows, async { assert_right_or_refused(&answers) })
-        .await;
+    let schema = "CREATE TABLE marks (id int PRIMARY KEY, lsn pg_lsn); INSERT INTO marks VALUES (1, '0/2008F38'), (2, '0/10000138');
+        CREATE FUNCTION is_past(lsn pg_lsn) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN lsn > '0/3000000'; END$$";
+    assert_all_right(schema, &queries).await;
 }
 
 #[tokio::test]
@@ -95,10 +96,41 @@ async fn the_catalog_finds_a_table_by_a_name_that_was_cut() {
         &*format!("SELECT count(*) FROM information_schema.tables WHERE table_name = '{name}'"),
         &format!("SELECT count(*) FROM pg_class WHERE relname = '{name}'"),
         &format!("SELECT count(*) FROM pg_tables WHERE tablename IN ('{name}', 'other')"),
+        &format!("SELECT count(*) FROM pg_class WHERE relname = ANY ('{{{name}}}')"),
         &format!("SELECT count(to_regclass('{name}'))"),
     ];
-    let answers =
-        Answers::to_each(&Trio::start(&format!("CREATE TABLE {name} (id int PRIMARY KEY)")).await, &queries).await;
-    let shows = Shows::Saying(r#"Ok(["0"]), and not ["1"]"#);
-    expect_failure("catalog-misses-a-long-name", shows, async { assert_right_or_refused(&answers) }).await;
+    assert_all_right(&format!("CREATE TABLE {name} (id int PRIMARY KEY)"), &queries).await;
+}
+
+#[tokio::test]
+async fn a_parameter_beside_a_name_is_cut() {
+    let name = "a".repeat(70);
+    let trio = Trio::start(&format!("CREATE TABLE {name} (id int PRIMARY KEY)")).await;
+    let replica = trio.catch_up(&trio.replica).await;
+    let statement = replica.prepare("SELECT FROM pg_class WHERE relname = $1").await.unwrap();
+    assert_eq!(replica.query(&statement, &[&name]).await.unwrap().len(), 1);
+    assert_eq!(statement.params()[0].name(), "name");
+}
+
+#[tokio::test]
+async fn a_date_past_all_timestamps_can_be_compared_with_one() {
+    let schema = "CREATE TABLE days (day date PRIMARY KEY, at timestamp);
+        INSERT INTO days VALUES ('500000-01-01', 'infinity'), ('600000-01-01', '200000-01-01'), ('2020-01-01', '2020-01-01')";
+    let queries = [
+        "SELECT date '500000-01-01' > timestamp '2020-01-01'",
+        "SELECT day < at, day = at, day > now() FROM days ORDER BY day",
+        "SELECT day FROM days WHERE day > timestamp '2021-01-01' AND at < date '500000-01-01'",
+    ];
+    assert_all_right(schema, &queries).await;
+}
+
+#[tokio::test]
+async fn a_time_is_taken_for_an_interval() {
+    let schema =
+        "CREATE TABLE shifts (id int PRIMARY KEY, at time); INSERT INTO shifts VALUES (1, '9:00:01.5'), (2, '17:00')";
+    let queries = [
+        "SELECT sum(at), avg(at) FROM shifts",
+        "SELECT date_trunc('second', at), interval '17 hours' = at FROM shifts ORDER BY id",
+    ];
+    assert_all_right(schema, &queries).await;
 }

@@ -14,37 +14,6 @@ async fn agreement_on(queries: &[&str]) -> impl Future<Output = ()> + use<> {
 }
 
 #[tokio::test]
-async fn a_condition_on_the_text_of_a_partitions_key_comes_before_the_window() {
-    let query =
-        "SELECT n FROM (SELECT span, count(*) OVER (PARTITION BY span) AS n FROM spans) s WHERE span::text = '1 day'";
-    let shows = Shows::Saying(r#"Ok(["2"]), and not ["1"]"#);
-    expect_failure("window-counts-equal-keys-that-print-otherwise", shows, agreement_on(&[query]).await).await;
-}
-
-#[tokio::test]
-async fn a_row_of_no_columns_can_be_selected() {
-    let agreement = agreement_on(&["SELECT z FROM (SELECT) z"]).await;
-    expect_failure("row-of-no-columns-does-not-exist", Shows::Saying("42703"), agreement).await;
-}
-
-#[tokio::test]
-async fn rare_syntax_is_not_called_a_mistake() {
-    let queries = [
-        "SELECT ((SELECT 1) UNION (SELECT 1))",
-        "SELECT count(*) FROM (TABLE spans) s",
-        r"SELECT E'\xc3\xb6'",
-        "SELECT id FROM spans WHERE id>/* */1",
-    ];
-    expect_failure("rare-syntax-is-called-a-mistake", Shows::Saying("42601"), agreement_on(&queries).await).await;
-}
-
-#[tokio::test]
-async fn a_date_past_all_timestamps_can_be_compared_with_one() {
-    let agreement = agreement_on(&["SELECT date '500000-01-01' > timestamp '2020-01-01'"]).await;
-    expect_failure("far-date-cannot-be-compared-with-a-timestamp", Shows::Saying("22008"), agreement).await;
-}
-
-#[tokio::test]
 async fn a_dozen_correlated_steps_are_within_the_limit_of_tables() {
     let step = |rows, _| format!("SELECT (SELECT max(id) FROM spans WHERE id <= s.n) AS n FROM ({rows}) s");
     let chain = (0..12).fold("SELECT o.id AS n".to_owned(), step);
@@ -69,11 +38,4 @@ async fn what_the_source_rejects_is_not_answered() {
     }
     let none = async { assert!(answered.is_empty(), "a replica answers {answered:?}") };
     expect_failure("some-invalid-statements-are-answered", Shows::Saying("a replica answers"), none).await;
-}
-
-#[tokio::test]
-async fn a_subquery_that_is_a_key_can_be_repeated_in_having() {
-    let key = "(SELECT max(id) FROM spans WHERE id <= s.id)";
-    let agreement = agreement_on(&[&format!("SELECT count(*) FROM spans s GROUP BY {key} HAVING {key} > 1")]).await;
-    expect_failure("subquery-key-is-found-only-in-the-select-list", Shows::Saying("42803"), agreement).await;
 }

@@ -1,9 +1,6 @@
 //! A condition on a table keeps a function in FROM from the rows that it drops.
 
-use super::super::Trio;
-use super::super::right_or_refused::{Answers, assert_right};
 use super::assert_all_right;
-use crate::harness::{Shows, expect_failure};
 
 const DOCUMENTS: &str = r#"
     CREATE TABLE posts (id int PRIMARY KEY, kind text, doc jsonb);
@@ -20,10 +17,10 @@ async fn a_guard_may_come_after_a_condition_on_the_elements() {
 
 #[tokio::test]
 async fn a_guard_may_stand_outside_a_view() {
-    let answers =
-        Answers::to_each(&Trio::start(DOCUMENTS).await, &["SELECT count(*) FROM tags WHERE kind = 'post'"]).await;
-    expect_failure("view-runs-its-lateral-for-rows-that-are-filtered-out", Shows::Saying("22023"), async {
-        assert_right(&answers)
-    })
-    .await;
+    let queries = [
+        "SELECT count(*) FROM tags WHERE kind = 'post'",
+        "SELECT id, tag, lag(tag) OVER (ORDER BY tag) FROM tags WHERE id = 7 ORDER BY tag",
+        "SELECT count(*) FROM (SELECT * FROM tags WHERE tag = 'sql') t JOIN posts USING (id) WHERE t.kind = 'post'",
+    ];
+    assert_all_right(DOCUMENTS, &queries).await;
 }

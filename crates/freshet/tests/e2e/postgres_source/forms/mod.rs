@@ -3,8 +3,10 @@
 mod constants;
 mod differences;
 mod guards;
+mod keys;
 mod orders;
 mod parameters;
+mod rare_syntax;
 mod scopes;
 
 use super::Trio;

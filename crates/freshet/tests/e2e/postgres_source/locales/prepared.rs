@@ -5,7 +5,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{FromSql, IsNull, ToSql, Type, to_sql_checked};
 
 use super::Shop;
-use crate::harness::{Postgres, Shows, expect_failure, sql, wait_for};
+use crate::harness::{Postgres, sql, wait_for};
 
 const SCHEMA: &str = r"
     ALTER DATABASE shop SET timezone = 'America/New_York';
@@ -180,7 +180,5 @@ async fn a_literal_beside_a_name_keeps_its_collation_when_the_query_becomes_a_re
         Shop::start(Postgres::start_with(&["wal_level=logical"]).await, "LOCALE 'en_US.UTF-8'", schema, &[]).await;
     let sessions = shop.sessions().await;
     sessions.assert_same("SELECT count(*) FROM logins WHERE id <= 100 AND login::name < 'a'").await;
-    let same = sessions.assert_same("SELECT count(*) FROM logins WHERE id <= 10000 AND login::name < 'a'");
-    let shows = Shows::Saying(r#"Some("0"), and not Some("5000")"#);
-    expect_failure("query-that-becomes-a-report-loses-a-names-collation", shows, same).await;
+    sessions.assert_same("SELECT count(*) FROM logins WHERE id <= 10000 AND login::name < 'a'").await;
 }

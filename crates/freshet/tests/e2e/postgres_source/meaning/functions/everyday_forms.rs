@@ -66,8 +66,7 @@ async fn a_variable_takes_a_domain_over_citext() {
     )
     .await;
     let login = Login { trio: &trio, user: "freshet" };
-    let promise = login.assert_alike(&["SELECT tidy(' a@x')"], &[]);
-    expect_failure("variable-of-a-citext-domain-is-refused", Shows::Saying("0A000"), promise).await;
+    login.assert_alike(&["SELECT tidy(' a@x')", "SELECT tidy('nobody')"], &[]).await;
 }
 
 #[tokio::test]
@@ -78,8 +77,7 @@ async fn a_views_frame_may_have_an_offset_of_any_type() {
     )
     .await;
     let login = Login { trio: &trio, user: "freshet" };
-    let promise = login.assert_alike(&["TABLE sums"], &[]);
-    expect_failure("frame-offset-of-a-longer-type-is-not-read", Shows::Saying("0A000"), promise).await;
+    login.assert_alike(&["TABLE sums"], &[]).await;
 }
 
 #[tokio::test]
@@ -106,4 +104,40 @@ async fn a_function_may_use_the_star_of_a_table_that_has_no_excluded_column() {
     let trio = Trio::start_with(schema, &["--exclude-columns", "users.password"]).await;
     let login = Login { trio: &trio, user: "freshet" };
     login.assert_alike(&["SELECT * FROM starred()"], &[]).await;
+}
+
+#[tokio::test]
+async fn a_policy_may_compare_a_column_of_names() {
+    let trio = Trio::start(
+        "CREATE ROLE app LOGIN; CREATE TABLE notes (id int PRIMARY KEY, who name); GRANT SELECT ON notes TO app;
+         INSERT INTO notes VALUES (1, 'app'), (2, 'other'); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+         CREATE POLICY own ON notes USING (who = current_user)",
+    )
+    .await;
+    let queries = ["TABLE notes", "SELECT upper(who) FROM notes WHERE who IN ('app', 'other') AND who > 'B'"];
+    Login { trio: &trio, user: "app" }.assert_alike(&queries, &[]).await;
+}
+
+#[tokio::test]
+async fn a_variable_may_be_declared_by_its_domains_name() {
+    let trio = Trio::start(
+        "CREATE DOMAIN percent AS int CHECK (VALUE <= 100);
+         CREATE FUNCTION half() RETURNS int LANGUAGE plpgsql AS 'DECLARE p percent := 50; BEGIN RETURN p; END'",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let promise = login.assert_alike(&["SELECT half()"], &[]);
+    expect_failure("variable-of-a-checked-domain-is-refused", Shows::Saying("a cast to percent"), promise).await;
+}
+
+#[tokio::test]
+async fn a_raised_error_names_its_table() {
+    let schema =
+        "CREATE FUNCTION fail() RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'no' USING TABLE = 'orders'; END$$";
+    let trio = Trio::start(schema).await;
+    let error = trio.catch_up(&trio.replica).await.simple_query("SELECT fail()").await.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!(error.message(), "no");
+    let promise = async { assert_eq!(error.table(), Some("orders"), "the table is lost") };
+    expect_failure("raise-loses-its-table-and-constraint", Shows::Saying("the table is lost"), promise).await;
 }

@@ -9,6 +9,7 @@ mod handlers;
 mod hidden_values;
 mod kept_plans;
 mod needless_calls;
+mod snapshots;
 
 use crate::harness::wait_for;
 use crate::postgres_source::Trio;

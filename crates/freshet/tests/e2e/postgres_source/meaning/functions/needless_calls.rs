@@ -79,6 +79,18 @@ async fn a_guard_is_called_as_a_key_that_no_sort_needs() {
 }
 
 #[tokio::test]
+async fn a_guard_is_called_in_the_columns_that_the_source_cannot_drop() {
+    let everyday = [
+        "SELECT id FROM t, LATERAL (VALUES (guard(id))) v ORDER BY id",
+        "SELECT id FROM t, LATERAL (VALUES (guard(id)), (0)) v ORDER BY id",
+        "SELECT count(*) FROM (SELECT id, guard(id) FROM t UNION ALL SELECT 4, 0 LIMIT 9) s",
+        "WITH s AS MATERIALIZED (SELECT sum(guard(id)) OVER () FROM t) SELECT count(*) FROM s",
+    ];
+    let rare = ["SET app.x = 0;; SELECT set_config('app.x', '1', false) FROM t OFFSET 9;; SHOW app.x"];
+    assert_alike_with_each_guard(&everyday, &rare).await;
+}
+
+#[tokio::test]
 async fn a_handler_keeps_the_sorted_rows_before_its_error_or_is_refused() {
     let function = |name, query| {
         format!(

@@ -1,0 +1,33 @@
+//! The keys of groups and of windows, in the conditions and expressions above them.
+
+use super::assert_all_right;
+
+const SPANS: &str = "CREATE TABLE spans (id int PRIMARY KEY, span interval, n numeric);
+    INSERT INTO spans VALUES (1, '1 day', 1.0), (2, '24 hours', 1.00)";
+
+#[tokio::test]
+async fn a_condition_on_the_text_of_a_key_comes_before_its_window_or_group() {
+    let queries = [
+        "SELECT c FROM (SELECT span, count(*) OVER (PARTITION BY span) AS c FROM spans) s WHERE span::text = '1 day'",
+        "SELECT count(*) FROM spans GROUP BY span HAVING span::text = '1 day'",
+        "SELECT c FROM (SELECT n, count(*) AS c FROM spans GROUP BY n) s, spans t WHERE s.n::text = '1.00'",
+        "SELECT * FROM (SELECT DISTINCT n FROM spans) s WHERE scale(n) = 2",
+        "SELECT * FROM (SELECT DISTINCT ON (n) n, id FROM spans ORDER BY n, id) s WHERE n::text = '1.00'",
+        // The source leaves these conditions where they are.
+        "SELECT c FROM (SELECT n, count(*) OVER (PARTITION BY n) AS c FROM spans OFFSET 0) s WHERE n::text = '1.0'",
+        "SELECT * FROM (SELECT n, count(*) OVER (PARTITION BY n), sum(id) OVER () FROM spans) s WHERE n::text = '1.0'",
+        "SELECT c FROM (SELECT id, n, count(*) OVER (PARTITION BY n) AS c FROM spans) s WHERE scale(n) + id = 2",
+    ];
+    assert_all_right(SPANS, &queries).await;
+}
+
+#[tokio::test]
+async fn a_subquery_that_is_a_key_can_be_repeated_in_any_clause() {
+    let key = "(SELECT max(id) FROM spans WHERE id <= s.id)";
+    let queries = [
+        &*format!("SELECT count(*) FROM spans s GROUP BY {key} HAVING {key} > 1"),
+        &format!("SELECT {key} + 1, grouping({key}) FROM spans s GROUP BY {key} ORDER BY 1"),
+        &format!("SELECT sum(id) FROM spans s GROUP BY {key} ORDER BY {key} DESC"),
+    ];
+    assert_all_right(SPANS, &queries).await;
+}

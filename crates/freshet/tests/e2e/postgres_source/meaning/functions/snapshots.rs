@@ -1,0 +1,43 @@
+//! What a function sees of the commits after its statement's snapshot.
+
+use crate::harness::{Shows, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::postgres_source::Trio;
+
+const ORDERS: &str = "CREATE TABLE orders (id int PRIMARY KEY);
+    CREATE FUNCTION count_since(lsn text) RETURNS bigint LANGUAGE plpgsql AS $$BEGIN
+        IF pg_last_wal_replay_lsn() < lsn::pg_lsn THEN RETURN -1; END IF; RETURN (SELECT count(*) FROM orders); END$$;
+    CREATE FUNCTION has_waited_for(wanted int) RETURNS bool LANGUAGE plpgsql AS $$DECLARE has_waited bool := false; BEGIN
+        WHILE NOT EXISTS (SELECT FROM orders WHERE id = wanted) LOOP has_waited := true; END LOOP; RETURN has_waited; END$$";
+
+#[tokio::test]
+async fn a_function_is_told_no_position_whose_rows_it_cannot_read() {
+    let trio = Trio::start(ORDERS).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    sql(&reader, "SELECT count_since('0/0')").await;
+    sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders").await;
+    let written = &trio.run("INSERT INTO orders VALUES (1); COMMIT; SELECT pg_current_wal_lsn()").await[0];
+    let (later_reader, query) = (trio.catch_up(&trio.replica).await, format!("SELECT count_since('{written}')"));
+    assert_eq!(sql(&reader, &query).await, ["-1"]);
+    wait_for("the position", async || (sql(&later_reader, &query).await == ["1"]).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_volatile_function_that_polls_sees_a_later_commit() {
+    let trio = Trio::start(ORDERS).await;
+    let (poller, watcher) = (trio.catch_up(&trio.replica).await, trio.replica.connect().await);
+    sql(&poller, "SELECT count_since('0/0'); SET statement_timeout = '3s'").await;
+    for id in 1.. {
+        let query = format!("SELECT has_waited_for({id})");
+        let has_begun = format!("SELECT 1 FROM pg_stat_activity WHERE query = '{query}'");
+        let (answer, _) = tokio::join!(rows_or_refusal(&poller, &query), async {
+            wait_for("the call to begin", async || sql(&watcher, &has_begun).await.pop()).await;
+            trio.run(&format!("INSERT INTO orders VALUES ({id})")).await
+        });
+        // Otherwise the commit came before the snapshot, which shows nothing.
+        if answer != Ok(vec!["f".to_owned()]) {
+            let promise = async { assert_eq!(answer, Ok(vec!["t".to_owned()])) };
+            return expect_failure("volatile-function-never-sees-a-later-commit", Shows::Saying("57014"), promise)
+                .await;
+        }
+    }
+}
