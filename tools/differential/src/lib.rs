@@ -12,12 +12,15 @@
 //! random `indexes`, and also without them. Any schedule can be played under random `rights`.
 //!
 //! To have a new type or function tried, add it to `families.toml`. Apart from that, `every_type` asks a few
-//! fixed questions of each type that the source has.
+//! fixed questions of each type that the source has, and each [`Grid`] asks every combination of a few lists.
+//!
+//! Rows, and the names and types of columns, must be the source's. An error must be a refusal, or one that depends on the plan.
 
 mod answers;
 mod every_type;
 mod families;
 mod generate;
+mod grids;
 mod indexes;
 mod migrations;
 mod pair;
@@ -29,6 +32,7 @@ mod tally;
 mod writes;
 
 pub use every_type::{EVERY_TYPE_SCHEMA, Walk, walk_every_type};
+pub use grids::Grid;
 pub use run::{Options, QUERIES_PER_SEED, run};
 pub use tables::{Schedule, schema};
 pub use tally::Tally;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Args, Parser};
-use freshet_differential::{EVERY_TYPE_SCHEMA, Options, Schedule, run, schema, walk_every_type};
+use freshet_differential::{EVERY_TYPE_SCHEMA, Grid, Options, Schedule, run, schema, walk_every_type};
 use freshet_net::sql_client::Server;
 
 /// Compares a replica's answers with its source's. Exits with 0 if none was wrong, 1 if one was, and 2 if it could not run.
@@ -14,6 +14,9 @@ enum Command {
         /// For `every-type`, and not for `run`
         #[arg(long)]
         every_type: bool,
+        /// For `grid`, and not for `run`
+        #[arg(long, conflicts_with = "every_type")]
+        grid: Option<Grid>,
         #[arg(long, default_value = "plain")]
         schedule: Schedule,
     },
@@ -42,6 +45,12 @@ enum Command {
     },
     /// Orders, compares and groups a column of each type that the source has.
     EveryType(Sides),
+    /// Asks every combination of a few lists.
+    Grid {
+        grid: Grid,
+        #[command(flatten)]
+        sides: Sides,
+    },
 }
 
 #[derive(Args)]
@@ -58,7 +67,11 @@ struct Sides {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> ExitCode {
     let (tally, shows_reasons) = match Command::parse() {
-        Command::Schema { every_type, schedule } => {
+        Command::Schema { grid: Some(grid), .. } => {
+            print!("{}", grid.schema());
+            return ExitCode::SUCCESS;
+        }
+        Command::Schema { every_type, schedule, .. } => {
             print!("{}", if every_type { EVERY_TYPE_SCHEMA.to_owned() } else { schema(schedule) });
             return ExitCode::SUCCESS;
         }
@@ -88,6 +101,7 @@ async fn main() -> ExitCode {
                 reasons,
             )
         }
+        Command::Grid { grid, sides } => (grid.run(&sides.source, &sides.replica).await, sides.reasons),
         Command::EveryType(sides) => {
             let walk = walk_every_type(&sides.source, &sides.replica).await;
             (walk.inspect(|walk| println!("{walk}")).map(|walk| walk.tally), sides.reasons)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use freshet_net::sql_client::Server;
 use futures::TryStreamExt;
+use tokio_postgres::types::{Kind, Type};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::answers::Row;
@@ -14,6 +15,16 @@ use crate::tally::{DENIED, Failure, Outcome, TIMED_OUT};
 
 /// Joins of joins can give billions of rows. No more than these are kept.
 const ROWS_MAX: usize = 1_000_000;
+
+/// A replica describes these types, enums, and arrays of either as the source does. It may call any other `text`.
+const KNOWN_TYPES: &str = "bool int2 int4 int8 float4 float8 numeric text varchar bpchar bytea date timestamp timestamptz \
+    time interval uuid json jsonb inet cidr citext";
+
+/// The rows of a script, and the names of its last columns.
+struct Answer {
+    names: Vec<String>,
+    rows: Vec<Row>,
+}
 
 /// A session on each side.
 pub struct Pair {
@@ -62,6 +73,21 @@ impl Pair {
         })
     }
 
+    /// Asks the query, and if the answers are the same, compares the types of their columns too.
+    pub async fn ask_and_describe(&self, query: &Query) -> Result<Outcome> {
+        let outcome = self.ask(query).await?;
+        if !matches!(outcome, Outcome::Same { .. }) {
+            return Ok(outcome);
+        }
+        // A script of several statements cannot be described.
+        let Ok(source) = types(&self.source, &query.sql).await? else { return Ok(outcome) };
+        Ok(match types(&self.replica, &query.sql).await? {
+            Ok(replica) if replica == source => outcome,
+            Ok(replica) => Outcome::Wrong(format!("source:  {source:?}\n  replica: {replica:?}")),
+            Err(failure) => Outcome::Refused(failure),
+        })
+    }
+
     /// Asks the query with one of the replica's settings off, such as `enable_nestloop`.
     pub async fn ask_without(&self, setting: &str, query: &Query) -> Result<Outcome> {
         self.replica.batch_execute(&format!("SET {setting} = off")).await?;
@@ -74,7 +100,7 @@ impl Pair {
     pub async fn plan_by_row(&self, query: &Query) -> Result<Option<String>> {
         let explain = async |options| {
             let plan = answer(&self.replica, &format!("EXPLAIN {options} {}", query.sql)).await?;
-            anyhow::Ok(plan.map(|rows| Vec::from_iter(rows.into_iter().flatten().flatten()).join("\n")))
+            anyhow::Ok(plan.map(|plan| Vec::from_iter(plan.rows.into_iter().flatten().flatten()).join("\n")))
         };
         Ok(match explain("ANALYZE").await? {
             // A policy forbids that, so the plan must do.
@@ -102,9 +128,16 @@ impl Pair {
         self.write(&format!("DROP INDEX {name}")).await
     }
 
-    /// Prepares each query that the replica takes, in place of all earlier ones. Returns those, each with its EXECUTE.
-    pub async fn prepare(&self, queries: impl Iterator<Item = &Query>) -> Result<Vec<(Query, String)>> {
-        self.replica.batch_execute("DEALLOCATE ALL").await?;
+    /// Prepares each query that the replica takes, in place of the `earlier` ones. Returns those, each with its EXECUTE.
+    pub async fn prepare(
+        &self,
+        queries: impl Iterator<Item = &Query>,
+        earlier: &[(Query, String)],
+    ) -> Result<Vec<(Query, String)>> {
+        // DEALLOCATE ALL would also drop the statements by which the driver looks up types.
+        self.replica
+            .batch_execute(&String::from_iter(earlier.iter().map(|(_, it)| it.replace("EXECUTE", "DEALLOCATE") + ";")))
+            .await?;
         let mut prepared = Vec::new();
         for (number, query) in queries.enumerate() {
             if answer(&self.replica, &format!("PREPARE kept_{number} AS {}", query.sql)).await?.is_ok() {
@@ -117,45 +150,74 @@ impl Pair {
     /// Asks the source `query`, and the replica `statement`, which stands for it.
     pub async fn ask_as(&self, query: &Query, statement: &str) -> Result<Outcome> {
         let source = answer(&self.source, &query.sql).await?;
-        if source.as_ref().map_or_else(|failure| failure.sqlstate == TIMED_OUT, |rows| rows.len() > ROWS_MAX) {
+        if source.as_ref().map_or_else(|failure| failure.sqlstate == TIMED_OUT, |answer| answer.rows.len() > ROWS_MAX) {
             return Ok(Outcome::TooLarge);
         }
         Ok(match (source, answer(&self.replica, statement).await?) {
-            (Err(failure), Ok(_)) if failure.sqlstate == DENIED => {
+            (Err(failure), Ok(_)) if failure.sqlstate == DENIED || failure.is_raised() => {
                 Outcome::Wrong(format!("source: {}", failure.message))
             }
+            (Err(source), Err(replica)) if source.is_raised() && source.sqlstate == replica.sqlstate => Outcome::Raised,
             (Err(failure), replica) => Outcome::Invalid { failure, is_answered: replica.is_ok() },
-            (Ok(_), Err(failure)) if query.is_guarded && failure.sqlstate.starts_with('2') => {
+            (Ok(_), Err(failure)) if query.is_guarded && (failure.blames_data() || failure.is_raised()) => {
                 Outcome::Wrong(format!("replica: {}", failure.message))
             }
             (Ok(_), Err(failure)) => Outcome::Refused(failure),
-            (Ok(source), Ok(replica)) => match query.expectation.first_difference(&source, &replica) {
+            (Ok(source), Ok(replica)) if source.names != replica.names => {
+                Outcome::Wrong(format!("source:  {:?}\n  replica: {:?}", source.names, replica.names))
+            }
+            (Ok(source), Ok(replica)) => match query.expectation.first_difference(&source.rows, &replica.rows) {
                 Some(rows) => {
                     let [source, replica] =
                         rows.map(|row| row.map_or("no more rows".to_owned(), |row| format!("{row:?}")));
                     Outcome::Wrong(format!("source:  {source}\n  replica: {replica}"))
                 }
-                None => Outcome::Same { has_rows: !source.is_empty() },
+                None => Outcome::Same { has_rows: !source.rows.is_empty() },
             },
         })
     }
 }
 
 /// The outer error is a lost connection.
-async fn answer(client: &Client, sql: &str) -> Result<Result<Vec<Row>, Failure>> {
+async fn answer(client: &Client, sql: &str) -> Result<Result<Answer, Failure>> {
     let row = |message| match message {
         SimpleQueryMessage::Row(row) => Some((0..row.len()).map(|index| row.get(index).map(str::to_owned)).collect()),
         _ => None,
     };
     let rows = async {
-        let (mut messages, mut rows) = (pin!(client.simple_query_raw(sql).await?), Vec::new());
+        let (mut messages, mut names, mut rows) = (pin!(client.simple_query_raw(sql).await?), Vec::new(), Vec::new());
         while let Some(message) = messages.try_next().await? {
+            if let SimpleQueryMessage::RowDescription(columns) = &message {
+                names = columns.iter().map(|column| column.name().to_owned()).collect();
+            }
             rows.extend(row(message).filter(|_| rows.len() <= ROWS_MAX));
         }
-        Ok::<_, tokio_postgres::Error>(rows)
+        Ok::<_, tokio_postgres::Error>(Answer { names, rows })
     };
     match rows.await {
         Ok(rows) => Ok(Ok(rows)),
         Err(error) => Ok(Err(error.try_into()?)),
     }
+}
+
+/// The names of the types of a query's columns. The outer error is a lost connection.
+async fn types(client: &Client, sql: &str) -> Result<Result<Vec<String>, Failure>> {
+    match client.prepare(sql).await {
+        Ok(statement) => Ok(Ok(statement.columns().iter().map(|column| type_name(column.type_())).collect())),
+        Err(error) => Ok(Err(error.try_into()?)),
+    }
+}
+
+/// A domain goes by its base type, and an opaque type by `text`.
+fn type_name(ty: &Type) -> String {
+    fn known(ty: &Type) -> Option<String> {
+        match ty.kind() {
+            Kind::Domain(base) => known(base),
+            Kind::Array(element) if ["name", "char"].contains(&element.name()) => Some("text[]".to_owned()),
+            Kind::Array(element) => known(element).map(|element| element + "[]"),
+            Kind::Enum(_) => Some(ty.name().to_owned()),
+            _ => KNOWN_TYPES.split(' ').find(|name| *name == ty.name()).map(str::to_owned),
+        }
+    }
+    known(ty).unwrap_or("text".to_owned())
 }

@@ -93,6 +93,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
             let draw = |_| match options.schedule {
                 Schedule::Indexed => generate::indexed_query(&values, version, &indexes, dice),
                 Schedule::Functions => generate::query_with_calls(&values, version, dice),
+                Schedule::Wrapped => generate::wrapped_query(&values, version, dice),
                 Schedule::Keyed => generate::keyed_query(&values, version, dice),
                 Schedule::Nested => generate::nested_query(&values, version, dice),
                 _ => generate::query(&values, version, long_table, dice),
@@ -124,13 +125,14 @@ pub async fn run(options: &Options) -> Result<Tally> {
                     ask_again(&pairs[0], &kept, &tally, &place).await?;
                     let may_migrate =
                         |query: &&Query| migrated.iter().any(|it| query.sql.contains(&format!(" {} ", it.name)));
-                    kept = pairs[0].prepare(queries.iter().filter(may_migrate)).await?;
+                    kept = pairs[0].prepare(queries.iter().filter(may_migrate), &kept).await?;
                 }
                 let queries = RefCell::new(queries.iter());
                 let ask_all = async |pair: &Pair| {
                     pair.begin_round(zone).await?;
                     while let Some(query) = { queries.borrow_mut().next() } {
-                        let outcome = pair.ask(query).await.with_context(|| format!("{place}: {}", query.sql))?;
+                        let outcome =
+                            pair.ask_and_describe(query).await.with_context(|| format!("{place}: {}", query.sql))?;
                         let is_alike = matches!(outcome, Outcome::Same { .. });
                         tally.borrow_mut().count(outcome, &query.sql, &place);
                         if is_alike {
@@ -145,6 +147,7 @@ pub async fn run(options: &Options) -> Result<Tally> {
                 }
             }
         }
+        pairs[0].prepare(std::iter::empty(), &kept).await?;
         if !migrated.is_empty() {
             let removals = indexes.iter().map(Index::removal);
             writer.write(&removals.chain(migrated.into_iter().map(restoration)).collect::<String>()).await?;

@@ -31,6 +31,8 @@ pub enum Schedule {
     Indexed,
     /// Queries that call the source's own functions, which are replaced between them
     Functions,
+    /// Plain and nested queries, respelt and wrapped in parentheses, subqueries, WITH and pages
+    Wrapped,
 }
 
 pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {

@@ -9,9 +9,30 @@ const REASONS_SHOWN: usize = 40;
 pub const TIMED_OUT: &str = "57014";
 pub const DENIED: &str = "42501";
 
+/// What a replica may say in place of an answer: that it lacks something, that a table is not streaming, or that a limit is reached.
+const REFUSALS: [&str; 6] = ["0A000", "55000", "55006", "53200", "54000", "54001"];
+
 pub struct Failure {
     pub sqlstate: String,
     pub message: String,
+}
+
+impl Failure {
+    /// Whether a value has caused it. Which rows an expression meets depends on the plan, so either side may have it alone.
+    pub fn blames_data(&self) -> bool {
+        // PostgreSQL finds a conflict of collations only when it compares two strings.
+        ["21", "22", "42P22"].iter().any(|class| self.sqlstate.starts_with(class))
+    }
+
+    /// Whether a function or a constraint has raised it. Such an error may guard rows, so a replica must not answer instead.
+    pub fn is_raised(&self) -> bool {
+        ["P0", "23"].iter().any(|class| self.sqlstate.starts_with(class))
+    }
+
+    /// Whether a replica may give it for a query that the source answers.
+    fn is_excused(&self) -> bool {
+        REFUSALS.contains(&&*self.sqlstate) || self.blames_data() || self.is_raised()
+    }
 }
 
 /// Fails if it is no error of the server's, but a lost connection.
@@ -37,6 +58,8 @@ pub enum Outcome {
         failure: Failure,
         is_answered: bool,
     },
+    /// A function or a constraint raised the same error on both sides.
+    Raised,
     /// The source took too long or gave too many rows, so the replica was not asked.
     TooLarge,
     Wrong(String),
@@ -57,10 +80,12 @@ pub struct Tally {
     pub invalid: u64,
     /// Those of `invalid` that both sides denied to the session's role.
     pub denied: u64,
+    /// Those of `invalid` for which both sides raised the same error.
+    pub raised: u64,
     pub too_large: u64,
-    /// An internal error, or no answer in minutes.
+    /// An internal error, one that blames a valid statement, or no answer in minutes.
     pub broken: u64,
-    /// Other rows than the source's.
+    /// Other rows, names or types than the source's.
     pub wrong: u64,
     examples: Vec<(usize, String)>,
     refusals: Reasons,
@@ -80,14 +105,15 @@ impl Tally {
                 self.same += 1;
                 self.same_with_rows += u64::from(has_rows);
             }
+            Outcome::Raised => (self.invalid, self.raised) = (self.invalid + 1, self.raised + 1),
             Outcome::TooLarge => self.too_large += 1,
             Outcome::Wrong(detail) => {
                 self.wrong += 1;
                 self.keep_example(sql, place, detail);
             }
-            Outcome::Refused(failure) if failure.sqlstate.starts_with("XX") || failure.sqlstate == TIMED_OUT => {
+            Outcome::Refused(failure) if !failure.is_excused() => {
                 self.broken += 1;
-                self.keep_example(sql, place, format!("replica: {}", failure.message));
+                self.keep_example(sql, place, format!("replica: {} {}", failure.sqlstate, failure.message));
             }
             Outcome::Refused(failure) => {
                 self.refused += 1;
@@ -162,6 +188,9 @@ impl fmt::Display for Tally {
         write!(f, "refused {refused} ({:.1}%), broke on {broken}, and got {wrong} wrong.", self.refused_percent())?;
         if self.denied > 0 {
             write!(f, " Both denied {}.", self.denied)?;
+        }
+        if self.raised > 0 {
+            write!(f, " Both raised {}.", self.raised)?;
         }
         if self.by_row > 0 {
             let Tally { by_row, by_index, same_from_kept_plans, .. } = self;

@@ -12,11 +12,13 @@ mod nested;
 mod routines;
 mod selects;
 mod traps;
+mod wrapped;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 
 pub use self::routines::{query_with_calls, routines};
+pub use self::wrapped::wrapped_query;
 use crate::answers::{Expectation, Leeway};
 use crate::families::Family;
 use crate::indexes::Index;

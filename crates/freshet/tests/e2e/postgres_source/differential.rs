@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshet_differential::{
-    EVERY_TYPE_SCHEMA, Options, QUERIES_PER_SEED, Schedule, Tally, run, schema, walk_every_type,
+    EVERY_TYPE_SCHEMA, Grid, Options, QUERIES_PER_SEED, Schedule, Tally, run, schema, walk_every_type,
 };
 use freshet_net::status::Role;
 
@@ -21,6 +21,10 @@ struct Followed {
 }
 
 async fn follow(locale: &str, zone: &str, schema: &str) -> Followed {
+    follow_with(locale, zone, schema, &[]).await
+}
+
+async fn follow_with(locale: &str, zone: &str, schema: &str, replica_flags: &[&str]) -> Followed {
     // The schemas have numerics of negative scale, which came with PostgreSQL 15.
     let postgres = Postgres::start_at_least(15, &["wal_level=logical", "max_locks_per_transaction=1000"]).await;
     let admin = postgres.connect().await;
@@ -31,7 +35,7 @@ async fn follow(locale: &str, zone: &str, schema: &str) -> Followed {
 
     let mut decoder = Node::new(Role::Decoder, &["--source", &url]);
     decoder.restart().await;
-    let replica = Node::replica(&[&decoder], &[]).await;
+    let replica = Node::replica(&[&decoder], replica_flags).await;
     let options = Options {
         source: url.parse().unwrap(),
         replica: replica.url().parse().unwrap(),
@@ -153,4 +157,37 @@ async fn every_type_orders_compares_and_groups_as_on_the_source_or_is_refused() 
     {
         assert!(walk.is_ordered[ty], "{ty} is refused");
     }
+}
+
+/// It takes one seed, unless `QUERY_SEEDS` asks for more.
+#[tokio::test]
+async fn random_queries_in_other_words_and_within_other_queries() {
+    let mut followed = follow("en_US.UTF-8", "Europe/Berlin", &schema(Schedule::Wrapped)).await;
+    followed.options.schedule = Schedule::Wrapped;
+    followed.options.seeds = if std::env::var("QUERY_SEEDS").is_ok() { seeds() } else { 0..1 };
+    ask_random_queries(&followed.options).await;
+}
+
+async fn ask_all_of(grid: Grid, replica_flags: &[&str]) -> Tally {
+    let followed = follow_with("en_US.UTF-8", "Europe/Berlin", &grid.schema(), replica_flags).await;
+    let tally = grid.run(&followed.options.source, &followed.options.replica).await.unwrap();
+    println!("{}{tally}", tally.reasons());
+    assert!(tally.passes());
+    tally
+}
+
+#[tokio::test]
+async fn every_type_keeps_its_meaning_through_every_carrier() {
+    assert!(ask_all_of(Grid::Carriers, &[]).await.refused_percent() < REFUSED_PERCENT_MAX);
+}
+
+#[tokio::test]
+async fn a_call_has_its_effect_in_every_position() {
+    let tally = ask_all_of(Grid::Effects, &[]).await;
+    assert!(tally.raised > tally.invalid / 2, "too few guards were called");
+}
+
+#[tokio::test]
+async fn what_spills_keeps_its_order() {
+    assert!(ask_all_of(Grid::Spills, &["--query-memory", "32MB"]).await.refused_percent() < REFUSED_PERCENT_MAX);
 }
