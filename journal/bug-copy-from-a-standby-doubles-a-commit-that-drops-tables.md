@@ -7,5 +7,5 @@
 - **How it showed:** With no fault, ten rows of a table with no key became twenty, and long values were lost or swapped. A new column showed before the update of the same commit.
 - **Cause:** A standby shows a commit, then removes its dropped files, and only then moves `pg_last_wal_replay_lsn()`. Copies, readings of the catalog and the mirror all took that position to be beyond what they had seen.
 - **Fix:** They wait until replay moves, unless it has nothing more to replay. Waiting alone would hang behind a paused or delayed standby, or half a record. So after 15 ms the decoder reads the next record itself, and takes its end if it is a commit that shows. A standby that replays from an archive [has no such record to send](bug-archive-fed-standby-can-double-a-commit.md).
-- **Test:** The three in `standbys::slow_commits`.
+- **Test:** `standbys::slow_commits`. Its tests passed without the fix at first, since they stopped replay before the locks had gone.
 - **Cost:** None behind a primary. Behind a busy standby, a round trip or two at the end of each range and at each migration. While replay stands still, a login too.

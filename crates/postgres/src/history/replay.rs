@@ -12,7 +12,7 @@ use std::time::Duration;
 use freshet_types::Lsn;
 use serde::Deserialize;
 use tokio::time::sleep;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::last_commit;
 use crate::connection::{Connection, in_time, wal};
@@ -40,14 +40,24 @@ struct Replay {
 }
 
 /// A place that the source is sure to reach, and that is beyond every commit which it has shown so far.
+/// A standby that replays from an archive sends no record early, so this may have to wait for its next file.
 pub(crate) async fn beyond_all_shown(sql: &mut Connection, source: &Source) -> Result<Lsn> {
+    find(sql, source, true).await
+}
+
+/// As [`beyond_all_shown`], for a reading on which no row or definition rests. It waits for no archive.
+pub(crate) async fn beyond_all_streamed(sql: &mut Connection, source: &Source) -> Result<Lsn> {
+    find(sql, source, false).await
+}
+
+async fn find(sql: &mut Connection, source: &Source, awaits_archive: bool) -> Result<Lsn> {
     let (mut first_seen, mut pause) = (None, PAUSE_MIN);
     while !sql.is_to_primary
         && let Some(Replay { is_waiting, replayed, received }) = sql.ask(REPLAY).await?
     {
         let may_be_amid_a_record = match is_waiting {
             Some(is_waiting) => !is_waiting && received != replayed,
-            None => received > replayed,
+            None => received > replayed || awaits_archive && received < replayed,
         };
         if !may_be_amid_a_record || *first_seen.get_or_insert(replayed) != replayed {
             return Ok(Lsn(replayed));
@@ -58,6 +68,11 @@ pub(crate) async fn beyond_all_shown(sql: &mut Connection, source: &Source) -> R
                 Ok(_) => return Ok(Lsn(replayed)),
                 Err(why) => debug!("cannot read the record that the standby may be replaying: {why}"),
             }
+        }
+        if is_waiting.is_none() && received < replayed && pause < PAUSE_MAX && 2 * pause >= PAUSE_MAX {
+            warn!(
+                "waiting for the standby to replay more, since it does not stream; granting pg_read_all_stats would spare that"
+            );
         }
         sleep(pause).await;
         pause = PAUSE_MAX.min(2 * pause);

@@ -170,7 +170,7 @@ impl Feeder {
             unreachable!("there is no migration before");
         };
         let (Migration { committed: Committed { touched, .. }, affected }, mut objects) = (migration, Vec::new());
-        if touched.is_empty() && affected.is_empty() {
+        if touched.is_empty() && affected.is_empty() && !touched.has_loosened_type {
             return objects;
         }
         let rights = self.rights.compare(judge, view, &touched, &affected);
@@ -184,7 +184,9 @@ impl Feeder {
                 _ => {}
             }
         }
-        objects.extend(touched.loosened.iter().any(|oid| known.tables.contains_key(oid)).then_some(Object::Unnamed));
+        let has_loosened =
+            touched.has_loosened_type || touched.loosened.iter().any(|oid| known.tables.contains_key(oid));
+        objects.extend(has_loosened.then_some(Object::Unnamed));
         if namesakes::may_have_changed(&touched) {
             let mut later = overrides.clone();
             // With the physical WAL the decoder has no publication of its own.

@@ -73,6 +73,7 @@ pub(super) struct Writes {
     version: u64,
     /// The long values that it has logged since its last row.
     pub chunks: Chunks,
+    drops_domains_check: bool,
     pub may_change_overrides: bool,
     pub makes_large_object: bool,
 }
@@ -200,6 +201,9 @@ impl Transactions {
         if self.meanings.note(old, new) {
             self.writes(top).may_change_overrides = true;
         }
+        if matches!((old, new), (Some(Row::PgConstraint(it)), None) if it.conrelid == 0) {
+            self.writes(top).drops_domains_check = true;
+        }
         let view = self.view_of(top);
         let mut old = old.filter(|row| row.is_kept());
         if let (Some(view), Some(row)) = (view, old)
@@ -248,7 +252,8 @@ impl Transactions {
     /// `None` if the transaction has left the catalogs alone.
     #[inline]
     pub fn commit(&mut self, xid: SourceXid) -> Option<Committed> {
-        let Writes { overlay, may_change_overrides, makes_large_object, .. } = self.open.remove(&xid)?;
+        let Writes { overlay, drops_domains_check, may_change_overrides, makes_large_object, .. } =
+            self.open.remove(&xid)?;
         self.tops.retain(|_, top| *top != xid);
         if let Stage::Unread { committed, .. } = &mut self.stage {
             committed.push((xid, overlay));
@@ -256,6 +261,7 @@ impl Transactions {
         }
         let mut touched = self.catalog.commit(&overlay);
         touched.has_changed_routine = may_change_overrides;
+        touched.has_loosened_type |= drops_domains_check;
         if !touched.is_empty() {
             // The others see this commit from now on.
             self.version += 1;

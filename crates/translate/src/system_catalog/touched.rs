@@ -32,6 +32,9 @@ pub struct Touched {
     pub published: BTreeSet<Oid>,
     /// The relations that have lost a constraint, and so may get rows which an earlier mirror forbids.
     pub loosened: BTreeSet<Oid>,
+    /// A domain or an enum may allow values that an earlier mirror forbids. The rows of domains' checks are not kept,
+    /// so a feeder sets this for those.
+    pub has_loosened_type: bool,
     pub has_renamed_schema: bool,
     /// A type or a label that was there before has changed.
     pub has_altered_type: bool,
@@ -58,6 +61,7 @@ impl Touched {
         self.type_names.extend(later.type_names);
         self.published.extend(later.published);
         self.loosened.extend(later.loosened);
+        self.has_loosened_type |= later.has_loosened_type;
         self.has_renamed_schema |= later.has_renamed_schema;
         self.has_altered_type |= later.has_altered_type;
         self.has_changed_routine |= later.has_changed_routine;
@@ -79,12 +83,24 @@ impl Touched {
         };
         self.loosened.extend(match (old, new) {
             (Some(Row::PgConstraint(old)), None) => Some(old.conrelid),
-            (Some(Row::PgIndex(old)), None) if old.indisunique => Some(old.indrelid),
+            // As by NOT ENFORCED.
+            (Some(Row::PgConstraint(old)), Some(Row::PgConstraint(new))) if old.convalidated && !new.convalidated => {
+                Some(old.conrelid)
+            }
+            // An index forbids the rows for which its expressions or its predicate fail.
+            (Some(Row::PgIndex(old)), new) if old.indisunique || old.indpred.0 || old.indkey.contains(&0) => {
+                let is_kept_up = matches!(new, Some(Row::PgIndex(new)) if new.indisready || !old.indisready);
+                (!is_kept_up).then_some(old.indrelid)
+            }
             (Some(Row::PgAttribute(old)), Some(Row::PgAttribute(new))) if old.attnotnull && !new.attnotnull => {
                 Some(old.attrelid)
             }
             _ => None,
         });
+        self.has_loosened_type |= match new {
+            Some(Row::PgType(it)) => is_update && it.typtype == b'd',
+            new => matches!(new, Some(Row::PgEnum(_))),
+        };
         for row in old.into_iter().chain(new) {
             let (table, owner) = (row.key().table, row.key().parts[0]);
             self.catalogs.insert(table);

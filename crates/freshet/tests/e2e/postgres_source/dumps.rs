@@ -170,3 +170,27 @@ async fn a_sequence_that_was_restarted_after_a_snapshot_gives_that_no_value_behi
     assert_eq!(trio.read(value).await, ["50"]);
     assert_eq!(trio.read(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {value}")).await, ["50"]);
 }
+
+#[tokio::test]
+async fn no_snapshot_has_a_row_beside_a_domain_an_enum_or_an_index_that_forbade_it() {
+    let trio = Trio::start(
+        "CREATE DOMAIN amount int NOT NULL CONSTRAINT positive CHECK (VALUE > 0); CREATE TYPE digit AS ENUM ('1');
+         CREATE TABLE t (id serial PRIMARY KEY, v amount DEFAULT 1, n text DEFAULT '1' CHECK (n::digit IS NOT NULL));
+         CREATE INDEX as_number ON t ((n::int))",
+    )
+    .await;
+    let replica = trio.catch_up(&trio.replica).await;
+    for (migration, rule) in [
+        ("ALTER DOMAIN amount DROP CONSTRAINT positive", "count(*) > 0 FROM pg_constraint WHERE conname = 'positive'"),
+        ("ALTER DOMAIN amount DROP NOT NULL", "typnotnull FROM pg_type WHERE typname = 'amount'"),
+        ("DROP INDEX CONCURRENTLY as_number", "count(*) > 0 FROM pg_class WHERE relname = 'as_number'"),
+        ("ALTER TYPE digit ADD VALUE '2'", "count(*) = 1 FROM pg_enum"),
+    ] {
+        assert_eq!(sql(&replica, &format!("SELECT {rule}")).await, ["t"]);
+        trio.run(migration).await;
+        trio.run("INSERT INTO t DEFAULT VALUES").await;
+        trio.assert_returns("t").await;
+        let in_snapshot = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT {rule}; COMMIT");
+        assert_eq!(sql(&replica, &in_snapshot).await, ["f"], "{migration}");
+    }
+}

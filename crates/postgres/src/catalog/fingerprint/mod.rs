@@ -32,8 +32,9 @@ pub(crate) struct Fingerprint {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub(crate) enum Shared {
     Schemas,
-    /// Functions, operators, casts, extensions, domains' constraints, and what text search goes by.
+    /// Functions, operators, casts, extensions, and what text search goes by.
     Routines,
+    DomainChecks,
     /// Collations and operator classes.
     Orders,
     Publications,
@@ -47,6 +48,7 @@ impl Shared {
         match self {
             Shared::Schemas => &[PgNamespace],
             Shared::Routines => &[PgProc, PgCast, PgExtension],
+            Shared::DomainChecks => &[],
             Shared::Orders => &[PgCollation, PgOpclass, PgAm],
             Shared::Publications => &[PgPublication, PgPublicationNamespace],
             Shared::Roles => &[PgAuthid, PgAuthMembers, PgDatabase],

@@ -13,7 +13,7 @@ SELECT json_object_agg(kind, digest) FROM (
         UNION ALL SELECT 'Routines', oid, xmin FROM pg_ts_dict WHERE oid < $FIRST_OWN
         UNION ALL SELECT 'Routines', maptokentype::oid, xmin FROM pg_ts_config_map
             WHERE mapcfg = ANY (ARRAY(SELECT oid FROM pg_ts_config WHERE cfgname IN ('english', 'simple')))
-        UNION ALL SELECT 'Routines', oid, xmin FROM pg_constraint WHERE contypid >= $FIRST_OWN
+        UNION ALL SELECT 'DomainChecks', oid, xmin FROM pg_constraint WHERE contypid >= $FIRST_OWN
         UNION ALL SELECT 'Orders', oid, xmin FROM pg_collation WHERE oid >= $FIRST_OWN
         UNION ALL SELECT 'Orders', oid, xmin FROM pg_opclass WHERE oid >= $FIRST_OWN
         UNION ALL SELECT 'Publications', oid, xmin FROM pg_publication

@@ -142,7 +142,7 @@ impl<'a> MirrorReader<'a> {
             let (mirror, gaps) = self.shards.index(&self.pages.declared);
             trouble.note_reading(gaps);
             let (took, ended) = (self.began.elapsed(), Instant::now());
-            let until = replay::beyond_all_shown(sql, self.source).await?;
+            let until = replay::beyond_all_streamed(sql, self.source).await?;
             self.send_pages().await;
             debug!(?took, pages = mirror.pages().len(), mirror.has_gaps, "the catalog has been mirrored");
 

@@ -396,7 +396,8 @@ impl<'a> CatalogPoller<'a> {
         }
         let view = self.rows.view();
         let affected = judge.affected(view, &touched);
-        self.has_loosened |= touched.loosened.iter().any(|oid| self.tables.schemas.borrow().contains_key(oid));
+        self.has_loosened |= touched.has_loosened_type
+            || touched.loosened.iter().any(|oid| self.tables.schemas.borrow().contains_key(oid));
         self.undelivered_rights.extend(self.rights.compare(judge, view, &touched, &affected));
         let overrides =
             self.override_watch.read_changed(sql, source, view, &self.overrides, &touched, &affected).await?;
@@ -424,7 +425,7 @@ impl<'a> CatalogPoller<'a> {
         let after = wal::end_of_last_record(after.parse()?, segment_bytes);
         let timeline = self.timeline.through(flushed).await?;
         let shown_until = match is_standby && sign.is_some() {
-            true => replay::beyond_all_shown(&mut self.sql, self.source).await?,
+            true => replay::beyond_all_streamed(&mut self.sql, self.source).await?,
             false => after,
         };
         let mut change = None;
@@ -435,7 +436,10 @@ impl<'a> CatalogPoller<'a> {
             && !self.has_loosened
             && !has_been_away;
         if !is_of_paths_alone || !self.tables.undelivered_paths.is_empty() {
-            let until = replay::beyond_all_shown(&mut self.sql, self.source).await?;
+            let until = match landmark {
+                Some(_) => replay::beyond_all_shown(&mut self.sql, self.source).await?,
+                None => replay::beyond_all_streamed(&mut self.sql, self.source).await?,
+            };
             wal::push(&mut self.sql, 0).await?;
             // Nothing fails from here on, so the change is delivered.
             overrides.iter().for_each(|read| self.overrides.clone_from(read));

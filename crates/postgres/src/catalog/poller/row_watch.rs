@@ -126,7 +126,9 @@ impl RowWatch {
         let mut touched = self.read_objects(sql, source, relations.clone(), types, &shared).await?;
         let outdated = self.view().with_outdated_defaults();
         touched.extend(self.read_objects(sql, source, outdated, BTreeSet::new(), &BTreeSet::new()).await?);
-        touched.has_changed_routine = shared.contains(&Shared::Routines) || shared.contains(&Shared::Orders);
+        touched.has_changed_routine =
+            [Shared::Routines, Shared::DomainChecks, Shared::Orders].iter().any(|it| shared.contains(it));
+        touched.has_loosened_type |= shared.contains(&Shared::DomainChecks);
         // A view's query is in no row that is kept.
         touched.relations.extend(relations);
         self.fingerprint = look.fingerprint;

@@ -121,7 +121,7 @@ impl Queue {
         asked.sort_unstable();
         asked.truncate(TABLES_ASKED_MAX);
         let mut found = Writers::of(sql, asked.iter().map(|&(_, oid)| oid)).await?;
-        let (inserted, now) = (replay::beyond_all_shown(sql, source).await?, Instant::now());
+        let (inserted, now) = (replay::beyond_all_streamed(sql, source).await?, Instant::now());
         for (_, oid) in asked {
             let table = self.tables.get_mut(&oid).expect("it was asked about");
             table.asked_at = Some(now);
