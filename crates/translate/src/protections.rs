@@ -122,7 +122,9 @@ impl ExcludedTables {
     /// The entry of `--exclude` that has once named the table with this oid and these marks.
     pub(crate) fn flag_of(&self, table: Oid, marks: impl FnOnce() -> [u32; 2]) -> Option<String> {
         let known = self.0.lock().tables.get(&table).cloned()?;
-        (!known.is_in_doubt || marks().iter().any(|mark| known.marks.contains(mark))).then_some(known.flag)
+        // One with no marks has only just come under suspicion, on the source as it is now.
+        (!known.is_in_doubt || known.marks.is_empty() || marks().iter().any(|mark| known.marks.contains(mark)))
+            .then_some(known.flag)
     }
 
     /// Notes that a table is excluded. Returns whether its first mark is new.

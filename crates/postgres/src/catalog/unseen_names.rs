@@ -28,7 +28,7 @@ pub(crate) async fn keep_off(sql: &mut Connection, source: &Source, known: &Cata
     let (remembered, flags) = (&source.seen.excluded_tables, source.choices().excluded);
     let newest = known.tables.keys().max().copied().unwrap_or(0);
     let had_all = known.choices.tables.is_none() && known.choices.publication.is_none();
-    if !known.is_whole || matches!(source.selection, Selection::Tables(_)) {
+    if !known.is_whole && newest == 0 || matches!(source.selection, Selection::Tables(_)) {
         return Ok(());
     }
     for flag in flags.intersection(&known.choices.excluded) {

@@ -136,6 +136,13 @@ pub(crate) async fn are_all_standbys(source: &Source) -> bool {
     !join_all(source.server.hosts().into_iter().map(is_standby)).await.contains(&false)
 }
 
+/// Whether each host of the URL says now that it is a standby. A silent one may have commits that the others lack.
+pub(crate) async fn all_answer_as_standbys(server: &Server) -> bool {
+    let is_standby =
+        async |host: Server| Host::visit(&host, "", ANSWER_TIMEOUT).await.is_ok_and(|it| it.0.timeline.is_none());
+    !join_all(server.hosts().into_iter().map(is_standby)).await.contains(&false)
+}
+
 /// The timeline on which the stream has last followed this host as its primary.
 async fn followed_on(host: &Server, seen: &Seen) -> Option<u32> {
     if seen.followed_servers.lock().is_empty() {

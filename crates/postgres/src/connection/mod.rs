@@ -44,6 +44,15 @@ pub(crate) const SAVEPOINT: &str = "SAVEPOINT unlocked";
 /// An answer that is larger than the socket's buffers keeps its locks until we have read it.
 pub(crate) const HANG_UP_IF_UNREAD: &str = "SET LOCAL tcp_user_timeout = '1s'";
 
+/// The record with which a stretch of WAL begins.
+#[derive(Clone, Copy)]
+pub(crate) struct NextRecord {
+    pub from: u64,
+    pub to: u64,
+    /// If it is whole there: the transaction that it commits, if any, and where it ends.
+    pub whole: Option<(Option<u32>, freshet_types::Lsn)>,
+}
+
 pub(crate) struct Connection {
     socket: KeptAlive,
     /// Whether the server is local, and how far its certificate was checked. `None` if there was no login.
@@ -57,6 +66,8 @@ pub(crate) struct Connection {
     /// The database's, once it has been asked for.
     encoding: Option<Encoding>,
     first_own_oid: Option<pgoutput::Oid>,
+    /// What was last found just beyond the replay of a standby that stood still.
+    pub next_to_replay: Option<NextRecord>,
     /// Each message ends by rolling back to [`SAVEPOINT`], which frees its locks and keeps the snapshot.
     pub frees_locks: bool,
     /// The server was a primary at the login, and so is one for as long as this connection lasts.
@@ -114,6 +125,7 @@ impl Connection {
             transcoder: None,
             encoding: None,
             first_own_oid: None,
+            next_to_replay: None,
             frees_locks: false,
             is_to_primary: false,
             is_in_transaction: false,

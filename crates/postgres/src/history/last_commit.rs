@@ -191,16 +191,16 @@ pub(crate) async fn find_any(
     Ok(None)
 }
 
-/// If this stretch of WAL begins with the whole record of a commit: its transaction, and where the record ends.
-pub(super) async fn at_start_of(server: &Server, stretch: Range<Lsn>) -> Result<Option<(u32, Lsn)>> {
+/// If this stretch of WAL begins with a whole record: the transaction that it commits, if any, and where it ends.
+pub(super) async fn at_start_of(server: &Server, stretch: Range<Lsn>) -> Result<Option<(Option<u32>, Lsn)>> {
     let (mut pages, mut sender) = start_reading(Connection::for_replication(server).await?, stretch.start).await?;
     while let Some(message) = sender.next_message().await? {
         let has_all = end_of(&message) >= Some(stretch.end);
         push_wal(&mut pages, message)?;
         match pages.next_record() {
             Ok(Some(record)) => {
-                let Ok(Some(Event::Commit(ending))) = Event::of(&record) else { return Ok(None) };
-                return Ok(Some((ending.xid, record.end)));
+                let Ok(Some(Event::Commit(ending))) = Event::of(&record) else { return Ok(Some((None, record.end))) };
+                return Ok(Some((Some(ending.xid), record.end)));
             }
             Ok(None) if has_all => return Ok(None),
             Ok(None) => pages.take_subxids(|_, _| {}),

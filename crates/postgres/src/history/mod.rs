@@ -80,7 +80,12 @@ async fn check_is_not_behind(slot: &mut Slot<'_>, lineage: &Lineage, position: S
     }
     let is_behind = match judge_the_primary(slot.source, lineage, position).await {
         Ok(of_primary) => !matches!(of_primary, Impression::Broken(_)),
-        Err(_) if matches!(impression, Impression::Replays(_)) || !hosts::are_all_standbys(slot.source).await => true,
+        Err(_)
+            if matches!(impression, Impression::Replays(_))
+                || !hosts::all_answer_as_standbys(&slot.source.server).await =>
+        {
+            true
+        }
         Err(_) => {
             let received = "SELECT to_json(pg_last_wal_receive_lsn())";
             let before: Option<String> = sql.ask(received).await?;

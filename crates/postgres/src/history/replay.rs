@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use super::last_commit;
-use crate::connection::{Connection, in_time, wal};
+use crate::connection::{Connection, NextRecord, in_time, wal};
 use crate::{Result, Source};
 
 /// Between two looks at replay. It doubles.
@@ -62,12 +62,17 @@ async fn find(sql: &mut Connection, source: &Source, awaits_archive: bool) -> Re
         if !may_be_amid_a_record || *first_seen.get_or_insert(replayed) != replayed {
             return Ok(Lsn(replayed));
         }
-        if pause >= READ_AT_PAUSE && received > replayed {
+        sql.next_to_replay.take_if(|it| it.from != replayed || it.whole.is_none() && it.to != received);
+        if sql.next_to_replay.is_none() && pause >= READ_AT_PAUSE && received > replayed {
             match in_time(last_commit::at_start_of(&source.server, Lsn(replayed)..Lsn(received))).await {
-                Ok(Some((xid, end))) if shows(sql, xid).await? => return Ok(end),
-                Ok(_) => return Ok(Lsn(replayed)),
+                Ok(whole) => sql.next_to_replay = Some(NextRecord { from: replayed, to: received, whole }),
                 Err(why) => debug!("cannot read the record that the standby may be replaying: {why}"),
             }
+        }
+        match sql.next_to_replay.map(|it| it.whole) {
+            Some(Some((Some(xid), end))) if shows(sql, xid).await? => return Ok(end),
+            Some(_) => return Ok(Lsn(replayed)),
+            None => {}
         }
         if is_waiting.is_none() && received < replayed && pause < PAUSE_MAX && 2 * pause >= PAUSE_MAX {
             warn!(

@@ -24,15 +24,15 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) async fn keep(source: &Source, name: &str, durable: &watch::Receiver<SourcePosition>) -> Infallible {
     let ours = format!("FROM pg_replication_slots WHERE slot_name = {name}");
     let tend = async |other: &Server| -> Result<Infallible> {
-        let mut sql = Connection::for_sql(other).await?;
+        let (mut sql, is_standby) = connect(source, other).await?;
         loop {
             let needed = durable.borrow().needed_from();
             let statements = format!(
-                "SELECT pg_drop_replication_slot(slot_name) {ours} AND pg_is_in_recovery() AND restart_lsn IS NULL;
+                "SELECT pg_drop_replication_slot(slot_name) {ours} AND {is_standby} AND restart_lsn IS NULL;
                  SELECT pg_create_physical_replication_slot({name}, true)
-                     WHERE pg_is_in_recovery() AND NOT EXISTS (SELECT {ours});
+                     WHERE {is_standby} AND NOT EXISTS (SELECT {ours});
                  SELECT pg_replication_slot_advance(slot_name, '{needed}')
-                     {ours} AND pg_is_in_recovery() AND restart_lsn < '{needed}'"
+                     {ours} AND {is_standby} AND restart_lsn < '{needed}'"
             );
             super::in_time(sql.execute(&statements)).await?;
             sleep(PERIOD).await;
@@ -53,14 +53,27 @@ pub(crate) async fn keep(source: &Source, name: &str, durable: &watch::Receiver<
 /// Returns the hosts that had one. Those that do not answer keep theirs.
 pub(crate) async fn drop_all(source: &Source) -> Vec<Server> {
     let statement = format!(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE {} AND pg_is_in_recovery()",
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE {}",
         slot_names::is_named_in_sql(source, FrontEnd::Wal)
     );
     let drop_one = async |other: Server| {
-        let dropped = async { Connection::for_sql(&other).await?.execute(&statement).await };
+        let dropped = async {
+            let (mut sql, is_standby) = connect(source, &other).await?;
+            sql.execute(&format!("{statement} AND {is_standby}")).await
+        };
         matches!(timeout(ANSWER_TIMEOUT, dropped).await, Ok(Ok(row)) if !row.is_empty()).then_some(other)
     };
     join_all(others(source).map(drop_one)).await.into_iter().flatten().collect()
+}
+
+/// Also returns SQL for whether that host is a standby of the source's own cluster. Its address may be a stranger's by now.
+async fn connect(source: &Source, other: &Server) -> Result<(Connection, String)> {
+    const SYSTEM: &str = "SELECT system_identifier FROM pg_control_system()";
+    let sql = Connection::for_sql(other).await?;
+    let mut own = Connection::for_sql(&source.server).await?;
+    let system: i64 = own.ask(SYSTEM).await?;
+    own.close().await;
+    Ok((sql, format!("pg_is_in_recovery() AND ({SYSTEM}) = {system}")))
 }
 
 fn others(source: &Source) -> impl Iterator<Item = Server> {

@@ -310,3 +310,43 @@ async fn the_rows_of_a_table_that_is_not_in_the_list_stay_out_of_a_listed_one() 
     let promise = async { assert_has_no_secret(&trio.decoder) };
     expect_failure("unlisted-tables-row-type-is-not-private", Shows::Saying("hunter"), promise).await;
 }
+
+#[tokio::test]
+async fn a_new_owner_key_or_parent_is_no_trace_of_an_excluded_name() {
+    let archives = "CREATE ROLE app; CREATE TABLE sales (LIKE pay INCLUDING ALL) PARTITION BY LIST (id);
+        CREATE TABLE archive (LIKE pay INCLUDING ALL) PARTITION BY LIST (id)";
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} {archives}"), &["--exclude", "audit,pay"]).await;
+    trio.decoder.kill();
+    trio.run(
+        "CREATE TABLE tags (LIKE audit INCLUDING ALL); CREATE TABLE jobs (id int, note text);
+         CREATE TABLE attic.audit (LIKE audit INCLUDING ALL); CREATE TABLE sales_1 (LIKE pay INCLUDING ALL);
+         CREATE TABLE pay_2 PARTITION OF pay FOR VALUES IN (2); INSERT INTO pay VALUES (2, 'hunter')",
+    )
+    .await;
+    trio.run(
+        "ALTER TABLE tags OWNER TO app; ALTER TABLE attic.audit OWNER TO app; ALTER TABLE jobs ADD PRIMARY KEY (id);
+         ALTER TABLE sales ATTACH PARTITION sales_1 FOR VALUES IN (1);
+         ALTER TABLE pay DETACH PARTITION pay_2; ALTER TABLE archive ATTACH PARTITION pay_2 FOR VALUES IN (2)",
+    )
+    .await;
+    trio.decoder.restart().await;
+    for table in ["tags", "jobs", "attic.audit", "sales"] {
+        trio.assert_returns(table).await;
+    }
+    assert_mentions(&trio.wait_until_set_aside("archive").await, &["pay_2, which is excluded"]);
+    assert_has_no_secret(&trio.decoder);
+}
+
+#[tokio::test]
+async fn a_table_that_is_rotated_unseen_after_a_restore_stays_excluded() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT}"), &["--exclude", "audit,pay"]).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    assert_kept_off(&trio, &[]).await;
+    trio.restore(&backup).await;
+    trio.run("ALTER TABLE audit RENAME TO audit_1; CREATE TABLE audit (LIKE audit_1 INCLUDING ALL)").await;
+    trio.run("INSERT INTO audit VALUES (2, 'hunter'); ALTER TABLE audit RENAME TO audit_2").await;
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, "SELECT count(*) FROM orders", "0").await;
+    assert_kept_off(&trio, &["audit_2"]).await;
+}

@@ -1,8 +1,8 @@
 //! What `postgres --single` makes just after `initdb` has oids below 16384, as PostgreSQL's own objects do.
 
-use super::promises::{PGOUTPUT, WAL, wait_for_answer};
+use super::promises::{PGOUTPUT, WAL, log_in, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Node, Postgres, assert_mentions};
+use crate::harness::{Node, Postgres, Shows, assert_mentions, expect_failure, rows_or_refusal, sql};
 
 /// `schema` must fit in one line.
 async fn provisioned(schema: &str, settings: &[&str], flags: &[&str]) -> Trio {
@@ -54,4 +54,33 @@ async fn its_views_functions_collations_and_extensions_are_the_databases_own() {
     wait_for_answer(&trio.replica, "SELECT n FROM v", "3").await;
     trio.run("CREATE TABLE t (k text COLLATE plain PRIMARY KEY, h hstore); INSERT INTO t VALUES ('a', 'a=>b')").await;
     wait_for_answer(&trio.replica, "SELECT h -> 'a' FROM t WHERE k > 'B' COLLATE plain", "b").await;
+}
+
+#[tokio::test]
+async fn a_policy_on_its_table_hides_what_it_hides_on_the_source() {
+    let trio = provisioned(ORDERS, &[], &WAL).await;
+    trio.run(
+        "CREATE ROLE ann LOGIN IN ROLE pg_read_all_data; INSERT INTO orders VALUES (1), (2);
+         ALTER TABLE orders ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON orders USING (id < 2)",
+    )
+    .await;
+    trio.assert_returns("orders").await;
+    let (ann, count) = (log_in(&trio.postgres, "ann", "postgres").await, "SELECT count(*) FROM orders");
+    let (given, right) = (sql(&trio.replica_as("ann").await, count).await, sql(&ann, count).await);
+    let promise = async { assert_eq!(given, right, "ann's orders") };
+    expect_failure("single-user-tables-policy-is-applied-only-by-replicas", Shows::Saying("ann's orders"), promise)
+        .await;
+}
+
+#[tokio::test]
+async fn a_type_of_the_information_schema_is_not_taken_for_one_of_its_types() {
+    let trio = Trio::start(
+        "CREATE TABLE t (id int PRIMARY KEY, role information_schema.enabled_roles); INSERT INTO t VALUES (1, '(a)')",
+    )
+    .await;
+    trio.assert_returns("t").await;
+    let answer = rows_or_refusal(&trio.replica.connect().await, "SET bytea_output = escape; TABLE t").await;
+    let promise = async { assert!(answer.is_ok(), "it is refused") };
+    expect_failure("information-schemas-types-are-refused-under-other-styles", Shows::Saying("is refused"), promise)
+        .await;
 }

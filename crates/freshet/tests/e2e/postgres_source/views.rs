@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use super::{ORDERS, Trio};
-use crate::harness::{assert_mentions, sql, wait_for};
+use crate::harness::{Shows, assert_mentions, expect_failure, sql, wait_for};
 
 /// The SQLSTATE and all that is said.
 async fn refusal(client: &Client, query: &str) -> String {
@@ -83,4 +83,17 @@ async fn a_locked_table_keeps_only_its_own_definitions_from_the_mirror() {
 
     sql(&migration, "COMMIT").await;
     wait_for("the definition", async || replica.simple_query(definition).await.ok()).await;
+}
+
+#[tokio::test]
+async fn a_printed_view_keeps_the_schema_of_a_table_that_a_with_query_hides() {
+    let trio = Trio::start(
+        "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY);
+         CREATE VIEW v AS WITH a AS (TABLE public.a), b (id) AS (TABLE c) TABLE a UNION TABLE public.b UNION TABLE b",
+    )
+    .await;
+    let query = "SELECT pg_get_viewdef('v'::regclass)";
+    let (given, right) = (trio.read(query).await, trio.run(query).await);
+    let (shows, promise) = (Shows::Saying("the view's text"), async { assert_eq!(given, right, "the view's text") });
+    expect_failure("printed-view-takes-a-table-for-its-with-query", shows, promise).await;
 }

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use super::promises::{PGOUTPUT, allow_for, follow, wait_for_answer, wait_for_log};
+use super::promises::{PGOUTPUT, allow_for, follow, log_in, wait_for_answer, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at};
 use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for, within};
 
@@ -96,4 +96,20 @@ async fn the_sender_of_a_paused_decoder_ends_at_the_servers_own_timeout() {
     trio.decoder.pause();
     let is_gone = "NOT EXISTS (SELECT FROM pg_stat_replication WHERE state <> 'startup')";
     assert!(allow_for(45, trio.wait_on_source(is_gone)).await, "it waits for a minute");
+}
+
+/// The search for a standby gives up on a login soonest.
+#[tokio::test]
+async fn logins_that_wait_for_a_locked_catalog_do_not_pile_up() {
+    let postgres = Postgres::start_with(&["wal_level=logical"]).await;
+    postgres.create_database("shop").await;
+    let (watcher, locker) = (postgres.connect().await, log_in(&postgres, "freshet", "shop").await);
+    sql(&locker, "BEGIN; LOCK pg_class").await;
+    let mut decoder = decoder_at(&postgres.address, &[]);
+    decoder.flags[1] = format!("postgres://freshet@{0},{0}/shop?target_session_attrs=standby", postgres.address);
+    decoder.start();
+    let too_many = "SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) > 9";
+    let have_piled_up = allow_for(110, wait_for_row(&watcher, too_many)).await;
+    let promise = async { assert!(!have_piled_up, "logins pile up") };
+    expect_failure("abandoned-logins-take-all-the-sources-connections", Shows::Saying("pile up"), promise).await;
 }

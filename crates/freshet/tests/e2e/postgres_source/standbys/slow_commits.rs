@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::super::promises::{WAL, allow_for};
 use super::super::{Trio, reads_wal};
 use super::{ON_A_STANDBY, flags_for, follow, servers};
-use crate::harness::{Postgres, rows_or_refusal, sql, wait_for};
+use crate::harness::{Postgres, freshet, output_of, rows_or_refusal, sql, wait_for};
 
 /// The decoder's user is not told what replay waits for.
 const SCHEMA: &str = "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_data;
@@ -141,4 +141,18 @@ async fn a_decoder_starts_while_replay_is_held_just_before_a_commit() {
     })
     .await;
     trio.decoder.restart().await;
+}
+
+#[tokio::test]
+async fn the_record_before_which_replay_is_paused_is_not_read_again_and_again() {
+    let (trio, standby) = start().await;
+    let _job = trio.begin("INSERT INTO payments VALUES (2)").await;
+    trio.catch_up(&trio.replica).await;
+    output_of(freshet().args(["source", "recopy", "payments", &trio.decoder.http_address]));
+    sql(&standby.connect().await, "SELECT pg_wal_replay_pause()").await;
+    trio.run("INSERT INTO ticks DEFAULT VALUES").await;
+    let hang_ups = || standby.log().matches("unexpected EOF on standby connection").count();
+    let before = hang_ups();
+    let are_many = wait_for("many senders", async || (hang_ups() > before + 12).then_some(()));
+    assert!(!allow_for(8, are_many).await, "it keeps opening senders");
 }
