@@ -1,7 +1,7 @@
-//! Aggregates, grants and settings at their edges, where a replica and its source disagree. Each test is of an open bug.
+//! Aggregates, grants, names and settings at their edges, where a replica and its source disagree. Each test is of an open bug.
 
 use super::Trio;
-use super::right_or_refused::{Answers, ask, assert_right_or_refused};
+use super::right_or_refused::{Answers, ask, assert_right, assert_right_or_refused};
 use crate::harness::{Node, Shows, expect_failure, sql, wait_for};
 
 const WAGES: &str = "CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 10), (2, 20);
@@ -67,4 +67,54 @@ async fn the_mode_of_one_large_group_spills() {
     let (wanted, reader) = (trio.run(query).await, small.connect().await);
     let agreement = async { assert_eq!(sql(&reader, query).await, wanted) };
     expect_failure("aggregate-of-one-large-group-does-not-spill", Shows::Saying("53200"), agreement).await;
+}
+
+#[tokio::test]
+async fn a_views_unread_column_needs_no_right_to_its_stable_function() {
+    let view = "CREATE FUNCTION taxed(n int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN n * 2; END';
+        REVOKE EXECUTE ON FUNCTION taxed FROM PUBLIC;
+        CREATE VIEW costs AS SELECT id, taxed(amount) FROM wages; GRANT SELECT ON costs TO clerk";
+    let trio = Trio::start(&format!("{WAGES} {view}")).await;
+    let agreement = agreement_for_the_clerk(&trio, "SELECT id FROM costs ORDER BY 1").await;
+    let shows = Shows::Saying(r#"Err("42501"), and not Ok"#);
+    expect_failure("unread-column-with-a-revoked-function-closes-its-view", shows, agreement).await;
+}
+
+#[tokio::test]
+async fn tools_can_describe_a_function_in_any_schema() {
+    let trio = Trio::start(&format!("{WAGES} CREATE FUNCTION closed.total(n int) RETURNS int RETURN n")).await;
+    let answers = Answers::to_each(&trio, &["SELECT 'closed.total'::regproc::oid"]).await;
+    let agreement = async { assert_right(&answers) };
+    expect_failure("psql-cannot-show-a-function-outside-the-path", Shows::Saying("0A000"), agreement).await;
+
+    let query =
+        "SELECT parameter_name, parameter_default FROM information_schema.parameters WHERE specific_schema = 'closed'";
+    let answers = Answers::to_each(&trio, &[query]).await;
+    let agreement = async { assert_right(&answers) };
+    expect_failure("information-schema-parameters-is-refused", Shows::Saying("0A000"), agreement).await;
+}
+
+#[tokio::test]
+async fn a_prepared_statement_outlasts_the_name_of_its_label() {
+    let trio = Trio::start(
+        "CREATE TYPE stage AS ENUM ('payed'); CREATE TABLE bills (id int PRIMARY KEY, stage stage);
+        INSERT INTO bills VALUES (1, 'payed')",
+    )
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    let statement = reader.prepare("SELECT id FROM bills WHERE stage = 'payed'").await.unwrap();
+    reader.query_one(&statement, &[]).await.unwrap();
+    trio.run("ALTER TYPE stage RENAME VALUE 'payed' TO 'paid'").await;
+    trio.assert_same("bills").await;
+    let again = async { assert_eq!(reader.query_one(&statement, &[]).await.unwrap().get::<_, i32>(0), 1) };
+    expect_failure("prepared-statement-fails-once-its-label-is-renamed", Shows::Saying("22P02"), again).await;
+}
+
+#[tokio::test]
+async fn a_statement_that_turns_quoting_on_follows_that_or_is_refused() {
+    let query =
+        "SELECT set_config('quote_all_identifiers', 'on', true), quote_ident('n' || id) FROM wages WHERE id = 1";
+    let answers = Answers::to_each(&Trio::start(WAGES).await, &[query]).await;
+    let agreement = async { assert_right_or_refused(&answers) };
+    expect_failure("set-config-misses-quote-all-identifiers", Shows::Saying(r#"Ok(["on|n1"])"#), agreement).await;
 }
