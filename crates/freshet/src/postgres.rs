@@ -208,8 +208,11 @@ pub fn is_url(source: &str) -> bool {
 
 /// A column may be excluded before it exists, so nothing else would tell that `a;b`, `'a'` or `*_hash` matches none.
 fn sql_names(text: &str) -> Result<String, String> {
-    let mut unquoted = text.split('"').step_by(2).flat_map(str::chars);
-    match unquoted.find(|&it| !it.is_alphanumeric() && !it.is_whitespace() && !"_$.".contains(it)) {
+    let mut words = text.split('"').step_by(2).flat_map(|unquoted| unquoted.split('.')).map(str::trim);
+    // SQL takes any character beyond ASCII in a name, but these are an editor's quotes or another script's separators.
+    let is_odd = |it: char| (it.is_ascii_punctuation() && !"_$".contains(it)) || "“”„‘’«»，；、".contains(it);
+    let odd_in = |word: &str| word.starts_with('$').then_some('$').or(word.chars().find(|&it| is_odd(it)));
+    match words.find_map(odd_in) {
         Some(odd) => Err(format!("a name with {odd:?} in it needs double quotes; put commas between names")),
         None => Ok(text.into()),
     }

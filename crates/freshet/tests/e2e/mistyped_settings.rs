@@ -53,7 +53,9 @@ fn slips_in(kind: &str) -> &'static [&'static str] {
         "ADDR,ADDR" => &["", "127.0.0.1", "127.0.0.1:1,", "127.0.0.1:1;127.0.0.1:2", "127.0.0.1:1 127.0.0.1:2"],
         "FILTER" => &["", "warning", "debgu", "warn,verbose", "freshet=loud"],
         "FORMAT" | "MODE" | "HOW" | "DEFINITION" | "PROTECTION,.." | "COLLATION=OTHER,.." => &["", "yes"],
-        "[TABLE.]COLUMN,.." => &["", "pin;card", "pin card", "'pin'", "“pin”", "`pin`", "*_hash", "users:pin", "[pin]"],
+        "[TABLE.]COLUMN,.." => {
+            &["", "pin;card", "pin card", "'pin'", "“pin”", "`pin`", "*_hash", "users:pin", "[pin]", "$PIN"]
+        }
         // Any text may be right, or the source is asked. A node of the harness already has its addresses.
         "NAME" | "NAME,NAME" | "TABLE,.." | "DIR" | "FILE" | "ADDR" | "ADDR,ADDR|URL" => &[],
         _ => panic!("say how people mistype a {kind}"),
@@ -83,7 +85,7 @@ async fn a_limit_that_nothing_could_meet_is_refused() {
 
 #[tokio::test]
 async fn spaces_and_quoted_names_are_no_slips() {
-    let columns = r#"--exclude-columns=pin, users."e-mail", "Old; Users".größe,total$"#;
+    let columns = r#"--exclude-columns=pin, users."e-mail", "Old; Users".größe,total$,รหัสผ่าน"#;
     assert_eq!(complaint(Role::Decoder, &[columns, "--log=WARN, freshet_postgres=debug"]).await, None);
 }
 
