@@ -4,23 +4,14 @@
 
 use sqlparser::ast::{self, GroupByExpr, LimitClause, SetExpr};
 
-/// The subquery without its outputs, groups, order and limit. `None` if a clause makes PostgreSQL keep them all.
+/// The subquery without its outputs, groups and order. `None` if a clause makes PostgreSQL keep them all.
 /// So do aggregates, windows and set-returning functions, which only the caller can tell from other calls.
 pub fn simplified_exists(query: &ast::Query) -> Option<ast::Query> {
-    let keeps_a_row = |count: &ast::Expr| match count {
-        ast::Expr::Value(count) => {
-            count.value == ast::Value::Null || count.to_string().parse().is_ok_and(|n: u64| n > 0)
-        }
-        _ => false,
-    };
-    let limit = match &query.limit_clause {
-        None => query.fetch.as_ref().and_then(|fetch| fetch.quantity.as_ref()),
-        Some(LimitClause::LimitOffset { limit, offset: None, .. }) => limit.as_ref(),
-        Some(_) => return None,
-    };
-    if !limit.is_none_or(keeps_a_row) {
+    if !matches!(query.limit_clause, None | Some(LimitClause::LimitOffset { offset: None, .. })) {
         return None;
     }
+    // PostgreSQL drops a limit once it has seen that its value keeps a row. Here it stays, whatever its value.
+    let fetch = query.fetch.clone().map(|fetch| ast::Fetch { with_ties: false, ..fetch });
     let is_set = |key: &ast::Expr| {
         matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_) | ast::Expr::Tuple(_))
     };
@@ -33,5 +24,5 @@ pub fn simplified_exists(query: &ast::Query) -> Option<ast::Query> {
         }
         _ => return None,
     };
-    Some(ast::Query { body: body.into(), order_by: None, limit_clause: None, fetch: None, ..query.clone() })
+    Some(ast::Query { body: body.into(), order_by: None, fetch, ..query.clone() })
 }

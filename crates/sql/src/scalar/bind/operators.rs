@@ -233,7 +233,11 @@ impl Binder<'_> {
         match Function::resolve(symbol, &[left.ty, right.ty]) {
             Ok(_) => self.call(symbol, vec![left, right]),
             Err(error) if error.hint.is_some() && error.state == SqlState::FEATURE_NOT_SUPPORTED => Err(error),
-            Err(_) => Err(no_such_operator(&describe(&left, symbol, &right))),
+            Err(_) => {
+                let error = no_such_operator(&describe(&left, symbol, &right));
+                let may_scale_a_time = matches!(symbol, "*" | "/") && [left.ty, right.ty].contains(&Some(Type::Time));
+                if may_scale_a_time { self.call(symbol, vec![left, right]).map_err(|_| error) } else { Err(error) }
+            }
         }
     }
 

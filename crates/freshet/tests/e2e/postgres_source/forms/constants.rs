@@ -130,7 +130,7 @@ async fn a_time_is_taken_for_an_interval() {
         "CREATE TABLE shifts (id int PRIMARY KEY, at time); INSERT INTO shifts VALUES (1, '9:00:01.5'), (2, '17:00')";
     let queries = [
         "SELECT sum(at), avg(at) FROM shifts",
-        "SELECT date_trunc('second', at), interval '17 hours' = at FROM shifts ORDER BY id",
+        "SELECT date_trunc('second', at), at * 3, interval '17 hours' = at FROM shifts ORDER BY id",
     ];
     assert_all_right(schema, &queries).await;
 }

@@ -1,6 +1,7 @@
 //! A function is called for the rows that PostgreSQL calls it for, even if the answer does not need its result.
 
 use super::Login;
+use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const GUARDS: &str = "
@@ -55,6 +56,8 @@ async fn a_guard_in_exists_is_called_unless_the_source_drops_it() {
         "SELECT id FROM t WHERE id = 3 AND EXISTS (SELECT guard(id) FROM t u WHERE id = t.id OFFSET 0)",
         "SELECT EXISTS (SELECT guard(id) FROM t OFFSET 0)",
         "SELECT EXISTS (SELECT guard(2) FROM t LIMIT 1)",
+        "PREPARE q AS SELECT EXISTS (SELECT guard(2) FROM t LIMIT $1);; EXECUTE q(1)",
+        "PREPARE q AS SELECT EXISTS (SELECT guard(2) FROM t ORDER BY x LIMIT $1);; EXECUTE q(0)",
         "SELECT EXISTS (SELECT DISTINCT guard(id) FROM t)",
         "SELECT EXISTS (SELECT FROM t GROUP BY guard(id))",
         "SELECT EXISTS (SELECT FROM t ORDER BY guard(id))",
@@ -107,4 +110,12 @@ async fn a_handler_keeps_the_sorted_rows_before_its_error_or_is_refused() {
     .await;
     let rare = ["SELECT second_fails()", "SELECT through_a_view()"];
     Login { trio: &trio, user: "freshet" }.assert_alike(&["SELECT first_fails()"], &rare).await;
+}
+
+#[tokio::test]
+async fn a_left_join_that_the_source_removes_makes_no_call() {
+    let trio = Trio::start(GUARDS).await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let queries = ["SELECT sum(id) FROM t LEFT JOIN (SELECT id AS k, guard(max(id)) FROM t GROUP BY id) s ON k = id"];
+    expect_failure("removed-left-join-runs-its-calls", Shows::Saying("P0001"), login.assert_alike(&queries, &[])).await;
 }
