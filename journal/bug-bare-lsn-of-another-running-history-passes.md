@@ -4,7 +4,7 @@
 
 - **Kind:** Wrong answers
 - **Found by:** a model-run review of the limits that the manual states.
-- **How it showed:** Two voters were restored from one copy, under a stopped clock, and both ran. A replica of the first said `success` for the LSN of a write to the second.
+- **How it showed:** Two voters were restored from one copy, under a stopped clock, and both ran. A replica of the first said `success` for the LSN of a write to the second. Behind PostgreSQL the same was seen for a tenth of a second after a promotion beside a running primary, and behind a standby that ran on after its primary, which the URL did not name, was restored. The first could be mended, by asking every host of the URL for each wait.
 - **Cause:** The replica's own primary confirms its history, truly. Nothing in a bare LSN says that it came from another.
 - **What a fix needs:** There is none for 64 bits. Two restores on machines that share nothing have the same input but for clocks and chance, so no rule gives them different places for certain. The replica then gets the same number and the same messages whichever primary gave it, and must answer the same. To refuse would refuse every bare LSN after any restore. `freshet_position()` names its history, and is refused.
 - **Test:** `nor_if_both_restores_keep_running` in `catching_up.rs`, which is expected to fail.

@@ -75,7 +75,7 @@ impl Catalog {
                 SqlState::OUT_OF_MEMORY,
                 "the definitions of all tables would not fit in memory",
             )
-            .with_hint("Drop some tables, or give each voter more --memory."));
+            .with_hint("Commit between changes of tables, drop some, or give each voter more --memory."));
         }
         Ok(Some(reserved))
     }

@@ -72,6 +72,7 @@ mod rollbacks;
 mod row_security;
 mod rows;
 mod schemas;
+mod sequences;
 mod session_defaults;
 mod set_aside;
 mod setup;

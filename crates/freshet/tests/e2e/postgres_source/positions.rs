@@ -7,10 +7,11 @@ use futures::stream::FuturesUnordered;
 use tokio_postgres::error::SqlState;
 
 use super::lost_in_restores::{LOST, follow_a_standby, keep_writing};
+use super::promises::{drop_slots, is_copy_held_by_a_job};
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio};
 use crate::harness::link::{Link, State};
-use crate::harness::{DEADLINE, Node, sql, within};
+use crate::harness::{DEADLINE, Node, Shows, expect_failure, only_pgoutput, sql, within};
 
 /// The next record's place is then past a page's header, where the WAL of an idle source never ends.
 /// On a primary the decoder writes a record to move it on, but on a standby it cannot.
@@ -117,4 +118,19 @@ async fn waits_pass_again_after_a_stall_in_which_they_have_timed_out() {
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_wait_for_an_old_position_passes_while_a_fresh_copy_waits_for_its_slot() {
+    let _front_end = only_pgoutput();
+    let mut trio = Trio::start(ORDERS).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    trio.decoder.kill();
+    drop_slots(&trio.postgres).await;
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    trio.decoder.start();
+    trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
+    let outcome = sql(&reader, "SELECT wait_for_lsn('0/1', '2s')").await;
+    let passes = async { assert_eq!(outcome, ["success"]) };
+    expect_failure("wait-for-an-old-lsn-times-out-while-a-copy-waits", Shows::Saying("timeout"), passes).await;
 }

@@ -9,7 +9,7 @@ use std::task::{self, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use freshet_types::sequences::{SequenceState, Sequences};
-use freshet_types::{OidKind, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Lsn, OidKind, SqlError, SqlResult, SqlState, Type, Value};
 
 use super::polymorphic::Slot::{ArrayOf, Is};
 use super::polymorphic::{Polymorphic, function};
@@ -98,17 +98,27 @@ fn known_state(a: Arguments<'_>) -> SqlResult<Option<SequenceState>> {
 fn last_read(oid: u32, context: &Context) -> SqlResult<Option<SequenceState>> {
     let sequences = context.catalog()?.sequences.get_or_init(|| await_reading(context));
     let state = sequences.as_ref().map_err(Clone::clone)?.by_oid.get(&oid).copied();
-    if let Some(file) = state.and_then(|state| state.file).filter(|_| context.may_have_old_snapshot()) {
-        check_is_not_restarted(oid, file, context)?;
+    if let Some(state) = state.filter(|_| context.may_have_old_snapshot()) {
+        check_is_not_restarted(oid, state, context)?;
     }
     Ok(state)
 }
 
-/// Fails unless the sequence has this file in the snapshot's catalog, which is never ahead of its rows.
-/// On the source, a dump's locks would have held `TRUNCATE ... RESTART IDENTITY` off.
-fn check_is_not_restarted(oid: u32, file: u32, context: &Context) -> SqlResult<()> {
+/// Whether the sequence has gone back since the snapshot's own reading, as by `setval`, which keeps its file.
+fn has_gone_back(oid: u32, now: SequenceState, context: &Context) -> SqlResult<bool> {
+    const STEPS: Index = Index::of("pg_sequence", &["seqrelid"], "seqincrement");
+    let earlier = Sequences::read_after(Lsn::ZERO, context.catalog()?.view())?;
+    let Some(then) = earlier.and_then(|it| it.by_oid.get(&oid).copied()) else { return Ok(false) };
+    let descends = look_up(STEPS, &oid.to_string(), context)?.is_some_and(|step| step.starts_with('-'));
+    Ok(then.file == now.file && then.last_value != now.last_value && (now.last_value < then.last_value) != descends)
+}
+
+/// Fails if the sequence has gone back, or has another file than in the snapshot's catalog, which is never
+/// ahead of its rows. On the source, a dump's locks would have held `TRUNCATE ... RESTART IDENTITY` off.
+fn check_is_not_restarted(oid: u32, state: SequenceState, context: &Context) -> SqlResult<()> {
     const FILES: Index = Index::of("pg_class", &["oid"], "relfilenode");
-    if look_up(FILES, &oid.to_string(), context)?.is_none_or(|known| known == file.to_string()) {
+    let files = look_up(FILES, &oid.to_string(), context)?.zip(state.file);
+    if files.is_none_or(|(known, file)| known == file.to_string()) && !has_gone_back(oid, state, context)? {
         return Ok(());
     }
     let message = format!("the sequence with oid {oid} may have been restarted since this transaction's snapshot");
