@@ -58,6 +58,9 @@ async fn followers_that_lack_a_file_of_an_open_spool_fetch_it_again() {
     .await;
 }
 
+/// Only the restore's leap then keeps a wait from passing.
+const ASK_NOBODY: &str = "SET max_source_silence = 0";
+
 #[tokio::test]
 async fn wait_for_lsn_does_not_succeed_on_a_history_that_a_restore_has_left() {
     let mut chain = Chain::start(Budgets::default()).await;
@@ -69,6 +72,7 @@ async fn wait_for_lsn_does_not_succeed_on_a_history_that_a_restore_has_left() {
     sql(&client, "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 1000) g").await;
     ahead.catch_up_with(&chain.primary).await;
     let reader = ahead.connect().await;
+    sql(&reader, ASK_NOBODY).await;
     chain.primary.kill();
     chain.decoder.kill();
 
@@ -99,7 +103,7 @@ async fn nor_between_two_restores_of_a_history_that_has_just_been_restored() {
     sql(&original.connect().await, "CREATE TABLE t (id int PRIMARY KEY, note text)").await;
     original.kill();
     let common = restore(&original);
-    assert!(!wait_misleads_between(restore(&common), restore(&common), "pg_current_wal_lsn()").await);
+    assert!(!wait_misleads_between(restore(&common), restore(&common), "pg_current_wal_lsn()", ASK_NOBODY).await);
 }
 
 /// A clock that stands still does for certain what one that is wrong does by chance. A position that names its
@@ -111,7 +115,7 @@ async fn not_even_if_the_two_go_on_from_one_place() {
     original.kill();
     let _machine = Machine::under(&mut original, &[(Setting::StoppedClock, 1)]);
     for position in ["freshet_position()", "pg_current_wal_lsn()"] {
-        assert!(!wait_misleads_between(restore(&original), restore(&original), position).await, "{position}");
+        assert!(!wait_misleads_between(restore(&original), restore(&original), position, "").await, "{position}");
     }
 }
 
@@ -172,7 +176,7 @@ async fn a_voter_that_is_restored_again_is_not_stopped_by_a_decoder_of_the_first
 }
 
 /// Whether a replica of the `first` passes the position of a write to the `second`, and lacks it.
-async fn wait_misleads_between(mut first: Node, mut second: Node, position: &str) -> bool {
+async fn wait_misleads_between(mut first: Node, mut second: Node, position: &str, setting: &str) -> bool {
     first.restart().await;
     let mut decoder = Node::new(Role::Decoder, &["--source", &first.peer_address]);
     decoder.restart().await;
@@ -180,6 +184,7 @@ async fn wait_misleads_between(mut first: Node, mut second: Node, position: &str
     sql(&first.connect().await, "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 20000) g").await;
     replica.catch_up_with(&first).await;
     let reader = replica.connect().await;
+    sql(&reader, setting).await;
     first.kill();
     decoder.kill();
 

@@ -12,6 +12,7 @@ async fn the_definitions_of_many_tables_fit_a_primary() {
         for table in 0..6000 {
             if let Err(refusal) = rows_or_refusal(&client, &format!("CREATE TABLE t{table} (id int{columns})")).await {
                 assert!(refusal.starts_with("53200") || refusal.starts_with("54000"), "{refusal}");
+                assert!(table >= 90, "the manual allows 36,000 columns");
                 break;
             }
         }
