@@ -2,7 +2,7 @@
 
 use super::DIRECTORY;
 use crate::clients::python;
-use crate::harness::{Postgres, assert_mentions, output_of, sql};
+use crate::harness::{Postgres, Shows, assert_mentions, expect_failure, output_of, sql};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 use crate::postgres_source::promises::follow;
@@ -100,4 +100,20 @@ async fn an_open_snapshot_is_told_the_privileges_of_a_table_that_was_swapped_in(
     trio.run(&format!("DROP TABLE prices; {prices}")).await;
     trio.assert_returns("prices").await;
     sessions.assert_same(question).await;
+}
+
+#[tokio::test]
+async fn a_prepared_statement_keeps_its_table_when_a_new_one_hides_it() {
+    let trio = start("CREATE SCHEMA AUTHORIZATION web").await;
+    let sessions = trio.sessions_of("web").await;
+    sessions.assert_same("PREPARE counted AS SELECT count(*) FROM tenants; EXECUTE counted").await;
+    sql(&sessions.source, "CREATE TABLE web.tenants (id int PRIMARY KEY)").await;
+    trio.assert_returns("web.tenants").await;
+    expect_failure("prepared-statement-reads-a-table-that-hides-its-own", Shows::Saying("the new table"), async {
+        assert_eq!(sql(&sessions.replica, "EXECUTE counted").await, ["3"], "it reads the new table");
+    })
+    .await;
+    // The source looks the name up again whenever it makes a new plan.
+    trio.run("ANALYZE public.tenants").await;
+    sessions.assert_same("EXECUTE counted").await;
 }

@@ -42,6 +42,7 @@ const MIGRATIONS: &str = "
     UPDATE {people|vault} SET body = concat('$SECRET', (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 400) g)) WHERE id = 1
     ALTER TABLE people REPLICA IDENTITY FULL => UPDATE people SET name = 'b' WHERE id = 1 => DELETE FROM people WHERE id > 5
     ALTER TABLE vault RENAME TO safe => UPDATE safe SET body = '$SECRET' => ALTER TABLE safe RENAME TO vault
+    ALTER TABLE vault RENAME TO former; CREATE TABLE vault (LIKE former INCLUDING ALL) => INSERT INTO vault TABLE former
     ALTER TABLE vault SET SCHEMA other => UPDATE other.vault SET body = '$SECRET' => ALTER TABLE other.vault SET SCHEMA public
     ALTER TABLE people RENAME body TO text => UPDATE people SET text = '$SECRET' => ALTER TABLE people RENAME text TO body
     ALTER TABLE people RENAME TO folk => UPDATE folk SET body = '$SECRET' => ALTER TABLE folk RENAME TO people
@@ -130,7 +131,8 @@ async fn an_excluded_marker_is_in_no_file_and_reaches_no_superuser() {
         println!("{step}");
         trio.run(step).await;
         trio.catch_up(&trio.replica).await;
-        let everything = ["people", "folk", "vault", "safe", "other.vault"].map(|table| format!("TABLE {table}"));
+        let everything =
+            ["people", "folk", "vault", "safe", "former", "other.vault"].map(|table| format!("TABLE {table}"));
         overhear(&trio, "freshet", &everything, &[SECRET]).await;
     }
     let (replica, names) = (trio.replica.connect().await, "SELECT id, name FROM people ORDER BY id");
