@@ -37,4 +37,9 @@ The last two counts include opaque types that were described as `text`, which th
 ## What it still forgives
 
 A replica gives `42P22` for a conflict of collations when it binds a query, and PostgreSQL when it first compares two such strings. So the source answers if no row gets
-that far. That counts as an error which depends on the plan. Parameters are not drawn.
+that far. That counts as an error which depends on the plan.
+
+Under random rights it meets [an open bug](bug-dropped-subquery-needs-a-grant.md), in 2 queries of the first seed. A `42501` is counted apart as that bug only if the
+source's own plan does not read the table. Any other fails the run.
+
+Parameters are not drawn.

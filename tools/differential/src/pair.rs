@@ -147,6 +147,15 @@ impl Pair {
         Ok(prepared)
     }
 
+    /// Whether `failure` denies a table, or its view, that the source's plan for `query` does not read.
+    async fn denies_what_is_dropped(&self, query: &Query, failure: &Failure) -> Result<bool> {
+        let starts = ["permission denied for table ", "permission denied for view view_"];
+        let Some(table) = starts.iter().find_map(|start| failure.message.strip_prefix(start)) else { return Ok(false) };
+        let plan = answer(&self.source, &format!("EXPLAIN (FORMAT JSON) {}", query.sql)).await?;
+        let scan = format!("\"Relation Name\": \"{table}\"");
+        Ok(plan.is_ok_and(|plan| !plan.rows.iter().flatten().flatten().any(|text| text.contains(&scan))))
+    }
+
     /// Asks the source `query`, and the replica `statement`, which stands for it.
     pub async fn ask_as(&self, query: &Query, statement: &str) -> Result<Outcome> {
         let source = answer(&self.source, &query.sql).await?;
@@ -162,6 +171,7 @@ impl Pair {
             (Ok(_), Err(failure)) if query.is_guarded && (failure.blames_data() || failure.is_raised()) => {
                 Outcome::Wrong(format!("replica: {}", failure.message))
             }
+            (Ok(_), Err(failure)) if self.denies_what_is_dropped(query, &failure).await? => Outcome::DeniedUnread,
             (Ok(_), Err(failure)) => Outcome::Refused(failure),
             (Ok(source), Ok(replica)) if source.names != replica.names => {
                 Outcome::Wrong(format!("source:  {:?}\n  replica: {:?}", source.names, replica.names))

@@ -60,6 +60,8 @@ pub enum Outcome {
     },
     /// A function or a constraint raised the same error on both sides.
     Raised,
+    /// The replica denied a table in a subquery that the source drops: `journal/bug-dropped-subquery-needs-a-grant.md`.
+    DeniedUnread,
     /// The source took too long or gave too many rows, so the replica was not asked.
     TooLarge,
     Wrong(String),
@@ -82,6 +84,8 @@ pub struct Tally {
     pub denied: u64,
     /// Those of `invalid` for which both sides raised the same error.
     pub raised: u64,
+    /// Those of `refused` that are of the open bug behind [`Outcome::DeniedUnread`].
+    denied_unread: u64,
     pub too_large: u64,
     /// An internal error, one that blames a valid statement, or no answer in minutes.
     pub broken: u64,
@@ -106,6 +110,7 @@ impl Tally {
                 self.same_with_rows += u64::from(has_rows);
             }
             Outcome::Raised => (self.invalid, self.raised) = (self.invalid + 1, self.raised + 1),
+            Outcome::DeniedUnread => (self.refused, self.denied_unread) = (self.refused + 1, self.denied_unread + 1),
             Outcome::TooLarge => self.too_large += 1,
             Outcome::Wrong(detail) => {
                 self.wrong += 1;
@@ -188,6 +193,13 @@ impl fmt::Display for Tally {
         write!(f, "refused {refused} ({:.1}%), broke on {broken}, and got {wrong} wrong.", self.refused_percent())?;
         if self.denied > 0 {
             write!(f, " Both denied {}.", self.denied)?;
+        }
+        if self.denied_unread > 0 {
+            write!(
+                f,
+                " It denied {} for a table that the source never reads, which is a known issue.",
+                self.denied_unread
+            )?;
         }
         if self.raised > 0 {
             write!(f, " Both raised {}.", self.raised)?;
