@@ -7,7 +7,7 @@
 - **How it showed:** Between two readings of the catalog, `indisready` was cleared, 100 keys were repeated and mended, and
   the flag was set again. The replica had 1,900 rows of 2,000.
 - **Cause:** Both readings had the key. That its catalog row had been written put only updates in doubt.
-- **Fix:** PostgreSQL writes the row of an index that stays valid only to change `indisprimary`, `indisreplident`,
+- **Fix:** On default settings, PostgreSQL writes the row of an index that stays valid only to change `indisprimary`, `indisreplident`,
   `indisclustered` or `indcheckxmin`. A schema now has those flags and the row's writer. Another writer with the same flags
   means a change that was undone, so the table is copied. Unless the index has been rebuilt since, it is also no key any
   more. What leaves no such trace is `index-switched-off-and-replaced-unseen-loses-rows`.

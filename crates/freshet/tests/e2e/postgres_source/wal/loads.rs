@@ -198,3 +198,12 @@ async fn one_use_of_pg_surgery_costs_one_copy() {
     trio.assert_returns("orders").await;
     assert_eq!(trio.copies_of("orders"), 1, "needless copies");
 }
+
+#[tokio::test]
+async fn a_row_that_pg_surgery_removes_in_the_transaction_of_a_rewrite_is_gone() {
+    let trio = trio_with_surgery().await;
+    trio.run_each(&["INSERT INTO orders VALUES (1)", &format!("CLUSTER orders USING orders_pkey; {KILL_FIRST_ORDER}")])
+        .await;
+    let shows = Shows::Saying("the number of rows");
+    expect_failure("row-removed-by-pg-surgery-after-a-rewrite-stays", shows, trio.assert_returns("orders")).await;
+}

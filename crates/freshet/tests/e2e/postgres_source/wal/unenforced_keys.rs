@@ -1,7 +1,7 @@
 //! The source holds several rows under one primary key, although its catalog says that it cannot.
 
-use super::super::{ORDERS, Trio};
-use crate::harness::{Shows, expect_failure, wait_for};
+use super::super::{ORDERS, Trio, source_with};
+use crate::harness::{Shows, expect_failure, sql, wait_for};
 
 const SWITCH_OFF: &str = "UPDATE pg_index SET indisready = false WHERE indrelid = 'orders'::regclass";
 const SWITCH_ON: &str = "UPDATE pg_index SET indisready = true WHERE indrelid = 'orders'::regclass";
@@ -104,4 +104,93 @@ async fn the_type_of_a_key_loses_the_field_that_told_its_rows_apart() {
     trio.assert_returns("stock").await;
     trio.run("ALTER TYPE place DROP ATTRIBUTE shelf").await;
     trio.assert_returns("stock").await;
+}
+
+#[tokio::test]
+async fn one_transaction_truncates_and_loads_with_its_index_switched_off() {
+    let trio = trio_with_an_order().await;
+    trio.run(&format!("TRUNCATE orders; INSERT INTO orders VALUES (1, 'old'); {SWITCH_OFF}; {LOAD}; {SWITCH_ON}"))
+        .await;
+    let replica = trio.catch_up(&trio.replica).await;
+    wait_for("the copy", async || replica.simple_query("TABLE orders").await.ok()).await;
+    trio.run_each(&[MEND, "REINDEX TABLE orders"]).await;
+    expect_failure("reload-with-its-index-switched-off-loses-rows", LOST, trio.assert_returns("orders")).await;
+}
+
+#[tokio::test]
+async fn another_index_becomes_the_key_after_it_was_switched_off() {
+    let trio = Trio::following(
+        "CREATE TABLE users (id int PRIMARY KEY, code int NOT NULL UNIQUE); ALTER TABLE users REPLICA IDENTITY FULL",
+    )
+    .await;
+    trio.assert_returns("users").await;
+    let switch =
+        |state| format!("UPDATE pg_index SET indisready = {state} WHERE indexrelid = 'users_code_key'::regclass");
+    trio.run(&format!("{}; INSERT INTO users VALUES (1, 1), (2, 1); {}", switch(false), switch(true))).await;
+    trio.run("ALTER TABLE users DROP CONSTRAINT users_pkey").await;
+    let replica = trio.catch_up(&trio.replica).await;
+    wait_for("the copy", async || replica.simple_query("TABLE users").await.ok()).await;
+    let count = trio.read("SELECT count(*) FROM users").await;
+    expect_failure("second-index-that-was-off-becomes-the-key", LOST, async {
+        assert_eq!(count, ["2"], "the number of rows");
+    })
+    .await;
+}
+
+async fn assert_is_not_set_aside(trio: &Trio, table: &str) {
+    let (replica, query) = (trio.catch_up(&trio.replica).await, format!("TABLE {table}"));
+    wait_for("an answer", async || {
+        assert!(!trio.decoder.log().contains(&format!("{table} is set aside")), "a sound table was set aside");
+        replica.simple_query(&query).await.ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_table_is_marked_for_clustering_and_unmarked_between_two_readings() {
+    let mut trio = Trio::start_with(ORDERS, &["--read", "pgoutput"]).await;
+    trio.assert_returns("orders").await;
+    trio.run_unseen(&["ALTER TABLE orders CLUSTER ON orders_pkey", "ALTER TABLE orders SET WITHOUT CLUSTER"]).await;
+    let shows = Shows::Saying("a sound table");
+    expect_failure("plain-ddl-is-taken-for-a-switched-off-index", shows, assert_is_not_set_aside(&trio, "orders"))
+        .await;
+}
+
+#[tokio::test]
+async fn the_type_of_a_key_has_lost_a_field_before_its_table_was_made() {
+    let trio = Trio::start_with(ORDERS, &["--read", "pgoutput"]).await;
+    trio.run("CREATE TYPE place AS (aisle int, shelf int); ALTER TYPE place DROP ATTRIBUTE shelf").await;
+    trio.run("CREATE TABLE stock (at place PRIMARY KEY)").await;
+    let shows = Shows::Saying("a sound table");
+    expect_failure(
+        "type-that-lost-a-field-before-its-table-was-made-is-no-key",
+        shows,
+        assert_is_not_set_aside(&trio, "stock"),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn an_index_is_rebuilt_under_old_snapshot_threshold() {
+    let mut postgres = source_with(ORDERS).await;
+    // PostgreSQL 17 has removed the setting, and the bug with it.
+    if sql(&postgres.connect().await, "SELECT FROM pg_settings WHERE name = 'old_snapshot_threshold'").await.is_empty()
+    {
+        return;
+    }
+    postgres.restart_with("old_snapshot_threshold=1d").await;
+    let trio = Trio::reading_wal_of(postgres).await;
+    trio.assert_returns("orders").await;
+    for _ in 0..2 {
+        trio.run("REINDEX TABLE orders").await;
+        trio.assert_returns("orders").await;
+    }
+    expect_failure(
+        "every-reindex-costs-a-copy-under-old-snapshot-threshold",
+        Shows::Saying("needless copies"),
+        async {
+            assert_eq!(trio.copies_of("orders"), 0, "needless copies");
+        },
+    )
+    .await;
 }
