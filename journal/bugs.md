@@ -53,13 +53,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A copy from a standby made that standby lose committed rows](bug-copy-corrupts-the-standby-beside-a-savepoint.md)
 - Fixed: [A dump can have old rows beside a sequence that was restarted during it](bug-dump-has-old-rows-and-a-restarted-sequence.md)
 - Fixed: [A dump had rows that its own constraints forbade](bug-dump-has-rows-that-its-constraints-forbid.md)
-- **Open:** [Rows are lost if repeated keys are deleted after their index is switched on again by hand](bug-duplicates-removed-after-a-failed-reindex-lose-rows.md)
-- **Open:** [Rows are lost if an index is switched off and on by hand while the decoder polls or is down](bug-index-switched-off-between-readings-loses-rows.md)
+- Fixed: [Rows are lost if repeated keys are deleted after their index is switched on again by hand](bug-duplicates-removed-after-a-failed-reindex-lose-rows.md)
+- Fixed: [Rows are lost if an index is switched off and on by hand while the decoder polls or is down](bug-index-switched-off-between-readings-loses-rows.md)
 - Fixed: [A job was lost when another was resumed](bug-job-is-lost-when-another-resumes.md)
 - Fixed: [A replica removed kept copies for room, and gave up a store that it could not keep](bug-kept-copies-are-removed-for-room.md)
 - Fixed: [A kept copy lacked commits that the replica had shown before a crash](bug-kept-copy-lacks-commits-shown-before-a-crash.md)
 - Fixed: [A kept copy refused a table that the source had been altering](bug-kept-copy-refuses-a-table-that-was-being-altered.md)
-- **Open:** [Rows are lost if the composite type of their key loses the field that told them apart](bug-key-whose-type-loses-a-field-loses-rows.md)
+- Fixed: [Rows are lost if the composite type of their key loses the field that told them apart](bug-key-whose-type-loses-a-field-loses-rows.md)
 - Fixed: [Keys that print alike lost rows](bug-keys-that-print-alike-lose-rows.md)
 - Fixed: [A load with its index switched off lost rows](bug-load-with-its-index-switched-off-loses-rows.md)
 - Fixed: [An outdated store was deleted with the last copy of lost commits](bug-outdated-store-is-deleted-with-the-lost-commits.md)
@@ -74,12 +74,22 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A table with no columns stopped every backup](bug-table-with-no-columns-stops-every-backup.md)
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](bug-upgrade-breaks-a-view-and-every-backup.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](bug-verify-destroys-a-table-on-the-source.md)
-- **Open:** [Behind a standby that replays from an archive, a commit can be applied twice unless the user has `pg_read_all_stats`](bug-archive-fed-standby-can-double-a-commit.md)
+- Fixed: [Behind a standby that replays from an archive, a commit could be applied twice](bug-archive-fed-standby-can-double-a-commit.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](bug-column-added-to-a-single-user-table-never-arrives.md)
 - Fixed: [Behind a standby, a commit that drops many tables was applied on top of the copy that had it](bug-copy-from-a-standby-doubles-a-commit-that-drops-tables.md)
+- Fixed: [On 14.0, a copy could stop waiting for a writer that was prepared](bug-copy-stops-waiting-for-a-writer-that-prepares.md)
+- Fixed: [A dump just after a domain was loosened did not restore](bug-dump-after-a-loosened-domain-restores-an-empty-table.md)
 - **Open:** [`pg_dump` of a replica misses a large object that was made and unlinked between two readings of a polled catalog](bug-dump-misses-a-short-lived-large-object.md)
+- **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](bug-index-switched-off-and-replaced-unseen-loses-rows.md)
+- Fixed: [A kept copy could not read a table that was awaiting its copy when the source was lost](bug-kept-copy-refuses-a-table-that-was-being-copied.md)
 - Fixed: [After a replica restarted amid a migration, its kept copy could not read the altered table](bug-kept-copy-refuses-an-altered-table-after-a-restart.md)
+- Fixed: [A new table that had only got an owner or a key was taken for an excluded one](bug-never-renamed-table-is-taken-for-an-excluded-one.md)
+- Fixed: [Behind a standby of 16.1, a prepared job lost rows during a copy](bug-old-standby-loses-a-prepared-job-during-a-copy.md)
 - **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](bug-pgoutput-misses-changes-by-pg-surgery.md)
+- Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](bug-promotion-during-a-copy-loses-a-prepared-job.md)
+- **Open:** [Rows are lost if one transaction truncates or alters a table, and loads repeated keys with its index switched off by hand](bug-reload-with-its-index-switched-off-loses-rows.md)
+- Fixed: [After a restore from a dump, replicas showed the lost commits and nobody could save them](bug-restore-from-a-dump-leaves-nothing-to-salvage.md)
+- **Open:** [Rows are lost if a unique index that one transaction had switched off by hand later becomes the key](bug-second-index-that-was-off-becomes-the-key.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](bug-voters-on-old-disks-lead-until-a-follower-calls.md)
 
 ## Wrong answers
@@ -233,7 +243,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A database's default isolation level and timeouts were dropped](bug-databases-isolation-level-is-ignored.md)
 - Fixed: [`pg_dump` 18 could not dump a replica](bug-pg-dump-18-fails.md)
 - Fixed: [An aggregate needed the caller's rights to its steps](bug-aggregate-needs-the-callers-rights-to-its-steps.md)
-- **Open:** [The catalog does not find a table by a name of over 63 bytes](bug-catalog-misses-a-long-name.md)
+- Fixed: [The catalog does not find a table by a name of over 63 bytes](bug-catalog-misses-a-long-name.md)
 - **Open:** [A chain of correlated subqueries that begins with an outer row is `54001` from about its eighth step](bug-chain-of-subqueries-from-an-outer-row-is-too-complex.md)
 - Fixed: [A concatenated key was lost in a longer label](bug-concatenated-key-is-lost-in-a-longer-label.md)
 - Fixed: [`<<= ANY` and `@> ANY` were syntax errors](bug-containment-with-any-is-a-syntax-error.md)
@@ -245,10 +255,10 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An emptied table kept its rows after a move](bug-emptied-table-keeps-its-rows-after-a-move.md)
 - Fixed: [An excluded column was taken for a function](bug-excluded-column-is-taken-for-a-function.md)
 - **Open:** [Replicas show commits that a failover loses, if the promoted standby was five seconds behind](bug-failover-loses-commits-that-replicas-showed.md)
-- **Open:** [Comparing a date past the year 294276 with a timestamp is `22008`](bug-far-date-cannot-be-compared-with-a-timestamp.md)
+- Fixed: [Comparing a date past the year 294276 with a timestamp is `22008`](bug-far-date-cannot-be-compared-with-a-timestamp.md)
 - Fixed: [Finding no row violated a `NOT NULL` domain](bug-finding-no-row-violates-a-not-null-domain.md)
 - Fixed: [A following voter passed a position that a restore had lost](bug-follower-passes-a-position-that-a-restore-lost.md)
-- **Open:** [A view is refused if its frame's offset has a type of several words](bug-frame-offset-of-a-longer-type-is-not-read.md)
+- Fixed: [A view is refused if its frame's offset has a type of several words](bug-frame-offset-of-a-longer-type-is-not-read.md)
 - Fixed: [A function did not cut a `name` or a `"char"`](bug-function-does-not-cut-a-name-or-a-char.md)
 - Fixed: [A function had a composite type's old field after the commit](bug-function-has-a-composites-old-field-after-the-commit.md)
 - Fixed: [A function in `FROM` failed for arguments of two collations](bug-function-in-from-fails-for-two-collations.md)
@@ -277,13 +287,13 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A function in a parenthesised join did not see the table before it](bug-parenthesised-join-does-not-see-the-table-before-it.md)
 - Fixed: [`%TYPE` lost its column's precision](bug-percent-type-loses-its-columns-precision.md)
 - Fixed: [`%TYPE` needed a grant on its table](bug-percent-type-needs-a-grant-on-its-table.md)
-- **Open:** [A policy that reads an unset setting through a helper is refused](bug-policy-with-a-settings-helper-is-refused.md)
+- Fixed: [A policy that reads an unset setting through a helper is refused](bug-policy-with-a-settings-helper-is-refused.md)
 - Fixed: [A polymorphic function refused a domain over an array](bug-polymorphic-function-refuses-a-domain-over-an-array.md)
 - Fixed: [A prepared FETCH kept the column names of an earlier cursor](bug-prepared-fetch-keeps-the-last-cursors-names.md)
 - Fixed: [A prepared range moved with the time zone](bug-prepared-range-moves-with-the-time-zone.md)
-- **Open:** [A literal beside a `name` loses its collation when a short query becomes a report](bug-query-that-becomes-a-report-loses-a-names-collation.md)
+- Fixed: [A literal beside a `name` loses its collation when a short query becomes a report](bug-query-that-becomes-a-report-loses-a-names-collation.md)
 - Fixed: [A random aggregate was drawn once for equal groups](bug-random-aggregate-is-drawn-once-for-equal-groups.md)
-- **Open:** [Some rare valid syntax, such as `TABLE t` in a subquery, is `42601`](bug-rare-syntax-is-called-a-mistake.md)
+- Fixed: [Some rare valid syntax, such as `TABLE t` in a subquery, is `42601`](bug-rare-syntax-is-called-a-mistake.md)
 - Fixed: [A row constructor's record had other field names](bug-record-of-a-row-constructor-has-other-field-names.md)
 - Fixed: [A recursion in more parentheses read the table of its name](bug-recursion-in-parentheses-reads-the-table.md)
 - Fixed: [A recursion of 33 reports was called endless](bug-recursion-through-a-query-ends-at-32-levels.md)
@@ -294,7 +304,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`RETURN QUERY` lost its rows before a caught error](bug-return-query-loses-its-rows-before-a-caught-error.md)
 - Fixed: [A returned row was printed in the function's time zone](bug-returned-row-is-printed-in-the-functions-time-zone.md)
 - Fixed: [A function's rows lost their columns' collations](bug-returned-rows-lose-their-columns-collations.md)
-- **Open:** [`SELECT z FROM (SELECT) z` is `42703`](bug-row-of-no-columns-does-not-exist.md)
+- Fixed: [`SELECT z FROM (SELECT) z` is `42703`](bug-row-of-no-columns-does-not-exist.md)
 - Fixed: [A row stays that `pg_surgery` removes in a savepoint of the job that loaded it](bug-row-removed-by-pg-surgery-in-a-savepoint-stays.md)
 - Fixed: [A row that `pg_surgery` had removed stayed](bug-row-removed-by-pg-surgery-stays.md)
 - Fixed: [A row with a field of a domain could not be built](bug-row-with-a-domain-field-cannot-be-built.md)
@@ -306,15 +316,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Some statements that PostgreSQL rejects, such as `1 < 2 < true`, are answered](bug-some-invalid-statements-are-answered.md)
 - Fixed: [A join that spilled ignored `ORDER BY`](bug-spilled-join-ignores-order-by.md)
 - Fixed: [`SQLERRM` had the replica's own words](bug-sqlerrm-has-the-replicas-own-words.md)
-- **Open:** [A `pg_lsn` that comes from a subquery or `WITH` compares as text, so a stale replica can say that it has passed it](bug-stale-replica-says-it-has-passed-a-position.md)
+- Fixed: [A `pg_lsn` that comes from a subquery or `WITH` compares as text, so a stale replica can say that it has passed it](bug-stale-replica-says-it-has-passed-a-position.md)
 - Fixed: [A `RETURN` body lost its domain's collation](bug-standard-body-loses-its-domains-collation.md)
 - Fixed: [A bound body needed `USAGE` on its schemas](bug-standard-body-needs-usage-on-its-schemas.md)
-- **Open:** [A function's `*` is refused for another table's excluded column](bug-star-of-another-table-is-refused-in-a-function.md)
+- Fixed: [A function's `*` is refused for another table's excluded column](bug-star-of-another-table-is-refused-in-a-function.md)
 - Fixed: [A replica that started behind a lagging standby answered without earlier commits](bug-starting-replica-answers-behind-a-lagging-standby.md)
-- **Open:** [A subquery that is a key of `GROUP BY` is `42803` in `HAVING`, or within an output](bug-subquery-key-is-found-only-in-the-select-list.md)
+- Fixed: [A subquery that is a key of `GROUP BY` is `42803` in `HAVING`, or within an output](bug-subquery-key-is-found-only-in-the-select-list.md)
 - Fixed: [`to_json` ignored an enum's own cast](bug-to-json-ignores-an-enums-own-cast.md)
 - Fixed: [`ts_rank` differed in its last digits behind PostgreSQL 19](bug-ts-rank-differs-behind-19.md)
-- **Open:** [Two policies with two overloads of one function close their table](bug-two-policies-with-two-overloads-close-the-table.md)
+- Fixed: [Two policies with two overloads of one function close their table](bug-two-policies-with-two-overloads-close-the-table.md)
 - Fixed: [A type that was altered after a load kept its old values](bug-type-altered-after-a-load-keeps-old-values.md)
 - Fixed: [A `UNION` took a bare parameter for text](bug-union-takes-a-parameter-for-text.md)
 - Fixed: [A unique index of another equality skipped the sort](bug-unique-index-of-another-equality-skips-the-sort.md)
@@ -324,25 +334,53 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A variable ignored its domain's constraints](bug-variable-ignores-its-domains-constraints.md)
 - Fixed: [A variable kept its domain's old constraints](bug-variable-keeps-a-domains-old-constraints.md)
 - Fixed: [A variable lost its type's collation](bug-variable-loses-its-types-collation.md)
-- **Open:** [A variable of a checked domain over `citext` is refused](bug-variable-of-a-citext-domain-is-refused.md)
+- Fixed: [A variable of a checked domain over `citext` is refused](bug-variable-of-a-citext-domain-is-refused.md)
 - Fixed: [A view renamed the keys of its JSON](bug-view-renames-the-keys-of-its-json.md)
-- **Open:** [A view's function in `FROM` can fail for rows that a report filters out](bug-view-runs-its-lateral-for-rows-that-are-filtered-out.md)
+- Fixed: [A view's function in `FROM` can fail for rows that a report filters out](bug-view-runs-its-lateral-for-rows-that-are-filtered-out.md)
 - Fixed: [A view with a column like `sales_2024` was refused](bug-view-with-a-numbered-column-is-refused.md)
-- **Open:** [A condition on the text of a window's key is applied after the window, where PostgreSQL applies it before](bug-window-counts-equal-keys-that-print-otherwise.md)
+- Fixed: [A condition on the text of a window's key is applied after the window, where PostgreSQL applies it before](bug-window-counts-equal-keys-that-print-otherwise.md)
 - Fixed: [A window met a union's arms out of turn](bug-window-meets-a-unions-arms-out-of-turn.md)
+- Fixed: [An array as a key of `CUBE` was `42601`, and comparing a time with an interval was `42883`](bug-array-in-a-cube-is-called-a-mistake.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bug-bare-lsn-of-another-running-history-passes.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](bug-comments-and-indexes-reach-the-catalog-late.md)
+- Fixed: [A cursor did not wait for a function that had just been replaced](bug-cursor-does-not-wait-for-a-replaced-function.md)
 - **Open:** [An unused `WINDOW` on a denied column, and `has_table_privilege` in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](bug-dropped-subquery-needs-a-grant.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](bug-enum-from-single-user-mode-breaks-the-connection.md)
+- Fixed: [An `EXISTS` with `LIMIT $1` computed its outputs](bug-exists-with-a-bound-limit-runs-its-outputs.md)
+- Fixed: [A function was told that a replica had passed a position, and then read older rows](bug-function-is-told-a-position-beyond-its-snapshot.md)
+- **Open:** [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](bug-information-schemas-types-are-refused-under-other-styles.md)
+- Fixed: [A JSON view was refused for an excluded column that it does not use](bug-json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
 - Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](bug-max-staleness-trusts-two-servers-clocks.md)
 - **Open:** [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
+- Fixed: [A function outside the search path closed its built-in namesake](bug-namesake-off-the-path-closes-a-built-in.md)
+- Fixed: [A policy that compares a column of the type `name` was refused](bug-policy-on-a-column-of-names-is-refused.md)
+- **Open:** [A prepared statement at once reads a new table that hides its own](bug-prepared-statement-reads-a-table-that-hides-its-own.md)
+- **Open:** [A view's printed text takes a table for its `WITH` query of the same name](bug-printed-view-takes-a-table-for-its-with-query.md)
+- Fixed: [A privilege was NULL after its table was swapped](bug-privilege-is-null-after-a-table-is-swapped.md)
+- **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](bug-removed-left-join-runs-its-calls.md)
+- Fixed: [Replicas went back to a stale standby when the followed one was down](bug-replicas-go-back-when-the-followed-standby-is-down.md)
+- **Open:** [A report is refused if its view reads a table whose every column is excluded](bug-report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
+- Fixed: [A `name` or a `"char"` that a function returned was sorted and compared as text](bug-returned-name-sorts-as-text.md)
+- Fixed: [A revoked built-in function closed queries that never call it](bug-revoked-built-in-closes-what-never-calls-it.md)
+- **Open:** [A row stays that `pg_surgery` removes in the transaction that has rewritten its table](bug-row-removed-by-pg-surgery-after-a-rewrite-stays.md)
+- Fixed: [A row could take a long value of another table](bug-row-takes-the-long-value-of-another-table.md)
+- **Open:** [A statement or cursor misses a change of `quote_all_identifiers`](bug-set-config-misses-quote-all-identifiers.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](bug-short-lived-type-can-go-unseen.md)
+- **Open:** [Replicas apply the policies of a table from single-user mode, which the source ignores](bug-single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](bug-sorted-return-query-loses-rows-before-a-caught-error.md)
 - **Open:** [A setting that only the source has, such as `wal_level`, is `42704` and not `0A000`](bug-sources-setting-is-called-unknown.md)
+- Fixed: [A spelled-out star read another column](bug-spelled-out-star-reads-another-column.md)
 - Fixed: [A standby that was always a second behind was never waited for](bug-standby-a-second-behind-is-never-waited-for.md)
 - **Open:** [`max_staleness` passes a stale answer on a machine whose clocks have all stood still](bug-stopped-clocks-pass-max-staleness.md)
+- Fixed: [`avg` and `date_trunc` of a time were `42883`](bug-time-is-not-taken-for-an-interval.md)
+- **Open:** [An unread column with a revoked built-in function closes its view](bug-unread-column-with-a-revoked-built-in-closes-its-view.md)
+- **Open:** [A view's unread column needs the right to its function](bug-unread-column-with-a-revoked-function-closes-its-view.md)
+- Fixed: [An unrelated migration aborted a report on a view](bug-unrelated-migration-aborts-a-report-on-a-view.md)
+- **Open:** [A variable that is declared by a domain's name is refused](bug-variable-of-a-checked-domain-is-refused.md)
+- **Open:** [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](bug-volatile-function-never-sees-a-later-commit.md)
+- Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](bug-wait-passes-behind-a-standby-of-a-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](bug-wait-passes-on-a-lost-history.md)
 
 ## Security
@@ -403,7 +441,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A later overload took over a policy and a view](bug-later-overload-takes-over-a-policy.md)
 - Fixed: [A user who needed no role read everything once a role had come and gone](bug-listed-user-reads-all-once-its-role-and-the-data-are-gone.md)
 - Fixed: [A load that was read with a later schema put an excluded column's values in spools](bug-load-is-read-with-a-later-schema.md)
-- **Open:** [A locked-out role can log in while the reading of roles hangs](bug-locked-out-role-logs-in-while-one-connection-hangs.md)
+- Fixed: [A locked-out role can log in while the reading of roles hangs](bug-locked-out-role-logs-in-while-one-connection-hangs.md)
 - Fixed: [A locked-out role went on logging in while the source had no free connection](bug-locked-out-role-logs-in-while-the-source-is-full.md)
 - Fixed: [A new grant opened a view's old definition to an open transaction](bug-new-grant-opens-an-old-definition.md)
 - Fixed: [A new role's login read every table for up to a second](bug-new-roles-login-reads-every-table.md)
@@ -413,7 +451,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A policy's error quoted a hidden row](bug-policys-error-quotes-a-hidden-row.md)
 - Fixed: [A policy's function went by memberships older than the rows](bug-policys-function-goes-by-old-memberships.md)
 - Fixed: [After SET ROLE, a renamed role kept its old name](bug-renamed-role-keeps-its-old-name.md)
-- **Open:** [A revoked built-in function still runs behind an operator, a cast or PL/pgSQL's EXECUTE](bug-revoked-built-in-function-runs-where-it-is-not-named.md)
+- Fixed: [A revoked built-in function still runs behind an operator, a cast or PL/pgSQL's EXECUTE](bug-revoked-built-in-function-runs-where-it-is-not-named.md)
 - Fixed: [Revoked built-in functions still ran](bug-revoked-built-in-functions-still-run.md)
 - Fixed: [A revoked function still ran in an open transaction](bug-revoked-function-runs-in-an-open-transaction.md)
 - Fixed: [With credentials, a login that was no role read every table unless a list said otherwise](bug-roles-txt-with-a-bom-opens-the-first-login.md)
@@ -431,11 +469,20 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view's whole row lacked an excluded column](bug-views-whole-row-lacks-an-excluded-column.md)
 - **Open:** [Excluded values reach the disks through triggers' copies, renamed columns and defaults](bug-copies-of-excluded-values-reach-the-disks.md)
 - **Open:** [A decoder that loses its disk and its slot, while every replica is away, goes by its flags alone](bug-decoder-that-loses-every-trace-forgets-its-exclusions.md)
+- Fixed: [A row that was never fetched set the tenant](bug-fetchval-sets-the-tenant-of-a-row-it-never-got.md)
+- Fixed: [A guard was not called in an unread column of `VALUES`, a limited union or a materialized window](bug-guard-in-values-or-a-limited-union-is-not-called.md)
 - Fixed: [A mistyped list of columns excluded nothing](bug-mistyped-column-list-excludes-nothing.md)
+- Fixed: [`pg_stat_activity` and `pg_settings` ignored their revoked functions](bug-node-views-ignore-their-revoked-functions.md)
 - Fixed: [A guard was not called for rows that `OFFSET` skips, in `EXISTS`, or as a needless sort key](bug-offset-skips-a-pages-guard.md)
+- Fixed: [An open snapshot went on reading a revoked catalog](bug-open-snapshot-keeps-a-revoked-catalog.md)
+- Fixed: [Behind PgBouncer, a tenant got another tenant's schema](bug-pgbouncer-gives-a-tenant-another-tenants-schema.md)
+- Fixed: [A revoked `set_config` still changed the tenant](bug-revoked-set-config-still-changes-the-tenant.md)
+- Fixed: [A revoked `pg_sleep` or `generate_series` ran again](bug-revoked-sleep-and-series-run-again.md)
 - **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](bug-table-that-leaves-no-trace-escapes-its-exclusion.md)
 - **Open:** [A table that is only left out of `--tables` does not make its row type private](bug-unlisted-tables-row-type-is-not-private.md)
+- Fixed: [After a restore, a table that had been rotated unseen was replicated](bug-unseen-rename-leaks-after-lost-commits.md)
 - **Open:** [A stream from 0.1.0 spools the rows of a job that enables row security](bug-upgraded-stream-spools-a-job-that-enables-row-security.md)
+- Fixed: [A view dropped its revoked sort key, and showed other rows](bug-view-drops-its-revoked-sort-key-and-shows-other-rows.md)
 
 ## Harm to the source
 
@@ -474,11 +521,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The metric of retained WAL stood still while the decoder could not stream](bug-retained-wal-metric-stands-still.md)
 - Fixed: [`source remove` left a standby's slot without a word](bug-source-remove-silently-leaves-a-standbys-slot.md)
 - Fixed: [`--max-source-wal` was not enforced while no sender was free](bug-wal-cap-fails-when-no-sender-is-free.md)
+- **Open:** [While `pg_class` is locked for minutes, abandoned logins take all the source's connections](bug-abandoned-logins-take-all-the-sources-connections.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](bug-busy-tables-copy-holds-one-long-snapshot.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](bug-commits-with-an-origin-use-up-transaction-ids.md)
 - Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](bug-crash-amid-a-copy-leaves-a-procedure.md)
+- Fixed: [A decoder left a slot with no cap on another cluster's standby](bug-decoder-leaves-an-uncapped-slot-on-a-strangers-standby.md)
 - Fixed: [While the list of large objects was locked, the source logged an error each second](bug-locked-large-objects-fill-the-sources-log.md)
 - **Open:** [The optional triggers withdraw a table that a statement only mentions, and slow long scripts](bug-optional-triggers-go-by-a-statements-text.md)
+- Fixed: [A paused decoder held the source's shutdown for a minute](bug-paused-decoder-holds-the-sources-shutdown-for-a-minute.md)
+- Fixed: [Behind a paused standby, the decoder opened sender after sender](bug-paused-standby-is-asked-for-sender-after-sender.md)
 - Fixed: [After a restore from a dump, a second cluster with the same `--slot` dropped the first one's slot](bug-second-cluster-drops-a-slot-after-a-restore.md)
 - **Open:** [A slot has no cap while no decoder runs](bug-slot-has-no-cap-while-no-decoder-runs.md)
 
@@ -617,11 +668,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A young replica whose MANIFEST was cut short never answered, or halted](bug-replica-with-a-cut-manifest-never-answers.md)
 - Fixed: [transaction_timeout spared a client that read no replies](bug-transaction-timeout-spares-a-stalled-pipeline.md)
 - Fixed: [A node exited if its disk was full at its first start on a new release](bug-upgraded-node-exits-on-a-full-disk.md)
+- Fixed: [A query of the catalog with a helper starved beside DDL](bug-catalog-query-with-a-helper-starves-beside-ddl.md)
 - **Open:** [A first copy ends without a table that stays locked for a minute](bug-first-copy-ends-without-a-locked-table.md)
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](bug-old-decoder-disk-and-a-restart-wipe-replicas.md)
 - **Open:** [An open job that outgrows a node's disk holds up that node's commits](bug-open-job-that-outgrows-a-disk-stops-its-node.md)
+- Fixed: [`pg_settings` hung while the decoder was away](bug-pg-settings-hangs-while-the-decoder-is-away.md)
 - Fixed: [A replica started late while one of two standbys was down](bug-replica-never-starts-while-one-of-two-standbys-is-down.md)
 - **Open:** [Replicas stand still while `synchronous_standby_names` matches the decoder](bug-replicas-stand-still-under-a-star-for-standbys.md)
+- Fixed: [A voter that was restored again was stopped by a decoder of the first restore](bug-twice-restored-voter-stops-for-its-decoder.md)
+- Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](bug-waits-all-time-out-for-good-after-one-short-stall.md)
 
 ## Memory and delay
 
@@ -706,7 +761,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A replica that crashed soon after a loss raised the alarm for it a second time](bug-old-loss-alarms-a-restarted-replica.md)
 - Fixed: [The first fields of a composite type were missed](bug-first-fields-of-a-composite-type-are-missed.md)
 - Fixed: [An emptied standby decoder could not refill, and `verify` then asked it](bug-refill-meets-a-trimmed-spool.md)
-- **Open:** [A crash just after a checkpoint can cost a copy of all tables on older minor versions](bug-crash-after-a-checkpoint-costs-a-copy-of-all-tables.md)
+- Fixed: [A crash just after a checkpoint can cost a copy of all tables on older minor versions](bug-crash-after-a-checkpoint-costs-a-copy-of-all-tables.md)
 - Fixed: [The decoder held the text of every function at once](bug-decoder-holds-every-functions-text-at-once.md)
 - Fixed: [Cleaning up after rows with long keys took a primary over its budget](bug-deleting-rows-with-long-keys-overruns-the-primary.md)
 - **Open:** [A GIN index takes thirty times a document's size, outside the budget](bug-gin-index-takes-thirty-times-a-documents-size.md)
@@ -717,7 +772,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A label that was renamed back cost a copy](bug-label-renamed-back-costs-a-copy.md)
 - Fixed: [Many labels that were added in one place cost a copy](bug-labels-added-in-one-place-cost-a-copy.md)
 - Fixed: [Each query of freshet_tables copied the catalog](bug-monitoring-view-copies-the-catalog-outside-the-budget.md)
-- **Open:** [A new label can set a small table aside during its copy](bug-new-label-sets-a-table-aside-during-its-copy.md)
+- Fixed: [A new label can set a small table aside during its copy](bug-new-label-sets-a-table-aside-during-its-copy.md)
 - Fixed: [Thousands of small migrations stalled replicas for minutes](bug-new-roles-stall-replicas-for-minutes.md)
 - Fixed: [After a restart, a load that had long committed was sent again](bug-one-row-commit-waits-for-an-old-load-to-be-sent-again.md)
 - Fixed: [Each open snapshot kept its own decoded catalog](bug-open-snapshots-each-keep-a-decoded-catalog.md)
@@ -727,7 +782,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The ranges of a copy filled a thin link ahead of a job](bug-ranges-of-a-copy-overrun-a-thin-link.md)
 - Fixed: [Records' types took memory without bound](bug-records-shapes-are-never-freed.md)
 - Fixed: [A statement of very many subqueries took six times its claim](bug-refused-statement-takes-six-times-its-claim.md)
-- **Open:** [`REINDEX CONCURRENTLY` can cost a copy of a table with two unique indexes and no primary key](bug-reindex-concurrently-costs-a-copy.md)
+- Fixed: [`REINDEX CONCURRENTLY` can cost a copy of a table with two unique indexes and no primary key](bug-reindex-concurrently-costs-a-copy.md)
 - Fixed: [A renamed label in a default made each update cost a copy](bug-renamed-label-in-a-default-makes-each-update-cost-a-copy.md)
 - **Open:** [A row stays too large after its long column is dropped](bug-row-stays-too-large-after-its-column-is-dropped.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](bug-set-tablespace-after-a-load-costs-a-copy.md)
@@ -737,9 +792,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Many tenants' functions made every commit late, for good](bug-tenants-functions-make-every-commit-late.md)
 - **Open:** [Some windows over small partitions fail with `53200` and do not spill](bug-window-of-small-partitions-does-not-spill.md)
 - **Open:** [`mode`, `string_agg` and `array_agg` of one large group fail with `53200` and do not spill](bug-aggregate-of-one-large-group-does-not-spill.md)
+- **Open:** [Up to PostgreSQL 16, each `REINDEX` costs a copy if `old_snapshot_threshold` is set](bug-every-reindex-costs-a-copy-under-old-snapshot-threshold.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](bug-job-is-read-from-its-start-once-an-older-one-has-ended.md)
 - **Open:** [A transaction that was open at a decoder's start keeps the catalog polled, so that migrations cost copies](bug-open-job-keeps-the-catalog-polled.md)
+- Fixed: [Renaming two labels in a row cost a copy of every table of that enum](bug-renaming-two-labels-copies-every-table-of-the-enum.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](bug-source-restart-makes-commits-wait-for-old-wal.md)
+- **Open:** [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](bug-wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
 
 ## Clients and tools
 
@@ -758,7 +816,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A grant on a built-in function failed `pg_dump`](bug-grant-on-a-built-in-function-fails-pg-dump.md)
 - Fixed: [The timeout for idle transactions ended a session that had only prepared a statement](bug-idle-timeout-ends-a-session-that-only-prepared.md)
 - Fixed: [JDBC could not pass a time](bug-jdbc-cannot-pass-a-time.md)
-- **Open:** [JDBC's values of opaque types become strings once it describes a statement](bug-jdbc-values-change-type-at-the-fifth-run.md)
+- Fixed: [JDBC's values of opaque types become strings once it describes a statement](bug-jdbc-values-change-type-at-the-fifth-run.md)
 - Fixed: [A login of over 63 bytes could not see its own session](bug-long-login-cannot-see-its-own-session.md)
 - Fixed: [A misspelt `--publication` took every table off the replicas](bug-misspelt-publication-empties-every-replica.md)
 - Fixed: [After SET ROLE, a monitoring role lost its login's sessions](bug-monitoring-role-loses-its-own-sessions.md)
@@ -767,16 +825,29 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A space after a comma silently disabled the second upstream](bug-space-in-a-list-disables-the-second-upstream.md)
 - Fixed: [SQLAlchemy on asyncpg could reflect no table with an index](bug-sqlalchemy-on-asyncpg-reflects-no-indexed-table.md)
 - Fixed: [A pool's login could not prepare a statement before SET ROLE](bug-statement-cannot-be-prepared-before-set-role.md)
-- **Open:** [A temporary table on the source fails JDBC's metadata of all schemas](bug-temporary-table-on-the-source-fails-jdbc-metadata.md)
+- Fixed: [A temporary table on the source fails JDBC's metadata of all schemas](bug-temporary-table-on-the-source-fails-jdbc-metadata.md)
 - Fixed: [A session's own settings could take only 8 kB](bug-tenant-settings-over-8-kb-are-refused.md)
 - Fixed: [A change of time zone ended a cursor of integers](bug-time-zone-ends-a-cursor-of-integers.md)
 - Fixed: [A TRUNCATE of one table failed all of `freshet verify`](bug-truncate-of-one-table-fails-verify.md)
-- **Open:** [In a transaction, a statement fails if a migration comes between its Parse and its Execute](bug-uncached-asyncpg-fails-beside-a-migration.md)
+- Fixed: [In a transaction, a statement fails if a migration comes between its Parse and its Execute](bug-uncached-asyncpg-fails-beside-a-migration.md)
 - Fixed: [A query that no client had prepared failed beside a migration](bug-unprepared-query-fails-beside-a-migration.md)
 - Fixed: [`user remove` took a mistyped directory for a missing user](bug-user-remove-takes-a-typo-for-no-such-user.md)
 - Fixed: [`freshet user set`, run as root, locked everybody out](bug-user-set-as-root-locks-everyone-out.md)
+- Fixed: [asyncpg was taken for JDBC](bug-asyncpg-with-three-settings-is-taken-for-jdbc.md)
+- Fixed: [A cursor that had failed could not be closed](bug-failed-cursor-cannot-be-closed.md)
+- **Open:** [`information_schema.parameters` is refused](bug-information-schema-parameters-is-refused.md)
+- Fixed: [JDBC's keywords were denied to ordinary roles](bug-jdbc-keywords-are-denied-to-ordinary-roles.md)
+- Fixed: [A local threshold of similarity broke its connection](bug-local-similarity-threshold-breaks-the-pooled-connection.md)
 - Fixed: [`--log warning` turned the log off, and four other slips passed in silence](bug-mistyped-settings-pass-in-silence.md)
+- **Open:** [`pg_dump` of a replica or a kept copy fails once the source is lost, if there is a sequence](bug-pg-dump-fails-once-the-source-is-lost.md)
+- **Open:** [With `pgoutput`, `CLUSTER ON` or a replica identity that is set and quickly unset has a sound table set aside until `REINDEX`](bug-plain-ddl-is-taken-for-a-switched-off-index.md)
+- **Open:** [A prepared statement fails once the label that it names is renamed](bug-prepared-statement-fails-once-its-label-is-renamed.md)
+- **Open:** [psql's `\sf` is refused for a function outside the search path](bug-psql-cannot-show-a-function-outside-the-path.md)
+- **Open:** [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](bug-raise-loses-its-table-and-constraint.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](bug-set-replica-identity-leaves-a-tsquery-key-aside.md)
+- **Open:** [A command's portal, or one of a failed transaction, gets other replies than on the source](bug-spent-portal-gets-another-reply.md)
+- Fixed: [`status` did not name the standby that held commits back](bug-status-does-not-name-the-standby-that-holds-commits.md)
+- **Open:** [With `pgoutput`, a table is set aside if its key's composite type has ever lost a field](bug-type-that-lost-a-field-before-its-table-was-made-is-no-key.md)
 - Fixed: [`freshet verify` failed beside frequent `TRUNCATE`s](bug-verify-fails-beside-frequent-truncates.md)
 - Fixed: [`freshet verify` failed beside many rolled-back savepoints](bug-verify-fails-beside-many-savepoints.md)
 - Fixed: [`freshet verify` failed while a spare decoder was down](bug-verify-fails-while-a-spare-decoder-is-down.md)
