@@ -13,7 +13,8 @@ pub fn simplified_exists(query: &ast::Query) -> Option<ast::Query> {
     // PostgreSQL drops a limit once it has seen that its value keeps a row. Here it stays, whatever its value.
     let fetch = query.fetch.clone().map(|fetch| ast::Fetch { with_ties: false, ..fetch });
     let is_set = |key: &ast::Expr| {
-        matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_) | ast::Expr::Tuple(_))
+        matches!(key, ast::Expr::Rollup(_) | ast::Expr::Cube(_) | ast::Expr::GroupingSets(_))
+            || matches!(key, ast::Expr::Tuple(keys) if keys.is_empty())
     };
     let is_plain = |by: &GroupByExpr| matches!(by, GroupByExpr::Expressions(keys, _) if !keys.iter().any(is_set));
     let body = match &*query.body {

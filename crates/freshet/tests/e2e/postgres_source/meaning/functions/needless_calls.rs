@@ -58,6 +58,7 @@ async fn a_guard_in_exists_is_called_unless_the_source_drops_it() {
         "SELECT EXISTS (SELECT guard(2) FROM t LIMIT 1)",
         "PREPARE q AS SELECT EXISTS (SELECT guard(2) FROM t LIMIT $1);; EXECUTE q(1)",
         "PREPARE q AS SELECT EXISTS (SELECT guard(2) FROM t ORDER BY x LIMIT $1);; EXECUTE q(0)",
+        "SELECT EXISTS (SELECT guard(2) FROM t GROUP BY (id, x))",
         "SELECT EXISTS (SELECT DISTINCT guard(id) FROM t)",
         "SELECT EXISTS (SELECT FROM t GROUP BY guard(id))",
         "SELECT EXISTS (SELECT FROM t ORDER BY guard(id))",
