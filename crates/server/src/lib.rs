@@ -189,7 +189,7 @@ impl Server {
         tokio::select! {
             biased;
             ended = ended.next() => Err(ended.expect("the set is not empty")),
-            outcome = Session::new(client, login.is_jdbc, settings, context, self.env.clock.clone(), &self.source_defaults).run() => outcome,
+            outcome = Session::new(client, settings, context, self.env.clock.clone(), &self.source_defaults).run() => outcome,
         }
     }
 

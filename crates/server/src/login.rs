@@ -30,8 +30,6 @@ pub struct Login {
     /// The name that the client gave for it.
     database_name: String,
     settings: Vec<(String, String)>,
-    /// Whether the startup packet is that of PostgreSQL's JDBC driver.
-    pub is_jdbc: bool,
 }
 
 /// `None` if the connection was made only to cancel another's statement.
@@ -50,14 +48,7 @@ pub async fn identify(client: &mut Client, server: &Server, is_encrypted: bool) 
     client.replies.send(Authentication::Ok);
     let database_name =
         startup.parameters.get("database").filter(|name| !name.is_empty()).map_or(&*user.name, |it| it).to_owned();
-    Ok(Some(Login { user, database, database_name, settings, is_jdbc: is_jdbc(&startup) }))
-}
-
-/// An application may change the driver's name, but not these three settings, which it sends in just these spellings.
-fn is_jdbc(startup: &Startup) -> bool {
-    let given = |name| startup.parameters.get(name).map(String::as_str);
-    given("application_name") == Some("PostgreSQL JDBC Driver")
-        || given("DateStyle") == Some("ISO") && given("client_encoding") == Some("UTF8") && given("TimeZone").is_some()
+    Ok(Some(Login { user, database, database_name, settings }))
 }
 
 impl Login {

@@ -370,8 +370,9 @@ impl Session<'_> {
 
     pub(super) fn describe(&mut self, describe: Describe) -> SqlResult<()> {
         let name = Name::from(describe.name);
+        let is_jdbc = self.settings.now().get("application_name") == "PostgreSQL JDBC Driver";
         let (statement, formats) = match describe.target_type {
-            b'S' => (self.statement(&name)?, self.is_jdbc.then(Formats::text)),
+            b'S' => (self.statement(&name)?, is_jdbc.then(Formats::text)),
             b'P' => self
                 .portals
                 .get(&name)

@@ -45,7 +45,6 @@ const SHORT_TEXT_BYTES_MAX: usize = 4 << 10;
 
 pub struct Session<'a> {
     client: &'a mut Client,
-    is_jdbc: bool,
     clock: Arc<dyn Clock>,
     context: Context,
     settings: Scoped,
@@ -73,7 +72,6 @@ pub struct Session<'a> {
 impl<'a> Session<'a> {
     pub fn new(
         client: &'a mut Client,
-        is_jdbc: bool,
         settings: Settings,
         mut context: Context,
         clock: Arc<dyn Clock>,
@@ -87,7 +85,6 @@ impl<'a> Session<'a> {
         context.activity.doing.lock().application = settings.get("application_name").to_owned();
         Session {
             client,
-            is_jdbc,
             clock,
             context,
             source_defaults,
@@ -196,11 +193,7 @@ impl<'a> Session<'a> {
             Request::Message(Frontend::Execute(execute)) => self.execute(execute).await,
             Request::Message(Frontend::Sync(_)) => self.commit_implicit().await,
             Request::Message(Frontend::Query(query)) => self.query(&query.query).await,
-            Request::Message(Frontend::Parse(parse)) => {
-                // asyncpg's user may have chosen JDBC's settings.
-                self.is_jdbc = self.is_jdbc && !parse.name.as_ref().is_some_and(|name| name.starts_with("__asyncpg"));
-                self.parse(parse).await
-            }
+            Request::Message(Frontend::Parse(parse)) => self.parse(parse).await,
             Request::Message(Frontend::Describe(describe)) => self.describe(describe),
             Request::Message(Frontend::Close(close)) => self.close(close),
             // Replies leave whenever input runs dry, so Flush needs nothing. The rest are the

@@ -128,8 +128,12 @@ async def with_jdbcs_settings():
     print(len(await session.fetch("SELECT int4range(1, 2)")))
 
 
-def described():
-    session = connect(application_name="PostgreSQL JDBC Driver")
+def described_as_billing():
+    described("billing")
+
+
+def described(name="PostgreSQL JDBC Driver"):
+    session = connect(application_name=name)
     session.pgconn.prepare(b"devices", b"SELECT active FROM devices")
     print(session.pgconn.describe_prepared(b"devices").ftype(0))
 

@@ -5,7 +5,7 @@ use tokio_postgres::types::Type;
 
 use super::DIRECTORY;
 use crate::clients::python;
-use crate::harness::{output_of, sql, wait_for};
+use crate::harness::{Shows, expect_failure, output_of, sql, wait_for};
 use crate::postgres_source::Trio;
 
 const SCHEMA: &str = "
@@ -119,9 +119,14 @@ async fn a_query_that_is_not_prepared_does_not_fail_beside_a_migration() {
 async fn a_described_statement_gives_a_driver_that_reads_text_the_sources_types() {
     let trio = Trio::start("CREATE TABLE devices (id int PRIMARY KEY, active bit(1))").await;
     trio.assert_returns("devices").await;
-    let told = |url: String| output_of(python().args([&format!("{DIRECTORY}/pools.py"), "described", &url, &url]));
-    let (wanted, given) = (told(trio.postgres.url()), told(trio.replica.url()));
-    assert_eq!(given, wanted, "the column has another type");
+    let told =
+        |story: &str, url: String| output_of(python().args([&format!("{DIRECTORY}/pools.py"), story, &url, &url]));
+    let compare = |story| {
+        assert_eq!(told(story, trio.replica.url()), told(story, trio.postgres.url()), "the column has another type")
+    };
+    compare("described");
+    let promise = async { compare("described_as_billing") };
+    expect_failure("jdbc-values-change-type-at-the-fifth-run", Shows::Saying("another type"), promise).await;
 }
 
 #[tokio::test]
