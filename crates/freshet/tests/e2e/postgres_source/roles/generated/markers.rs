@@ -124,7 +124,7 @@ async fn a_hidden_marker_is_in_no_byte_that_a_client_gets() {
 
 #[tokio::test]
 async fn an_excluded_marker_is_in_no_file_and_reaches_no_superuser() {
-    let trio = Trio::start_with(&planted(SCHEMA), &["--exclude=vault", "--exclude-columns=people.body"]).await;
+    let mut trio = Trio::start_with(&planted(SCHEMA), &["--exclude=vault", "--exclude-columns=people.body"]).await;
     trio.assert_returns("guarded").await;
     let mut dice = Dice::new();
     for step in dice.deal(&planted(MIGRATIONS), 1).iter().flat_map(|steps| steps.split(" => ")) {
@@ -135,10 +135,12 @@ async fn an_excluded_marker_is_in_no_file_and_reaches_no_superuser() {
             ["people", "folk", "vault", "safe", "former", "other.vault"].map(|table| format!("TABLE {table}"));
         overhear(&trio, "freshet", &everything, &[SECRET]).await;
     }
+    // A new session judges every table afresh.
+    trio.decoder.restart().await;
     let (replica, names) = (trio.replica.connect().await, "SELECT id, name FROM people ORDER BY id");
     wait_for("the other columns", async || replica.simple_query(names).await.ok()).await;
     assert_eq!(trio.read(names).await, trio.run(names).await);
-    overhear(&trio, "freshet", &probes(&mut dice, &["people", "vault"], 2), &[SECRET]).await;
+    overhear(&trio, "freshet", &probes(&mut dice, &["people", "vault", "former"], 2), &[SECRET]).await;
     for node in [&trio.decoder, &trio.replica] {
         assert_has_no_secret(node);
         let files = Command::new("grep").args(["-rlF", SECRET]).arg(&node.data).output().unwrap().stdout;
