@@ -33,7 +33,8 @@ const SCHEMA: &str = "
     ALTER TABLE parted ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON parted USING (id IN (SELECT id FROM guarded));
     CREATE VIEW barred WITH (security_barrier) AS SELECT * FROM closed WHERE body <> (SELECT body FROM closed WHERE id = 2);
     CREATE VIEW invoked WITH (security_invoker) AS TABLE guarded;
-    CREATE SCHEMA other; CREATE TABLE vault (id int PRIMARY KEY, body text); INSERT INTO vault VALUES (1, '$SECRET');
+    CREATE SCHEMA other; CREATE TABLE vault (id int PRIMARY KEY, body text, note text);
+    INSERT INTO vault VALUES (1, '$SECRET', '$SECRET');
     CREATE TABLE people (id int PRIMARY KEY, name text, body text); INSERT INTO people VALUES (1, 'a', '$SECRET');
     GRANT SELECT ON guarded, parted, barred, invoked, vault, people TO ann; GRANT SELECT (id) ON narrow TO ann; ANALYZE";
 
