@@ -117,3 +117,12 @@ async fn a_prepared_statement_keeps_its_table_when_a_new_one_hides_it() {
     trio.run("ANALYZE public.tenants").await;
     sessions.assert_same("EXECUTE counted").await;
 }
+
+#[tokio::test]
+async fn the_only_row_of_a_cursor_may_change_a_setting_twice() {
+    let trio = start("").await;
+    let sessions = trio.sessions_of("web").await;
+    let steps = "DECLARE c CURSOR FOR SELECT set_config('app.t', '1', true), set_config('app.t', '2', true); FETCH c";
+    let shows = Shows::Saying("fetching only some rows");
+    expect_failure("fetchval-of-one-row-that-sets-twice-is-refused", shows, sessions.assert_same(steps)).await;
+}
