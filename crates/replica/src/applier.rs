@@ -122,6 +122,13 @@ struct Applier {
     is_disowning: bool,
 }
 
+impl Drop for Applier {
+    /// The applier may be stopped amid a frame, or before a write of the file is due.
+    fn drop(&mut self) {
+        let _ = self.note_held_place(true);
+    }
+}
+
 impl Applier {
     async fn take(&mut self, frame: Frame) -> Result<(), Fault> {
         let records = frame.records()?;

@@ -95,6 +95,14 @@ impl Node {
         Ok(())
     }
 
+    /// Stores the snapshots that are only in memory, as far as it can, before the replica stops.
+    pub fn store_last_reads_to_stop(&self) {
+        let store = self.parts.read().store.clone();
+        if let Some(Err(fault)) = store.map(|store| self.store_last_reads(&store, Duration::ZERO, LAST_READS_MAX)) {
+            debug!("the last snapshot of a table that does not stream is not stored: {fault}");
+        }
+    }
+
     /// Stores the last snapshot of each table that stays away. Returns only if that fails.
     pub async fn keep_halted_tables(&self, store: &Store) -> Result<(), Fault> {
         loop {

@@ -32,6 +32,8 @@ pub(crate) struct SourceHistory {
     reported: watch::Sender<VecDeque<Tip>>,
     /// The position by which a withdrawal was last [lifted](SourceHistory::admit).
     lifted_at: Mutex<Option<Tip>>,
+    /// Where the term began of the upstream on whose word our stream was last withdrawn, and our tip then.
+    believed: Mutex<Option<(Lsn, Tip)>>,
     /// The upstream that last refused our stream did not show that the source has all of it.
     is_refused_unvouched: AtomicBool,
 }
@@ -127,7 +129,12 @@ impl SourceHistory {
     pub fn hear_refusal(&self, report: &ProgressReport, tip: Tip) {
         let is_vouched = report.vouch.as_ref().is_some_and(|vouch| vouch.covers(tip));
         self.is_refused_unvouched.store(!is_vouched, Relaxed);
-        if self.is_behind_postgres() && has_gone_on_unvouched(report, tip) {
+        // Our own term has run on since we met that one, which is therefore not its successor.
+        let believed = *self.believed.lock();
+        let is_disproved = believed
+            .is_some_and(|(start, ours)| start == report.term_start && ours.term == tip.term && self.is_lifted(ours));
+        if self.is_behind_postgres() && has_gone_on_unvouched(report, tip) && !is_disproved {
+            *self.believed.lock() = Some((report.term_start, tip));
             self.withdraw(tip);
         }
     }

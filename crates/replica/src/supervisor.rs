@@ -114,6 +114,7 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
                 format!("taking a new base backup after this error: {fault}")
             }
             Broken::Local(Fault::Stopping) => {
+                node.store_last_reads_to_stop();
                 return close_store().map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
             }
             Broken::Local(fault) => return Err(fault),
