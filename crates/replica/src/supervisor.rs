@@ -115,7 +115,9 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
             }
             Broken::Local(Fault::Stopping) => {
                 node.store_last_reads_to_stop();
-                return close_store().map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
+                // The snapshot at which readers are held must outlive the flush, which collects old versions.
+                let parts = std::mem::take(&mut *node.parts.write());
+                return parts.store.as_ref().map_or(Ok(()), |store| store.flush().or_else(Fault::unless_full_disk));
             }
             Broken::Local(fault) => return Err(fault),
         };
