@@ -19,11 +19,14 @@ use freshet_sql::scalar::Purpose;
 use freshet_types::SqlResult;
 
 use super::Binder;
+use super::effects::calls_routine;
+use super::guards::can_fail;
 use super::lateral_guards::{copied_tables, guard_copies, replace_all};
 use super::lower::is_repeatable;
 use super::relation::{Attribute, filtered};
 use super::shared::count_nodes;
 use crate::error::Explained;
+use crate::functions::attempt::attempt;
 use crate::functions::fence::is_fence;
 
 /// The windows of one SELECT, or that of its DISTINCT ON.
@@ -100,7 +103,7 @@ impl Binder<'_> {
                     (naming_only(&conditions, |id| groups.input.schema().has_column(id)), chosen_keys(rows));
                 let last = of_keys.iter().rposition(|it| it.column_refs().iter().any(|id| chosen.contains(id)));
                 of_keys.truncate(last.map_or(0, |last| last + 1));
-                last.map(|_| filtered((*groups.input).clone(), of_keys)).transpose()?
+                last.map(|_| filtered_unless_failing((*groups.input).clone(), of_keys)).transpose()?
             }
             LogicalPlan::Join(join) => {
                 let mut all = None;
@@ -142,8 +145,18 @@ impl Partitioning {
         if self.results.iter().any(|id| node.schema().has_column(id)) {
             return self.filter_input(node.inputs()[0], conditions)?.map(|input| over(node, input)).transpose();
         }
-        (!conditions.is_empty()).then(|| filtered(node.clone(), conditions)).transpose()
+        (!conditions.is_empty()).then(|| filtered_unless_failing(node.clone(), conditions)).transpose()
     }
+}
+
+/// Drops the rows of which a condition is not true, but keeps one that it fails for: its guards may have stayed above.
+fn filtered_unless_failing(rows: LogicalPlan, conditions: Vec<Expr>) -> SqlResult<LogicalPlan> {
+    let harmless = |condition: Expr| match can_fail(&condition) {
+        true => attempt(condition, rows.schema()).map(|(holds, failure)| holds.or(failure.is_not_null())).explained(),
+        false => Ok(condition),
+    };
+    let conditions = conditions.into_iter().filter(|it| !calls_routine(it)).map(harmless).collect::<SqlResult<_>>()?;
+    filtered(rows, conditions)
 }
 
 /// The columns of which an aggregate shows any one of a group's values. They keep their ids.

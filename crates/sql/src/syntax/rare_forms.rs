@@ -123,8 +123,10 @@ fn enclose_frame_offset(tokens: &[TokenWithSpan], keyword: usize, added: &mut Ad
     let is_of_type = |at: usize| {
         matches!(tokens[at].token, Token::Word(_) | Token::Number(..) | Token::LParen | Token::RParen | Token::Comma)
     };
-    let cast =
-        before.by_ref().take(TYPE_TOKENS_MAX + 1).find(|&at| !is_of_type(at) || keyword_of(&tokens[at]) == AND)?;
+    let cast = before
+        .by_ref()
+        .take(TYPE_TOKENS_MAX + 1)
+        .find(|&at| !is_of_type(at) || matches!(keyword_of(&tokens[at]), ROWS | RANGE | GROUPS | BETWEEN | AND))?;
     let (string, clause) = (before.next()?, before.next()?);
     let is_offset = tokens[cast].token == Token::DoubleColon
         && matches!(tokens[string].token, Token::SingleQuotedString(_))

@@ -105,9 +105,15 @@ impl<'a> QueryBinder<'a> {
     pub(super) fn key(&mut self, value: Typed, purpose: Purpose) -> SqlResult<Expr> {
         let ty = comparison_type([&value])?;
         let collation = self.convert(|scalar| scalar.collation_for(purpose, ty, [&value]))?;
-        let has_twins = matches!(ty, Type::Numeric(_) | Type::Float4 | Type::Float8 | Type::Char(_) | Type::Interval);
-        self.has_inexact_key |=
-            purpose == Purpose::Equality && (has_twins || !ty.key_is_exact() || collation.is_some());
+        let has_twins = match value.ty.unwrap_or(ty) {
+            Type::Numeric(Some(_)) | Type::Char(Some(_)) => false,
+            Type::Numeric(_) | Type::Float4 | Type::Float8 | Type::Char(_) | Type::Interval => true,
+            _ => !ty.key_is_exact(),
+        };
+        if purpose == Purpose::Equality && (has_twins || collation.is_some()) {
+            let slots = self.needs([&value.expr]).slots;
+            self.inexact_keys.extend(slots);
+        }
         self.convert(|scalar| scalar.comparable(value, ty, collation))
     }
 

@@ -68,8 +68,8 @@ struct QueryBinder<'a> {
     depth: usize,
     is_volatile: bool,
     changes_settings: bool,
-    /// Whether rows have been grouped or partitioned by a type whose equal values can look different.
-    has_inexact_key: bool,
+    /// The slots in the keys of groups and partitions whose equal values can look different.
+    inexact_keys: Vec<usize>,
     runs_routines: bool,
     nodes: usize,
 }
@@ -118,7 +118,7 @@ pub fn bind(
         depth: 0,
         is_volatile: false,
         changes_settings: false,
-        has_inexact_key: false,
+        inexact_keys: Vec::new(),
         runs_routines: false,
         nodes: 0,
     };

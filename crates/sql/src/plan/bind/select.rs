@@ -14,7 +14,7 @@ use crate::plan::refuse;
 use crate::plan::rewrite::pushdown::only_compares;
 use crate::plan::simple_query::Clauses;
 use crate::plan::source::{is_named, plain_call};
-use crate::plan::tree::{Joined, NODES_MAX, Query, Slot, Source};
+use crate::plan::tree::{Condition, Joined, NODES_MAX, Query, Slot, Source};
 use crate::plan::walk::{each_part, is_same};
 use crate::routines::RoutineUse;
 use crate::scalar::{Expr, Purpose, Typed, alias_name, output_name};
@@ -51,12 +51,15 @@ impl QueryBinder<'_> {
             (has_set && (grouping.is_some() || !windows.is_empty()), "unnest after groups or windows here"),
         ])?;
         filter.extend(conditions);
-        if self.has_inexact_key {
+        if !self.inexact_keys.is_empty() {
             // PostgreSQL asks such a condition before it groups, and so does a report.
+            let computes =
+                |all: &[Condition], slot: usize| all.iter().any(|it| !only_compares(&it.expr, &(slot..slot + 1)));
             let tells_apart = |table: &Joined| {
-                let of_rows = filter.iter().filter(|_| matches!(table.source, Source::Queries { .. }));
-                let of_groups = grouping.iter().flat_map(|grouping| &grouping.having);
-                of_rows.chain(of_groups).any(|condition| !only_compares(&condition.expr, &table.slots))
+                table.slots.clone().any(|slot| {
+                    self.inexact_keys.contains(&slot) && grouping.iter().any(|it| computes(&it.having, slot))
+                        || computes(&filter, slot) && comes_from(slot, table, &self.inexact_keys)
+                })
             };
             refuse(&[(tables.iter().any(tells_apart), "a condition that may tell equal keys apart here")])?;
         }
@@ -190,5 +193,19 @@ fn has_guard(key: &Expr, tables: &[Joined], slots: &[Slot]) -> bool {
         &Expr::Column(slot) => found = found || column_has_guard(slot),
         _ => {}
     });
+    found
+}
+
+/// Whether `slot` is a column of the subquery `table` that is computed from any of the slots `keys`.
+fn comes_from(slot: usize, table: &Joined, keys: &[usize]) -> bool {
+    let (Source::Queries { arms, .. }, true) = (&table.source, table.slots.contains(&slot)) else { return false };
+    let mut found = false;
+    for arm in arms {
+        each_part(&arm.outputs[slot - table.slots.start], &mut |part| {
+            if let &Expr::Column(inner) = part {
+                found = found || keys.contains(&inner) || arm.tables.iter().any(|it| comes_from(inner, it, keys));
+            }
+        });
+    }
     found
 }

@@ -215,7 +215,7 @@ impl<'a> Binder<'a> {
             }
         };
         // A "char" sorts by its byte, and has no collation to pass on.
-        let is_char = oids::is_cast_to_char(expr);
+        let is_char = value.declared == Declared::Char || oids::is_cast_to_char(expr);
         let value = if is_char { Typed { collation: Derivation::implicit("C"), ..value } } else { value };
         if self.depth == 0 {
             return self.unless_denied(value);

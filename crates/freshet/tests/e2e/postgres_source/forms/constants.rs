@@ -134,3 +134,10 @@ async fn a_time_is_taken_for_an_interval() {
     ];
     assert_all_right(schema, &queries).await;
 }
+
+#[tokio::test]
+async fn a_functions_char_passes_no_collation_on() {
+    let schema = r#"CREATE COLLATION english (locale = 'en_US.UTF-8'); CREATE TABLE t (id int PRIMARY KEY, word text COLLATE english);
+        INSERT INTO t VALUES (1, 'B'); CREATE FUNCTION grade() RETURNS "char" LANGUAGE plpgsql AS $$BEGIN RETURN 'a'; END$$"#;
+    assert_all_right(schema, &["SELECT grade()::text < word FROM t"]).await;
+}

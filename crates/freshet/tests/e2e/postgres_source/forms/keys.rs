@@ -1,6 +1,9 @@
 //! The keys of groups and of windows, in the conditions and expressions above them.
 
+use super::super::Trio;
+use super::super::right_or_refused::{Answers, assert_right};
 use super::assert_all_right;
+use crate::harness::{Shows, expect_failure, sql};
 
 const SPANS: &str = "CREATE TABLE spans (id int PRIMARY KEY, span interval, n numeric);
     INSERT INTO spans VALUES (1, '1 day', 1.0), (2, '24 hours', 1.00)";
@@ -30,4 +33,26 @@ async fn a_subquery_that_is_a_key_can_be_repeated_in_any_clause() {
         &format!("SELECT sum(id) FROM spans s GROUP BY {key} ORDER BY {key} DESC"),
     ];
     assert_all_right(SPANS, &queries).await;
+}
+
+#[tokio::test]
+async fn a_condition_on_a_key_does_not_fail_before_its_guard() {
+    let queries = ["SELECT * FROM (SELECT n, id FROM spans GROUP BY n, id HAVING id > 1) s WHERE n / (id - 1) > 0"];
+    assert_all_right(SPANS, &queries).await;
+}
+
+#[tokio::test]
+async fn a_lookup_of_groups_stays_short_under_a_condition_on_an_aggregate() {
+    let trio = Trio::start(SPANS).await;
+    let query = "EXPLAIN SELECT * FROM (SELECT id, n, sum(n) AS total FROM spans GROUP BY id, n) s WHERE id = 1 AND abs(total) > 0";
+    let plan = sql(&trio.catch_up(&trio.replica).await, query).await.concat();
+    assert!(!plan.starts_with("Report"), "{plan}");
+}
+
+#[tokio::test]
+async fn a_guard_may_compare_with_a_subquery() {
+    let queries = ["SELECT bit_or(id) FROM spans GROUP BY n HAVING n > (SELECT 1) AND 10 / (n - 1) > 1"];
+    let answers = Answers::to_each(&Trio::start(SPANS).await, &queries).await;
+    expect_failure("guard-with-a-subquery-is-asked-last", Shows::Saying("22012"), async { assert_right(&answers) })
+        .await;
 }

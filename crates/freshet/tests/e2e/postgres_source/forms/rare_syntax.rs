@@ -9,6 +9,7 @@ async fn rare_syntax_is_not_called_a_mistake() {
     let answered = [
         "SELECT count(*) FROM (TABLE t) s",
         "SELECT 2 IN (TABLE t)",
+        "SELECT sum(id) OVER (PARTITION BY id BETWEEN 1 AND '9'::int ORDER BY id ROWS 2 PRECEDING) FROM t ORDER BY 1",
         "SELECT count(*) FROM t GROUP BY CUBE (ARRAY[(id)::int, (id)::int]) ORDER BY 1",
         "SELECT time '9:00' < interval '10 hours'",
         "SELECT 3 UNION ALL TABLE t ORDER BY 1",
