@@ -348,13 +348,17 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A subquery that the source's plan drops still needs its grants](bug-dropped-subquery-needs-a-grant.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](bug-enum-from-single-user-mode-breaks-the-connection.md)
 - Fixed: [An `EXISTS` with `LIMIT $1` computed its outputs](bug-exists-with-a-bound-limit-runs-its-outputs.md)
+- Fixed: [A frame a few words after a cast literal was `42601`](bug-frame-after-a-cast-literal-is-a-syntax-error.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](bug-function-is-told-a-position-beyond-its-snapshot.md)
+- Fixed: [Text made from a function's `"char"` had the collation `C`](bug-functions-char-gives-its-text-the-c-collation.md)
+- **Open:** [In a report, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
 - **Open:** [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](bug-information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](bug-json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
 - Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](bug-max-staleness-trusts-two-servers-clocks.md)
 - **Open:** [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
 - Fixed: [A function outside the search path closed its built-in namesake](bug-namesake-off-the-path-closes-a-built-in.md)
+- Fixed: [A condition on a numeric key failed before its guard in `HAVING`](bug-outer-condition-runs-before-havings-guard.md)
 - Fixed: [A policy that compares a column of the type `name` was refused](bug-policy-on-a-column-of-names-is-refused.md)
 - **Open:** [A prepared statement at once reads a new table that hides its own](bug-prepared-statement-reads-a-table-that-hides-its-own.md)
 - **Open:** [A view's printed text takes a table for its `WITH` query of the same name](bug-printed-view-takes-a-table-for-its-with-query.md)
@@ -675,6 +679,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`pg_settings` hung while the decoder was away](bug-pg-settings-hangs-while-the-decoder-is-away.md)
 - Fixed: [A replica started late while one of two standbys was down](bug-replica-never-starts-while-one-of-two-standbys-is-down.md)
 - **Open:** [Replicas stand still while `synchronous_standby_names` matches the decoder](bug-replicas-stand-still-under-a-star-for-standbys.md)
+- Fixed: [A replica stopped answering each time that it met the same stale upstream](bug-stale-upstream-is-believed-again-and-again.md)
 - Fixed: [A voter that was restored again was stopped by a decoder of the first restore](bug-twice-restored-voter-stops-for-its-decoder.md)
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](bug-waits-all-time-out-for-good-after-one-short-stall.md)
 
@@ -794,6 +799,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [`mode`, `string_agg` and `array_agg` of one large group fail with `53200` and do not spill](bug-aggregate-of-one-large-group-does-not-spill.md)
 - **Open:** [Up to PostgreSQL 16, each `REINDEX` costs a copy if `old_snapshot_threshold` is set](bug-every-reindex-costs-a-copy-under-old-snapshot-threshold.md)
 - Fixed: [A resumed job was read from its start if an older one had just ended](bug-job-is-read-from-its-start-once-an-older-one-has-ended.md)
+- Fixed: [A lookup in a grouped view became a report](bug-lookup-in-a-grouped-view-scans-the-table.md)
 - **Open:** [A transaction that was open at a decoder's start keeps the catalog polled, so that migrations cost copies](bug-open-job-keeps-the-catalog-polled.md)
 - Fixed: [Renaming two labels in a row cost a copy of every table of that enum](bug-renaming-two-labels-copies-every-table-of-the-enum.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](bug-source-restart-makes-commits-wait-for-old-wal.md)
@@ -816,7 +822,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A grant on a built-in function failed `pg_dump`](bug-grant-on-a-built-in-function-fails-pg-dump.md)
 - Fixed: [The timeout for idle transactions ended a session that had only prepared a statement](bug-idle-timeout-ends-a-session-that-only-prepared.md)
 - Fixed: [JDBC could not pass a time](bug-jdbc-cannot-pass-a-time.md)
-- Fixed: [JDBC's values of opaque types become strings once it describes a statement](bug-jdbc-values-change-type-at-the-fifth-run.md)
+- **Open:** [JDBC's values of opaque types become strings once it describes a statement](bug-jdbc-values-change-type-at-the-fifth-run.md)
 - Fixed: [A login of over 63 bytes could not see its own session](bug-long-login-cannot-see-its-own-session.md)
 - Fixed: [A misspelt `--publication` took every table off the replicas](bug-misspelt-publication-empties-every-replica.md)
 - Fixed: [After SET ROLE, a monitoring role lost its login's sessions](bug-monitoring-role-loses-its-own-sessions.md)
@@ -835,6 +841,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`freshet user set`, run as root, locked everybody out](bug-user-set-as-root-locks-everyone-out.md)
 - Fixed: [asyncpg was taken for JDBC](bug-asyncpg-with-three-settings-is-taken-for-jdbc.md)
 - Fixed: [A cursor that had failed could not be closed](bug-failed-cursor-cannot-be-closed.md)
+- **Open:** [Fetching one row is refused if that row changes a setting twice](bug-fetchval-of-one-row-that-sets-twice-is-refused.md)
 - **Open:** [`information_schema.parameters` is refused](bug-information-schema-parameters-is-refused.md)
 - Fixed: [JDBC's keywords were denied to ordinary roles](bug-jdbc-keywords-are-denied-to-ordinary-roles.md)
 - Fixed: [A local threshold of similarity broke its connection](bug-local-similarity-threshold-breaks-the-pooled-connection.md)
