@@ -1,11 +1,12 @@
-# In a report, a condition with a subquery does not guard the conditions after it
+# In a report's `WHERE`, a condition with a subquery does not guard the conditions after it
 
 **Open.**
 
 - **Kind:** Wrong answers
-- **Found by:** an independent model-run test, as the third form of [`outer-condition-runs-before-havings-guard`](bug-outer-condition-runs-before-havings-guard.md).
-- **How it showed:** `HAVING n > (SELECT 1) AND 10 / (n - 1) > 1` is `22012`. It is so at `99a97ec9` too.
-- **Cause:** By reading: `filter` in `bind/unnest.rs` asks all conditions without a subquery first. PostgreSQL takes one that stands alone for a constant.
-- **What a fix needs:** Such a condition must keep its place. That has not been tried. `CASE` avoids the error.
-- **Test:** `a_guard_may_compare_with_a_subquery`, which is expected to fail.
+- **Found by:** a model's look at the third form of [`outer-condition-runs-before-havings-guard`](bug-outer-condition-runs-before-havings-guard.md).
+- **How it showed:** `WHERE id > (SELECT 1) AND 10 / (id - 1) > 1` is `22012`.
+- **Cause:** `filter` in `bind/unnest.rs` asks all conditions without a subquery first. PostgreSQL takes one that stands alone for a constant.
+- **What a fix needs:** `HAVING` is mended, by wrapping the later condition in its guard. In `WHERE` that would hide it from scans and joins, so the
+  guard must move down with it. `CASE` avoids the error.
+- **Test:** `a_guard_in_where_may_compare_with_a_subquery`, which is expected to fail. `a_guard_may_compare_with_a_subquery` has `HAVING`.
 - **Cost:** A false error, and never a wrong row.

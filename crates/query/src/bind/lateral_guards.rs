@@ -3,17 +3,20 @@
 //! Such a subquery has been joined to a [copy](super::domain) of those tables by the time that WHERE is bound. DataFusion moves
 //! a condition down only to the original, so here it is put on both. It is put on the tables that have been [kept](super::kept), too.
 
+use std::collections::BTreeMap;
+
 use datafusion::common::JoinType::{Inner, Left, Right};
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, MaterializedCteId};
 use freshet_types::SqlResult;
 
 use super::guards::{Guards, can_fail, rows_can_fail};
 use super::kept::Kept;
 use super::lower::is_repeatable;
 use super::relation::filtered;
-use super::shared::kept_scan;
+use super::shared::{as_mark, kept_scan, mark};
 use crate::error::Explained;
 
 pub fn guard_laterals(from: LogicalPlan, filter: &Expr, kept: &mut Kept) -> SqlResult<LogicalPlan> {
@@ -39,14 +42,30 @@ pub fn guard_copies(mut from: LogicalPlan, filter: &Expr) -> SqlResult<LogicalPl
 
 /// `plan` with `new` in the place of each copy of `old`.
 pub fn replace_all(plan: LogicalPlan, old: &LogicalPlan, new: &LogicalPlan) -> SqlResult<LogicalPlan> {
-    let replaced = plan.transform_down(|node| {
-        Ok(if node == *old {
-            Transformed::new(new.clone(), true, TreeNodeRecursion::Jump)
-        } else {
-            Transformed::no(node)
-        })
-    });
-    Ok(replaced.explained()?.data)
+    if old == new { Ok(plan) } else { Ok(replaced(plan, old, new, &mut BTreeMap::new()).explained()?.data) }
+}
+
+/// A [mark](super::shared)'s id stands for its rows in the whole query, so a mark whose plan changes gets a new one.
+/// `marks` has what each has become, so that its copies within `plan` remain copies.
+fn replaced(
+    plan: LogicalPlan,
+    old: &LogicalPlan,
+    new: &LogicalPlan,
+    marks: &mut BTreeMap<MaterializedCteId, Option<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_down(|node| {
+        let replacement = match as_mark(&node) {
+            _ if node == *old => Some(new.clone()),
+            Some(marked) if let Some(known) = marks.get(&marked.id) => known.clone(),
+            Some(marked) => {
+                let rows = replaced(LogicalPlan::clone(&marked.cte), old, new, marks)?;
+                marks.entry(marked.id).or_insert(rows.transformed.then(|| mark(rows.data))).clone()
+            }
+            None => return Ok(Transformed::no(node)),
+        };
+        let has_changed = replacement.is_some();
+        Ok(Transformed::new(replacement.unwrap_or(node), has_changed, TreeNodeRecursion::Jump))
+    })
 }
 
 /// What WHERE asks of `tables`. If that can fail, what the inner joins ask of them comes first, as in PostgreSQL.

@@ -27,7 +27,7 @@ use super::lower::{is_repeatable, is_small};
 use super::places::is_shuffled;
 use super::relation::{build, extend, filtered};
 use super::scope::columns_used;
-use super::shared::{count_nodes, is_volatile, reads_work_table, share, varies_anywhere};
+use super::shared::{count_nodes, has_varying_argument, is_volatile, reads_work_table, share, varies_anywhere};
 use super::{Binder, refuse};
 use crate::dependencies::erase_dependencies;
 use crate::error::{Explained, external};
@@ -127,7 +127,9 @@ impl Binder<'_> {
 
     fn filter(&mut self, rows: LogicalPlan, predicate: Expr) -> SqlResult<LogicalPlan> {
         let columns = rows.schema().columns().into_iter().map(Expr::Column);
-        let (nested, plain): (Vec<_>, _) = split_conjunction_owned(predicate).into_iter().partition(has_subquery);
+        let conditions = split_conjunction_owned(predicate);
+        let conditions = if are_groups(&rows) { guarded_by_subqueries(conditions) } else { conditions };
+        let (nested, plain): (Vec<_>, _) = conditions.into_iter().partition(has_subquery);
         let (mut outer, mut rest) = (Outer::new(self.share_outer(filtered(rows, plain)?)?), Vec::new());
         for condition in nested.into_iter().map(without_unknown) {
             let (test, wanted) = match &condition {
@@ -390,6 +392,34 @@ impl Binder<'_> {
         outer.joined = build(outer.joined.clone(), |plan| plan.join_on(inner, JoinType::Left, on))?;
         Ok(())
     }
+}
+
+/// Whether `rows` come straight from an aggregate, as those of a HAVING do.
+fn are_groups(rows: &LogicalPlan) -> bool {
+    matches!(rows, LogicalPlan::Projection(shown) if matches!(*shown.input, LogicalPlan::Aggregate(_)))
+}
+
+/// Has each plain condition that can fail asked only where an earlier one holds whose subqueries stand alone. PostgreSQL takes
+/// such a subquery for a constant. Elsewhere than above groups, this would hide conditions from scans and joins.
+fn guarded_by_subqueries(conditions: Vec<Expr>) -> Vec<Expr> {
+    let needs_join = |node: &Expr| {
+        Ok(matches!(node, Expr::Exists(_) | Expr::SetComparison(_))
+            || matches!(node, Expr::ScalarSubquery(_)) && !columns_used(node).is_empty())
+    };
+    let mut guards = Guards::default();
+    let guarded = |condition: Expr| {
+        if !has_subquery(&condition) {
+            return if can_fail(&condition) { guards.around(condition) } else { condition };
+        }
+        if matches!(condition.exists(needs_join), Ok(false))
+            && !has_varying_argument(&condition)
+            && !can_fail(&condition)
+        {
+            guards = guards.clone().and(condition.clone());
+        }
+        condition
+    };
+    conditions.into_iter().map(guarded).collect()
 }
 
 /// Whether `plan` may run as a query of its own: it shares no rows with the one around it, and equal values give equal results.

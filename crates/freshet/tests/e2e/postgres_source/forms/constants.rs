@@ -3,7 +3,7 @@
 use super::super::Trio;
 use super::super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
 use super::assert_all_right;
-use crate::harness::wait_for;
+use crate::harness::{Shows, expect_failure, wait_for};
 
 async fn assert_right_through_indexes(schema: &str, queries: &[&str]) {
     let trio = Trio::start(schema).await;
@@ -140,4 +140,11 @@ async fn a_functions_char_passes_no_collation_on() {
     let schema = r#"CREATE COLLATION english (locale = 'en_US.UTF-8'); CREATE TABLE t (id int PRIMARY KEY, word text COLLATE english);
         INSERT INTO t VALUES (1, 'B'); CREATE FUNCTION grade() RETURNS "char" LANGUAGE plpgsql AS $$BEGIN RETURN 'a'; END$$"#;
     assert_all_right(schema, &["SELECT grade()::text < word FROM t"]).await;
+}
+
+#[tokio::test]
+async fn positions_can_be_gathered_in_an_array() {
+    let answers = Answers::to_each(&Trio::start("").await, &["SELECT array_agg('0/1'::pg_lsn)"]).await;
+    let shows = Shows::Saying("this use of type pg_lsn");
+    expect_failure("array-of-positions-is-refused", shows, async { assert_right(&answers) }).await;
 }

@@ -1,6 +1,9 @@
 //! A condition on a table keeps a function in FROM from the rows that it drops.
 
+use super::super::Trio;
+use super::super::right_or_refused::{Answers, assert_right};
 use super::assert_all_right;
+use crate::harness::{Shows, expect_failure};
 
 const DOCUMENTS: &str = r#"
     CREATE TABLE posts (id int PRIMARY KEY, kind text, doc jsonb);
@@ -23,4 +26,24 @@ async fn a_guard_may_stand_outside_a_view() {
         "SELECT count(*) FROM (SELECT * FROM tags WHERE tag = 'sql') t JOIN posts USING (id) WHERE t.kind = 'post'",
     ];
     assert_all_right(DOCUMENTS, &queries).await;
+}
+
+#[tokio::test]
+async fn one_readers_condition_does_not_narrow_a_with_query_for_another() {
+    let with = "WITH w AS NOT MATERIALIZED (SELECT p.id AS g, v FROM (SELECT id FROM posts WHERE id < 6) p,
+        LATERAL (SELECT id + 1 AS v FROM posts WHERE id % 7 = p.id ORDER BY id DESC LIMIT 1) last)";
+    let queries = [
+        &*format!("{with} SELECT * FROM w WHERE g = 1 UNION ALL SELECT * FROM w WHERE g = 2 ORDER BY 1"),
+        &format!("{with} SELECT (SELECT sum(v) FROM w WHERE g = 1), (SELECT bit_xor(v) FROM w)"),
+        &format!("{with} SELECT bit_xor(b.v) FROM w a JOIN w b ON a.g = b.g + 1 WHERE a.g = 2"),
+    ];
+    assert_all_right(DOCUMENTS, &queries).await;
+}
+
+#[tokio::test]
+async fn a_guard_in_where_may_compare_with_a_subquery() {
+    let queries = ["SELECT bit_or(id) FROM posts WHERE id > (SELECT 1) AND 10 / (id - 1) > 1"];
+    let answers = Answers::to_each(&Trio::start(DOCUMENTS).await, &queries).await;
+    expect_failure("guard-with-a-subquery-is-asked-last", Shows::Saying("22012"), async { assert_right(&answers) })
+        .await;
 }

@@ -1,9 +1,8 @@
 //! The keys of groups and of windows, in the conditions and expressions above them.
 
 use super::super::Trio;
-use super::super::right_or_refused::{Answers, assert_right};
 use super::assert_all_right;
-use crate::harness::{Shows, expect_failure, sql};
+use crate::harness::sql;
 
 const SPANS: &str = "CREATE TABLE spans (id int PRIMARY KEY, span interval, n numeric);
     INSERT INTO spans VALUES (1, '1 day', 1.0), (2, '24 hours', 1.00)";
@@ -52,7 +51,5 @@ async fn a_lookup_of_groups_stays_short_under_a_condition_on_an_aggregate() {
 #[tokio::test]
 async fn a_guard_may_compare_with_a_subquery() {
     let queries = ["SELECT bit_or(id) FROM spans GROUP BY n HAVING n > (SELECT 1) AND 10 / (n - 1) > 1"];
-    let answers = Answers::to_each(&Trio::start(SPANS).await, &queries).await;
-    expect_failure("guard-with-a-subquery-is-asked-last", Shows::Saying("22012"), async { assert_right(&answers) })
-        .await;
+    assert_all_right(SPANS, &queries).await;
 }

@@ -41,3 +41,21 @@ async fn a_volatile_function_that_polls_sees_a_later_commit() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_function_that_polls_the_position_ends_once_that_is_passed() {
+    let trio = Trio::start(&format!(
+        "{ORDERS}; CREATE FUNCTION await(lsn text) RETURNS bool LANGUAGE plpgsql AS
+         'BEGIN WHILE pg_last_wal_replay_lsn() < lsn::pg_lsn LOOP NULL; END LOOP; RETURN true; END'"
+    ))
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    sql(&reader, "SELECT await('0/0')").await;
+    sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders").await;
+    let written = &trio.run("INSERT INTO orders VALUES (1); COMMIT; SELECT pg_current_wal_lsn()").await[0];
+    trio.catch_up(&trio.replica).await;
+    sql(&reader, "SET statement_timeout = '2s'").await;
+    let answer = rows_or_refusal(&reader, &format!("SELECT await('{written}')")).await;
+    let promise = async { assert_eq!(answer, Ok(vec!["t".to_owned()])) };
+    expect_failure("function-that-polls-the-replay-position-never-ends", Shows::Saying("57014"), promise).await;
+}
