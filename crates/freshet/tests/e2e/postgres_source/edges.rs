@@ -118,3 +118,19 @@ async fn a_statement_that_turns_quoting_on_follows_that_or_is_refused() {
     let agreement = async { assert_right_or_refused(&answers) };
     expect_failure("set-config-misses-quote-all-identifiers", Shows::Saying(r#"Ok(["on|n1"])"#), agreement).await;
 }
+
+#[tokio::test]
+async fn a_revoked_function_does_not_run_behind_the_standards_syntax() {
+    let trio = Trio::start(&format!("{WAGES} REVOKE EXECUTE ON FUNCTION rtrim(text) FROM PUBLIC")).await;
+    let agreement = agreement_for_the_clerk(&trio, "SELECT trim(TRAILING FROM id::text) FROM wages").await;
+    let shows = Shows::Saying(r#"]), and not Err("42501")"#);
+    expect_failure("revoked-function-runs-behind-trim-and-similar-to", shows, agreement).await;
+}
+
+#[tokio::test]
+async fn a_subquery_can_select_an_outer_tables_star() {
+    let query = "SELECT s.* FROM wages, LATERAL (SELECT wages.*) s ORDER BY 1";
+    let answers = Answers::to_each(&Trio::start(WAGES).await, &[query]).await;
+    let agreement = async { assert_right_or_refused(&answers) };
+    expect_failure("outer-tables-star-is-called-missing", Shows::Saying("42P01"), agreement).await;
+}
