@@ -103,6 +103,8 @@ pub struct Seen {
     has_lost_schemas: AtomicBool,
     /// A session has begun since this decoder started, so its settings are not mistaken.
     has_had_session: AtomicBool,
+    /// The starts of a primary and of a standby that has caught up with it since. A restore takes a new start.
+    followed_starts: parking_lot::Mutex<Option<(String, String)>>,
     /// Another decoder had the slot when we wanted it.
     was_turned_away: AtomicBool,
     /// When that last happened, if it was making the first copy of its stream.

@@ -1,6 +1,6 @@
 //! What a node holds or does between statements is within its budget too.
 
-use crate::harness::{Node, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{Node, Shows, expect_failure, rows_or_refusal, sql, take_turn, wait_for};
 
 #[tokio::test]
 async fn the_definitions_of_many_tables_fit_a_primary() {
@@ -33,4 +33,18 @@ async fn cleaning_up_after_rows_with_long_keys_fits_a_primary() {
     let garbage_bytes = |line: &str| line.split_once("garbage_bytes=")?.1.split(' ').next()?.parse::<u64>().ok();
     let vacuumed = async || primary.log().lines().filter_map(garbage_bytes).find(|&bytes| bytes > 100_000_000);
     watch.during(wait_for("the vacuum", vacuumed)).await;
+}
+
+#[tokio::test]
+async fn one_migration_can_add_hundreds_of_columns_to_an_empty_primary() {
+    let primary = Node::primary(&["--memory", "256MB"]).await;
+    let client = primary.connect().await;
+    sql(&client, "BEGIN; CREATE TABLE wide (id int PRIMARY KEY)").await;
+    expect_failure("one-migration-fills-the-share-of-definitions", Shows::Saying("53200"), async {
+        for column in 0..400 {
+            rows_or_refusal(&client, &format!("ALTER TABLE wide ADD COLUMN c{column} int")).await.unwrap();
+        }
+        sql(&client, "COMMIT").await;
+    })
+    .await;
 }

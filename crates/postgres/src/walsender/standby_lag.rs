@@ -57,8 +57,8 @@ struct State {
     /// The latest moment with which it has seemed current.
     seemed_current_at: Option<Instant>,
     has_primary_answered: bool,
-    /// When the primary was first and last asked over one connection, and so in one run of that server.
-    primary_asked: Option<(Instant, Instant)>,
+    followed_at: Option<Instant>,
+    standby_start: Option<String>,
     replayed: Lsn,
     /// How far it has received, and since when.
     received: (Lsn, Instant),
@@ -67,6 +67,7 @@ struct State {
 /// What a standby says of itself. Places are in bytes, and ages in seconds.
 #[derive(Deserialize)]
 struct Replay {
+    start: String,
     replayed: u64,
     received: u64,
     is_receiving: bool,
@@ -78,9 +79,10 @@ struct Replay {
 impl Marks {
     pub fn new() -> Marks {
         let (ahead, proved_through, reckoned_through, seemed_current_at, has_primary_answered) = Default::default();
-        let (primary_asked, replayed, received) = (None, Lsn::ZERO, (Lsn::ZERO, Instant::now()));
+        let (replayed, received) = (Lsn::ZERO, (Lsn::ZERO, Instant::now()));
         Marks(Mutex::new(State {
-            primary_asked,
+            followed_at: None,
+            standby_start: None,
             replayed,
             ahead,
             proved_through,
@@ -94,6 +96,7 @@ impl Marks {
     /// `None` if the server is not a standby.
     pub async fn measure(&self, sql: &mut Connection) -> Result<Option<StandbyLag>> {
         const QUERY: &str = "SELECT json_build_object(
+                'start', extract(epoch FROM pg_postmaster_start_time())::text,
                 'replayed', pg_last_wal_replay_lsn() - '0/0',
                 'received', coalesce(pg_last_wal_receive_lsn() - '0/0', 0),
                 'is_receiving', EXISTS (SELECT FROM pg_stat_wal_receiver),
@@ -123,12 +126,14 @@ impl Marks {
         let mut primary = hosts::connect_to_primary(&source.server).await?;
         let query = format!("SELECT json_build_array({}, {}, {})", wal::INSERTED, wal::FLUSHED, wal::PRIMARYS_TIMELINE);
         let (segment_bytes, mut last_end) = (wal::segment_bytes(&mut primary).await?, Lsn::ZERO);
+        let start = primary.server_start().await?;
         let connected = Instant::now();
         loop {
             let (asked, replayed) = (Instant::now(), self.0.lock().replayed);
             let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
             self.0.lock().note_answer_of_primary();
             if timeline != Some(source.seen.note_timeline(None)) || inserted.parse::<Lsn>()? < replayed {
+                *source.seen.followed_starts.lock() = None;
                 return Ok(());
             }
             // A standby is sent only what is flushed, and an open transaction's last records may not be for long.
@@ -137,8 +142,19 @@ impl Marks {
             }
             last_end = wal::end_of_last_record(inserted.parse()?, segment_bytes);
             self.0.lock().add(last_end, asked);
-            self.0.lock().primary_asked = Some((connected, asked));
+            self.note_following(source, &start, connected, asked);
             sleep(PERIOD).await;
+        }
+    }
+
+    /// The standby follows the primary once it has replayed a mark from this connection, or from an earlier one in the
+    /// same runs of both servers. Receiving proves nothing: a restored primary's WAL is refused only in replay.
+    fn note_following(&self, source: &Source, primary_start: &str, connected: Instant, asked: Instant) {
+        let (mut state, mut followed) = (self.0.lock(), source.seen.followed_starts.lock());
+        let Some(standby_start) = state.standby_start.clone() else { return };
+        let starts = Some((primary_start.to_owned(), standby_start));
+        if state.proved_through >= Some(connected) || *followed == starts {
+            (*followed, state.followed_at) = (starts, Some(asked));
         }
     }
 }
@@ -165,7 +181,7 @@ impl State {
 
     fn take(&mut self, replay: &Replay, asked: Instant) -> StandbyLag {
         let (replayed, received) = (Lsn(replay.replayed), Lsn(replay.received));
-        self.replayed = replayed;
+        (self.replayed, self.standby_start) = (replayed, Some(replay.start.clone()));
         if self.received.0 != received {
             self.received = (received, asked);
         }
@@ -186,10 +202,9 @@ impl State {
         // With nothing to go by, it has been behind since we began to look.
         let current_at = self.seemed_current_at.max(self.reckoned_through).unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
-        let followed = self.primary_asked.filter(|&(first, _)| self.proved_through >= Some(first));
         StandbyLag {
             has_primary_answered: self.has_primary_answered,
-            followed_at: followed.map(|(_, last)| last),
+            followed_at: self.followed_at,
             proved_through: self.proved_through,
             reckoned_through: self.reckoned_through,
             apparent: asked.saturating_duration_since(current_at),

@@ -9,7 +9,7 @@ use freshet_net::status::{Duty, NodeStatus, Role};
 
 use super::promises::{PGOUTPUT, drop_slots, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, Relay, Tap, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, Relay, Shows, Tap, expect_failure, output_of, sql, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -175,4 +175,34 @@ async fn a_standby_decoder_takes_over_at_once_during_a_copy_of_all_tables() {
     let makes_way = |it: &NodeStatus| it.cause.iter().any(|it| it.contains("lacks the end of the stream"));
     let status = standby.wait_until("has copied", |it| it.totals.base_backups > 0 || makes_way(it)).await;
     assert!(!makes_way(&status), "it was in sync, and leaves the slot to its dead partner");
+}
+
+/// One replica holds a lost commit. The other was stopped at the moment of the backup.
+#[tokio::test]
+async fn a_decoder_that_is_restored_together_with_its_source_copies_nothing() {
+    let mut trio = Trio::start(ORDERS).await;
+    let mut stopped = Node::replica(&[&trio.decoder], &[]).await;
+    trio.run("INSERT INTO orders VALUES (0, 'common')").await;
+    trio.catch_up(&stopped).await;
+    stopped.terminate().await;
+    trio.decoder.terminate().await;
+    trio.postgres.stop().await;
+    let (backup, old) = (save(&trio.postgres.data), save(&trio.decoder.data));
+    trio.postgres.restart().await;
+    trio.decoder.restart().await;
+    trio.run("INSERT INTO orders VALUES (1, 'lost')").await;
+    trio.restore(&backup).await;
+    put_back(&trio.decoder.data, &old);
+    // The new history's WAL goes beyond all of the lost one's.
+    trio.run("INSERT INTO orders VALUES (2), (3); SELECT pg_switch_wal()").await;
+    trio.decoder.restart().await;
+    stopped.start();
+    wait_for_answer(&stopped, COUNT, "3").await;
+    wait_for_answer(&trio.replica, COUNT, "3").await;
+
+    let copies = trio.copies().await;
+    let promise = async { assert_eq!(copies, 0, "all tables were copied") };
+    // It takes a replica that calls within the decoder's first seconds.
+    let shows = Shows::SometimesSaying("all tables were copied");
+    expect_failure("source-and-decoder-restored-together-now-cost-a-full-copy", shows, promise).await;
 }

@@ -67,9 +67,7 @@ async fn assert_its_lag_counts(trio: &mut Trio, standby: &Postgres) {
     trio.replica.wait_until("shows the lag", |status| status.lag_seconds > Some(3.0)).await;
     let reader = trio.replica.connect().await;
     let replayed = &sql(&on_standby, "SELECT pg_last_wal_replay_lsn()").await[0];
-    // If the decoder has reconnected, the paused standby cannot show that it still follows its primary.
-    let wait = format!("SET max_source_silence = 0; WAIT FOR LSN '{replayed}'");
-    assert_eq!(sql(&trio.replica.connect().await, &wait).await, ["success"], "the catalog is in doubt");
+    assert_eq!(sql(&reader, &format!("WAIT FOR LSN '{replayed}'")).await, ["success"], "the catalog is in doubt");
     assert!(sql(&reader, "SELECT id FROM orders WHERE id = -1").await.is_empty());
     assert_eq!(reader.simple_query(bounded).await.unwrap_err().code(), Some(&SqlState::CANNOT_CONNECT_NOW));
 

@@ -4,6 +4,7 @@ mod copies;
 mod freshness;
 mod slots;
 mod slow_commits;
+mod waits;
 
 use freshet_net::status::Role;
 

@@ -1,0 +1,82 @@
+//! Behind a standby, a wait passes if and only if that still follows its primary.
+
+use std::process::Command;
+
+use tokio_postgres::Client;
+
+use super::super::Trio;
+use super::super::lost_in_restores::{keep_writing, put_back};
+use super::super::promises::wait_for_row;
+use super::{ON_A_STANDBY, flags_for, follow, servers};
+use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for};
+
+async fn passes(reader: &Client, position: &str) -> bool {
+    reader.simple_query(&format!("WAIT FOR LSN '{position}' WITH (TIMEOUT '5s')")).await.is_ok()
+}
+
+async fn until_a_wait_passes(reader: &Client) {
+    wait_for("a wait to pass", async || passes(reader, "0/1").await.then_some(())).await;
+}
+
+/// Before that, a session that has just begun has only the standby's word.
+async fn until_the_primary_is_being_asked(trio: &Trio) {
+    let asks = "query LIKE 'SELECT json_build_array(%insert_lsn%' AND query_start > backend_start + '1s'";
+    trio.wait_on_source(&format!("EXISTS (SELECT FROM pg_stat_activity WHERE {asks})")).await;
+}
+
+/// The standby has been current, and now lacks a commit. Also returns a session on the replica.
+async fn behind_a_paused_standby() -> (Trio, Postgres, Client) {
+    let (primary, standby) = servers(&[]).await;
+    let trio = follow(flags_for(&[&primary, &standby], ON_A_STANDBY), primary).await;
+    let (reader, on_standby) = (trio.catch_up(&trio.replica).await, standby.connect().await);
+    until_a_wait_passes(&reader).await;
+    sql(&on_standby, "SELECT pg_wal_replay_pause()").await;
+    wait_for_row(&on_standby, "SELECT WHERE pg_get_wal_replay_pause_state() = 'paused'").await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    (trio, standby, reader)
+}
+
+#[tokio::test]
+async fn a_wait_passes_behind_a_paused_standby_after_a_reconnection_to_the_primary() {
+    let (trio, _standby, reader) = behind_a_paused_standby().await;
+    let others = "FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()";
+    trio.run(&format!("SELECT pg_terminate_backend(pid, 60000) {others}")).await;
+    until_the_primary_is_being_asked(&trio).await;
+    until_a_wait_passes(&reader).await;
+}
+
+#[tokio::test]
+async fn a_wait_passes_behind_a_paused_standby_after_a_restart_of_the_primary() {
+    let (mut trio, _standby, reader) = behind_a_paused_standby().await;
+    trio.postgres.crash();
+    trio.postgres.restart().await;
+    until_the_primary_is_being_asked(&trio).await;
+    let promise = async { assert!(passes(&reader, "0/1").await, "the wait fails") };
+    let bug = "waits-time-out-behind-a-delayed-standby-after-a-restart";
+    expect_failure(bug, Shows::Saying("the wait fails"), promise).await;
+}
+
+#[tokio::test]
+async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not_name() {
+    let (mut primary, standby) = servers(&[]).await;
+    let backup = primary.data.with_extension("backup");
+    primary.stop().await;
+    output_of(Command::new("cp").arg("-a").args([&primary.data, &backup]));
+    primary.restart().await;
+    let writer = primary.connect().await;
+    let start = async {
+        let trio = follow(flags_for(&[&standby], ON_A_STANDBY), primary).await;
+        trio.run("SELECT pg_switch_wal(); INSERT INTO orders VALUES (1)").await;
+        (trio.catch_up(&trio.replica).await, trio)
+    };
+    let (reader, mut trio) = tokio::select! { it = start => it, () = keep_writing(&writer) => unreachable!() };
+    until_a_wait_passes(&reader).await;
+
+    put_back(&mut trio, &backup).await;
+    let written = &trio.run("INSERT INTO orders VALUES (2); COMMIT; SELECT pg_current_wal_insert_lsn()").await[0];
+    let has_passed = reader.simple_query(&format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await.is_ok();
+    let is_misled = has_passed && sql(&reader, "SELECT id FROM orders WHERE id = 2").await.is_empty();
+    let promise = async { assert!(!is_misled, "the replica lacks that write") };
+    let bug = "wait-passes-behind-a-standby-of-an-unnamed-restored-primary";
+    expect_failure(bug, Shows::Saying("lacks that write"), promise).await;
+}
