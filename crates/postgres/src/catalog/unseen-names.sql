@@ -1,6 +1,6 @@
 -- For unseen_names.rs: the tables that may have been excluded by $ENTRY, which is a schema, a name and the oids that have had it.
 -- A table's system columns keep the transaction that made it. A new name or schema writes its row type. So does a new owner,
--- but that writes its TOAST table and its row of pg_shdepend too. A detachment writes all its other columns.
+-- which may hide an earlier rename and so counts as one. A detachment writes all its other columns.
 WITH entry AS (
     SELECT schema::name, name::name, holders::oid[] FROM (VALUES ($ENTRY)) AS entry (schema, name, holders)
 ), excluded AS MATERIALIZED (
@@ -8,24 +8,18 @@ WITH entry AS (
     FROM entry, pg_class AS class JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE class.oid = ANY (holders) OR (nspname, relname) = (schema, name)
 ), altered AS MATERIALIZED (
-    SELECT class.oid, relname, relnamespace, relispartition, type.xmin <> made.xmin AS may_be_renamed,
-        type.xmin <> made.xmin AND NOT EXISTS (
-            SELECT FROM pg_class WHERE oid = class.reltoastrelid AND xmin = type.xmin
-            UNION ALL SELECT FROM pg_shdepend
-            WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
-                AND (classid, objid, deptype) = (class.tableoid, class.oid, 'o') AND xmin = type.xmin
-        ) AS is_renamed,
+    SELECT class.oid, relname, relnamespace, relispartition, type.xmin <> made.xmin AS is_renamed,
         NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = class.oid AND attnum > 0 AND xmin = made.xmin) AS is_detached,
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped) AS columns
     FROM pg_class AS class JOIN pg_type AS type ON type.oid = reltype
         JOIN pg_attribute AS made ON (made.attrelid, made.attnum) = (class.oid, -1)
         JOIN pg_attribute AS first ON (first.attrelid, first.attnum) = (class.oid, 1)
-    WHERE relkind IN ('r', 'p') AND relpersistence = 'p' AND (type.xmin <> made.xmin OR first.xmin <> made.xmin)
+    WHERE relkind IN ('r', 'p') AND relpersistence <> 't' AND (type.xmin <> made.xmin OR first.xmin <> made.xmin)
 )
 SELECT coalesce(json_agg(json_build_array(altered.oid::int8, nspname, relname, has_its_index)), '[]')
 FROM altered JOIN pg_namespace ON pg_namespace.oid = relnamespace, entry, LATERAL (
     -- PostgreSQL names a key's index for its table, and does not rename it with that. A namesake in another schema has one too.
-    SELECT (is_renamed OR may_be_renamed AND altered.relname <> name) AND EXISTS (
+    SELECT is_renamed AND EXISTS (
         SELECT FROM pg_index JOIN pg_class AS index ON index.oid = indexrelid
         WHERE indrelid = altered.oid AND regexp_replace(index.relname, '_pkey[0-9]*$', '') = name
     )

@@ -7,7 +7,7 @@ use super::protections::assert_has_no_secret;
 use super::takeover::{put_back, snapshot_disk};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::formats::upgrade::inherit_row_security;
-use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for};
+use crate::harness::{Node, Shows, assert_mentions, error_of, expect_failure, freshet, sql, wait_for, within};
 
 const AUDIT: &str = "
     CREATE SCHEMA attic;
@@ -312,25 +312,25 @@ async fn the_rows_of_a_table_that_is_not_in_the_list_stay_out_of_a_listed_one() 
 }
 
 #[tokio::test]
-async fn a_new_owner_key_or_parent_is_no_trace_of_an_excluded_name() {
-    let archives = "CREATE ROLE app; CREATE TABLE sales (LIKE pay INCLUDING ALL) PARTITION BY LIST (id);
+async fn a_new_key_or_parent_is_no_trace_of_an_excluded_name() {
+    let archives = "CREATE TABLE sales (LIKE pay INCLUDING ALL) PARTITION BY LIST (id);
         CREATE TABLE archive (LIKE pay INCLUDING ALL) PARTITION BY LIST (id)";
     let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} {archives}"), &["--exclude", "audit,pay"]).await;
     trio.decoder.kill();
     trio.run(
-        "CREATE TABLE tags (LIKE audit INCLUDING ALL); CREATE TABLE jobs (id int, note text);
+        "CREATE TABLE jobs (id int, note text);
          CREATE TABLE attic.audit (LIKE audit INCLUDING ALL); CREATE TABLE sales_1 (LIKE pay INCLUDING ALL);
          CREATE TABLE pay_2 PARTITION OF pay FOR VALUES IN (2); INSERT INTO pay VALUES (2, 'hunter')",
     )
     .await;
     trio.run(
-        "ALTER TABLE tags OWNER TO app; ALTER TABLE attic.audit OWNER TO app; ALTER TABLE jobs ADD PRIMARY KEY (id);
+        "ALTER TABLE jobs ADD PRIMARY KEY (id);
          ALTER TABLE sales ATTACH PARTITION sales_1 FOR VALUES IN (1);
          ALTER TABLE pay DETACH PARTITION pay_2; ALTER TABLE archive ATTACH PARTITION pay_2 FOR VALUES IN (2)",
     )
     .await;
     trio.decoder.restart().await;
-    for table in ["tags", "jobs", "attic.audit", "sales"] {
+    for table in ["jobs", "attic.audit", "sales"] {
         trio.assert_returns(table).await;
     }
     assert_mentions(&trio.wait_until_set_aside("archive").await, &["pay_2, which is excluded"]);
@@ -349,4 +349,41 @@ async fn a_table_that_is_rotated_unseen_after_a_restore_stays_excluded() {
     trio.decoder.restart().await;
     wait_for_answer(&trio.replica, "SELECT count(*) FROM orders", "0").await;
     assert_kept_off(&trio, &["audit_2"]).await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_rotated_unseen_stays_excluded_with_a_new_owner_or_once_it_is_logged() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &["--exclude", "audit,pay"]).await;
+    trio.decoder.kill();
+    trio.run("ALTER TABLE audit RENAME TO audit_1").await;
+    for (kind, rotation) in [
+        ("", "RENAME TO audit_2; ALTER TABLE audit_2 OWNER TO app"),
+        ("", "SET SCHEMA attic; ALTER TABLE attic.audit OWNER TO app"),
+        ("UNLOGGED", "RENAME TO audit_3"),
+    ] {
+        trio.run(&format!("CREATE {kind} TABLE audit (LIKE audit_1); INSERT INTO audit VALUES (2, 'hunter')")).await;
+        trio.run(&format!("ALTER TABLE audit {rotation}")).await;
+    }
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+    trio.run("ALTER TABLE audit_3 SET LOGGED; CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)")
+        .await;
+    trio.assert_returns("later").await;
+    assert_kept_off(&trio, &["audit_2", "attic.audit", "audit_3"]).await;
+}
+
+#[tokio::test]
+async fn a_new_owner_is_no_trace_of_an_excluded_name() {
+    let mut trio = Trio::start_with(&format!("{ORDERS} {AUDIT} CREATE ROLE app"), &["--exclude", "audit,pay"]).await;
+    trio.decoder.kill();
+    trio.run("CREATE TABLE tags (LIKE audit INCLUDING ALL); CREATE TABLE attic.audit (LIKE audit INCLUDING ALL)").await;
+    trio.run("ALTER TABLE tags OWNER TO app; ALTER TABLE attic.audit OWNER TO app").await;
+    trio.decoder.restart().await;
+    let both = "SELECT count(*) FROM tags, attic.audit";
+    let promise = within(5, "the new tables", wait_for_answer(&trio.replica, both, "0"));
+    expect_failure("never-renamed-table-is-taken-for-an-excluded-one", Shows::Saying("the new tables"), promise).await;
+
+    trio.decoder.flags.extend(["--lift", "exclude=tags", "--lift", "exclude=attic.audit"].map(String::from));
+    trio.decoder.restart().await;
+    wait_for_answer(&trio.replica, both, "0").await;
 }

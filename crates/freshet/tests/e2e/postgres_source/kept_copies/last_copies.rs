@@ -176,6 +176,25 @@ async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
     }
 }
 
+/// The bug shows only if the stop comes within a second, as it may not on a busy machine.
+#[tokio::test]
+async fn a_replica_that_is_stopped_just_after_a_table_has_halted_stores_its_last_rows() {
+    let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY); {LOST}")).await;
+    trio.assert_returns("orders").await;
+    let reader = trio.catch_up(&trio.replica).await;
+    let _writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+    output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+    wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
+    drop(reader);
+    trio.replica.terminate().await;
+    let mut copies = std::fs::read_dir(trio.replica.data.join("outdated")).into_iter().flatten().flatten();
+    expect_failure("clean-stop-just-after-a-halt-drops-the-last-copy", Shows::SometimesSaying("a last copy"), async {
+        let copy = copies.find(|it| it.path().join("kept-copy").exists()).expect("a last copy");
+        assert_eq!(salvage(copy.path(), "SELECT note FROM orders").await, ["lost"]);
+    })
+    .await;
+}
+
 /// As after a restore from a dump.
 #[tokio::test]
 async fn a_store_is_kept_once_another_server_has_taken_the_sources_address() {
@@ -186,6 +205,23 @@ async fn a_store_is_kept_once_another_server_has_taken_the_sources_address() {
     put_back(&mut trio, &restored.data).await;
     trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty() && !status.ready).await;
     assert_eq!(salvage_all(&trio, "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn so_it_is_if_the_url_also_names_a_host_that_is_gone() {
+    let mut trio = Trio::start(&format!("{ORDERS} {LOST}")).await;
+    let mut restored = source_with(ORDERS).await;
+    restored.crash();
+    let gone = Link::to(&restored.address).await;
+    gone.set(State::Reset);
+    trio.decoder.flags = decoder_at(&format!("{},{}", trio.postgres.address, gone.address), &[]).flags.clone();
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+    put_back(&mut trio, &restored.data).await;
+    expect_failure("restore-from-a-dump-goes-unnoticed-with-two-hosts", Shows::Saying("a kept copy"), async {
+        within(12, "a kept copy", trio.replica.wait_until("has one", |status| !status.kept_copies.is_empty())).await;
+    })
+    .await;
 }
 
 #[tokio::test]

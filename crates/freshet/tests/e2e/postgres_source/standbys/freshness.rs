@@ -11,7 +11,7 @@ use super::super::Trio;
 use super::super::promises::{wait_for_answer, wait_for_log, wait_for_row};
 use super::{ON_A_STANDBY, another, flags_for, follow, servers};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for, within};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -153,26 +153,49 @@ async fn a_commit_does_not_wait_for_a_standby_to_receive_a_jobs_wal_through_a_th
     wait_for_answer(&trio.replica, COUNT, "2").await;
 }
 
+/// A decoder that cannot reach the primary needs its WAL to begin.
+async fn amid_ticks<T>(writer: &tokio_postgres::Client, start: impl Future<Output = T>) -> T {
+    let ticking = wait_for("the decoder to begin", async || {
+        sql(writer, "SELECT pg_log_standby_snapshot()").await;
+        sql(writer, "INSERT INTO ticks DEFAULT VALUES").await;
+        None
+    });
+    tokio::select! {
+        started = start => started,
+        never = ticking => never,
+    }
+}
+
 #[tokio::test]
 async fn a_replica_starts_while_one_of_two_standbys_is_down() {
     let (primary, mut followed) = servers(&[]).await;
-    let mut other = super::another(&mut followed, &primary).await;
-    // A decoder that cannot reach the primary needs its WAL to begin.
+    let mut other = another(&mut followed, &primary).await;
     let writer = primary.connect().await;
-    let ticking = wait_for("the cluster to start", async || {
-        sql(&writer, "SELECT pg_log_standby_snapshot()").await;
-        sql(&writer, "INSERT INTO ticks DEFAULT VALUES").await;
-        None
-    });
-    let mut trio = tokio::select! {
-        trio = follow(flags_for(&[&followed, &other], ON_A_STANDBY), primary) => trio,
-        never = ticking => never,
-    };
+    let mut trio = amid_ticks(&writer, follow(flags_for(&[&followed, &other], ON_A_STANDBY), primary)).await;
     other.stop().await;
     // No more WAL comes, and so no proof of how far the primary is.
     trio.postgres.stop().await;
     trio.replica.restart().await;
     assert_eq!(wait_for("an answer", async || count_under(&trio.replica, "").await).await, 1);
+}
+
+#[tokio::test]
+async fn so_it_does_if_the_decoder_has_restarted_since_that_went_down() {
+    let (primary, mut followed) = servers(&[]).await;
+    let mut other = another(&mut followed, &primary).await;
+    let writer = primary.connect().await;
+    let mut trio = amid_ticks(&writer, follow(flags_for(&[&followed, &other], ON_A_STANDBY), primary)).await;
+    other.stop().await;
+    amid_ticks(&writer, trio.decoder.restart()).await;
+    trio.postgres.stop().await;
+    wait_for_row(&followed.connect().await, "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)").await;
+    trio.replica.terminate().await;
+    trio.replica.start();
+    expect_failure("replica-never-starts-behind-idle-standbys-if-one-is-down", Shows::Saying("its start"), async {
+        let answer = wait_for("an answer", async || count_under(&trio.replica, "").await);
+        assert_eq!(within(5, "its start", answer).await, 1);
+    })
+    .await;
 }
 
 #[tokio::test]
