@@ -52,8 +52,8 @@ async fn a_wait_passes_behind_a_paused_standby_after_a_restart_of_the_primary() 
     trio.postgres.restart().await;
     until_the_primary_is_being_asked(&trio).await;
     let promise = async { assert!(passes(&reader, "0/1").await, "the wait fails") };
-    let bug = "waits-time-out-behind-a-delayed-standby-after-a-restart";
-    expect_failure(bug, Shows::Saying("the wait fails"), promise).await;
+    expect_failure("waits-time-out-behind-a-delayed-standby-after-a-restart", Shows::Saying("the wait fails"), promise)
+        .await;
 }
 
 #[tokio::test]
@@ -77,6 +77,10 @@ async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not
     let has_passed = reader.simple_query(&format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await.is_ok();
     let is_misled = has_passed && sql(&reader, "SELECT id FROM orders WHERE id = 2").await.is_empty();
     let promise = async { assert!(!is_misled, "the replica lacks that write") };
-    let bug = "wait-passes-behind-a-standby-of-an-unnamed-restored-primary";
-    expect_failure(bug, Shows::Saying("lacks that write"), promise).await;
+    expect_failure(
+        "wait-passes-behind-a-standby-of-an-unnamed-restored-primary",
+        Shows::Saying("lacks that write"),
+        promise,
+    )
+    .await;
 }
