@@ -9,6 +9,7 @@
 //! | their subtransactions there (half a share) | all but each one's latest are spilled |
 //! | what each reader of a copy has kept of one answer | the rest is asked for again, and wide rows take turns |
 //! | what it takes to read the rows of the tables that are being written | it is all made anew |
+//! | pages of the mirror that the stream has yet to take | later ones are spilled |
 //! | messages from the sender | the source waits |
 //! | frames that are not yet durable | the translator waits |
 

@@ -72,7 +72,7 @@ use relation::{Codecs, Relation};
 use rustc_hash::{FxHashMap, FxHashSet};
 pub use sequencer::{Batch, Committed, Sequencer};
 pub use snapshot::{CopySnapshot, SourceSnapshot};
-pub use spill::Spill;
+pub use spill::{Spill, Spilled};
 pub use table_map::{Difference, TableMap};
 pub use tables::Tables;
 pub use tables::report;

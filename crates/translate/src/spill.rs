@@ -46,7 +46,7 @@ struct Space {
 }
 
 /// Dropping it frees its place.
-pub(super) struct Spilled(Place);
+pub struct Spilled(Place);
 
 enum Place {
     Memory(Vec<u8>),
@@ -68,7 +68,7 @@ impl Spill {
         space.failure.take().map_or(Ok(has_put), Err)
     }
 
-    pub(super) fn put(&self, mut bytes: Vec<u8>) -> Spilled {
+    pub fn put(&self, mut bytes: Vec<u8>) -> Spilled {
         let Some(owner) = self.0.clone().filter(|_| !bytes.is_empty()) else { return Spilled(Place::Memory(bytes)) };
         let (length, mut space) = (bytes.len(), owner.space.lock());
         space.puts += 1;

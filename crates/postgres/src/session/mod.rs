@@ -456,7 +456,8 @@ impl Session {
         let (gatherer, arrived) = Gatherer::new(self.status.budget.share_bytes);
         let physical_slot = slot::name_in_sql(&self.source, FrontEnd::Wal);
         let (changes, changed_settings) = mpsc::channel(1);
-        let (mirror, mirrored) = MirrorReader::new(&self.source, &mailbox, translator.log.catalog());
+        let (mirror, mirrored) =
+            MirrorReader::new(&self.source, &mailbox, translator.log.catalog(), &self.status.budget);
         let handed_over = &Notify::new();
         let streaming = Streaming { session: self, copies, translator, outlet, mailbox: &mailbox, handed_over };
         let reading_catalog = async {

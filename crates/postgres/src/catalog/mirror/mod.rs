@@ -19,7 +19,7 @@ use std::convert::Infallible;
 use std::mem::replace;
 use std::time::Duration;
 
-use freshet_translate::Catalog;
+use freshet_translate::{Budget, Catalog};
 use freshet_types::Lsn;
 use freshet_types::mirror::{Mirror, PageId};
 use tokio::sync::{mpsc, oneshot};
@@ -83,9 +83,14 @@ pub(crate) struct MirrorReader<'a> {
 }
 
 impl<'a> MirrorReader<'a> {
-    pub fn new(source: &'a Source, mailbox: &'a Mailbox, known: &Catalog) -> (Self, mpsc::Receiver<Mirrored>) {
+    pub fn new(
+        source: &'a Source,
+        mailbox: &'a Mailbox,
+        known: &Catalog,
+        budget: &Budget,
+    ) -> (Self, mpsc::Receiver<Mirrored>) {
         let (parts, receiver) = mpsc::channel(BATCHES_QUEUED_MAX);
-        let pages = Pages::beside(known.mirror_pages.clone());
+        let pages = Pages::beside(known.mirror_pages.clone(), budget.clone());
         (
             MirrorReader {
                 source,
@@ -107,14 +112,15 @@ impl<'a> MirrorReader<'a> {
             trouble.note_failure(&why.to_string());
             info!("the catalog will be mirrored again: {why}");
             let rest = (self.began.elapsed() * REST_FACTOR).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
-            tokio::join!(self.send_pages(), sleep(rest));
+            tokio::join!(self.send_pages(), sleep(rest)).0?;
         }
     }
 
-    async fn send_pages(&mut self) {
-        while let Some(change) = self.pages.take_batch() {
+    async fn send_pages(&mut self) -> Result<()> {
+        while let Some(change) = self.pages.take_batch()? {
             let _ = self.parts.send(Mirrored::Page(change)).await;
         }
+        Ok(())
     }
 
     async fn send_sequences(&mut self, sql: &mut Connection) -> Result<()> {
@@ -137,13 +143,13 @@ impl<'a> MirrorReader<'a> {
             let after = self.mailbox.readings.lock().latest.number;
             self.began = Instant::now();
             while !reading::run(sql, &mut self.shards, &mut self.pages, &|pages| offer(pages, &self.parts)).await? {
-                self.send_pages().await;
+                self.send_pages().await?;
             }
             let (mirror, gaps) = self.shards.index(&self.pages.declared);
             trouble.note_reading(gaps);
             let (took, ended) = (self.began.elapsed(), Instant::now());
             let until = replay::beyond_all_streamed(sql, self.source).await?;
-            self.send_pages().await;
+            self.send_pages().await?;
             debug!(?took, pages = mirror.pages().len(), mirror.has_gaps, "the catalog has been mirrored");
 
             let (has_gaps, (committed, is_committed)) = (mirror.has_gaps, oneshot::channel());
@@ -182,7 +188,7 @@ impl<'a> MirrorReader<'a> {
 /// Hands the stream as many pages as it takes without waiting.
 fn offer(pages: &mut Pages, parts: &mpsc::Sender<Mirrored>) -> Result<()> {
     while let Ok(place) = parts.try_reserve()
-        && let Some(changes) = pages.take_batch()
+        && let Some(changes) = pages.take_batch()?
     {
         place.send(Mirrored::Page(changes));
     }

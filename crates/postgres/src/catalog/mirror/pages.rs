@@ -3,9 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use freshet_translate::{Budget, Spill, Spilled};
 use freshet_types::change::ROW_BYTES_MAX;
 use freshet_types::mirror::{Mirror, MirroredColumn, MirroredRelation, PageId, encode_row};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Result;
 
 const ROWS_OF_A_PAGE: u64 = 128;
 const PAGE_BYTES_MAX: usize = 128 << 10;
@@ -19,8 +22,9 @@ pub struct Pages {
     pub declared: BTreeMap<String, MirroredRelation>,
     /// Those that replicas have, or will have once `unsent` has gone.
     pub held: BTreeSet<PageId>,
-    /// The changes that store the pages which replicas lack.
-    unsent: VecDeque<Vec<u8>>,
+    /// The changes that store the pages which replicas lack, each after its length. Beyond a share they are on disk.
+    unsent: VecDeque<(usize, Spilled)>,
+    budget: Budget,
     /// The pages of each relation in the present shard, unless it has been given up.
     closed: BTreeMap<String, Option<Vec<PageId>>>,
     /// The rows that follow those.
@@ -28,8 +32,8 @@ pub struct Pages {
 }
 
 impl Pages {
-    pub fn beside(held: BTreeSet<PageId>) -> Pages {
-        Pages { held, ..Pages::default() }
+    pub fn beside(held: BTreeSet<PageId>, budget: Budget) -> Pages {
+        Pages { held, budget, ..Pages::default() }
     }
 
     /// Drops what is left of a shard whose reading was cut short.
@@ -46,16 +50,21 @@ impl Pages {
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.unsent.iter().map(Vec::len).sum()
+        self.unsent.iter().map(|(bytes, _)| bytes).sum()
     }
 
-    /// The changes that store the next unsent pages.
-    pub fn take_batch(&mut self) -> Option<Vec<u8>> {
-        let mut batch = self.unsent.pop_front()?;
-        while let Some(change) = self.unsent.pop_front_if(|next| batch.len() + next.len() <= BATCH_BYTES_MAX) {
-            batch.extend(change);
+    /// The changes that store the next unsent pages. If it fails, they all stay unsent.
+    pub fn take_batch(&mut self) -> Result<Option<Vec<u8>>> {
+        let (mut batch, mut count) = (Vec::new(), 0);
+        for (bytes, change) in &self.unsent {
+            if count > 0 && batch.len() + bytes > BATCH_BYTES_MAX {
+                break;
+            }
+            change.append_to(&mut batch)?;
+            count += 1;
         }
-        Some(batch)
+        self.unsent.drain(..count);
+        Ok((count > 0).then_some(batch))
     }
 
     /// Begins a relation whose columns are all text, unless it has begun.
@@ -91,7 +100,9 @@ impl Pages {
             pages.push(id);
         }
         if self.held.insert(id) {
-            self.unsent.push_back(Mirror::store_page(id, &page));
+            let (change, in_memory) = (Mirror::store_page(id, &page), Spill::default());
+            let spill = if self.unsent_bytes() < self.budget.share_bytes { &in_memory } else { &self.budget.spill };
+            self.unsent.push_back((change.len(), spill.put(change)));
         }
     }
 }
@@ -101,7 +112,7 @@ mod tests {
     use super::*;
 
     fn paged(numbers: impl Iterator<Item = u32>, held: BTreeSet<PageId>) -> Pages {
-        let mut pages = Pages::beside(held);
+        let mut pages = Pages::beside(held, Budget::default());
         pages.declare("numbers", &["number"]);
         numbers.for_each(|number| assert!(pages.add("numbers", &[Some(&number.to_string())])));
         pages.finish_shard();
