@@ -75,6 +75,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](bug-upgrade-breaks-a-view-and-every-backup.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](bug-verify-destroys-a-table-on-the-source.md)
 - Fixed: [Behind a standby that replays from an archive, a commit could be applied twice](bug-archive-fed-standby-can-double-a-commit.md)
+- **Open:** [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](bug-clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](bug-column-added-to-a-single-user-table-never-arrives.md)
 - Fixed: [Behind a standby, a commit that drops many tables was applied on top of the copy that had it](bug-copy-from-a-standby-doubles-a-commit-that-drops-tables.md)
 - Fixed: [On 14.0, a copy could stop waiting for a writer that was prepared](bug-copy-stops-waiting-for-a-writer-that-prepares.md)
@@ -83,11 +84,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Rows are lost if a key's index is switched off by hand for a load, and no reading of the catalog shows a trace of that](bug-index-switched-off-and-replaced-unseen-loses-rows.md)
 - Fixed: [A kept copy could not read a table that was awaiting its copy when the source was lost](bug-kept-copy-refuses-a-table-that-was-being-copied.md)
 - Fixed: [After a replica restarted amid a migration, its kept copy could not read the altered table](bug-kept-copy-refuses-an-altered-table-after-a-restart.md)
-- Fixed: [A new table that had only got an owner or a key was taken for an excluded one](bug-never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [Behind a standby of 16.1, a prepared job lost rows during a copy](bug-old-standby-loses-a-prepared-job-during-a-copy.md)
 - **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](bug-pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](bug-promotion-during-a-copy-loses-a-prepared-job.md)
 - **Open:** [Rows are lost if one transaction truncates or alters a table, and loads repeated keys with its index switched off by hand](bug-reload-with-its-index-switched-off-loses-rows.md)
+- **Open:** [A table that is renamed while it is set aside or awaits its copy is in no kept copy](bug-renamed-table-that-awaits-its-copy-is-in-no-kept-copy.md)
 - Fixed: [After a restore from a dump, replicas showed the lost commits and nobody could save them](bug-restore-from-a-dump-leaves-nothing-to-salvage.md)
 - **Open:** [Rows are lost if a unique index that one transaction had switched off by hand later becomes the key](bug-second-index-that-was-off-becomes-the-key.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](bug-voters-on-old-disks-lead-until-a-follower-calls.md)
@@ -341,24 +342,27 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A condition on the text of a window's key is applied after the window, where PostgreSQL applies it before](bug-window-counts-equal-keys-that-print-otherwise.md)
 - Fixed: [A window met a union's arms out of turn](bug-window-meets-a-unions-arms-out-of-turn.md)
 - Fixed: [An array as a key of `CUBE` was `42601`, and comparing a time with an interval was `42883`](bug-array-in-a-cube-is-called-a-mistake.md)
+- **Open:** [An array of `pg_lsn` is refused](bug-array-of-positions-is-refused.md)
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bug-bare-lsn-of-another-running-history-passes.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](bug-comments-and-indexes-reach-the-catalog-late.md)
 - Fixed: [A cursor did not wait for a function that had just been replaced](bug-cursor-does-not-wait-for-a-replaced-function.md)
-- **Open:** [An unused `WINDOW` on a denied column, and `has_table_privilege` in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
+- **Open:** [An unused `WINDOW` on a denied column, and names in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](bug-dropped-subquery-needs-a-grant.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](bug-enum-from-single-user-mode-breaks-the-connection.md)
 - Fixed: [An `EXISTS` with `LIMIT $1` computed its outputs](bug-exists-with-a-bound-limit-runs-its-outputs.md)
 - Fixed: [A frame a few words after a cast literal was `42601`](bug-frame-after-a-cast-literal-is-a-syntax-error.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](bug-function-is-told-a-position-beyond-its-snapshot.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](bug-functions-char-gives-its-text-the-c-collation.md)
-- **Open:** [In a report, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
+- **Open:** [In a report's `WHERE`, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
 - **Open:** [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](bug-information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](bug-json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
 - Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](bug-max-staleness-trusts-two-servers-clocks.md)
 - **Open:** [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
 - Fixed: [A function outside the search path closed its built-in namesake](bug-namesake-off-the-path-closes-a-built-in.md)
+- **Open:** [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](bug-never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A condition on a numeric key failed before its guard in `HAVING`](bug-outer-condition-runs-before-havings-guard.md)
+- **Open:** [An outer table's `*` in a subquery is `42P01`](bug-outer-tables-star-is-called-missing.md)
 - Fixed: [A policy that compares a column of the type `name` was refused](bug-policy-on-a-column-of-names-is-refused.md)
 - **Open:** [A prepared statement at once reads a new table that hides its own](bug-prepared-statement-reads-a-table-that-hides-its-own.md)
 - **Open:** [A view's printed text takes a table for its `WITH` query of the same name](bug-printed-view-takes-a-table-for-its-with-query.md)
@@ -366,10 +370,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](bug-removed-left-join-runs-its-calls.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](bug-replicas-go-back-when-the-followed-standby-is-down.md)
 - **Open:** [A report is refused if its view reads a table whose every column is excluded](bug-report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
+- **Open:** [A restore from a dump goes unnoticed if the URL names a second host](bug-restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A `name` or a `"char"` that a function returned was sorted and compared as text](bug-returned-name-sorts-as-text.md)
 - Fixed: [A revoked built-in function closed queries that never call it](bug-revoked-built-in-closes-what-never-calls-it.md)
 - **Open:** [A row stays that `pg_surgery` removes in the transaction that has rewritten its table](bug-row-removed-by-pg-surgery-after-a-rewrite-stays.md)
 - Fixed: [A row could take a long value of another table](bug-row-takes-the-long-value-of-another-table.md)
+- Fixed: [One reader's condition narrowed a `NOT MATERIALIZED` query for its other readers](bug-self-joined-with-query-loses-rows.md)
 - **Open:** [A statement or cursor misses a change of `quote_all_identifiers`](bug-set-config-misses-quote-all-identifiers.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](bug-short-lived-type-can-go-unseen.md)
 - **Open:** [Replicas apply the policies of a table from single-user mode, which the source ignores](bug-single-user-tables-policy-is-applied-only-by-replicas.md)
@@ -385,6 +391,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A variable that is declared by a domain's name is refused](bug-variable-of-a-checked-domain-is-refused.md)
 - **Open:** [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](bug-volatile-function-never-sees-a-later-commit.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](bug-wait-passes-behind-a-standby-of-a-restored-primary.md)
+- **Open:** [`WAIT FOR LSN` passes too soon behind a standby whose primary was restored and is not in the decoder's URL](bug-wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](bug-wait-passes-on-a-lost-history.md)
 
 ## Security
@@ -480,8 +487,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A guard was not called for rows that `OFFSET` skips, in `EXISTS`, or as a needless sort key](bug-offset-skips-a-pages-guard.md)
 - Fixed: [An open snapshot went on reading a revoked catalog](bug-open-snapshot-keeps-a-revoked-catalog.md)
 - Fixed: [Behind PgBouncer, a tenant got another tenant's schema](bug-pgbouncer-gives-a-tenant-another-tenants-schema.md)
+- **Open:** [A revoked built-in function still runs behind `trim` and `SIMILAR TO`](bug-revoked-function-runs-behind-trim-and-similar-to.md)
 - Fixed: [A revoked `set_config` still changed the tenant](bug-revoked-set-config-still-changes-the-tenant.md)
 - Fixed: [A revoked `pg_sleep` or `generate_series` ran again](bug-revoked-sleep-and-series-run-again.md)
+- Fixed: [A table that was rotated unseen, and then got a new owner, was replicated](bug-rotated-table-with-a-new-owner-escapes-its-exclusion.md)
+- **Open:** [While a table is set aside, a replica's disk keeps values that are excluded later](bug-set-aside-table-keeps-later-excluded-values-for-ever.md)
 - **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](bug-table-that-leaves-no-trace-escapes-its-exclusion.md)
 - **Open:** [A table that is only left out of `--tables` does not make its row type private](bug-unlisted-tables-row-type-is-not-private.md)
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](bug-unseen-rename-leaks-after-lost-commits.md)
@@ -674,14 +684,18 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A node exited if its disk was full at its first start on a new release](bug-upgraded-node-exits-on-a-full-disk.md)
 - Fixed: [A query of the catalog with a helper starved beside DDL](bug-catalog-query-with-a-helper-starves-beside-ddl.md)
 - **Open:** [A first copy ends without a table that stays locked for a minute](bug-first-copy-ends-without-a-locked-table.md)
+- **Open:** [A function that polls `pg_last_wal_replay_lsn()` runs until it is cancelled](bug-function-that-polls-the-replay-position-never-ends.md)
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](bug-old-decoder-disk-and-a-restart-wipe-replicas.md)
 - **Open:** [An open job that outgrows a node's disk holds up that node's commits](bug-open-job-that-outgrows-a-disk-stops-its-node.md)
 - Fixed: [`pg_settings` hung while the decoder was away](bug-pg-settings-hangs-while-the-decoder-is-away.md)
+- **Open:** [Behind an idle primary, a replica does not start if one of two standbys has been down since before the decoder's start](bug-replica-never-starts-behind-idle-standbys-if-one-is-down.md)
 - Fixed: [A replica started late while one of two standbys was down](bug-replica-never-starts-while-one-of-two-standbys-is-down.md)
 - **Open:** [Replicas stand still while `synchronous_standby_names` matches the decoder](bug-replicas-stand-still-under-a-star-for-standbys.md)
 - Fixed: [A replica stopped answering each time that it met the same stale upstream](bug-stale-upstream-is-believed-again-and-again.md)
 - Fixed: [A voter that was restored again was stopped by a decoder of the first restore](bug-twice-restored-voter-stops-for-its-decoder.md)
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](bug-waits-all-time-out-for-good-after-one-short-stall.md)
+- Fixed: [Behind a delayed standby, waits timed out once the decoder had connected again](bug-waits-time-out-behind-a-delayed-standby-after-a-reconnection.md)
+- **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](bug-waits-time-out-behind-a-delayed-standby-after-a-restart.md)
 
 ## Memory and delay
 
@@ -802,7 +816,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A lookup in a grouped view became a report](bug-lookup-in-a-grouped-view-scans-the-table.md)
 - **Open:** [A transaction that was open at a decoder's start keeps the catalog polled, so that migrations cost copies](bug-open-job-keeps-the-catalog-polled.md)
 - Fixed: [Renaming two labels in a row cost a copy of every table of that enum](bug-renaming-two-labels-copies-every-table-of-the-enum.md)
+- **Open:** [A source and its lone decoder that are restored from one moment can cost a needless copy of all tables](bug-source-and-decoder-restored-together-now-cost-a-full-copy.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](bug-source-restart-makes-commits-wait-for-old-wal.md)
+- Fixed: [Unsent pages of the catalog took a small decoder over its budget](bug-unsent-catalog-pages-overrun-a-small-decoder.md)
 - **Open:** [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](bug-wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
 
 ## Clients and tools
@@ -846,6 +862,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [JDBC's keywords were denied to ordinary roles](bug-jdbc-keywords-are-denied-to-ordinary-roles.md)
 - Fixed: [A local threshold of similarity broke its connection](bug-local-similarity-threshold-breaks-the-pooled-connection.md)
 - Fixed: [`--log warning` turned the log off, and four other slips passed in silence](bug-mistyped-settings-pass-in-silence.md)
+- **Open:** [On Freshet's own primary, one transaction with hundreds of changes of definitions is refused for lack of memory](bug-one-migration-fills-the-share-of-definitions.md)
 - **Open:** [`pg_dump` of a replica or a kept copy fails once the source is lost, if there is a sequence](bug-pg-dump-fails-once-the-source-is-lost.md)
 - **Open:** [With `pgoutput`, `CLUSTER ON` or a replica identity that is set and quickly unset has a sound table set aside until `REINDEX`](bug-plain-ddl-is-taken-for-a-switched-off-index.md)
 - **Open:** [A prepared statement fails once the label that it names is renamed](bug-prepared-statement-fails-once-its-label-is-renamed.md)
