@@ -123,16 +123,19 @@ pub(super) fn put_back(node: &mut Node, snapshot: PathBuf) {
     fs::rename(snapshot, &node.data).unwrap();
 }
 
-/// Until the decoder has nothing left of its present log.
+/// Until the decoder has nothing left of its present log, nor of the next segment, with which a follower at the very end could go on.
 pub(super) async fn wait_until_it_forgets(trio: &Trio) {
     let names = || fs::read_dir(trio.decoder.data.join("stream/commits")).unwrap().map(|file| file.unwrap().path());
     let segments = || names().filter(|name| name.extension().is_some_and(|it| it == "log"));
-    let (newest, source) = (segments().max(), trio.postgres.connect().await);
-    wait_for("the decoder to forget", async || {
-        sql(&source, "INSERT INTO orders VALUES (-2, repeat('x', 9000)); DELETE FROM orders WHERE id = -2").await;
-        (segments().min() > newest).then_some(())
-    })
-    .await;
+    let source = trio.postgres.connect().await;
+    for _ in 0..2 {
+        let newest = segments().max();
+        wait_for("the decoder to forget", async || {
+            sql(&source, "INSERT INTO orders VALUES (-2, repeat('x', 9000)); DELETE FROM orders WHERE id = -2").await;
+            (segments().min() > newest).then_some(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
