@@ -342,4 +342,5 @@ The protocol that Raft replaced, whose code is gone:
 - [441](441-what-the-first-fixes-cost.md) What the first fixes after 154e4b65 cost
 - [442](442-open-bugs-with-no-test.md) Open bugs that have no test yet
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
+- [444](444-what-the-second-fixes-cost.md) What the second fixes cost
 - [446](446-a-stricter-oracle.md) A stricter oracle
