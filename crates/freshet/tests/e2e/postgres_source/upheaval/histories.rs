@@ -7,7 +7,7 @@
 //! - replicas follow the source again after every upheaval;
 //! - what loses nothing is not taken for a loss, and a restart or a reconnect costs no copy.
 //!
-//! `make upheaval SCHEDULE=histories MINUTES=60` runs for longer.
+//! `make upheaval SCHEDULE=histories MINUTES=60` runs for longer, and checks [the other copies](super::other_copies) too.
 
 use std::cell::{Cell, RefCell};
 use std::fs;
@@ -21,6 +21,7 @@ use tokio::time::sleep;
 use tokio_postgres::{Client, Error};
 
 use super::super::decoder_at;
+use super::other_copies;
 use super::states::{self, States};
 use crate::harness::{Node, Postgres, connect, output_of, sql, wait_for};
 
@@ -105,10 +106,15 @@ async fn play(mut primary: Postgres, decoders: u64) {
         for upheaval in UPHEAVALS {
             cluster.play_round(&[upheaval]).await;
         }
+        if minutes.is_none() {
+            return;
+        }
+        let spare = Postgres::start_at_least(18, &[]).await;
         while Instant::now() < deadline {
             let dice = &mut cluster.dice;
             let upheavals = Vec::from_iter((0..dice.random_range(1..=2)).map(|_| *UPHEAVALS.choose(dice).unwrap()));
             cluster.play_round(&upheavals).await;
+            cluster.check_other_copies(&spare).await;
         }
     };
     tokio::select! {
@@ -203,6 +209,16 @@ impl Cluster<'_> {
         if are_all(&[Reconnect, Restart]) {
             assert_eq!((doubts, copies), (0, 0));
         }
+    }
+
+    /// `spare` is an empty server.
+    async fn check_other_copies(&self, spare: &Postgres) {
+        let states = &self.run.states;
+        other_copies::compare_standby(states, &self.primary, &self.standby).await;
+        for replica in &self.replicas {
+            println!("  {} kept copies", other_copies::open_kept_copies(states, replica).await);
+        }
+        other_copies::load_dump(states, &self.replicas[0], spare).await;
     }
 
     /// All that a decoder releases from then on is of the session that waits.

@@ -14,6 +14,7 @@ mod front_ends;
 mod histories;
 mod locks;
 mod nodes;
+mod other_copies;
 mod readers;
 mod record;
 mod statements;

@@ -17,7 +17,7 @@ use crate::harness::sql;
 const TABLES: [&str; 2] = ["t0", "t1"];
 /// Enough for the source to stream a transaction that changes them all.
 const ROWS: u32 = 600;
-const TAKE_TURN: &str = "BEGIN; SELECT pg_advisory_xact_lock(0)";
+pub const TAKE_TURN: &str = "BEGIN; SELECT pg_advisory_xact_lock(0)";
 const REFUSALS: [&str; 3] = ["55006", "40001", "55000"];
 
 struct State {
@@ -77,6 +77,14 @@ pub async fn read(states: &RefCell<States>, reader: usize, replica: &Client) -> 
         Err(error) => return Err(error),
     }
     replica.batch_execute("ROLLBACK").await
+}
+
+/// The state that a server holds. It panics if the source never held those rows.
+pub async fn present(states: &RefCell<States>, server: &Client) -> Result<usize, Error> {
+    server.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+    let shown = contents(server).await?;
+    server.batch_execute("ROLLBACK").await?;
+    Ok(states.borrow().number_of(&shown))
 }
 
 /// The states that the source has newly lost, and the number of its next.
