@@ -10,7 +10,7 @@ use freshet_types::{CommitRecord, Lsn, Malformed};
 use super::WalFormat;
 use super::bookmark::Bookmarker;
 use super::commit::{Awaited, Commit};
-use super::new_files::OpenCatalog;
+use super::new_files::{OpenCatalog, Sight};
 use super::open::{Open, OpenTransactions};
 use super::rows::RowReaders;
 use super::subxids::Subxids;
@@ -299,8 +299,12 @@ impl Cursor {
                 check_pages(&record, file, &mut self.readers, translator)?;
             }
             // Such an image may name no transaction, and no rollback to a savepoint undoes it.
-            if let Some(files) = self.open.loader_of(file) {
-                files.is_incomplete |= record.has_image_of_rows()?;
+            if let Some((top, files)) = self.open.creator_of(file) {
+                let mut catalog = SeenBy::of(self.feeder.as_deref(), top);
+                let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
+                if files.is_in_use(file, Sight { log: &mut translator.log, catalog }) {
+                    files.is_incomplete |= record.has_image_of_rows()?;
+                }
             }
         }
         match event {
@@ -310,8 +314,7 @@ impl Cursor {
                 let top = self.open.top_of(record.xid)?;
                 let is_past = self.past.as_ref().is_some_and(|snapshot| translator.has_ended_by(snapshot, top));
                 if record.xid != 0 && self.scope.has(top) && !is_past {
-                    let mut catalog =
-                        self.feeder.as_deref().filter(|it| it.is_feeding()).map(|feeder| SeenBy { feeder, top });
+                    let mut catalog = SeenBy::of(self.feeder.as_deref(), top);
                     let catalog = catalog.as_mut().map(|catalog| catalog as &mut dyn OpenCatalog);
                     self.open.add(top, record.xid, record.start, event, translator, catalog)?;
                 }
@@ -363,6 +366,13 @@ impl Cursor {
 struct SeenBy<'a> {
     feeder: &'a Feeder,
     top: SourceXid,
+}
+
+impl SeenBy<'_> {
+    /// `None` while the catalog is polled.
+    fn of(feeder: Option<&Feeder>, top: SourceXid) -> Option<SeenBy<'_>> {
+        feeder.filter(|feeder| feeder.is_feeding()).map(|feeder| SeenBy { feeder, top })
+    }
 }
 
 impl OpenCatalog for SeenBy<'_> {

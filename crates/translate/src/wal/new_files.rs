@@ -91,6 +91,9 @@ struct FileSteps {
     /// The versions of the open and the committed catalog at which the last writing was still right.
     #[serde(skip)]
     checked_at: Option<(Option<u64>, u64)>,
+    /// The version of the open catalog at which the file was last found to be no table's own.
+    #[serde(skip)]
+    unowned_at: Option<u64>,
 }
 
 /// Whose rows are in the pages that a created file has been given.
@@ -236,9 +239,23 @@ impl NewFiles {
         }
     }
 
-    /// Whether the transaction has made this file, and has logged rows in it.
-    pub fn has_loaded(&self, file: FileId) -> bool {
-        self.files.get(&file).is_some_and(|steps| steps.is_created && !steps.writings.is_empty())
+    /// Whether the transaction has made this file.
+    pub fn has_created(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|steps| steps.is_created)
+    }
+
+    /// Whether a file that the transaction has made has logged rows, or has become a table's own.
+    /// A rewrite or a move logs all its pages before either, so any later image is of another origin.
+    pub fn is_in_use(&mut self, file: File, Sight { log, catalog }: Sight) -> bool {
+        let id = (file.tablespace, file.number);
+        let steps = self.file_mut(id);
+        if !steps.writings.is_empty() {
+            return true;
+        }
+        let Some(catalog) = catalog.filter(|catalog| catalog.version() != steps.unowned_at) else { return false };
+        let is_owned = catalog.table_in_file(file, log).is_some_and(|table| table.place() == Some(id));
+        steps.unowned_at = catalog.version().filter(|_| !is_owned);
+        is_owned
     }
 
     /// The catalog says where the pages of a file have come from.

@@ -352,10 +352,10 @@ impl OpenTransactions {
         Ok(())
     }
 
-    /// What is known of the files of the transaction that has made and loaded this one, if that is open.
-    pub fn loader_of(&mut self, file: File) -> Option<&mut NewFiles> {
-        let mut all = self.by_xid.values_mut().filter_map(|open| open.files.as_deref_mut());
-        all.find(|files| files.has_loaded((file.tablespace, file.number)))
+    /// The open transaction that has made this file, with what is known of its files.
+    pub fn creator_of(&mut self, file: File) -> Option<(SourceXid, &mut NewFiles)> {
+        let mut all = self.by_xid.iter_mut().filter_map(|(&top, open)| Some((top, open.files.as_deref_mut()?)));
+        all.find(|(_, files)| files.has_created((file.tablespace, file.number)))
     }
 
     pub fn has_due(&self) -> bool {
