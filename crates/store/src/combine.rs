@@ -39,11 +39,14 @@ pub enum Assembled {
     TooLarge,
 }
 
-/// The row whose newest visible version the cursor is at, for a snapshot at `lsn`. The cursor is left in that row,
-/// or just after it.
-pub fn whole_row(shared: &Shared, versions: &mut VersionCursor, lsn: Lsn) -> Result<Vec<u8>, Fault> {
-    let mut target = Target::default();
-    target.move_to_row(layout::prefix_of(versions.cursor.entry()?.expect("the cursor is at a version").0));
+/// The target's row for a snapshot at `lsn`, whose newest visible version the cursor is at. The cursor is left in
+/// that row, or just after it.
+pub fn whole_row(
+    shared: &Shared,
+    versions: &mut VersionCursor,
+    target: &mut Target,
+    lsn: Lsn,
+) -> Result<Vec<u8>, Fault> {
     let mut assembled = assemble(versions, lsn, false)?;
     if let Assembled::Elsewhere = assembled {
         // One cursor must see both keys: the old key's versions may go as soon as the vacuum has filled in the new.

@@ -3,6 +3,7 @@
 mod columns;
 mod copies;
 mod decoded;
+mod dropped_columns;
 mod marks;
 mod probe;
 mod scan;
@@ -154,7 +155,16 @@ impl Snapshot {
         match version.op {
             Op::Insert | Op::Update | Op::Copied => Ok((version.row.to_vec(), 1)),
             Op::Delete | Op::Lock => Ok((Vec::new(), 0)),
-            Op::Partial | Op::Moved => Ok((combine::whole_row(&self.shared, versions, self.pin.lsn)?, 1)),
+            Op::Partial | Op::Moved => {
+                let mut target = Target::default();
+                target.move_to_row(version.prefix);
+                match combine::whole_row(&self.shared, versions, &mut target, self.pin.lsn) {
+                    Err(fault @ Fault::RowTooLarge { .. }) => {
+                        Ok((self.without_dropped_columns(&mut target)?.ok_or(fault)?, 1))
+                    }
+                    row => Ok((row?, 1)),
+                }
+            }
             Op::Increment | Op::Decrement | Op::Total => {
                 let prefix = version.prefix.to_vec();
                 let Count { rows, row, .. } = Count::read(versions, &prefix, self.pin.lsn)?;

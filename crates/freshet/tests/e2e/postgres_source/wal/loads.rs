@@ -158,11 +158,28 @@ async fn a_row_is_no_longer_too_large_once_its_long_column_is_dropped() {
     let grow = ["INSERT INTO files VALUES (1, repeat('a', 9000000))", "UPDATE files SET new = repeat('b', 9000000)"];
     trio.run_each(&grow).await;
     trio.run("ALTER TABLE files DROP old").await;
-    let answer = trio.catch_up(&trio.replica).await.query_one("SELECT length(new) FROM files", &[]).await;
-    expect_failure("row-stays-too-large-after-its-column-is-dropped", Shows::Saying("53200"), async {
-        assert_eq!(answer.unwrap().get::<_, i32>(0), 9_000_000);
-    })
+    assert_eq!(trio.read("SELECT length(new) FROM files").await, ["9000000"]);
+}
+
+#[tokio::test]
+async fn nor_if_that_was_its_last_and_newest_value_and_older_snapshots_still_refuse_it() {
+    let trio = Trio::following(
+        "CREATE TABLE files (id int PRIMARY KEY, gone int, old text, n int, new text); ALTER TABLE files DROP gone;
+         ALTER TABLE files ALTER old SET STORAGE EXTERNAL, ALTER new SET STORAGE EXTERNAL",
+    )
     .await;
+    trio.assert_returns("files").await;
+    trio.run("INSERT INTO files VALUES (1, repeat('a', 9000000), 5), (3, 'short', 6)").await;
+    trio.run("UPDATE files SET id = 2, new = repeat('b', 9000000) WHERE id = 1").await;
+    let (earlier, query) = (trio.catch_up(&trio.replica).await, "SELECT id, md5(old), n FROM files ORDER BY id");
+    sql(&earlier, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM files WHERE id = 3").await;
+    trio.run("ALTER TABLE files DROP new").await;
+    for query in [query, "SELECT md5(old), n FROM files WHERE id = 2", "SELECT sum(n) FROM files"] {
+        assert_eq!(trio.read(query).await, trio.run(query).await);
+    }
+    let refusal = earlier.simple_query("SELECT length(new) FROM files").await.unwrap_err();
+    assert_eq!(refusal.code().map(|code| code.code()), Some("53200"));
+    assert_eq!(trio.copies_of("files"), 0);
 }
 
 async fn trio_with_surgery() -> Trio {
@@ -204,6 +221,12 @@ async fn a_row_that_pg_surgery_removes_in_the_transaction_of_a_rewrite_is_gone()
     let trio = trio_with_surgery().await;
     trio.run_each(&["INSERT INTO orders VALUES (1)", &format!("CLUSTER orders USING orders_pkey; {KILL_FIRST_ORDER}")])
         .await;
-    let shows = Shows::Saying("the number of rows");
-    expect_failure("row-removed-by-pg-surgery-after-a-rewrite-stays", shows, trio.assert_returns("orders")).await;
+    trio.assert_returns("orders").await;
+    trio.create_tablespace().await;
+    for rewrite in ["ALTER TABLE orders SET TABLESPACE cold;", "CLUSTER orders; SAVEPOINT a;"] {
+        trio.run("TRUNCATE orders; INSERT INTO orders VALUES (1), (2)").await;
+        trio.assert_returns("orders").await;
+        trio.run(&format!("BEGIN; {rewrite} {KILL_FIRST_ORDER} END")).await;
+        trio.assert_returns("orders").await;
+    }
 }
