@@ -74,6 +74,19 @@ pub struct KeyHistory {
     pub index: Option<IndexRow>,
     /// The files of the unique indexes that may not have checked every row.
     pub lapsed_files: Vec<u32>,
+    /// The rows of the other indexes that could become the key.
+    #[serde(default)]
+    pub other_indexes: Vec<IndexRow>,
+    /// The indexes that have the `lapsed_files`, each with its tablespace as `pg_class` names it.
+    #[serde(default)]
+    pub lapsed_indexes: Vec<(Oid, Oid)>,
+}
+
+/// The index of a table's key, which is on but may not have checked every row.
+#[derive(Clone, Copy)]
+pub struct DoubtedKey {
+    pub index: Oid,
+    pub file: u32,
 }
 
 /// One version of an index's row in `pg_index`.
@@ -232,9 +245,20 @@ impl TableSchema {
         }
     }
 
-    /// Whether the index of its key may have been switched off between this schema and a later one.
+    /// The index of its key, if that may lack rows. Each copy must then find every row through it.
+    pub fn doubted_key(&self) -> Option<DoubtedKey> {
+        let KeyHistory { index, lapsed_files, lapsed_indexes, .. } = &self.key_history;
+        let key = index.as_ref()?.oid;
+        let (_, &file) = lapsed_indexes.iter().zip(lapsed_files).find(|((oid, _), _)| *oid == key)?;
+        Some(DoubtedKey { index: key, file })
+    }
+
+    /// Whether the index of its key may have been switched off between this schema and a later one,
+    /// or the later key is one that no copy has checked.
     pub fn key_may_lapse_until(&self, later: &TableSchema) -> bool {
+        let doubted = |schema: &TableSchema| schema.doubted_key().map(|key| key.index);
         self.key_history.index.zip(later.key_history.index).is_some_and(|(old, new)| old.is_edited_in(new))
+            || doubted(later).is_some() && doubted(later) != doubted(self)
     }
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {

@@ -56,6 +56,8 @@ pub struct Tables {
     unwritten: FxHashSet<Oid>,
     /// New partitions that were published through their parent from the start, so that no change has gone unsent.
     published_from_birth: FxHashSet<Oid>,
+    /// The tables in transition, by their [replaced indexes](replaced_index). `None` until it is next needed.
+    replaced_indexes: Option<FxHashMap<Oid, Oid>>,
     /// No transition ends before this place in the source's WAL.
     next_end: Lsn,
     /// From this place in the source's WAL on, replicas need no overrides but these.
@@ -83,6 +85,7 @@ impl Default for Tables {
             coming_copies,
             unwritten,
             published_from_birth,
+            replaced_indexes: None,
             next_end: Lsn::ZERO,
             coming_overrides: None,
             rights: ChangingRights::default(),
@@ -289,6 +292,7 @@ impl Tables {
         until: Lsn,
     ) {
         self.coming_copies.remove(&oid);
+        self.replaced_indexes = None;
         let id = log.new_table_id();
         let Some(table) = log.table_mut(oid) else {
             let transition = Some(Transition { from: None, until, is_drop: false, alterations: Default::default() });
@@ -339,6 +343,13 @@ impl Tables {
                 }
             }
         }
+    }
+
+    /// The table in transition whose key had this index, and has kept its constraint but has another.
+    pub(super) fn with_replaced_index<'a>(&mut self, log: &'a Sequencer, index: Oid) -> Option<&'a Replicated> {
+        let find_all = || log.unsettled_tables().filter_map(|it| Some((replaced_index(it)?, it.schema.oid))).collect();
+        let oid = self.replaced_indexes.get_or_insert_with(find_all).get(&index)?;
+        log.catalog().tables.get(oid).filter(|table| replaced_index(table) == Some(index))
     }
 
     /// The table, if this transaction's changes to it belong on the replicas. A partitioned table has no rows,
@@ -524,9 +535,11 @@ impl Tables {
     }
 
     /// Whether the table's next copy may be in ranges. Counted rows have no rank, and so need one snapshot.
+    /// So does a doubted key, since the stream could delete one of two rows that no range has seen together.
     pub fn may_copy_in_ranges(&self, table: &Replicated) -> bool {
         let has_key = !table.schema.key.is_empty() || table.schema.is_keyed_by_place();
-        has_key && table.transition.is_none() && !self.unfit_for_ranges.contains(&table.schema.oid)
+        let is_unfit = table.schema.doubted_key().is_some() || self.unfit_for_ranges.contains(&table.schema.oid);
+        has_key && table.transition.is_none() && !is_unfit
     }
 
     /// Gives the table a new id, to which all its changes go from now on. The stream must have passed
@@ -624,6 +637,13 @@ fn name_excluded_columns(log: &mut Sequencer) {
     for oid in Vec::from_iter(lacking.map(|table| table.schema.oid)) {
         table_mut(log, oid).names_excluded_columns = true;
     }
+}
+
+/// The index that a table's key had before its transition, if `REINDEX CONCURRENTLY` has replaced it.
+fn replaced_index(Replicated { schema, transition, .. }: &Replicated) -> Option<Oid> {
+    let from = transition.as_ref()?.from.as_ref().filter(|from| from.key_oid == schema.key_oid)?;
+    let (former, present) = from.key_history.index.zip(schema.key_history.index)?;
+    (former.oid != present.oid).then_some(former.oid)
 }
 
 fn set_paths(log: &mut Sequencer, oid: Oid, paths: Arc<AccessPaths>) {

@@ -2,17 +2,19 @@
 //!
 //! ```text
 //! ctid | each column that the stream sends | two items for each generated column that is compared
+//!      | one item if the key is doubted
 //! ```
 
 use freshet_pgwal::event::Tid;
 use freshet_translate::Layout;
-use freshet_translate::schema::{Attribute, TableSchema};
+use freshet_translate::pgoutput::Datum;
+use freshet_translate::schema::{Attribute, ColumnNumber, Obstacle, TableSchema};
 use freshet_types::wire::Cursor;
 use freshet_types::{Malformed, Type};
 use freshet_value::format::type_of_oid;
 use postgres_protocol::escape::escape_identifier;
 
-use super::generated;
+use super::{doubted_key, generated};
 
 /// The select list.
 pub(super) fn list(table: &TableSchema) -> String {
@@ -21,12 +23,29 @@ pub(super) fn list(table: &TableSchema) -> String {
         None => format!(", {}", escape_identifier(&column.name)),
         Some(_) => ", NULL".into(),
     });
-    ["ctid".into()].into_iter().chain(columns).chain(generated::comparisons(table)).collect()
+    let checks = generated::comparisons(table).chain(doubted_key::probe(table));
+    ["ctid".into()].into_iter().chain(columns).chain(checks).collect()
+}
+
+/// The column numbers that the source gives for the items which only check a row.
+fn numbers_of_checks(table: &TableSchema) -> impl Iterator<Item = ColumnNumber> {
+    generated::numbers(table).chain(table.doubted_key().map(|_| 0))
+}
+
+/// What keeps a table from being followed, by one row's values of those items.
+pub(super) fn obstacle(table: &TableSchema, checks: &[Datum]) -> Option<Obstacle> {
+    match table.doubted_key() {
+        None => generated::obstacle(table, checks),
+        Some(_) => match checks.split_last() {
+            Some((Datum::Text(b"t"), compared)) => generated::obstacle(table, compared),
+            probed => Some(doubted_key::obstacle(table, probed.map(|(last, _)| last))),
+        },
+    }
 }
 
 /// For each item of the list, whether it is best asked for in binary.
 pub(super) fn are_binary(table: &TableSchema) -> Vec<bool> {
-    let compared = generated::numbers(table).map(|_| false);
+    let compared = numbers_of_checks(table).map(|_| false);
     [true].into_iter().chain(table.columns.iter().map(is_binary)).chain(compared).collect()
 }
 
@@ -81,5 +100,5 @@ pub(super) fn are_described(description: &[u8], table: &TableSchema) -> Result<b
         numbers.push(number);
     }
     let sent = table.columns.iter().map(|column| if column.unreadable_type.is_none() { column.number } else { 0 });
-    Ok(numbers.into_iter().skip(1).eq(sent.chain(generated::numbers(table))))
+    Ok(numbers.into_iter().skip(1).eq(sent.chain(numbers_of_checks(table))))
 }

@@ -56,7 +56,7 @@ pub(super) fn statement(table: &TableSchema) -> String {
     let mut is_same =
         format!("{}::regclass = {oid} AND pg_relation_filenode({oid}) = {file}", escape_literal(&sql_name(table)));
     // A column that is only printed runs nothing, whatever it is.
-    if table.stored_and_computed().next().is_some() {
+    if table.stored_and_computed().next().is_some() || table.doubted_key().is_some() {
         let sent = table.columns.clone();
         let columns = sent.iter().chain(table.computed.iter().map(|(column, _)| column));
         let named: Vec<_> = columns.map(|it| format!("({}, {})", it.number, escape_literal(&it.name))).collect();

@@ -5,6 +5,7 @@
 
 pub(crate) mod as_owner;
 mod columns;
+mod doubted_key;
 mod generated;
 mod guard;
 mod lookout;

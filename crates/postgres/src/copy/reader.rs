@@ -32,9 +32,7 @@ use tokio::time::Instant;
 use super::as_owner::{self, Owner};
 use super::lookout::Lookout;
 use super::planned_code::PlannedCode;
-use super::{
-    Copied, Failure, Mark, RUNS_QUEUED_MAX, Snapshots, Stretch, Target, WIDE_TURN, Work, columns, generated, guard,
-};
+use super::{Copied, Failure, Mark, RUNS_QUEUED_MAX, Snapshots, Stretch, Target, WIDE_TURN, Work, columns, guard};
 use crate::catalog::{HANG_UP_IF_SILENT, currency, sql_name};
 use crate::connection::pipeline::Pipeline;
 use crate::connection::{Connection, HANG_UP_IF_UNREAD, Refusal};
@@ -473,7 +471,7 @@ impl Answer {
         }
         (self.rows, self.bytes) = (self.rows + 1, self.bytes + body.len());
         let width = target.schema.columns.len().min(row.len());
-        if let Some(obstacle) = generated::obstacle(&target.schema, &row[width..]) {
+        if let Some(obstacle) = columns::obstacle(&target.schema, &row[width..]) {
             self.fail(Failure::Unfit(obstacle));
         }
         row.truncate(width);

@@ -151,6 +151,7 @@ impl Feeder {
             // The next session's first reading finds out what has become of it.
             return Err(Interruption::Reconnect("the publication has been dropped or renamed".into()));
         }
+        committed.lapsed_files.iter().for_each(|&(table, file)| judge.note_lapse(table, file));
         let affected = judge.affected(view, touched);
         if !affected.is_empty() {
             let mut judging = judge.at(view);

@@ -12,6 +12,7 @@ mod follower;
 mod layout;
 mod meanings;
 mod pace;
+mod switches;
 mod transactions;
 mod tuples;
 mod unseen;

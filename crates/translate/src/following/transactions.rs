@@ -7,6 +7,7 @@ use freshet_types::{Lsn, Malformed};
 use rustc_hash::FxHashMap;
 
 use super::meanings::Meanings;
+use super::switches::Switches;
 use crate::pgoutput::{Oid, SourceXid};
 use crate::snapshot::{SourceSnapshot, precedes};
 use crate::system_catalog::rows::{PgClass, PgNamespace};
@@ -31,6 +32,8 @@ pub struct CatalogReading {
 #[derive(Default)]
 pub struct Committed {
     pub touched: Touched,
+    /// The files of the unique indexes that it has had switched off, each after its table.
+    pub lapsed_files: Vec<(Oid, u32)>,
     pub may_change_overrides: bool,
     pub makes_large_object: bool,
 }
@@ -74,6 +77,7 @@ pub(super) struct Writes {
     /// The long values that it has logged since its last row.
     pub chunks: Chunks,
     drops_domains_check: bool,
+    switches: Switches,
     pub may_change_overrides: bool,
     pub makes_large_object: bool,
 }
@@ -223,6 +227,9 @@ impl Transactions {
         let writes = self.open.entry(top).or_default();
         writes.version = self.version;
         writes.overlay.write(writer, old, new);
+        if let Some(new) = new {
+            writes.switches.note(writer, old, new, self.catalog.view_with(&writes.overlay));
+        }
         Ok(())
     }
 
@@ -240,6 +247,7 @@ impl Transactions {
             self.version += 1;
             writes.version = self.version;
             writes.overlay.roll_back(xids.iter().copied());
+            writes.switches.roll_back(xids);
         }
     }
 
@@ -252,7 +260,7 @@ impl Transactions {
     /// `None` if the transaction has left the catalogs alone.
     #[inline]
     pub fn commit(&mut self, xid: SourceXid) -> Option<Committed> {
-        let Writes { overlay, drops_domains_check, may_change_overrides, makes_large_object, .. } =
+        let Writes { overlay, drops_domains_check, switches, may_change_overrides, makes_large_object, .. } =
             self.open.remove(&xid)?;
         self.tops.retain(|_, top| *top != xid);
         if let Stage::Unread { committed, .. } = &mut self.stage {
@@ -267,7 +275,7 @@ impl Transactions {
             self.version += 1;
             self.open.values_mut().filter(|it| it.version != 0).for_each(|it| it.version = self.version);
         }
-        Some(Committed { touched, may_change_overrides, makes_large_object })
+        Some(Committed { touched, lapsed_files: switches.lapsed_files(), may_change_overrides, makes_large_object })
     }
 }
 

@@ -3,13 +3,18 @@
 //! Bulk loaders clear `pg_index.indisready` by hand, load, and set it again. The catalog then looks
 //! as it did, but the table may repeat a key, and replicas would fold those rows into one. So:
 //!
-//! > An index is a key only if it has been enforced ever since its file was built.
+//! > An index is a key only if it has been enforced ever since a build that checked its rows.
 //!
 //! An index has lapsed if it is seen switched off, or if its row has been written again with no
-//! change that a command of PostgreSQL's would have left. It stays so until it has another file.
+//! change that a command of PostgreSQL's would have left. It stays so until `REINDEX`. A new file
+//! alone proves nothing: `VACUUM FULL` and `CLUSTER` build one without the check
+//! (`finish_heap_swap`), and `SET TABLESPACE` copies the old one.
+//!
+//! Plain DDL that is undone again can look like such an edit. So where a table would be set aside
+//! for it, the index stays its key, but a [doubted](TableSchema::doubted_key) one that copies check.
 
-use super::Judging;
-use crate::pgoutput::Oid;
+use super::{Judge, Judging};
+use crate::pgoutput::{Oid, SourceXid};
 use crate::schema::{ColumnNumber, IndexRow, KeyHistory, TableSchema};
 use crate::snapshot::precedes;
 use crate::system_catalog::rows::{PgClass, PgIndex};
@@ -18,46 +23,115 @@ use crate::system_catalog::rows::{PgClass, PgIndex};
 #[derive(Clone, Default)]
 pub struct FormerKey {
     pub(super) columns: Vec<ColumnNumber>,
-    pub(super) history: KeyHistory,
+    history: KeyHistory,
+    table_file: Option<u32>,
 }
 
 impl FormerKey {
     /// What the next judgement must know of this schema.
     pub fn of(schema: &TableSchema) -> FormerKey {
-        FormerKey { columns: schema.key.clone(), history: schema.key_history.clone() }
+        FormerKey { columns: schema.key.clone(), history: schema.key_history.clone(), table_file: schema.file }
     }
 
     /// The same for a copy of all tables. That may follow `pg_upgrade`, which writes every catalog row anew.
     pub(super) fn before_a_fresh_copy(schema: &TableSchema) -> FormerKey {
         let mut former = FormerKey::of(schema);
-        former.history.index = None;
+        (former.history.index, former.history.other_indexes) = (None, Vec::new());
         former
+    }
+
+    /// Whether an index had lapsed, and may not have been checked since. `class` is the index's own.
+    fn is_still_lapsed(&self, table: &PgClass, index: &PgIndex, class: &PgClass) -> bool {
+        let KeyHistory { lapsed_files, lapsed_indexes, .. } = &self.history;
+        if lapsed_files.contains(&class.relfilenode) {
+            return true;
+        }
+        let Some(&(_, tablespace)) = lapsed_indexes.iter().find(|(oid, _)| *oid == class.oid) else { return false };
+        // A rewrite builds its indexes in its own transaction, and never switches one on.
+        let is_built_after_rewrite = precedes(table.xmin, class.xmin)
+            || Command::of_class(table).precedes(Command::of_index(index)) && !is_written_after_build(index, class);
+        tablespace != class.reltablespace || self.table_file != Some(table.relfilenode) && !is_built_after_rewrite
     }
 }
 
-/// What is remembered of a key's row in `pg_index`.
-pub(super) fn index_row(index: &PgIndex) -> IndexRow {
+/// The command that has written a catalog row. In the WAL, all of one subtransaction look the same.
+#[derive(Clone, Copy, PartialEq)]
+struct Command {
+    xid: SourceXid,
+    number: u32,
+}
+
+impl Command {
+    fn of_class(class: &PgClass) -> Command {
+        Command { xid: class.xmin, number: class.cmin }
+    }
+
+    fn of_index(index: &PgIndex) -> Command {
+        Command { xid: index.xmin, number: index.cmin }
+    }
+
+    fn precedes(self, other: Command) -> bool {
+        if self.xid == other.xid { self.number < other.number } else { precedes(self.xid, other.xid) }
+    }
+}
+
+/// Whether an index's row is newer than its file. `reindex_index` writes it one command after `class`.
+fn is_written_after_build(index: &PgIndex, class: &PgClass) -> bool {
+    Command { xid: class.xmin, number: class.cmin.saturating_add(1) }.precedes(Command::of_index(index))
+}
+
+/// Whether `REPLICA IDENTITY` may have written an index's row. It changes the table's row too, or
+/// passes the identity from one index to another (`relation_mark_replica_identity`).
+fn may_be_by_new_identity(table: &PgClass, index: &PgIndex, all: &[PgIndex]) -> bool {
+    let (command, of_table) = (Command::of_index(index), Command::of_class(table));
+    let is_partner = |other: &PgIndex| {
+        other.indisunique && other.indisreplident != index.indisreplident && Command::of_index(other) == command
+    };
+    command == of_table || index.indisreplident && command.precedes(of_table) || all.iter().any(is_partner)
+}
+
+/// What the next judgement must know of a table's indexes.
+pub(super) fn key_history(key: Option<&PgIndex>, indexes: &[PgIndex], lapsed: &[PgClass]) -> KeyHistory {
+    let could_be_key =
+        |it: &&PgIndex| it.indisunique && it.indisvalid && it.indimmediate && !it.indpred.0 && !it.indkey.contains(&0);
+    KeyHistory {
+        index: key.map(index_row),
+        lapsed_files: lapsed.iter().map(|index| index.relfilenode).collect(),
+        other_indexes: indexes.iter().filter(could_be_key).filter(|&it| Some(it) != key).map(index_row).collect(),
+        lapsed_indexes: lapsed.iter().map(|index| (index.oid, index.reltablespace)).collect(),
+    }
+}
+
+fn index_row(index: &PgIndex) -> IndexRow {
     let flags = [index.indisprimary, index.indisreplident, index.indisclustered, index.indcheckxmin];
     IndexRow { oid: index.indexrelid, written_by: index.xmin, flags }
 }
 
+impl Judge {
+    /// Notes that a unique index of the table has been switched off while it had this file.
+    pub fn note_lapse(&mut self, table: Oid, file: u32) {
+        self.precedent.keys.entry(table).or_default().history.lapsed_files.push(file);
+    }
+}
+
 impl Judging<'_> {
     /// Those of a table's indexes that have lapsed, as `pg_class` has them.
-    pub(super) fn lapsed_among(&self, table: Oid, indexes: &[PgIndex]) -> Vec<PgClass> {
-        let former = self.judge.precedent.keys.get(&table).map(|former| &former.history);
-        let was_edited =
-            |index: &&PgIndex| former.and_then(|it| it.index).is_some_and(|it| it.is_edited_in(index_row(index)));
-        // ALTER TABLE leaves the same trace if it changes the replica identity and changes it back.
-        let may_be_by_ddl = |index: &&PgIndex| {
-            index.indisreplident || self.view.get::<PgClass>(table).is_some_and(|class| class.xmin == index.xmin)
+    pub(super) fn lapsed_among(&self, table: &PgClass, indexes: &[PgIndex]) -> Vec<PgClass> {
+        let no_former = FormerKey::default();
+        let former = self.judge.precedent.keys.get(&table.oid).unwrap_or(&no_former);
+        let is_edited = |row: &IndexRow, index: &PgIndex| {
+            row.is_edited_in(index_row(index)) && !may_be_by_new_identity(table, index, indexes)
         };
-        let editor = indexes.iter().find(was_edited).filter(|it| !may_be_by_ddl(it)).map(|index| index.xmin);
+        // Whoever has edited the key's row may have done the same to an index that is new.
+        let editor = former.history.index.and_then(|key| indexes.iter().find(|it| is_edited(&key, it)));
         let if_lapsed = |index: &PgIndex| {
             let class = self.view.get::<PgClass>(index.indexrelid)?;
-            let is_off = index.indisvalid && !index.indisready;
-            let is_older_than_edit = editor == Some(index.xmin) && precedes(class.xmin, index.xmin);
-            let had_lapsed = former.is_some_and(|it| it.lapsed_files.contains(&class.relfilenode));
-            (is_off || is_older_than_edit || had_lapsed).then_some(class)
+            let was_edited = editor.is_some_and(|key| key.xmin == index.xmin)
+                || former.history.other_indexes.iter().any(|row| is_edited(row, index));
+            let has_lapsed = index.is_switched_off()
+                || was_edited && is_written_after_build(index, &class)
+                || former.is_still_lapsed(table, index, &class);
+            has_lapsed.then_some(class)
         };
         indexes.iter().filter(|index| index.indisunique).filter_map(if_lapsed).collect()
     }

@@ -12,7 +12,7 @@ use tracing::warn;
 use super::Judging;
 use super::choice::{Candidate, has_rows};
 use super::kept_off::Withheld;
-use super::lapses::index_row;
+use super::lapses::key_history;
 use super::texts::{TextKey, TextKind};
 use super::typing::Typing;
 use crate::characters::Encoding;
@@ -20,7 +20,9 @@ use crate::choices::ColumnName;
 use crate::pgoutput::Oid;
 use crate::schema::{Attribute, ColumnNumber, KeyHistory, MISSING_BYTES_MAX, Storage, TableSchema};
 use crate::system_catalog::MissingValue;
-use crate::system_catalog::rows::{PgAttrdef, PgAttribute, PgClass, PgConstraint, PgDatabase, PgIndex};
+use crate::system_catalog::rows::{
+    FIRST_UNPINNED_OID, PgAttrdef, PgAttribute, PgClass, PgConstraint, PgDatabase, PgIndex,
+};
 use crate::types::forms;
 
 /// A chosen table, before it is judged fit or not.
@@ -64,14 +66,30 @@ impl Table<'_> {
 
     /// Whether an index tells all rows apart at every moment by these columns of it, which are sent.
     pub fn can_identify(&self, index: &PgIndex, numbers: &[i16]) -> bool {
-        let is_kept_up =
-            index.indisvalid && index.indisready && self.lapsed.iter().all(|it| it.oid != index.indexrelid);
+        self.lapsed.iter().all(|it| it.oid != index.indexrelid) && self.identifies_new_rows(index, numbers)
+    }
+
+    /// The same, but only of the rows that the index has.
+    fn identifies_new_rows(&self, index: &PgIndex, numbers: &[i16]) -> bool {
+        let is_kept_up = index.indisvalid && index.indisready;
         let is_always_unique = index.indisunique && index.indimmediate && is_kept_up && !index.indpred.0;
         is_always_unique && self.all_of(numbers, |it| it.is_sent && it.is_never_null && !it.typing.prints_ambiguously)
     }
 
-    /// Among equals it keeps to the `former` columns, since another key would cost a copy.
-    fn find_key(&self, former: &[ColumnNumber]) -> Option<PgIndex> {
+    /// Whether a copy can look up each row in an index by a plain `=`, which runs no user's code.
+    fn can_be_probed(&self, index: &PgIndex) -> bool {
+        let mut parts = index.key_columns().iter().zip(&index.indclass).zip(&index.indcollation);
+        let is_plain = |((&number, &class), &collation)| {
+            let fits = |it: &Column| it.row.atttypid < FIRST_UNPINNED_OID && it.row.attcollation == collation;
+            class < FIRST_UNPINNED_OID && self.all_of(&[number], fits)
+        };
+        // With `indcheckxmin`, the planner may scan the table for each row instead.
+        !index.indcheckxmin && self.identifies_new_rows(index, index.key_columns()) && parts.all(is_plain)
+    }
+
+    /// Among equals it keeps to the `former` columns, since another key would cost a copy. A table
+    /// that cannot be followed without a key may have a [doubted](TableSchema::doubted_key) one.
+    fn find_key(&self, former: &[ColumnNumber], reads_wal: bool) -> Option<PgIndex> {
         let class = &self.candidate.class;
         let is_identity = |index: &&PgIndex| match (class.relkind, class.relreplident) {
             (b'm', _) => false,
@@ -79,7 +97,9 @@ impl Table<'_> {
             (_, b'i') => index.indisreplident,
             (_, identity) => identity == b'f',
         };
-        let fit = self.indexes.iter().filter(is_identity).filter(|it| self.can_identify(it, it.key_columns()));
+        let needs_key = !reads_wal && class.relreplident != b'f';
+        let is_fit = |it: &&PgIndex| self.can_identify(it, it.key_columns()) || needs_key && self.can_be_probed(it);
+        let fit = self.indexes.iter().filter(is_identity).filter(is_fit);
         let is_other =
             |it: &PgIndex| it.key_columns().iter().map(|&number| number as ColumnNumber).ne(former.iter().copied());
         fit.min_by_key(|index| (!index.indisprimary, is_other(index), index.indexrelid)).cloned()
@@ -109,9 +129,11 @@ impl Judging<'_> {
         }
         let excluded_child = excluded_children.into_iter().min();
         let indexes = view.of(oid);
-        let lapsed = if has_rows(&candidate.class) { self.lapsed_among(oid, &indexes) } else { Vec::new() };
+        let lapsed =
+            if has_rows(&candidate.class) { self.lapsed_among(&candidate.class, &indexes) } else { Vec::new() };
         let mut table = Table { candidate, columns, indexes, lapsed, key: None, excluded_child };
-        table.key = table.find_key(self.judge.precedent.keys.get(&oid).map_or(&[], |former| &former.columns));
+        let former = self.judge.precedent.keys.get(&oid).map_or(&[][..], |former| &former.columns);
+        table.key = table.find_key(former, self.judge.rules.choices.reads_wal);
 
         let key_oid = table.key.as_ref().map_or(0, |key| {
             constraints
@@ -193,9 +215,9 @@ impl Judging<'_> {
             obstacle: self.obstacle(table),
             storage: (reads_wal && has_rows(class)).then(storage),
             is_materialized_view,
-            key_history: KeyHistory {
-                index: table.key.as_ref().filter(|_| has_rows(class)).map(index_row),
-                lapsed_files: table.lapsed.iter().map(|index| index.relfilenode).collect(),
+            key_history: match has_rows(class) {
+                true => key_history(table.key.as_ref(), &table.indexes, &table.lapsed),
+                false => KeyHistory::default(),
             },
         }
     }

@@ -44,6 +44,8 @@ system_tables! {
     PgClass = "pg_class", oid 1259, key (oid) {
         oid: Oid,
         xmin: SourceXid,
+        /// The WAL lacks this, and only a catalog that is polled needs it.
+        cmin: u32,
         relname: String,
         relnamespace: Oid,
         reltype: Oid,
@@ -123,6 +125,8 @@ system_tables! {
         indrelid: Oid,
         indexrelid: Oid,
         xmin: SourceXid,
+        /// The WAL lacks this, and only a catalog that is polled needs it.
+        cmin: u32,
         indnkeyatts: i16,
         indisunique: bool,
         indisprimary: bool,
@@ -403,6 +407,11 @@ impl PgAttribute {
 }
 
 impl PgIndex {
+    /// Whether the index has been switched off by hand. No command leaves a valid one unready.
+    pub fn is_switched_off(&self) -> bool {
+        self.indisvalid && !self.indisready
+    }
+
     /// The numbers of the index's columns, without those of `INCLUDE`.
     pub fn key_columns(&self) -> &[i16] {
         self.indkey.get(..self.indnkeyatts as usize).unwrap_or(&self.indkey)

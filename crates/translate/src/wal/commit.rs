@@ -144,6 +144,7 @@ impl Commit {
         if change.is_none() {
             swaps.into_iter().for_each(|swap| swap.apply(&mut transaction, log, tables));
             identity::check(log, tables, &altered, &transaction.updated_without_key);
+            identity::check_replaced_indexes(log, tables, &altered, &transaction.ledger);
             for oid in readers.still_named(&dropped, log) {
                 tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
             }

@@ -14,6 +14,7 @@
 
 use rustc_hash::FxHashSet;
 
+use super::ledger::Ledger;
 use crate::catalog::{Alterations, Replicated};
 use crate::pgoutput::Oid;
 use crate::schema::TableSchema;
@@ -43,6 +44,21 @@ pub(super) fn check(log: &mut Sequencer, tables: &mut Tables, altered: &[Oid], u
             _ => continue,
         };
         table_mut(log, oid).transition.iter_mut().for_each(|transition| transition.alterations = next);
+    }
+}
+
+/// Has a table copied if its key has another index in the later reading, and this commit may have switched the former
+/// one off or on. No reading shows that any more.
+///
+/// An `UPDATE` of `pg_index` names only the index among the `altered`. Each step of `REINDEX CONCURRENTLY` names the table
+/// too, and has written none of its rows.
+pub(super) fn check_replaced_indexes(log: &mut Sequencer, tables: &mut Tables, altered: &[Oid], ledger: &Ledger) {
+    for &index in altered {
+        let Some(table) = tables.with_replaced_index(log, index) else { continue };
+        let (oid, file) = (table.schema.oid, table.schema.place());
+        if !altered.contains(&oid) || ledger.deliveries().any(|it| Some(it.file) == file) {
+            tables.recopy(log, oid, "the former index of its key may have been switched off for a while".into());
+        }
     }
 }
 

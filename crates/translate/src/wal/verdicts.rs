@@ -191,11 +191,13 @@ pub(super) fn spare_copies(xid: SourceXid, open: &mut Open, altered: &[Oid], log
         let has_changes = descent.writings.iter().any(|&step| files.writing(step).has_changes);
 
         // The schema may be from later. It reads any row of the file, but its key must have held for them too.
+        if transition.from.as_ref().is_some_and(|from| from.key_may_lapse_until(schema)) {
+            continue;
+        }
         let has_kept_key = (transition.from.as_ref()).is_some_and(|from| {
             from.can_stream()
                 && from.is_keyed_by_place() == schema.is_keyed_by_place()
                 && (&from.key, from.key_oid) == (&schema.key, schema.key_oid)
-                && !from.key_may_lapse_until(schema)
         });
         let key_altered_by = schema.storage.iter().map(|it| it.key_altered_by).filter(|_| !schema.key.is_empty());
         let has_made_key = key_altered_by.chain([schema.altered_by]).all(is_its);

@@ -15,6 +15,21 @@ async fn trio_with_an_order() -> Trio {
     trio
 }
 
+/// A trio with an order, and with `more` in its schema.
+async fn with_pgoutput(more: &str) -> Trio {
+    let schema = format!("{ORDERS} INSERT INTO orders VALUES (1, 'old'); {more}");
+    let trio = Trio::start_with(&schema, &["--read", "pgoutput"]).await;
+    trio.assert_returns("orders").await;
+    trio
+}
+
+/// Waits for the table's copy, and compares its size. Unlike an ordered query, this uses no index.
+async fn assert_has_all_rows(trio: &Trio, table: &str) {
+    let (replica, query) = (trio.catch_up(&trio.replica).await, format!("TABLE {table}"));
+    wait_for("the copy", async || replica.simple_query(&query).await.ok()).await;
+    assert_eq!(trio.read(&query).await.len(), trio.run(&query).await.len(), "the number of rows");
+}
+
 #[tokio::test]
 async fn an_index_is_switched_off_and_on_between_two_readings() {
     let mut trio = trio_with_an_order().await;
@@ -80,6 +95,16 @@ async fn ordinary_upkeep_of_a_key_costs_no_copy() {
 async fn an_index_is_switched_off_and_then_replaced_between_two_readings() {
     let mut trio = trio_with_an_order().await;
     trio.run_unseen(&[SWITCH_OFF, LOAD, MEND, SWITCH_ON, "REINDEX TABLE CONCURRENTLY orders"]).await;
+    trio.assert_returns("orders").await;
+    let load = format!("UPDATE orders SET note = 'old'; {SWITCH_OFF}; {LOAD}; {MEND}; {SWITCH_ON}");
+    trio.run_unseen(&[&format!("{load}; GRANT SELECT ON orders TO PUBLIC"), "REINDEX TABLE CONCURRENTLY orders"]).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn with_pgoutput_an_index_is_switched_off_and_then_replaced_between_two_readings() {
+    let mut trio = with_pgoutput("").await;
+    trio.run_unseen(&[SWITCH_OFF, LOAD, MEND, SWITCH_ON, "REINDEX TABLE CONCURRENTLY orders"]).await;
     expect_failure("index-switched-off-and-replaced-unseen-loses-rows", LOST, trio.assert_returns("orders")).await;
 }
 
@@ -114,27 +139,103 @@ async fn one_transaction_truncates_and_loads_with_its_index_switched_off() {
     let replica = trio.catch_up(&trio.replica).await;
     wait_for("the copy", async || replica.simple_query("TABLE orders").await.ok()).await;
     trio.run_each(&[MEND, "REINDEX TABLE orders"]).await;
-    expect_failure("reload-with-its-index-switched-off-loses-rows", LOST, trio.assert_returns("orders")).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn other_commands_of_its_transaction_do_not_hide_a_switch() {
+    let trio = trio_with_an_order().await;
+    let switched = format!("{SWITCH_OFF}; {LOAD}; {SWITCH_ON}");
+    let refill = "INSERT INTO orders VALUES (1, 'old')";
+    for job in [
+        format!("{switched}; ALTER TABLE orders SET (fillfactor = 90)"),
+        format!("{switched}; CLUSTER orders USING orders_pkey"),
+        format!("{SWITCH_OFF}; TRUNCATE orders; {refill}; {LOAD}; {SWITCH_ON}"),
+        format!("BEGIN; {switched}; SAVEPOINT a; {MEND}; REINDEX TABLE orders; ROLLBACK TO a; END"),
+        format!("DROP TABLE orders; {ORDERS} {refill}; {switched}"),
+    ] {
+        trio.run(&job).await;
+        assert_has_all_rows(&trio, "orders").await;
+        trio.run_each(&[MEND, "UPDATE orders SET note = 'old'", "REINDEX TABLE orders"]).await;
+        trio.assert_returns("orders").await;
+    }
+}
+
+#[tokio::test]
+async fn a_reload_with_its_index_switched_off_lies_between_two_readings() {
+    let mut trio = trio_with_an_order().await;
+    let reload = format!("TRUNCATE orders; INSERT INTO orders VALUES (1, 'old'); {SWITCH_OFF}; {LOAD}; {SWITCH_ON}");
+    trio.run_unseen(&[&reload]).await;
+    assert_has_all_rows(&trio, "orders").await;
+    trio.run_each(&[MEND, "REINDEX TABLE orders"]).await;
+    trio.assert_returns("orders").await;
+    trio.run_unseen(&[&reload, MEND, "REINDEX TABLE orders"]).await;
+    trio.assert_returns("orders").await;
+
+    let trio = with_pgoutput("").await;
+    trio.run(&reload).await;
+    assert!(trio.wait_until_set_aside("orders").await.contains("REINDEX INDEX public.orders_pkey"));
+    trio.run_each(&[MEND, "REINDEX INDEX public.orders_pkey"]).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn a_new_file_that_no_check_has_built_leaves_an_index_unsound() {
+    let trio = trio_with_an_order().await;
+    trio.create_tablespace().await;
+    trio.run_each(&[SWITCH_OFF, LOAD, SWITCH_ON]).await;
+    for upkeep in ["ALTER INDEX orders_pkey SET TABLESPACE cold", "VACUUM FULL orders"] {
+        trio.run(upkeep).await;
+        assert_has_all_rows(&trio, "orders").await;
+    }
+    trio.run_each(&[MEND, "REINDEX TABLE orders"]).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
+async fn with_pgoutput_an_index_that_lacks_a_row_is_no_key_although_none_is_repeated() {
+    // The planner finds the row through the second index, which was never off.
+    let mut trio = with_pgoutput("CREATE INDEX twin ON orders (id)").await;
+    let switch = |state| format!("UPDATE pg_index SET indisready = {state} WHERE indexrelid = 'orders_pkey'::regclass");
+    trio.run_unseen(&[&switch(false), "INSERT INTO orders VALUES (2, 'new')", &switch(true)]).await;
+    assert!(trio.wait_until_set_aside("orders").await.contains("REINDEX INDEX public.orders_pkey"));
+    trio.run_each(&["DROP INDEX twin", "INSERT INTO orders VALUES (3, 'new')"]).await;
+    trio.wait_until_set_aside("orders").await;
+    trio.run("REINDEX INDEX public.orders_pkey").await;
+    trio.assert_returns("orders").await;
+}
+
+const USERS: &str = "CREATE TABLE users (id int PRIMARY KEY, code int NOT NULL UNIQUE);";
+
+/// One transaction that repeats a code.
+fn repeat_a_code() -> String {
+    let switch =
+        |state| format!("UPDATE pg_index SET indisready = {state} WHERE indexrelid = 'users_code_key'::regclass");
+    format!("{}; INSERT INTO users VALUES (1, 1), (2, 1); {}", switch(false), switch(true))
 }
 
 #[tokio::test]
 async fn another_index_becomes_the_key_after_it_was_switched_off() {
-    let trio = Trio::following(
-        "CREATE TABLE users (id int PRIMARY KEY, code int NOT NULL UNIQUE); ALTER TABLE users REPLICA IDENTITY FULL",
-    )
-    .await;
+    let trio = Trio::following(&format!("{USERS} ALTER TABLE users REPLICA IDENTITY FULL")).await;
     trio.assert_returns("users").await;
-    let switch =
-        |state| format!("UPDATE pg_index SET indisready = {state} WHERE indexrelid = 'users_code_key'::regclass");
-    trio.run(&format!("{}; INSERT INTO users VALUES (1, 1), (2, 1); {}", switch(false), switch(true))).await;
-    trio.run("ALTER TABLE users DROP CONSTRAINT users_pkey").await;
-    let replica = trio.catch_up(&trio.replica).await;
-    wait_for("the copy", async || replica.simple_query("TABLE users").await.ok()).await;
-    let count = trio.read("SELECT count(*) FROM users").await;
-    expect_failure("second-index-that-was-off-becomes-the-key", LOST, async {
-        assert_eq!(count, ["2"], "the number of rows");
-    })
-    .await;
+    trio.run_each(&[&repeat_a_code(), "ALTER TABLE users DROP CONSTRAINT users_pkey"]).await;
+    assert_has_all_rows(&trio, "users").await;
+}
+
+#[tokio::test]
+async fn another_index_becomes_the_identity_after_it_was_switched_off_unseen() {
+    for read in ["wal", "pgoutput"] {
+        let mut trio = Trio::start_with(USERS, &["--read", read]).await;
+        trio.assert_returns("users").await;
+        trio.run_unseen(&[&repeat_a_code()]).await;
+        trio.assert_returns("users").await;
+        trio.run("ALTER TABLE users REPLICA IDENTITY USING INDEX users_code_key").await;
+        if read == "wal" {
+            assert_has_all_rows(&trio, "users").await;
+        } else {
+            assert!(trio.wait_until_set_aside("users").await.contains("REINDEX INDEX public.users_code_key"));
+        }
+    }
 }
 
 async fn assert_is_not_set_aside(trio: &Trio, table: &str) {
@@ -151,9 +252,33 @@ async fn a_table_is_marked_for_clustering_and_unmarked_between_two_readings() {
     let mut trio = Trio::start_with(ORDERS, &["--read", "pgoutput"]).await;
     trio.assert_returns("orders").await;
     trio.run_unseen(&["ALTER TABLE orders CLUSTER ON orders_pkey", "ALTER TABLE orders SET WITHOUT CLUSTER"]).await;
-    let shows = Shows::Saying("a sound table");
-    expect_failure("plain-ddl-is-taken-for-a-switched-off-index", shows, assert_is_not_set_aside(&trio, "orders"))
-        .await;
+    assert_is_not_set_aside(&trio, "orders").await;
+}
+
+#[tokio::test]
+async fn a_sound_key_outlasts_ddl_that_looks_like_a_switch() {
+    let mut trio = with_pgoutput(
+        r#"CREATE TABLE probe ("the name" varchar(20), n int8, twice int8 GENERATED ALWAYS AS (n * 2) STORED, body text,
+                               PRIMARY KEY ("the name", n));
+           INSERT INTO probe SELECT 'name ' || n, n FROM generate_series(1, 5000) AS n;
+           CREATE INDEX ON probe (n); CREATE ROLE owner; ALTER TABLE probe OWNER TO owner"#,
+    )
+    .await;
+    trio.assert_returns("probe").await;
+    let identity = |how| format!("ALTER TABLE probe REPLICA IDENTITY {how}");
+    for statements in [
+        &["CLUSTER probe USING probe_pkey; ALTER TABLE probe SET WITHOUT CLUSTER"][..],
+        &[&identity("USING INDEX probe_pkey"), &identity("DEFAULT"), "ALTER TABLE probe ADD more int"],
+    ] {
+        trio.run_unseen(statements).await;
+        assert_is_not_set_aside(&trio, "probe").await;
+        trio.run("UPDATE probe SET body = concat(body, n) WHERE n % 7 = 0; DELETE FROM probe WHERE n % 9 = 0").await;
+        trio.assert_same("probe").await;
+    }
+    let copies = trio.copies_of("probe");
+    trio.run("REINDEX TABLE probe").await;
+    trio.assert_returns("probe").await;
+    assert_eq!(trio.copies_of("probe"), copies);
 }
 
 #[tokio::test]
