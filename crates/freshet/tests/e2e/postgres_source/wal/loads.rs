@@ -1,7 +1,7 @@
 //! A table's rows are right whatever is done around their load, and whatever the source holds for their key.
 
 use super::super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Node, Postgres, Shows, expect_failure, freshet, output_of, sql, wait_for};
+use crate::harness::{Node, Postgres, freshet, output_of, sql, wait_for};
 
 impl Trio {
     /// Gives the source the tablespace `cold`.
