@@ -9,9 +9,9 @@
 - **Cause:** The edited row of `pg_index` is gone, and the catalog looks as after any such `REINDEX`.
 - **Mended so far:** With the physical WAL, that case has the table copied. A commit names the relations that it has altered,
   and an `UPDATE` of `pg_index` names the index without its table, which no step of `REINDEX CONCURRENTLY` does
-  (`wal/identity.rs`). [Moves and rewrites](bug-vacuum-full-makes-an-unsound-index-a-key.md) no longer hide a lapse that was seen.
+  (`wal/identity.rs`). [A rewrite](bug-vacuum-full-makes-an-unsound-index-a-key.md) no longer hides a lapse, nor does a move one that was seen.
 - **What is left:** `pgoutput` tells nothing of such commits. By reading, an edit is also hidden from either front end by
-  these, between the same two readings: `CLUSTER ON`, a new replica identity, a later rewrite, rename or move of the index,
+  these, between the same two readings: `CLUSTER ON`, a new replica identity, a later rename or move of the index,
   or the making of the index itself. So is one of several indexes at once, if one of them is the identity by `USING INDEX`.
 - **What a fix needs:** Replicas would have to notice an insert of a key that they hold, which ends blind writes. Copying a
   table whenever its key has another index between two readings would mend the first form, but would make every ordinary

@@ -47,10 +47,15 @@ impl FormerKey {
             return true;
         }
         let Some(&(_, tablespace)) = lapsed_indexes.iter().find(|(oid, _)| *oid == class.oid) else { return false };
-        // A rewrite builds its indexes in its own transaction, and never switches one on.
-        let is_built_after_rewrite = precedes(table.xmin, class.xmin)
-            || Command::of_class(table).precedes(Command::of_index(index)) && !is_written_after_build(index, class);
-        tablespace != class.reltablespace || self.table_file != Some(table.relfilenode) && !is_built_after_rewrite
+        // A rewrite never switches an index on.
+        let is_built_after_switch =
+            Command::of_class(table).precedes(Command::of_index(index)) && !is_written_after_build(index, class);
+        tablespace != class.reltablespace || self.may_be_built_by_rewrite(table, class) && !is_built_after_switch
+    }
+
+    /// Whether a rewrite of the table may have built an index's file, as it does in its own transaction.
+    fn may_be_built_by_rewrite(&self, table: &PgClass, class: &PgClass) -> bool {
+        self.table_file != Some(table.relfilenode) && !precedes(table.xmin, class.xmin)
     }
 }
 
@@ -128,8 +133,10 @@ impl Judging<'_> {
             let class = self.view.get::<PgClass>(index.indexrelid)?;
             let was_edited = editor.is_some_and(|key| key.xmin == index.xmin)
                 || former.history.other_indexes.iter().any(|row| is_edited(row, index));
+            let is_rewritten_since = Command::of_index(index).precedes(Command::of_class(table))
+                && former.may_be_built_by_rewrite(table, &class);
             let has_lapsed = index.is_switched_off()
-                || was_edited && is_written_after_build(index, &class)
+                || was_edited && (is_written_after_build(index, &class) || is_rewritten_since)
                 || former.is_still_lapsed(table, index, &class);
             has_lapsed.then_some(class)
         };

@@ -193,6 +193,23 @@ async fn a_new_file_that_no_check_has_built_leaves_an_index_unsound() {
 }
 
 #[tokio::test]
+async fn nor_does_a_rewrite_between_the_same_two_readings_hide_a_switch() {
+    let statements = [SWITCH_OFF, LOAD, SWITCH_ON, "VACUUM FULL orders"];
+    let mut trio = trio_with_an_order().await;
+    trio.run_unseen(&statements).await;
+    assert_has_all_rows(&trio, "orders").await;
+
+    let mut trio = with_pgoutput("").await;
+    trio.run_unseen(&statements).await;
+    assert!(trio.wait_until_set_aside("orders").await.contains("REINDEX INDEX public.orders_pkey"));
+    trio.run_each(&[MEND, "REINDEX INDEX public.orders_pkey"]).await;
+    trio.assert_returns("orders").await;
+    let cluster = ["CLUSTER orders USING orders_pkey", "ALTER TABLE orders SET WITHOUT CLUSTER", "VACUUM FULL orders"];
+    trio.run_unseen(&cluster).await;
+    trio.assert_returns("orders").await;
+}
+
+#[tokio::test]
 async fn with_pgoutput_an_index_that_lacks_a_row_is_no_key_although_none_is_repeated() {
     // The planner finds the row through the second index, which was never off.
     let mut trio = with_pgoutput("CREATE INDEX twin ON orders (id)").await;
