@@ -51,19 +51,33 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let env = Env::system();
     let mut printer = Printer { out: BufWriter::new(io::stdout().lock()), rows: args.rows };
-    for (path, read) in files {
+    for (place, (path, read)) in files.iter().enumerate() {
         writeln!(printer.out, "{}", path.display())?;
         let (is_wal, mut printed) = (is_named(path.canonicalize()?.parent(), "wal"), Ok(()));
-        read(&env, &path, &mut |offset, frame| {
+        let outcome = read(&env, path, &mut |offset, frame| {
             if printed.is_ok() {
                 printed = printer
                     .stored(offset, &frame, is_wal)
                     .with_context(|| format!("{} at offset {offset}", path.display()));
             }
-        })?;
+        });
+        match outcome {
+            Err(Fault::Damaged { offset: 0, .. }) if may_be_just_begun(&files, place) => {
+                writeln!(printer.out, "  no header, as in a segment that has just been begun")?;
+            }
+            outcome => outcome?,
+        }
         printed?;
     }
     Ok(printer.out.flush()?)
+}
+
+/// Whether a file is the newest of a log's several segments. That gets its name before its header.
+fn may_be_just_begun(files: &[(PathBuf, Reader)], place: usize) -> bool {
+    let is_of_log = |(path, _): &(PathBuf, Reader)| {
+        path.parent() == files[place].0.parent() && path.extension().is_some_and(|extension| extension == "log")
+    };
+    is_of_log(&files[place]) && files[..place].iter().any(is_of_log) && !files[place + 1..].iter().any(is_of_log)
 }
 
 /// In the order of their names, which for segments is that of the log.

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::harness::{Budgets, Chain, DEADLINE, Node, freshet, output_of, sql, wait_for};
+use crate::harness::{Budgets, Chain, DEADLINE, Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 const ROWS: &str = "SELECT * FROM t ORDER BY 1, 2";
 /// About 3 MB of changes, which is large under any budget.
@@ -113,6 +113,20 @@ async fn an_open_transaction_is_on_the_replicas_disk_unseen_while_small_ones_pas
 
     sql(&job, "COMMIT").await;
     assert_eq!(chain.agree_on("SELECT count(*) FROM t").await, ["10002"]);
+}
+
+#[tokio::test]
+async fn a_log_can_be_inspected_if_its_node_was_killed_as_it_began_a_segment() {
+    let mut chain = Chain::start(Budgets::default()).await;
+    sql(&chain.primary.connect().await, "CREATE TABLE t (id int PRIMARY KEY, v text)").await;
+    chain.primary.kill();
+    let log = chain.primary.data.join("wal");
+    for contents in [&[][..], &[0; 4096]] {
+        std::fs::write(log.join("7000000000000000.log"), contents).unwrap();
+        assert_mentions(&output_of(freshet().arg("inspect").arg(&log)), &["Commit", "has just been begun"]);
+    }
+    std::fs::write(log.join("7100000000000000.log"), []).unwrap();
+    assert_mentions(&error_of(freshet().arg("inspect").arg(&log)), &["7000000000000000.log is damaged"]);
 }
 
 #[tokio::test]
