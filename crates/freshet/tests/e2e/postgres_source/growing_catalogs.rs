@@ -2,7 +2,7 @@
 
 use super::promises::{WAL, assert_fits, wait_for_answer, wait_for_log};
 use super::{ORDERS, Trio};
-use crate::harness::assert_mentions;
+use crate::harness::{Shows, assert_mentions, expect_failure};
 
 /// A table of 1,200 columns with defaults, in 32 partitions.
 fn features() -> String {
@@ -64,6 +64,12 @@ async fn reading_the_functions_of_many_tenants_does_not_visit_each_ones_namesake
 /// Commits the statement so many times, with the count for `%1$s`, while the decoder is behind. It must not then send
 /// replicas all that it has so far at each of those commits.
 async fn assert_is_taken_in_bulk(schema: &str, times: u32, statement: &str) {
+    assert_mentions(&log_after_a_backlog(schema, times, statement).await, &[READ_ANEW]);
+}
+
+const READ_ANEW: &str = "so its catalog is read anew";
+
+async fn log_after_a_backlog(schema: &str, times: u32, statement: &str) -> String {
     let trio = Trio::start_with(&format!("{ORDERS} {schema}"), &WAL).await;
     wait_for_log(&trio.decoder, "from the WAL from now on").await;
     trio.decoder.pause();
@@ -74,7 +80,7 @@ async fn assert_is_taken_in_bulk(schema: &str, times: u32, statement: &str) {
     trio.run("INSERT INTO orders VALUES (1); SELECT pg_sleep(2)").await;
     trio.decoder.resume();
     wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
-    assert_mentions(&trio.decoder.log(), &["so its catalog is read anew"]);
+    trio.decoder.log()
 }
 
 #[tokio::test]
@@ -91,4 +97,13 @@ async fn thousands_of_new_partitions_are_taken_in_bulk() {
 #[tokio::test]
 async fn a_new_table_for_each_of_thousands_of_tenants_is_taken_in_bulk() {
     assert_is_taken_in_bulk("", 3000, "CREATE SCHEMA tenant_%1$s CREATE TABLE notes (id int)").await;
+}
+
+/// Each commit has the parent judged again with all its children, but sends too little to count as a flood.
+#[tokio::test]
+async fn a_thousand_new_children_are_taken_in_bulk() {
+    let child = "CREATE TABLE events_%1$s (PRIMARY KEY (id)) INHERITS (events)";
+    let log = log_after_a_backlog("CREATE TABLE events (id int PRIMARY KEY)", 1000, child).await;
+    let promise = async { assert!(log.contains(READ_ANEW), "they were followed one by one") };
+    expect_failure("bulk-ddl-stalls-replicas", Shows::SometimesSaying("followed one by one"), promise).await;
 }
