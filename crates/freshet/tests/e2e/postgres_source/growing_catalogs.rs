@@ -107,3 +107,18 @@ async fn a_thousand_new_children_are_taken_in_bulk() {
     let promise = async { assert!(log.contains(READ_ANEW), "they were followed one by one") };
     expect_failure("bulk-ddl-stalls-replicas", Shows::SometimesSaying("followed one by one"), promise).await;
 }
+
+#[tokio::test]
+async fn a_large_enum_of_many_tables_fits_in_the_decoders_budget() {
+    let each =
+        |times, ddl| format!("DO $$ BEGIN FOR n IN 1..{times} LOOP EXECUTE format('{ddl}', n); END LOOP; END $$");
+    let tables = each(700, "CREATE TABLE t%s (kind kind)");
+    let schema = format!("{ORDERS} CREATE TYPE kind AS ENUM (); {tables}");
+    let trio = Trio::start_with(&schema, &[WAL, ["--memory", "128MB"]].concat()).await;
+    trio.assert_returns("t700").await;
+    trio.run(&each(3000, "ALTER TYPE kind ADD VALUE ''a label that is long enough to weigh, number %s''")).await;
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    wait_for_answer(&trio.replica, "SELECT id FROM orders", "1").await;
+    let fits = assert_fits(&trio.decoder, async {});
+    expect_failure("enum-of-many-tables-overruns-the-decoder", Shows::Saying("peak_bytes"), fits).await;
+}
