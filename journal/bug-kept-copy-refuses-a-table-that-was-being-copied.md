@@ -8,4 +8,4 @@
 - **Cause:** The stream drops a table's rows before the new ones have come.
 - **Fix:** When readers lose a table, the replica holds their last snapshot. After a second that goes to `outdated/`, where it stays until the table is back, and moves to `kept/` at a loss. A checkpoint at once was rejected, since it would delay commits at each such migration. So was comparing whole catalogs: the store names the definitions that do not stream as it writes them.
 - **Test:** `a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it` in `postgres_source/kept_copies/last_copies.rs`.
-- **Cost:** While a table is copied or set aside, its checkpoint can come to take as much room as the store. It goes if the disk is full and the source is vouched for. A replica that crashes within that first second, or that has 64 such snapshots already, holds none.
+- **Cost:** While a table is copied or set aside, its checkpoint can come to take as much room as the store. It goes if the disk is full and the source is vouched for. A replica whose store is flushed within that first second, and that then crashes within it, holds none.

@@ -8,6 +8,8 @@
 //! The exception is one table's [copy](freshet_types::copy), which no other table should wait for. If that is not yet
 //! staged, the applier goes on, and commits it after whichever frame finds it staged. But it waits for the ranges of a fresh
 //! copy of all tables: readers stand still during that anyway, and must not be switched to tables that lack rows.
+//! After a start it also waits for the copies that its own stream had whole. Readers may have seen those, and a
+//! [kept copy](crate::last_copy) has no stream from which to finish them.
 
 use std::mem::take;
 use std::ops::Range;
@@ -50,11 +52,13 @@ pub(crate) async fn apply(
     let mut reader = stream.read_commits(store.applied())?.ok_or_else(lost)?;
     let mut released = stream.watch_released();
     let current = node.directory.current_store()?.ok_or_else(|| Fault::Inconsistent("no store is named".into()))?;
+    let replay_end = if node.parts.read().is_ready { Lsn::ZERO } else { stream.received() };
     let mut applier = Applier {
         held_place: HeldPlace::in_store(&node.env, node.directory.store(&current)),
         held_at: held_at(&node),
         halting: HaltingTables::default(),
         is_disowning: false,
+        replay_end,
         node,
         stream,
         end: store.applied(),
@@ -67,6 +71,9 @@ pub(crate) async fn apply(
         heartbeat: None,
         source_commit: None,
     };
+    for commit in applier.deferred.clone() {
+        applier.await_replayed_copy(commit).await?;
+    }
     loop {
         let through = *released.borrow_and_update();
         match reader.next(through)? {
@@ -120,6 +127,8 @@ struct Applier {
     halting: HaltingTables,
     /// The whole store has just been kept, and this frame gives up all its tables.
     is_disowning: bool,
+    /// How far the commit log went when a store that was not answering began to apply it.
+    replay_end: Lsn,
 }
 
 impl Drop for Applier {
@@ -210,7 +219,7 @@ impl Applier {
         let after = self.node.parts.read().newest_shown();
         let last_read = before.zip(after).and_then(|(before, after)| self.halting.pass(before, &after));
         if let Some(last_read) = last_read.filter(|_| !self.is_disowning && has_source_rows(&self.store)) {
-            self.node.hold_last_read(last_read);
+            self.node.hold_last_read(&self.store, last_read);
         }
         outcome
     }
@@ -234,7 +243,7 @@ impl Applier {
         let (mut progress, mut waiting_since) = (self.staging.watch(), None);
         while !self.is_staged(xid, last)? {
             self.publish().await?;
-            if !self.is_of_hidden_copy(xid)? && self.store.defer_commit(commit)? {
+            if !self.is_replayed(commit) && !self.is_of_hidden_copy(xid)? && self.store.defer_commit(commit)? {
                 self.deferred.push(commit);
                 return Ok(());
             }
@@ -245,6 +254,22 @@ impl Applier {
         }
         self.node.activity.lock().awaited = None;
         self.store.commit(xid, at)
+    }
+
+    /// Whether an earlier run may have shown the transaction, all of which is in the replica's own files.
+    fn is_replayed(&self, DeferredCommit { xid, at, last }: DeferredCommit) -> bool {
+        at <= self.replay_end && self.stream.spool(xid).is_some_and(|spool| spool.progress().through >= last.through)
+    }
+
+    /// Waits until an overdue commit can be made after the next frame, if an earlier run may have made it.
+    async fn await_replayed_copy(&self, commit: DeferredCommit) -> Result<(), Fault> {
+        let mut progress = self.staging.watch();
+        while self.is_replayed(commit) && !self.is_staged(commit.xid, commit.last)? {
+            self.node.activity.lock().awaited = Some((commit.xid, commit.last.through));
+            progress.changed().await.map_err(|_| Fault::Stopping)?;
+        }
+        self.node.activity.lock().awaited = None;
+        Ok(())
     }
 
     /// The tables of a fresh copy get their definitions and oids only in the commit that switches to them.

@@ -5,6 +5,7 @@
 //! store/<n>/   each base backup gets a new name, and the last is kept until the new one is whole
 //! stream/      the commit log and the spools
 //! seeds/       checkpoints on their way to other replicas
+//! narrowing/   the work on a copy in `outdated` that is being written anew
 //! kept/        stores with commits that the source may have lost
 //! outdated/    the last store, until the source is known to have lost nothing while it was replaced
 //! ```
@@ -98,6 +99,20 @@ impl DataDirectory {
         let store = Store::create(&self.env, &self.store(current), at.applied, self.store)?;
         at.history.terms().iter().try_for_each(|&term| store.begin_term(term))?;
         store.flush().map(|()| self.configured(store))
+    }
+
+    /// Opens some other store than the replica's own at `lsn`, with little memory.
+    pub fn open_aside(&self, dir: &Path, lsn: Lsn) -> Result<(Store, Snapshot), Fault> {
+        Store::open_at(&self.env, dir, self.options_aside(), lsn)
+    }
+
+    /// Makes an empty store of the kind that [`DataDirectory::open_aside`] gives.
+    pub fn create_aside(&self, dir: &Path) -> Result<Store, Fault> {
+        Store::create(&self.env, dir, Lsn::FIRST, self.options_aside())
+    }
+
+    fn options_aside(&self) -> StoreOptions {
+        StoreOptions { memory_bytes: STORE_BYTES_MIN, segment_bytes: 0, ..self.store }
     }
 
     /// Has an outdated store give up what memory it can. That leaves it under half of its budget.

@@ -22,7 +22,8 @@ use freshet_log::control;
 use freshet_net::status::describe_kept_copy;
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::View;
-use freshet_types::{Comparison, DatabaseId, Fault, History, Lsn, Tip};
+use freshet_types::settings::DatabaseSettings;
+use freshet_types::{Comparison, DatabaseId, Fault, History, Lsn, SqlResult, Tip, crc32c};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -31,6 +32,7 @@ use tracing::warn;
 
 use crate::ReplicaOptions;
 use crate::directory::{COPY, CurrentStore, STORES};
+use crate::halted_tables::HaltedTable;
 
 /// An empty file in a kept copy. It is written last, so a directory without it is not whole.
 const MARK: &str = "kept-copy";
@@ -50,21 +52,41 @@ pub(crate) enum Shelf {
 
 /// The commits that a copy shows. Its store may have later ones.
 #[derive(Clone, Serialize, Deserialize)]
-struct Contents {
-    through: Lsn,
-    history: History,
+pub(crate) struct Contents {
+    pub through: Lsn,
+    pub history: History,
     /// The tables for whose sake an outdated copy is held, unless it stands for a whole store.
     #[serde(default)]
-    halted_tables: Vec<String>,
+    pub halted_tables: Vec<String>,
+    /// The oids of those tables on the source, in the same order.
+    #[serde(default)]
+    pub halted_oids: Vec<Option<u32>>,
+    /// The [digest](digest_of_protections) of what the stream kept off its replicas then.
+    #[serde(default)]
+    pub protections: Option<u32>,
+    /// If the copy has [only those tables](crate::narrowed_copies), the columns that each had excluded by then.
+    #[serde(default)]
+    pub narrowed_by: Option<Vec<Vec<String>>>,
 }
 
 impl Contents {
-    fn tip(&self) -> Tip {
+    pub fn halted(&self) -> Vec<HaltedTable> {
+        let oids = self.halted_oids.iter().copied().chain(std::iter::repeat(None));
+        self.halted_tables.iter().zip(oids).map(|(name, oid)| HaltedTable { name: name.clone(), oid }).collect()
+    }
+
+    pub fn set_halted(&mut self, tables: impl IntoIterator<Item = HaltedTable>) {
+        (self.halted_tables, self.halted_oids) = tables.into_iter().map(|table| (table.name, table.oid)).unzip();
+    }
+
+    pub fn tip(&self) -> Tip {
         self.history.tip(self.through)
     }
 
     fn include(&self, tip: Tip) -> bool {
-        tip.lsn <= self.through && self.history.compare(self.through, tip) == Comparison::Same
+        self.narrowed_by.is_none()
+            && tip.lsn <= self.through
+            && self.history.compare(self.through, tip) == Comparison::Same
     }
 }
 
@@ -76,6 +98,7 @@ pub(crate) struct KeptCopies {
     outdated: Mutex<Vec<(PathBuf, Option<Contents>)>>,
     /// The whole copies in `kept`, oldest first.
     listed: watch::Sender<Vec<PathBuf>>,
+    has_outdated: watch::Sender<bool>,
 }
 
 /// What is to become of an outdated copy.
@@ -83,6 +106,8 @@ pub(crate) enum Fate {
     Undecided,
     Keep,
     Remove,
+    /// A whole store has a successor that lacks these tables, and is held only for their sake from now on.
+    HoldFor(Vec<HaltedTable>),
 }
 
 /// Whether `data` is a whole kept copy.
@@ -93,6 +118,26 @@ pub(crate) fn is_kept_copy(env: &Env, data: &Path) -> bool {
 /// The commit at which the kept copy in `data` is to be read. `None` is its store's end.
 pub(crate) fn position_of(env: &Env, data: &Path) -> Option<Lsn> {
     contents_of(env, data).map(|contents| contents.through)
+}
+
+/// When a copy was made, since 1970, as its name has it.
+pub(crate) fn made_at(dir: &Path) -> Duration {
+    let seconds = dir.file_name().and_then(|name| name.to_str()?.split_once('-')?.0.parse().ok());
+    Duration::from_secs(seconds.unwrap_or_default())
+}
+
+/// A checksum that changes whenever the stream comes to keep something else off its replicas, and at some other times.
+pub(crate) fn digest_of_protections(view: &Snapshot) -> SqlResult<Option<u32>> {
+    Ok(view.get(DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY)?.map(|row| crc32c(&[&row])))
+}
+
+fn name_of(made_at: Duration, through: Lsn) -> String {
+    format!("{:010}-{:X}", made_at.as_secs(), through.0)
+}
+
+/// Where a copy has its store's files.
+fn store_within() -> PathBuf {
+    Path::new(STORES).join("0")
 }
 
 /// A copy whose file is damaged is as good as one that has none.
@@ -108,6 +153,7 @@ impl KeptCopies {
             inherited_files: options.inherited_files,
             outdated: Mutex::default(),
             listed: watch::Sender::default(),
+            has_outdated: watch::Sender::default(),
         }
     }
 
@@ -121,11 +167,6 @@ impl KeptCopies {
         self.outdated.lock().last()?.1.as_ref().map(Contents::tip)
     }
 
-    /// How many copies lie in `outdated`.
-    pub fn outdated_count(&self) -> usize {
-        self.outdated.lock().len()
-    }
-
     /// Keeps what `view` shows of the store, unless a kept copy has come further in the same log. That is so
     /// when the replica comes to a loss again after a crash, or is fed an old stream. Blocks.
     pub fn keep(
@@ -134,19 +175,27 @@ impl KeptCopies {
         view: &Snapshot,
         database: DatabaseId,
         shelf: Shelf,
-        halted_tables: Vec<String>,
+        halted: Vec<HaltedTable>,
     ) -> Result<(), Fault> {
         let mut outdated = self.outdated.lock();
         self.look(&mut outdated);
-        let contents = Contents { through: view.lsn(), history: store.history().through(view.lsn()), halted_tables };
+        let mut contents = Contents {
+            through: view.lsn(),
+            history: store.history().through(view.lsn()),
+            halted_tables: Vec::new(),
+            halted_oids: Vec::new(),
+            protections: digest_of_protections(view).unwrap_or_default(),
+            narrowed_by: None,
+        };
+        contents.set_halted(halted);
         let is_kept =
             self.list().iter().filter_map(|dir| contents_of(&self.env, dir)).any(|it| it.include(contents.tip()));
         if is_kept || outdated.iter().flat_map(|(_, it)| it).any(|it| it.tip() == contents.tip()) {
             return Ok(());
         }
-        let name = format!("{:010}-{:X}", self.env.clock.now().0 / 1_000_000, view.lsn().0);
-        let dir = self.shelf(shelf).join(name);
-        self.make(&dir, store, database, &contents)?;
+        let dir = self.shelf(shelf).join(name_of(Duration::from_micros(self.env.clock.now().0), view.lsn()));
+        store.checkpoint(&dir.join(store_within()))?;
+        self.finish(&dir, database, &contents)?;
         if shelf == Shelf::Kept {
             warn!("{}", describe_kept_copy(&dir.display().to_string()));
         }
@@ -154,36 +203,102 @@ impl KeptCopies {
         Ok(())
     }
 
-    /// Keeps or removes each outdated copy, as `judge` says of its end and its halted tables. Blocks, if there is one.
-    pub fn settle_outdated(&self, judge: impl Fn(Tip, &[String]) -> Fate) -> Result<(), Fault> {
-        let (disk, mut outdated) = (&self.env.disk, self.outdated.lock());
-        for (dir, contents) in outdated.clone() {
-            match contents.map_or(Fate::Keep, |it| judge(it.tip(), &it.halted_tables)) {
-                Fate::Undecided => continue,
+    /// Keeps or removes each outdated copy, as `judge` says of its store's directory and its contents. Blocks, if there is one.
+    pub fn settle_outdated(&self, judge: impl Fn(&Path, &Contents) -> Fate) -> Result<(), Fault> {
+        let (disk, mut outdated, mut has_changed) = (&self.env.disk, self.outdated.lock(), false);
+        let settled = outdated.iter().try_for_each(|(dir, contents)| {
+            let fate = contents.as_ref().map_or(Fate::Keep, |it| judge(&dir.join(store_within()), it));
+            has_changed |= !matches!(fate, Fate::Undecided);
+            match fate {
+                Fate::Undecided => {}
+                Fate::HoldFor(tables) => {
+                    let mut contents = contents.clone().expect("it was judged by them");
+                    contents.set_halted(tables);
+                    control::write(&self.env, &dir.join(CONTENTS), &contents)?;
+                }
                 // The mark goes first, so that half a copy is never taken for one. The next look removes the rest.
                 Fate::Remove => control::remove(&self.env, &dir.join(MARK))?,
                 // A person may have removed it.
-                Fate::Keep if !is_kept_copy(&self.env, &dir) => {}
+                Fate::Keep if !is_kept_copy(&self.env, dir) => {}
                 Fate::Keep => {
                     let shelf = self.shelf(Shelf::Kept);
                     let kept = shelf.join(dir.file_name().expect("it was listed by its name"));
-                    let moved = disk.create_dir(&shelf).and_then(|()| disk.rename(&dir, &kept));
+                    let moved = disk.create_dir(&shelf).and_then(|()| disk.rename(dir, &kept));
                     moved.and_then(|()| disk.sync_dir(&shelf)).map_err(Fault::disk(&kept))?;
                     warn!("{}", describe_kept_copy(&kept.display().to_string()));
                 }
             }
+            Ok(())
+        });
+        if has_changed {
             self.look(&mut outdated);
         }
-        Ok(())
+        settled
+    }
+
+    /// The copies in `outdated` that are held for the sake of some tables.
+    pub fn held_for_tables(&self) -> Vec<(PathBuf, Contents)> {
+        let outdated = self.outdated.lock();
+        let known = outdated.iter().filter_map(|(dir, contents)| Some((dir.clone(), contents.clone()?)));
+        known.filter(|(_, contents)| !contents.halted_tables.is_empty()).collect()
+    }
+
+    /// Returns once `outdated` has a copy.
+    pub async fn until_some_are_outdated(&self) {
+        let _ = self.has_outdated.subscribe().wait_for(|&has_some| has_some).await;
+    }
+
+    /// Does some work during which the outdated copy in `dir` stays there, unless it has gone already. The
+    /// work is told where within a copy its store lies. Blocks.
+    pub fn while_outdated<T>(
+        &self,
+        dir: &Path,
+        work: impl FnOnce(&Path) -> Result<T, Fault>,
+    ) -> Result<Option<T>, Fault> {
+        let mut outdated = self.outdated.lock();
+        self.look(&mut outdated);
+        let done = outdated.iter().any(|(held, _)| held == dir).then(|| work(&store_within())).transpose();
+        self.look(&mut outdated);
+        done
+    }
+
+    /// Puts the directory `new`, which has a store, in the place of an outdated copy, if that is still there. Blocks.
+    pub fn replace_outdated(
+        &self,
+        old: &Path,
+        new: &Path,
+        database: DatabaseId,
+        contents: &Contents,
+    ) -> Result<(), Fault> {
+        let (disk, shelf) = (&self.env.disk, self.shelf(Shelf::Outdated));
+        // Both are there for a moment, and the new one must still be listed before later copies.
+        let dir = shelf.join(name_of(made_at(old).saturating_sub(Duration::from_secs(1)), contents.through));
+        let replace = |_: &Path| {
+            self.finish(new, database, contents)?;
+            // A crash may have left the same work done already.
+            let moved = disk.remove_dir(&dir).and_then(|()| disk.rename(new, &dir));
+            moved.and_then(|()| disk.sync_dir(&shelf)).map_err(Fault::disk(&dir))?;
+            control::remove(&self.env, &old.join(MARK))
+        };
+        self.while_outdated(old, replace).map(drop)
     }
 
     /// Keeps the list true.
     pub async fn tend(&self) -> Infallible {
+        self.look(&mut self.outdated.lock());
+        if *self.has_outdated.borrow() {
+            let _ = self.env.disk.remove_dir(&self.scratch());
+        }
         loop {
-            self.look(&mut self.outdated.lock());
             let _ = self.listed.subscribe().wait_for(|listed| !listed.is_empty()).await;
             sleep(LOOK_PERIOD).await;
+            self.look(&mut self.outdated.lock());
         }
+    }
+
+    /// Where outdated copies are written anew. What a crash leaves there goes at the next start.
+    pub fn scratch(&self) -> PathBuf {
+        self.data.join("narrowing")
     }
 
     fn shelf(&self, shelf: Shelf) -> PathBuf {
@@ -193,10 +308,10 @@ impl KeptCopies {
         })
     }
 
-    fn make(&self, dir: &Path, store: &Store, database: DatabaseId, contents: &Contents) -> Result<(), Fault> {
+    /// Makes a whole copy of a directory that has a store.
+    fn finish(&self, dir: &Path, database: DatabaseId, contents: &Contents) -> Result<(), Fault> {
         let disk = &self.env.disk;
-        let current = CurrentStore { database, store: Path::new(STORES).join("0") };
-        store.checkpoint(&dir.join(&current.store))?;
+        let current = CurrentStore { database, store: store_within() };
         disk.sync_dir(&dir.join(STORES)).map_err(Fault::disk(dir))?;
         let present = disk.list(&self.data).map_err(Fault::disk(&self.data))?;
         for name in present.iter().filter(|name| self.inherited_files.contains(&name.as_str())) {
@@ -210,6 +325,7 @@ impl KeptCopies {
     fn look(&self, outdated: &mut Vec<(PathBuf, Option<Contents>)>) {
         let with_contents = |dir: PathBuf| (dir.clone(), contents_of(&self.env, &dir));
         *outdated = self.whole_copies(Shelf::Outdated).into_iter().map(with_contents).collect();
+        self.has_outdated.send_if_modified(|has_some| std::mem::replace(has_some, !outdated.is_empty()) != *has_some);
         self.listed.send_replace(self.whole_copies(Shelf::Kept));
     }
 

@@ -5,10 +5,11 @@
 //! | the applier comes to a frame that disowns its rows | kept |
 //! | its stream is withdrawn, and no such frame comes | kept |
 //! | it is to be replaced, and nobody vouches for it | kept |
-//! | it is to be replaced, with a vouch | held until one vouch covers both it and a successor that answers |
+//! | it is to be replaced, with a vouch | held until one vouch covers both it and a successor that answers, and has its tables |
 //! | readers [lose a table](crate::halted_tables) for over a second | held likewise, and until that table is back |
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -17,21 +18,21 @@ use freshet_store::{Snapshot, Store};
 use freshet_types::database::View;
 use freshet_types::{Fault, KeyRange, SqlResult, Table, TableId, TableState};
 use tokio::time::sleep;
-use tracing::debug;
+use tracing::{debug, warn};
 
-use crate::halted_tables::{LastRead, are_back};
-use crate::kept_copies::{Fate, Shelf};
+use crate::halted_tables::{HaltedTable, LastRead, lost_between};
+use crate::kept_copies::{Contents, Fate, Shelf};
 use crate::node::Node;
 use crate::source_history::has_source_rows;
 
 /// A withdrawn store that has not moved for this long is waiting for a frame that may never come.
 const STILL_AFTER: Duration = Duration::from_secs(3);
 /// A decoder that reaches the source vouches every 6 s at least, and each hop can add one.
-const LIVE_VOUCH_AGE_MAX: Duration = Duration::from_secs(10);
+pub(crate) const LIVE_VOUCH_AGE_MAX: Duration = Duration::from_secs(10);
 /// Most copies of a table end sooner, and so cost no checkpoint.
 const LAST_READ_IN_MEMORY_MAX: Duration = Duration::from_secs(1);
-/// So many [`LastRead`]s are held in memory, and as many on disk.
-const LAST_READS_MAX: usize = 32;
+/// So many [`LastRead`]s are held in memory. For each further one, the applier waits until the oldest is stored.
+const LAST_READS_MAX: usize = 256;
 
 impl Node {
     /// Call this before the store gives up rows of PostgreSQL's. If it fails, they must not go.
@@ -39,12 +40,12 @@ impl Node {
     /// While readers are held within a stretch, the store's end has commits that they lack. But it may
     /// refuse a table that they can read, if the source was altering that. Both are then kept.
     pub fn keep_copy_of(&self, store: &Store, shelf: Shelf) -> Result<(), Fault> {
-        self.store_last_reads(store, Duration::ZERO, usize::MAX)?;
+        self.store_last_reads(store)?;
         if shelf == Shelf::Kept {
             let is_superseded =
-                |halted: &[String]| !halted.is_empty() && has_source_rows(store) && self.shows_again(halted);
+                |halted: &[HaltedTable]| !halted.is_empty() && has_source_rows(store) && self.shows_again(halted);
             self.kept_copies
-                .settle_outdated(|_, halted| if is_superseded(halted) { Fate::Remove } else { Fate::Keep })?;
+                .settle_outdated(|_, copy| if is_superseded(&copy.halted()) { Fate::Remove } else { Fate::Keep })?;
         }
         let Some(database) = (*self.database.lock()).filter(|_| has_source_rows(store)) else { return Ok(()) };
         let (shown, end) = (self.parts.read().newest_shown(), store.snapshot());
@@ -59,12 +60,14 @@ impl Node {
         shown.iter().chain(&end).try_for_each(|view| self.kept_copies.keep(store, view, database, shelf, Vec::new()))
     }
 
-    /// Holds a snapshot until its tables are back, or it has been stored.
-    pub fn hold_last_read(&self, last_read: LastRead) {
+    /// Holds a snapshot until its tables are back, or it has been stored. Blocks, if too many are held.
+    pub fn hold_last_read(&self, store: &Store, last_read: LastRead) {
         self.drop_needless_last_reads();
-        let held = &mut self.parts.write().last_reads;
-        if held.len() < LAST_READS_MAX {
-            held.push(last_read);
+        self.parts.write().last_reads.push(last_read);
+        let are_too_many = self.parts.read().last_reads.len() > LAST_READS_MAX;
+        if are_too_many && let Err(fault) = self.store_oldest_last_read(store, Duration::ZERO) {
+            warn!("the last rows of a table that does not stream are given up: {fault}");
+            self.parts.write().last_reads.truncate(LAST_READS_MAX);
         }
         self.has_last_read.notify_one();
     }
@@ -76,29 +79,33 @@ impl Node {
         }
     }
 
-    fn shows_again(&self, halted_tables: &[String]) -> bool {
+    fn shows_again(&self, halted_tables: &[HaltedTable]) -> bool {
         let shown = self.parts.read().newest_shown();
-        shown.is_some_and(|shown| are_back(&shown, halted_tables))
+        shown.is_some_and(|shown| self.table_finder.are_back(&shown, halted_tables))
     }
 
-    /// Moves the snapshots that have been held for `age_min` to the disk, while that has under `count_max`.
-    fn store_last_reads(&self, store: &Store, age_min: Duration, count_max: usize) -> Result<(), Fault> {
-        self.drop_needless_last_reads();
-        let Some(database) = *self.database.lock() else { return Ok(()) };
-        let held = self.parts.read().last_reads.clone();
-        for LastRead { view, tables, since } in held {
-            if since.elapsed() >= age_min && self.kept_copies.outdated_count() < count_max {
-                self.kept_copies.keep(store, &view, database, Shelf::Outdated, tables)?;
-                self.parts.write().last_reads.retain(|it| it.view.lsn() != view.lsn());
-            }
+    /// Moves the oldest snapshot to the disk if it has been held for `age_min`, and returns whether it had.
+    fn store_oldest_last_read(&self, store: &Store, age_min: Duration) -> Result<bool, Fault> {
+        let oldest = self.parts.read().last_reads.first().filter(|it| it.since.elapsed() >= age_min).cloned();
+        let Some((LastRead { view, tables, .. }, database)) = oldest.zip(*self.database.lock()) else {
+            return Ok(false);
+        };
+        if !self.shows_again(&tables) {
+            self.kept_copies.keep(store, &view, database, Shelf::Outdated, tables)?;
         }
+        self.parts.write().last_reads.retain(|it| it.view.lsn() != view.lsn());
+        Ok(true)
+    }
+
+    fn store_last_reads(&self, store: &Store) -> Result<(), Fault> {
+        while self.store_oldest_last_read(store, Duration::ZERO)? {}
         Ok(())
     }
 
     /// Stores the snapshots that are only in memory, as far as it can, before the replica stops.
     pub fn store_last_reads_to_stop(&self) {
         let store = self.parts.read().store.clone();
-        if let Some(Err(fault)) = store.map(|store| self.store_last_reads(&store, Duration::ZERO, LAST_READS_MAX)) {
+        if let Some(Err(fault)) = store.map(|store| self.store_last_reads(&store)) {
             debug!("the last snapshot of a table that does not stream is not stored: {fault}");
         }
     }
@@ -113,8 +120,14 @@ impl Node {
                 {
                     self.parts.write().last_reads.clear();
                 }
-                self.store_last_reads(store, LAST_READ_IN_MEMORY_MAX, LAST_READS_MAX)
-                    .or_else(Fault::unless_full_disk)?;
+                self.drop_needless_last_reads();
+                loop {
+                    match self.store_oldest_last_read(store, LAST_READ_IN_MEMORY_MAX) {
+                        Ok(true) => tokio::task::yield_now().await,
+                        Ok(false) => break,
+                        Err(fault) => break fault.unless_full_disk()?,
+                    }
+                }
             }
             self.has_last_read.notified().await;
         }
@@ -139,7 +152,8 @@ impl Node {
 
     /// Holds an upstream's report against the copies of outdated stores.
     pub fn judge_outdated_copies(&self, report: &ProgressReport) {
-        let judge = |outdated, halted_tables: &[String]| {
+        let judge = |files: &Path, copy: &Contents| {
+            let (outdated, halted_tables) = (copy.tip(), &copy.halted());
             let are_tables_back = halted_tables.is_empty() || self.shows_again(halted_tables);
             if self.source_history.tells_of_loss(report, outdated) {
                 // Tables that are back are kept with the whole store, which then settles this copy.
@@ -148,19 +162,39 @@ impl Node {
             let Some(vouch) = &report.vouch else { return Fate::Undecided };
             let successor = {
                 let parts = self.parts.read();
-                parts.store.as_ref().filter(|_| parts.is_ready).map(Store::tip)
+                parts.store.clone().filter(|_| parts.is_ready)
             };
-            let is_succeeded = are_tables_back && successor.is_some_and(|tip| vouch.covers(tip));
+            let successor = successor.filter(|store| are_tables_back && vouch.covers(store.tip()));
             let is_room_needed = self.has_met_full_disk.load(Relaxed) || self.env.room.check().is_err();
-            match vouch.covers(outdated) {
-                true if is_succeeded || is_room_needed && vouch.age <= LIVE_VOUCH_AGE_MAX => Fate::Remove,
-                false if is_succeeded => Fate::Keep,
-                _ => Fate::Undecided,
+            match (vouch.covers(outdated), successor) {
+                (true, _) if is_room_needed && vouch.age <= LIVE_VOUCH_AGE_MAX => Fate::Remove,
+                (true, Some(successor)) if halted_tables.is_empty() => {
+                    self.fate_of_succeeded(files, copy, &successor).unwrap_or(Fate::Undecided)
+                }
+                (true, Some(_)) => Fate::Remove,
+                (false, Some(_)) => Fate::Keep,
+                (_, None) => Fate::Undecided,
             }
         };
         if let Err(fault) = self.kept_copies.settle_outdated(judge) {
             debug!("the copy of an outdated store stays until the next report: {fault}");
         }
+    }
+
+    /// A table may have halted while the replica was behind. Then only the outdated store in `files` has its rows.
+    fn fate_of_succeeded(&self, files: &Path, copy: &Contents, successor: &Store) -> SqlResult<Fate> {
+        let (now, mut halted) = (successor.snapshot(), Vec::new());
+        let mut catalog = now.scan(TableId::CATALOG, &KeyRange::default())?;
+        while let Some((_, row)) = catalog.next()? {
+            let table = Table::from_catalog_row(row)?;
+            halted.extend((now.state_of(&table)? != TableState::Streaming).then_some(table.name));
+        }
+        if halted.is_empty() {
+            return Ok(Fate::Remove);
+        }
+        let (_outdated, then) = self.directory.open_aside(files, copy.through)?;
+        let lost = lost_between(&then, &now, halted.iter())?;
+        Ok(if lost.is_empty() { Fate::Remove } else { Fate::HoldFor(lost) })
     }
 }
 

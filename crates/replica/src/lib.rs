@@ -21,6 +21,8 @@ mod halted_tables;
 mod held_place;
 mod kept_copies;
 mod last_copy;
+mod narrow_store;
+mod narrowed_copies;
 mod node;
 pub mod offline;
 mod passing;

@@ -20,7 +20,7 @@ use crate::backlog_limit::BacklogLimit;
 use crate::collations::CollationProblems;
 use crate::confirmations::Confirmations;
 use crate::directory::DataDirectory;
-use crate::halted_tables::LastRead;
+use crate::halted_tables::{LastRead, TableFinder};
 use crate::kept_copies::KeptCopies;
 use crate::passing::Passing;
 use crate::slow_commits::SlowCommits;
@@ -48,10 +48,11 @@ pub(crate) struct Node {
     pub database: Mutex<Option<DatabaseId>>,
     /// The tip of the store on disk, while that is closed and waits to be replaced by a newer.
     pub outdated: Mutex<Option<Tip>>,
-    /// The disk has been full since a store was last found outdated.
+    /// The disk has just been full, or has been since the store last answered or was found outdated.
     pub has_met_full_disk: AtomicBool,
     /// [`Parts::last_reads`] has grown.
     pub has_last_read: Notify,
+    pub table_finder: TableFinder,
     pub source_history: SourceHistory,
     /// How often [`Node::raise_doubt`] has been called. It changes only while `parts` is locked for writing.
     pub doubts: watch::Sender<u64>,
@@ -163,6 +164,7 @@ impl Node {
             database: Mutex::default(),
             has_met_full_disk: AtomicBool::new(false),
             has_last_read: Notify::new(),
+            table_finder: TableFinder::default(),
             source_history: SourceHistory::default(),
             doubts: watch::Sender::default(),
             vouch: LatestVouch::default(),

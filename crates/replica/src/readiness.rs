@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_net::peer::{Broken, RETRY_PAUSE, Reach, WhileBehind};
 use freshet_store::Store;
@@ -14,6 +15,7 @@ use freshet_types::database::View;
 use freshet_types::{Fault, Tip};
 use tracing::info;
 
+use crate::narrowed_copies;
 use crate::node::Node;
 use crate::upstreams::{self, HOPS_MAX};
 
@@ -72,6 +74,7 @@ pub(crate) async fn track(node: Arc<Node>, stream: Stream, store: Store) -> Resu
         never = stream.detect_forks(&ask) => match never {},
         failed = node.keep_when_withdrawn(&store) => failed,
         failed = node.keep_halted_tables(&store) => failed,
+        never = narrowed_copies::tend(&node, &store) => match never {},
     }
 }
 
@@ -101,6 +104,7 @@ async fn become_ready(node: &Node, stream: &Stream, store: &Store, doubts: u64, 
         let mut parts = node.parts.write();
         if *node.doubts.borrow() == doubts {
             parts.note_ready();
+            node.has_met_full_disk.store(false, Relaxed);
             *has_answered = true;
         }
     }

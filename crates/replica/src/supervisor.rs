@@ -70,6 +70,8 @@ async fn make_attempts(node: Arc<Node>) -> Result<(), Fault> {
                     node.parts.write().end_stopgap();
                 }
                 let Err(_) = tokio::time::timeout(FULL_DISK_PAUSE, upstreams::heed_doubts(&node)).await;
+                // A store that is being replaced or catches up needs its room until it answers.
+                node.has_met_full_disk.store(!node.parts.read().is_ready, Relaxed);
                 continue;
             }
             Broken::Peer(_) | Broken::Forked | Broken::Overruled(_) => {

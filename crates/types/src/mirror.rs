@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::database::View;
-use crate::{Change, Format, Lsn, Malformed, Op, SqlResult, TableId};
+use crate::{Change, Format, KeyRange, Lsn, Malformed, Op, SqlResult, TableId};
 
 const UNREADABLE: Malformed = Malformed("the mirror of the source's catalog does not decode");
 const INDEX_KEY: &[u8] = &[0];
@@ -102,6 +102,23 @@ impl Mirror {
             Ok(Some(u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?)))
         };
         view.memo().map_or_else(read, |memo| memo.table_oids.get_or_read(table, read))
+    }
+
+    /// The tables that have one of these oids on the source, each with its oid. It reads the oids of all tables.
+    pub fn table_ids(oids: &BTreeSet<u32>, view: &dyn View) -> SqlResult<BTreeMap<TableId, u32>> {
+        let mut ids = BTreeMap::new();
+        if oids.is_empty() {
+            return Ok(ids);
+        }
+        let mut scan = view.scan(Mirror::TABLE, &KeyRange::with_prefix(TABLE_OID_PREFIX.into()))?;
+        while let Some((key, row)) = scan.next()? {
+            let oid = u32::from_be_bytes(row.try_into().map_err(|_| UNREADABLE)?);
+            if oids.contains(&oid) {
+                let id = key[TABLE_OID_PREFIX.len()..].try_into().map_err(|_| UNREADABLE)?;
+                ids.insert(TableId(u64::from_be_bytes(id)), oid);
+            }
+        }
+        Ok(ids)
     }
 
     /// The change that stores a page, which is [encoded rows](encode_row) back to back.

@@ -65,6 +65,33 @@ async fn nothing_is_left_of_it_once_the_next_is_whole() {
     assert!(kept_by(&trio.replica).await.is_empty());
 }
 
+#[tokio::test]
+async fn an_outdated_store_is_held_for_a_table_that_the_next_has_set_aside() {
+    let schema = format!("{ORDERS} CREATE TABLE payments (id int PRIMARY KEY, note text)");
+    let mut trio = Trio::start_with(&schema, &FORGETFUL).await;
+    let backup = trio.back_up().await;
+    trio.run("INSERT INTO payments VALUES (1, 'lost')").await;
+    trio.assert_returns("payments").await;
+    trio.replica.terminate().await;
+    trio.run("INSERT INTO payments VALUES (0, repeat('x', 17000000))").await;
+    trio.run("ALTER TABLE payments RENAME TO receipts").await;
+    wait_until_it_forgets(&trio).await;
+    trio.replica.restart().await;
+    trio.wait_until_set_aside("receipts").await;
+    assert_eq!(trio.replica.status().await.totals.base_backups, 1);
+    // The copy is judged by the next report, and is then removed or says for which table it is held.
+    let copies = || std::fs::read_dir(trio.replica.data.join("outdated")).into_iter().flatten().flatten();
+    let is_judged = |copy: std::fs::DirEntry| {
+        std::fs::read(copy.path().join("contents")).is_ok_and(|it| String::from_utf8_lossy(&it).contains("payments"))
+    };
+    wait_for("the judgement", async || copies().all(is_judged).then_some(())).await;
+
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("payments").await;
+    assert_eq!(salvage(kept_by(&trio.replica).await.remove(0), "SELECT note FROM payments").await, ["lost"]);
+}
+
 /// The decoder's positions are then beyond what the source's WAL allows, so it can send no frame.
 #[tokio::test]
 async fn a_store_is_kept_after_a_restore_that_goes_far_back() {
@@ -145,6 +172,41 @@ async fn commits_that_only_the_stream_has_after_a_crash_are_kept() {
     assert_eq!(salvage_all(&trio, "SELECT count(*) FROM orders").await, ["800000"]);
 }
 
+/// The store's files are put back by hand, as a crash leaves them if the last flush came before the table's copy.
+#[tokio::test]
+async fn so_is_a_table_whose_copy_had_ended_just_before_the_crash() {
+    for is_source_restored in [false, true] {
+        let mut trio = Trio::start(ORDERS).await;
+        let backup = trio.back_up().await;
+        trio.run("INSERT INTO orders SELECT g, md5(g::text) FROM generate_series(1, 200000) g").await;
+        let reader = trio.catch_up(&trio.replica).await;
+        let writer = trio.begin("INSERT INTO orders VALUES (0)").await;
+        output_of(freshet().args(["source", "recopy", "orders", &trio.decoder.http_address]));
+        wait_for_row(&reader, "SELECT FROM freshet_tables WHERE state = 'copying'").await;
+        drop(reader);
+        let (stores, flushed) = (trio.replica.data.join("store"), trio.replica.data.with_extension("flushed"));
+        trio.replica.terminate().await;
+        output_of(std::process::Command::new("cp").arg("-a").args([&stores, &flushed]));
+        trio.replica.restart().await;
+        sql(&writer, "COMMIT").await;
+        let (reader, count) = (trio.catch_up(&trio.replica).await, "SELECT count(*) FROM orders");
+        wait_for("the copy", async || reader.simple_query(count).await.ok()).await;
+        trio.restore(&backup).await;
+        trio.replica.kill();
+        std::fs::remove_dir_all(&stores).unwrap();
+        std::fs::rename(flushed, stores).unwrap();
+
+        let mut copy = trio.replica.data.clone();
+        if is_source_restored {
+            trio.decoder.restart().await;
+            trio.replica.restart().await;
+            trio.assert_returns("orders").await;
+            copy = kept_by(&trio.replica).await.pop().unwrap();
+        }
+        assert_eq!(salvage(copy, count).await, ["200001"]);
+    }
+}
+
 /// An open writer keeps the table's copy from beginning.
 #[tokio::test]
 async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
@@ -176,7 +238,7 @@ async fn a_table_that_awaited_its_copy_is_kept_as_readers_last_saw_it() {
     }
 }
 
-/// The bug shows only if the stop comes within a second, as it may not on a busy machine.
+/// On a busy machine the stop may come later than the second for which the rows are only in memory.
 #[tokio::test]
 async fn a_replica_that_is_stopped_just_after_a_table_has_halted_stores_its_last_rows() {
     let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY); {LOST}")).await;
@@ -188,11 +250,8 @@ async fn a_replica_that_is_stopped_just_after_a_table_has_halted_stores_its_last
     drop(reader);
     trio.replica.terminate().await;
     let mut copies = std::fs::read_dir(trio.replica.data.join("outdated")).into_iter().flatten().flatten();
-    expect_failure("clean-stop-just-after-a-halt-drops-the-last-copy", Shows::SometimesSaying("a last copy"), async {
-        let copy = copies.find(|it| it.path().join("kept-copy").exists()).expect("a last copy");
-        assert_eq!(salvage(copy.path(), "SELECT note FROM orders").await, ["lost"]);
-    })
-    .await;
+    let copy = copies.find(|it| it.path().join("kept-copy").exists()).expect("a last copy");
+    assert_eq!(salvage(copy.path(), "SELECT note FROM orders").await, ["lost"]);
 }
 
 /// As after a restore from a dump.

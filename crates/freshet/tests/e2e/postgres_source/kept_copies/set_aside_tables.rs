@@ -2,10 +2,16 @@
 
 use std::path::PathBuf;
 
+use freshet_net::status::Role;
+
 use super::super::lost_in_restores::LOST;
 use super::super::{ORDERS, Trio};
 use super::{kept_by, salvage};
-use crate::harness::{Node, Shows, expect_failure, wait_for, within};
+use crate::harness::{Machine, Node, Setting, assert_mentions, sql, wait_for};
+use crate::security::refusal;
+
+/// A value that sets its table aside.
+const LONG: &str = "repeat('x', 17000000)";
 
 fn held_by(replica: &Node) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(replica.data.join("outdated")).into_iter().flatten().flatten();
@@ -14,7 +20,7 @@ fn held_by(replica: &Node) -> Vec<PathBuf> {
 
 async fn set_orders_aside(trio: &Trio) {
     trio.assert_returns("orders").await;
-    trio.run("INSERT INTO orders VALUES (0, repeat('x', 17000000))").await;
+    trio.run(&format!("INSERT INTO orders (id, note) VALUES (0, {LONG})")).await;
     trio.wait_until_set_aside("orders").await;
     wait_for("a whole copy", async || held_by(&trio.replica).pop()).await;
 }
@@ -33,11 +39,40 @@ async fn a_table_that_is_renamed_while_it_is_set_aside_can_be_salvaged() {
 
     let first = kept_by(&trio.replica).await.remove(0);
     let has_orders = salvage(first.clone(), "SELECT count(*) = 2 FROM freshet_tables WHERE state = 'streaming'").await;
-    expect_failure("renamed-table-that-awaits-its-copy-is-in-no-kept-copy", Shows::Saying("lacks a table"), async {
-        assert_eq!(has_orders, ["t"], "the oldest copy lacks a table");
-        assert_eq!(salvage(first, "SELECT note FROM orders").await, ["lost"]);
-    })
+    assert_eq!(has_orders, ["t"], "the oldest copy lacks a table");
+    assert_eq!(salvage(first, "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn so_can_one_that_is_renamed_as_it_halts_and_whose_name_a_new_table_takes() {
+    let mut trio = Trio::start(ORDERS).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    trio.assert_returns("orders").await;
+    trio.run(&format!(
+        "ALTER TABLE orders RENAME TO purchases; CREATE TABLE orders (id int PRIMARY KEY, note text);
+         ALTER TABLE purchases ADD scan text DEFAULT {LONG} || random()"
+    ))
     .await;
+    trio.wait_until_set_aside("purchases").await;
+    trio.assert_returns("orders").await;
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    assert_eq!(salvage(kept_by(&trio.replica).await.remove(0), "SELECT note FROM orders").await, ["lost"]);
+}
+
+#[tokio::test]
+async fn the_copy_of_a_renamed_table_goes_once_that_is_back_or_dropped() {
+    for remedy in ["DELETE FROM purchases WHERE id = 0", "DROP TABLE purchases"] {
+        let trio = Trio::start(ORDERS).await;
+        set_orders_aside(&trio).await;
+        trio.run("ALTER TABLE orders RENAME TO purchases").await;
+        trio.wait_until_set_aside("purchases").await;
+        trio.run(remedy).await;
+        wait_for("the copy to go", async || held_by(&trio.replica).is_empty().then_some(())).await;
+        assert!(kept_by(&trio.replica).await.is_empty());
+    }
 }
 
 #[tokio::test]
@@ -52,8 +87,109 @@ async fn a_copy_does_not_outlast_the_exclusion_of_another_tables_column() {
     let is_excluded = async || reader.query_one("TABLE users", &[]).await.ok().filter(|row| row.len() == 1);
     wait_for("the exclusion", is_excluded).await;
 
-    let gone = wait_for("the copy to go", async || (!copy.exists()).then_some(()));
-    let promise = within(5, "the passwords to go", gone);
-    expect_failure("set-aside-table-keeps-later-excluded-values-for-ever", Shows::Saying("the passwords"), promise)
-        .await;
+    wait_for("the passwords to go", async || (!copy.exists()).then_some(())).await;
+    let reader = read(sole_copy(&trio.replica).await).await;
+    assert_mentions(&refusal(reader.connect().await.simple_query("TABLE users").await), &["55000", "other tables"]);
+}
+
+async fn sole_copy(replica: &Node) -> PathBuf {
+    wait_for("one copy", async || <[_; 1]>::try_from(held_by(replica)).ok().map(|[copy]| copy)).await
+}
+
+async fn read(copy: PathBuf) -> Node {
+    let mut reader = Node::new(Role::Replica, &["--salvage"]);
+    reader.data = copy;
+    reader.restart().await;
+    reader
+}
+
+/// The table has no key, equal rows, a wide one, and rows that are older than a column.
+#[tokio::test]
+async fn a_copy_loses_its_own_tables_excluded_columns_and_keeps_the_rest_through_a_restore() {
+    let mut trio = Trio::start(
+        "CREATE TABLE orders (id int, gone int, card text, pin text, note text); ALTER TABLE orders REPLICA IDENTITY FULL",
+    )
+    .await;
+    let backup = trio.back_up().await;
+    trio.run(
+        "INSERT INTO orders SELECT g / 2, 1, 'hunter', 'hunter', md5((g / 2)::text) FROM generate_series(2, 40001) g;
+         INSERT INTO orders VALUES (-1, 1, 'hunter', 'hunter', repeat('y', 3000000))",
+    )
+    .await;
+    trio.run("ALTER TABLE orders DROP gone, ADD late int DEFAULT 7").await;
+    let rest = "SELECT count(*), sum(id), sum(late), md5(string_agg(note, '' ORDER BY id)) FROM orders";
+    let expected = trio.run(rest).await;
+    set_orders_aside(&trio).await;
+    for (migration, column) in [("SELECT", "orders.card"), ("ALTER TABLE orders RENAME pin TO code", "orders.code")] {
+        let copy = sole_copy(&trio.replica).await;
+        trio.run(migration).await;
+        trio.decoder.flags.extend(["--exclude-columns", column].map(String::from));
+        trio.decoder.restart().await;
+        wait_for("the copy to be replaced", async || (!copy.exists()).then_some(())).await;
+    }
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty()).await;
+    let reader = read(kept_by(&trio.replica).await.remove(0)).await;
+    let client = reader.connect().await;
+    assert_eq!(sql(&client, rest).await, expected);
+    assert_eq!(sql(&client, "SELECT * FROM orders WHERE id = 1").await, ["1|c4ca4238a0b923820dcc509a6f75849b|7"; 2]);
+}
+
+/// Its files may have values that were excluded before it was made, and that the store had yet to compact.
+#[tokio::test]
+async fn an_old_copy_is_narrowed_though_nothing_has_been_excluded_since() {
+    let mut trio = Trio::start(&format!("{ORDERS} {LOST}; CREATE TABLE other (id int PRIMARY KEY)")).await;
+    set_orders_aside(&trio).await;
+    trio.replica.terminate().await;
+    let old = trio.replica.data.join("outdated/1000000000-1");
+    std::fs::rename(sole_copy(&trio.replica).await, &old).unwrap();
+    trio.replica.restart().await;
+    wait_for("the copy to be replaced", async || (!old.exists()).then_some(())).await;
+    let queries = "SELECT note FROM orders WHERE id = 1; SELECT count(*) FROM freshet_tables WHERE state = 'streaming'";
+    assert_eq!(salvage(sole_copy(&trio.replica).await, queries).await, ["lost", "1"]);
+
+    trio.run("DELETE FROM orders WHERE id = 0").await;
+    wait_for("the copy to go", async || held_by(&trio.replica).is_empty().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_was_once_full_costs_no_later_copy() {
+    let mut trio = Trio::start(&format!("{ORDERS} CREATE TABLE other (id int PRIMARY KEY, note text)")).await;
+    let machine = Machine::under(&mut trio.replica, &[(Setting::DiskBytes, 1 << 40)]);
+    trio.replica.flags.extend(["--reserve".into(), "10MB".into()]);
+    trio.replica.restart().await;
+    let backup = trio.back_up().await;
+    machine.set(Setting::DiskBytes, 1 << 20);
+    wait_for("a full disk", async || {
+        trio.run("INSERT INTO other SELECT count(*), 'more' FROM other").await;
+        trio.replica.status().await.cause.iter().any(|cause| cause.contains("full")).then_some(())
+    })
+    .await;
+    machine.set(Setting::DiskBytes, 1 << 40);
+    trio.run(LOST).await;
+    set_orders_aside(&trio).await;
+    trio.replica.wait_until("has room", |status| !status.cause.iter().any(|cause| cause.contains("full"))).await;
+    // A new session reports at once, and each report has the copy judged.
+    trio.decoder.restart().await;
+    trio.catch_up(&trio.replica).await;
+
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+    assert_eq!(salvage(kept_by(&trio.replica).await.remove(0), "SELECT note FROM orders").await, ["lost"]);
+}
+
+/// A column of an excluded table's type sets each aside.
+#[tokio::test]
+async fn each_of_many_tables_that_halt_one_after_another_has_its_copy() {
+    let tables = Vec::from_iter((0..34).map(|number| format!("t{number}")));
+    let schema = String::from_iter(tables.iter().map(|table| format!("CREATE TABLE {table} (id int PRIMARY KEY);")));
+    let trio = Trio::start_with(&format!("{schema} CREATE TABLE secrets (id int)"), &["--exclude", "secrets"]).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    for table in &tables {
+        trio.run(&format!("ALTER TABLE {table} ADD secret secrets")).await;
+        wait_for("the halt", async || reader.simple_query(&format!("TABLE {table}")).await.err()).await;
+    }
+    wait_for("every copy", async || (held_by(&trio.replica).len() == tables.len()).then_some(())).await;
 }
