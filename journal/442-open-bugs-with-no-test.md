@@ -14,7 +14,6 @@ Each was seen on real processes. The causes are by reading.
 
 ## What some fixes have left
 
-- A `setval` back to within the last second's values still passes a dump.
 - A `STABLE` call can fail falsely in `EXISTS (VALUES …)`, and in a subquery under an outer sorted `LIMIT`. So can a left-joined view's function in `FROM`, in a report.
 - A condition that calls one of the source's functions is not applied before a grouping, where PostgreSQL does so.
 - `SELECT … FROM set_config(…), t` is `0A000` if it is fetched with a row limit.

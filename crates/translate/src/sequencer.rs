@@ -16,6 +16,7 @@ use std::sync::Arc;
 use freshet_types::mirror::{Mirror, PageId};
 use freshet_types::overrides::Overrides;
 use freshet_types::rights::{Changing, RightsChange};
+use freshet_types::sequences::Sequences;
 use freshet_types::settings::DatabaseSettings;
 use freshet_types::showing::Showing;
 use freshet_types::{
@@ -87,6 +88,8 @@ pub struct Sequencer {
     has_withheld_hold: bool,
     /// A hidden copy has ended within a stretch, and no mark has moved readers since.
     is_switch_unshown: bool,
+    /// The last reading of sequences may claim places in the WAL at which the source has other records by now.
+    pub(super) are_sequences_in_doubt: bool,
     /// As of the last frame.
     sent_catalog: Catalog,
     committed: Vec<Committed>,
@@ -130,6 +133,7 @@ impl Sequencer {
             has_told_oids: false,
             has_withheld_hold: false,
             is_switch_unshown: false,
+            are_sequences_in_doubt: false,
             committed,
         };
         sequencer.told.update(&sequencer.catalog.tables);
@@ -188,6 +192,10 @@ impl Sequencer {
     /// A commit that changes rows is about to be appended. `is_repeatable` says that the next session is sure to be
     /// sent it, if it asks.
     pub fn note_commit(&mut self, xid: SourceXid, commit: CommitRecord, is_repeatable: bool) {
+        // No sooner: that reading is right for all earlier commits, and a replica may yet have to keep a copy of those.
+        if take(&mut self.are_sequences_in_doubt) {
+            self.commit_small(Sequences::forget());
+        }
         // A restore has lost that WAL, and no commit. What we kept of it would vouch for this one, if the restore were undone.
         if commit.end <= self.source_position.passed
             && let Some(lineage) = self.lineage_mut()
@@ -203,6 +211,9 @@ impl Sequencer {
     /// The stream goes on from this LSN, with other tables. The source may have been put back, so it need not be later.
     pub fn restart_at(&mut self, source_lsn: Lsn) {
         self.mark_showing(Showing::Resume);
+        if self.source_position.passed > Lsn::ZERO {
+            self.commit_small(Sequences::forget());
+        }
         let last_commit = CommitRecord { start: source_lsn, end: source_lsn, ..CommitRecord::default() };
         self.source_position =
             SourcePosition { passed: source_lsn, last_commit, restart: None, ..self.source_position };
@@ -352,6 +363,12 @@ impl Sequencer {
     /// Replicas have been sent these pages. The next mirror removes those that it does not use.
     pub fn note_mirror_pages(&mut self, pages: impl IntoIterator<Item = PageId>) {
         self.catalog_mut().mirror_pages.extend(pages);
+    }
+
+    /// Commits a reading of the source's [sequences](Sequences). A session's first has all their values.
+    pub fn commit_sequences(&mut self, changes: Vec<u8>) {
+        self.are_sequences_in_doubt = false;
+        self.commit_changes(&[changes]);
     }
 
     /// Its pages have been committed.

@@ -42,6 +42,11 @@ impl Sequences {
         change(Op::Update, COVERS_KEY, &source_lsn.0.to_be_bytes())
     }
 
+    /// The changes that withdraw the last reading, which may be of a history that the source has lost.
+    pub fn forget() -> Vec<u8> {
+        [change(Op::Delete, VALUES_KEY, &[]), change(Op::Delete, COVERS_KEY, &[])].concat()
+    }
+
     /// The values, if they were read after every commit up to `source_lsn`.
     pub fn read_after(source_lsn: Lsn, view: &dyn View) -> SqlResult<Option<Sequences>> {
         let Some(covers) = view.get(TableId::MIRROR, COVERS_KEY)? else { return Ok(None) };

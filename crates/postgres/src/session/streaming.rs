@@ -85,6 +85,7 @@ impl Streaming<'_> {
         let mut has_inherited = !self.translator.log.catalog().kept_off_before.clone().without_tables().0.is_empty();
         loop {
             let (mut batch, mut copied, mut settings, mut page) = (Vec::new(), None, None, None);
+            let mut sequences = None;
             let input = async {
                 tokio::select! {
                     Some(messages) = arrived.recv() => batch = messages,
@@ -93,6 +94,7 @@ impl Streaming<'_> {
                     Some(part) = mirrored.recv() => match part {
                         Mirrored::Page(change) => page = Some(change),
                         Mirrored::Index(index) => waiting_mirror = Some(index),
+                        Mirrored::Sequences(changes) => sequences = Some(changes),
                     },
                     next = self.copies.next() => copied = next,
                     probe = probed.recv(), if awaited.is_none() => awaited = probe,
@@ -110,6 +112,9 @@ impl Streaming<'_> {
                 self.translator.log.commit_settings(&DatabaseSettings { are_roles_overdue, ..Default::default() });
             }
             self.translator.log.commit_changes(page.as_slice());
+            if let Some(changes) = sequences {
+                self.translator.log.commit_sequences(changes);
+            }
             self.learn_catalog();
             match &mut reader {
                 Reader::Pgoutput(parser) => {

@@ -57,6 +57,8 @@ pub(crate) enum Mirrored {
     /// The changes that store one or more.
     Page(Vec<u8>),
     Index(MirrorIndex),
+    /// The changes that store a reading of the sequences.
+    Sequences(Vec<u8>),
 }
 
 pub(crate) struct MirrorIndex {
@@ -127,7 +129,7 @@ impl<'a> MirrorReader<'a> {
         if let Some(watch) = &mut self.sequences
             && let Some(changes) = watch.read_if_due(sql).await?
         {
-            let _ = self.parts.send(Mirrored::Page(changes)).await;
+            let _ = self.parts.send(Mirrored::Sequences(changes)).await;
         }
         Ok(())
     }
