@@ -2,7 +2,8 @@
 
 use super::super::many_orders;
 use super::{ON_A_STANDBY, flags_for, follow, servers};
-use crate::harness::{freshet, only_pgoutput, output_of, sql, wait_for};
+use crate::harness::{Shows, expect_failure, freshet, only_pgoutput, output_of, sql, wait_for};
+use crate::verify::verify_nodes;
 
 /// Only some versions lose the rows, such as 16.10 and 17.6. What sets that off shows in the log of any.
 #[tokio::test]
@@ -59,4 +60,25 @@ async fn a_copy_goes_on_waiting_for_a_prepared_job_when_its_standby_is_promoted(
     trio.postgres = standby;
     trio.run("COMMIT PREPARED 'job'").await;
     trio.assert_returns("orders").await;
+}
+
+/// Each loader's transaction lasts until another's has rolled back its savepoints, so one is always open.
+#[tokio::test]
+async fn tables_are_compared_behind_a_standby_beside_many_rolled_back_savepoints() {
+    let (primary, standby) = servers(&[]).await;
+    let trio = follow(flags_for(&[&primary, &standby], ON_A_STANDBY), primary).await;
+    let roll_back = "SAVEPOINT a; INSERT INTO ticks DEFAULT VALUES; ROLLBACK TO a; RELEASE a;".repeat(1200);
+    let mut open = trio.begin(&roll_back).await;
+    let overlap = async {
+        loop {
+            let earlier = std::mem::replace(&mut open, trio.begin(&roll_back).await);
+            trio.run("INSERT INTO ticks DEFAULT VALUES").await;
+            sql(&earlier, "COMMIT; SELECT pg_log_standby_snapshot()").await;
+        }
+    };
+    let verifying = verify_nodes([&trio.decoder, &trio.replica], &[]);
+    let (agree, report) = tokio::select! { it = verifying => it, never = overlap => never };
+    let shows = Shows::SometimesSaying("so many savepoints");
+    expect_failure("verify-fails-behind-a-standby-beside-savepoints", shows, async { assert!(agree, "{report}") })
+        .await;
 }
