@@ -22,9 +22,11 @@ use freshet_log::control;
 use freshet_net::status::describe_kept_copy;
 use freshet_store::{Snapshot, Store};
 use freshet_types::database::View;
+use freshet_types::format::split_version;
 use freshet_types::settings::DatabaseSettings;
-use freshet_types::{Comparison, DatabaseId, Fault, History, Lsn, SqlResult, Tip, crc32c};
+use freshet_types::{Comparison, DatabaseId, Fault, Format, History, Lsn, SqlResult, Tip, crc32c};
 use parking_lot::Mutex;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -126,9 +128,13 @@ pub(crate) fn made_at(dir: &Path) -> Duration {
     Duration::from_secs(seconds.unwrap_or_default())
 }
 
-/// A checksum that changes whenever the stream comes to keep something else off its replicas, and at some other times.
+/// A checksum that changes whenever the stream comes to keep something else off its replicas.
 pub(crate) fn digest_of_protections(view: &Snapshot) -> SqlResult<Option<u32>> {
-    Ok(view.get(DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY)?.map(|row| crc32c(&[&row])))
+    let Some(row) = view.get(DatabaseSettings::TABLE, DatabaseSettings::PROTECTIONS_KEY)? else { return Ok(None) };
+    // The row ends with the time of the source's start, which excludes nothing.
+    let fields = Format::PROTECTIONS.decode::<(IgnoredAny, IgnoredAny, Option<String>)>(&row);
+    let ending = fields.map(|(.., server_start)| Format::NEW.encode(&server_start)).unwrap_or_default();
+    Ok(Some(crc32c(&[row.strip_suffix(split_version(&ending).1).unwrap_or(&row)])))
 }
 
 fn name_of(made_at: Duration, through: Lsn) -> String {

@@ -103,29 +103,33 @@ async fn read(copy: PathBuf) -> Node {
     reader
 }
 
-/// The table has no key, equal rows, a wide one, and rows that are older than a column.
+/// The table has no key, a dropped column, equal rows and a wide one.
 #[tokio::test]
 async fn a_copy_loses_its_own_tables_excluded_columns_and_keeps_the_rest_through_a_restore() {
     let mut trio = Trio::start(
-        "CREATE TABLE orders (id int, gone int, card text, pin text, note text); ALTER TABLE orders REPLICA IDENTITY FULL",
+        "CREATE TABLE orders (id int, gone int, card text, pin text, note text, late int DEFAULT 7);
+         ALTER TABLE orders REPLICA IDENTITY FULL, DROP gone",
     )
     .await;
     let backup = trio.back_up().await;
     trio.run(
-        "INSERT INTO orders SELECT g / 2, 1, 'hunter', 'hunter', md5((g / 2)::text) FROM generate_series(2, 40001) g;
-         INSERT INTO orders VALUES (-1, 1, 'hunter', 'hunter', repeat('y', 3000000))",
+        "INSERT INTO orders SELECT g / 2, 'hunter', 'hunter', md5((g / 2)::text) FROM generate_series(2, 40001) g;
+         INSERT INTO orders VALUES (-1, 'hunter', 'hunter', repeat('y', 3000000))",
     )
     .await;
-    trio.run("ALTER TABLE orders DROP gone, ADD late int DEFAULT 7").await;
     let rest = "SELECT count(*), sum(id), sum(late), md5(string_agg(note, '' ORDER BY id)) FROM orders";
     let expected = trio.run(rest).await;
     set_orders_aside(&trio).await;
-    for (migration, column) in [("SELECT", "orders.card"), ("ALTER TABLE orders RENAME pin TO code", "orders.code")] {
-        let copy = sole_copy(&trio.replica).await;
+    for (migration, column) in [("SELECT", "card"), ("ALTER TABLE orders RENAME pin TO code", "code")] {
         trio.run(migration).await;
-        trio.decoder.flags.extend(["--exclude-columns", column].map(String::from));
+        trio.decoder.flags.extend(["--exclude-columns".into(), format!("orders.{column}")]);
         trio.decoder.restart().await;
-        wait_for("the copy to be replaced", async || (!copy.exists()).then_some(())).await;
+        // A copy's contents name the columns that it has been narrowed by.
+        wait_for("the copy to be replaced", async || {
+            let contents = std::fs::read(sole_copy(&trio.replica).await.join("contents")).ok()?;
+            String::from_utf8_lossy(&contents).contains(column).then_some(())
+        })
+        .await;
     }
     trio.restore(&backup).await;
     trio.decoder.restart().await;
@@ -163,7 +167,7 @@ async fn a_disk_that_was_once_full_costs_no_later_copy() {
     machine.set(Setting::DiskBytes, 1 << 20);
     wait_for("a full disk", async || {
         trio.run("INSERT INTO other SELECT count(*), 'more' FROM other").await;
-        trio.replica.status().await.cause.iter().any(|cause| cause.contains("full")).then_some(())
+        trio.replica.log().contains("is full").then_some(())
     })
     .await;
     machine.set(Setting::DiskBytes, 1 << 40);
