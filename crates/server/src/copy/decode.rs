@@ -27,6 +27,8 @@ pub struct Decoder<'a> {
     scanned: usize,
     /// Whether `scanned` is inside quotes.
     quoted: bool,
+    /// How the first line ended. As in PostgreSQL's `CopyReadLineText`, every other must end alike.
+    line_ending: Option<&'static str>,
     lines: u64,
     stage: Stage,
     /// No more input will come.
@@ -54,6 +56,7 @@ impl<'a> Decoder<'a> {
             start: 0,
             scanned: 0,
             quoted: false,
+            line_ending: None,
             lines: 0,
             stage: if has_header { Stage::Header } else { Stage::Rows },
             finished: false,
@@ -120,24 +123,30 @@ impl<'a> Decoder<'a> {
         loop {
             let escapes = |byte| if csv { self.quoted && byte == escape && escape != quote } else { byte == b'\\' };
             let ending = match self.buffer[self.scanned..] {
-                [] if self.finished && self.scanned > start => 0,
+                [] if self.finished && self.scanned > start => "",
                 [] => return Ok(None),
                 [byte] if !self.finished && (byte == b'\r' || escapes(byte)) => return Ok(None),
                 [byte, _, ..] if escapes(byte) => {
                     self.scanned += 2;
                     continue;
                 }
-                [b'\r', b'\n', ..] if !self.quoted => 2,
-                [b'\n', ..] if !self.quoted => 1,
-                [b'\r', ..] if !self.quoted => return Err(bad_format("literal carriage return found in data")),
+                [b'\r', b'\n', ..] if !self.quoted => "\r\n",
+                [b'\n', ..] if !self.quoted => "\n",
+                [b'\r', ..] if !self.quoted => "\r",
                 [byte, ..] => {
                     self.quoted ^= csv && byte == quote;
                     self.scanned += 1;
                     continue;
                 }
             };
+            if !ending.is_empty() && *self.line_ending.get_or_insert(ending) != ending {
+                let is_newline = ending == "\n" || self.line_ending == Some("\r");
+                let stray = if is_newline { "newline" } else { "carriage return" };
+                return Err(bad_format(format!("literal {stray} found in data"))
+                    .with_hint("End every line as the first ends, and escape or quote what belongs to a value."));
+            }
             let line = start..self.scanned;
-            self.consume(line.end + ending);
+            self.consume(line.end + ending.len());
             return Ok(Some(line));
         }
     }

@@ -43,7 +43,9 @@ fn reads(clause: &str, data: &str, expected: &str) {
 
 #[test]
 fn text_has_escapes_and_an_end_marker() {
-    reads("", "\\N\t\\\\N\r\n\\101\\x42\\t\t\n\\.\nignored", "null <\\N> <AB\t> <>");
+    for ending in ["\n", "\r\n", "\r"] {
+        reads("", &["\\N\t\\\\N", "\\101\\x42\\t\t", "\\.", "ignored"].join(ending), "null <\\N> <AB\t> <>");
+    }
     reads("with delimiter '|' null 'x'", "a\\|b|x", "<a|b> null");
     reads("", "a\n", "22P04");
     reads("", "a\tb\tc\n", "22P04");
@@ -67,6 +69,16 @@ fn a_stray_end_marker_or_backslash_changes_no_value_and_drops_no_row() {
     reads("csv", "a,b\n\\.\nc,d\n", "22P04");
     reads("csv", "a,b\n\\.\n", "<a> <b>");
     reads("csv", "a,b\n\\.", "22P04");
+}
+
+#[test]
+fn every_line_must_end_as_the_first_does() {
+    for (first, second) in [("\n", "\r\n"), ("\r\n", "\n"), ("\n", "\r"), ("\r", "\n"), ("\r\n", "\r"), ("\r", "\r\n")]
+    {
+        reads("", &format!("a\tb{first}c\td{second}"), "22P04");
+        reads("csv", &format!("a,b{first}c,d{second}"), "22P04");
+        reads("csv", &format!("a,b{first}c,\"d{second}\"{first}"), &format!("<a> <b> <c> <d{second}>"));
+    }
 }
 
 #[test]
