@@ -2,11 +2,6 @@
 
 Each was seen on real processes. The causes are by reading.
 
-## job-starves-on-an-overloaded-machine
-
-- **Seen:** once, at a load of over 200 on 32 cores, two inserts of 50,000 and 80,000 rows into the built-in primary had no reply in 120 s. At a load of 160 the first one's whole test took 20 s, and 10 s with its processes at nice -19.
-- **Cause:** probably that jobs run on threads of a lower priority, which gives way to other programs too. This has not been proved.
-
 ## wait-passes-just-after-a-promotion-beside-the-old-primary
 
 - **Seen:** for up to 0.07 s after a promotion, while the old primary still ran, a wait for an LSN of the new primary passed without its row.

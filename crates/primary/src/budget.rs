@@ -23,6 +23,11 @@ use crate::permits::BatchPermits;
 
 /// No batch grows further than one change past this, or the two of a row that gets another key, so each fits in a run.
 pub const BATCH_BYTES_MAX: usize = 2 << 20;
+/// The default size of a batch.
+pub const USUAL_BATCH_BYTES: usize = 256 << 10;
+/// A transaction's batches begin to grow after this many. Each takes half a dozen wakings of threads and a sync, whatever
+/// its size, and only a few are under way at once. So on a busy machine their number is what a job waits for.
+const SMALL_BATCHES_MAX: u64 = 1024;
 /// What a change or a lock costs beyond its own bytes: an entry in the overlay and one in an index.
 pub const ROW_OVERHEAD_BYTES: usize = 256;
 /// Open batches are counted in these steps, so an ordinary transaction is never counted at all.
@@ -58,7 +63,7 @@ pub fn entry_cache_bytes(options: &PrimaryOptions) -> usize {
 }
 
 pub struct Budget {
-    pub large_bytes: usize,
+    large_bytes: usize,
     /// How far the end of the WAL may be ahead of the applier before commits wait.
     pub backlog_bytes: u64,
     pub permits: BatchPermits,
@@ -93,9 +98,14 @@ impl Budget {
         }
     }
 
+    /// The size of a full batch, for a transaction that has sent `sent_bytes` before it.
+    pub fn full_batch_bytes(&self, sent_bytes: u64) -> usize {
+        self.large_bytes.max((sent_bytes / SMALL_BATCHES_MAX).min(USUAL_BATCH_BYTES as u64) as usize)
+    }
+
     /// How much a batch that holds `batch_bytes` may take before it is counted again; zero if it is full.
-    pub fn room_bytes(&self, batch_bytes: usize) -> usize {
-        let room = self.large_bytes.saturating_sub(batch_bytes);
+    pub fn room_bytes(&self, batch_bytes: usize, sent_bytes: u64) -> usize {
+        let room = self.full_batch_bytes(sent_bytes).saturating_sub(batch_bytes);
         if self.open_bytes.load(Ordering::Relaxed) < self.open_bytes_max { room } else { room.min(STEP_BYTES / 2) }
     }
 

@@ -81,6 +81,7 @@ pub struct PrimaryOptions {
     pub retain_bytes: u64,
     pub engine: EngineKind,
     /// A transaction with this many bytes of changes is large, and is logged in runs of this size.
+    /// Runs smaller than the default grow once it has had a thousand.
     pub large_bytes: u64,
     pub staging_wait: Option<StagingWait>,
     pub log: LogOptions,
@@ -100,7 +101,7 @@ impl PrimaryOptions {
             memory_bytes: 768 << 20,
             retain_bytes: 4 << 30,
             engine: EngineKind::Rocks,
-            large_bytes: 256 << 10,
+            large_bytes: budget::USUAL_BATCH_BYTES as u64,
             staging_wait: None,
             log: LogOptions::default(),
             gossip: None,

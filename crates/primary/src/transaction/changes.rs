@@ -122,14 +122,14 @@ impl Changes {
 
     /// How much may be written before [`Changes::make_room`] is due.
     pub fn room_bytes(&self) -> usize {
-        self.node.budget.room_bytes(self.open_bytes)
+        self.node.budget.room_bytes(self.open_bytes, self.sent_bytes())
     }
 
     /// To be called before more locks are taken: those taken so far are not about to be written.
     pub async fn make_room_for_locks(&mut self) -> Result<(), Fault> {
         self.recount();
-        if self.over_budget || self.bare_locks.len() * LOCK_BYTES + self.bare_key_bytes >= self.node.budget.large_bytes
-        {
+        let lock_bytes = self.bare_locks.len() * LOCK_BYTES + self.bare_key_bytes;
+        if self.over_budget || lock_bytes >= self.node.budget.full_batch_bytes(self.sent_bytes()) {
             self.log_bare_locks()?;
         }
         self.make_room().await
@@ -167,6 +167,14 @@ impl Changes {
             self.send_when_admitted().await?;
         }
         self.stream.as_mut().expect("the transaction is large").drain_to(0).await
+    }
+
+    /// Waits until the batches that have been sent are in the store.
+    pub async fn await_sent(&mut self) -> Result<(), Fault> {
+        match &mut self.stream {
+            Some(stream) => stream.drain_to(0).await,
+            None => Ok(()),
+        }
     }
 
     async fn send_when_admitted(&mut self) -> Result<(), Fault> {

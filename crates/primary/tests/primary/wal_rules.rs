@@ -148,3 +148,21 @@ fn a_statement_cancelled_at_any_await_leaves_the_log_and_the_locks_right() {
         });
     }
 }
+
+/// Each run waits for several threads in turn, so a run for each row takes minutes on a busy machine.
+#[test]
+fn a_long_job_does_not_take_a_run_for_each_row_however_soon_it_is_streamed() {
+    const ROWS: usize = 20_000;
+    story(LARGE, async |primary| {
+        let (mut txn, rows) = (Txn::begin(primary), Vec::from_iter((4..).map(|key| (key, 0)).take(ROWS)));
+        txn.insert("t", &rows[..ROWS / 2]).await.unwrap();
+        let half = txn.savepoint();
+        txn.insert("t", &rows[ROWS / 2..]).await.unwrap();
+        txn.rollback_to(half).await.unwrap();
+        txn.commit().await.unwrap();
+        let records = read_wal(primary);
+        assert_eq!((check(&records), committed(primary, "t").await.len()), (0, 3 + ROWS / 2));
+        let runs = records.iter().filter(|it| matches!(it.record, Record::Changes { .. })).count();
+        assert!((1000..ROWS / 4).contains(&runs), "{runs} runs");
+    });
+}
