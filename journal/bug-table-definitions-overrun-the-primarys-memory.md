@@ -8,4 +8,4 @@
 - **Cause:** `Catalog` held every definition outside the budget.
 - **Fix:** Definitions have a twelfth of the voter's memory, those of open transactions included. Beyond it a new or wider table is `53200`; dropping and emptying still work, and a database that has more still opens. A cache was rejected, since writers read definitions with no lock and ahead of the store.
 - **Test:** `the_definitions_of_many_tables_fit_a_primary` in `idle_memory.rs`.
-- **Cost:** A very large schema needs more `--memory`. So does one transaction with hundreds of changes of a wide table, since it really holds each version: at 256MB the 283rd `ADD COLUMN` is refused (`one-migration-fills-the-share-of-definitions`).
+- **Cost:** A very large schema needs more `--memory`. At first so did [one transaction with hundreds of changes](bug-one-migration-fills-the-share-of-definitions.md) of a wide table.

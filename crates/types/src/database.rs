@@ -351,6 +351,9 @@ pub trait Transaction: Send {
 
     fn savepoint(&mut self) -> Savepoint;
 
+    /// Notes that there will be no rollback to any savepoint after `innermost`.
+    fn release_after(&mut self, _innermost: Option<Savepoint>) {}
+
     /// Undoes the writes, and frees the locks, taken since the savepoint.
     async fn rollback_to(&mut self, savepoint: Savepoint) -> SqlResult<()>;
 

@@ -1,6 +1,6 @@
 //! What a node holds or does between statements is within its budget too.
 
-use crate::harness::{Node, Shows, expect_failure, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{Node, rows_or_refusal, sql, take_turn, wait_for};
 
 #[tokio::test]
 async fn the_definitions_of_many_tables_fit_a_primary() {
@@ -40,11 +40,20 @@ async fn one_migration_can_add_hundreds_of_columns_to_an_empty_primary() {
     let primary = Node::primary(&["--memory", "256MB"]).await;
     let client = primary.connect().await;
     sql(&client, "BEGIN; CREATE TABLE wide (id int PRIMARY KEY)").await;
-    expect_failure("one-migration-fills-the-share-of-definitions", Shows::Saying("53200"), async {
-        for column in 0..400 {
-            rows_or_refusal(&client, &format!("ALTER TABLE wide ADD COLUMN c{column} int")).await.unwrap();
-        }
-        sql(&client, "COMMIT").await;
-    })
-    .await;
+    for column in 0..400 {
+        sql(&client, &format!("ALTER TABLE wide ADD COLUMN c{column} int")).await;
+    }
+    // Some drivers put a savepoint around each statement.
+    sql(&client, "SAVEPOINT narrower").await;
+    for column in 400..600 {
+        sql(&client, &format!("SAVEPOINT step; ALTER TABLE wide ADD COLUMN c{column} int; RELEASE step")).await;
+    }
+    sql(&client, "SAVEPOINT wider; ALTER TABLE wide ADD COLUMN last int; DROP TABLE wide; ROLLBACK TO wider").await;
+    sql(&client, "INSERT INTO wide (id, c599) VALUES (1, 1); ROLLBACK TO narrower").await;
+    let columns = String::from_iter((0..40).map(|column| format!(", c{column} int")));
+    for _ in 0..1100 {
+        sql(&client, &format!("CREATE TABLE scratch (id int{columns}); DROP TABLE scratch")).await;
+    }
+    sql(&client, "COMMIT; INSERT INTO wide (id, c399) VALUES (1, 2)").await;
+    assert_eq!(sql(&client, "TABLE wide").await, [format!("1{}2", "|".repeat(400))]);
 }

@@ -139,7 +139,12 @@ impl Transaction for OpenTransaction {
 
     fn savepoint(&mut self) -> Savepoint {
         let (change_bytes, checksum) = self.changes.savepoint();
+        self.tables.save(self.tables.count());
         Savepoint { change_bytes, checksum, table_steps: self.tables.count() }
+    }
+
+    fn release_after(&mut self, innermost: Option<Savepoint>) {
+        self.tables.save(innermost.map_or(0, |savepoint| savepoint.table_steps));
     }
 
     async fn rollback_to(&mut self, savepoint: Savepoint) -> SqlResult<()> {
@@ -216,6 +221,8 @@ impl Writer for OpenTransaction {
     }
 
     async fn newest_view(&mut self) -> SqlResult<Arc<dyn View>> {
+        // Only then does the store know of the wide rows among those batches.
+        self.changes.await_sent().await?;
         let snapshot = self.snapshot_after(Lsn::ZERO).await?;
         Ok(view::view(snapshot, self.changes.xid(), &self.changes.locker.writes.lock(), Vec::new()))
     }

@@ -1,7 +1,7 @@
 //! The table locks that a transaction holds and the definitions that it has made, as a list of steps.
-//! A savepoint is a length of that list.
+//! A savepoint is a length of that list. A definition that has been replaced stays only if a rollback can bring it back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_types::database::TableLock;
@@ -19,7 +19,7 @@ enum Step {
     Define {
         name: String,
         definition: Option<Definition>,
-        _reserved: Option<Reserved>,
+        reserved: Option<Reserved>,
     },
 }
 
@@ -40,21 +40,35 @@ impl Definition {
 }
 
 #[derive(Default)]
-pub struct TableSteps(Vec<Step>);
+pub struct TableSteps {
+    steps: Vec<Step>,
+    /// The innermost savepoint. Any rollback undoes all the steps from there on.
+    saved_count: usize,
+}
 
 impl TableSteps {
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.steps.len()
+    }
+
+    /// Notes that no savepoint is beyond the first `count` steps.
+    pub fn save(&mut self, count: usize) {
+        let released = &self.steps[std::mem::replace(&mut self.saved_count, count).max(count)..];
+        let names = BTreeSet::from_iter(released.iter().filter_map(|step| match step {
+            Step::Define { name, .. } => Some(name.clone()),
+            Step::Lock(_) => None,
+        }));
+        names.iter().for_each(|name| self.forget_replaced(name));
     }
 
     pub fn holds(&self, name: &str, lock: TableLock) -> bool {
         let covers = |held: &Request| *held.name == *name && (held.lock == lock || held.lock == TableLock::Exclusive);
-        self.0.iter().any(|step| matches!(step, Step::Lock(held) if covers(held)))
+        self.steps.iter().any(|step| matches!(step, Step::Lock(held) if covers(held)))
     }
 
     pub async fn lock(&mut self, node: &Node, locker: LockerId, name: &str, lock: TableLock) -> SqlResult<()> {
         let request = Request { locker, name: name.into(), lock };
-        self.0.push(Step::Lock(request.clone()));
+        self.steps.push(Step::Lock(request.clone()));
         if node.table_locks.try_lock(&request, Behind::HoldersAndQueue) {
             return Ok(());
         }
@@ -69,7 +83,26 @@ impl TableSteps {
             let is_same = |shared: &Definition| shared.table().to_catalog_row() == table.to_catalog_row();
             shared.filter(is_same).unwrap_or(Definition { id: table.id, like: table })
         });
-        self.0.push(Step::Define { name: name.to_owned(), definition, _reserved: reserved });
+        self.steps.push(Step::Define { name: name.to_owned(), definition, reserved });
+        self.forget_replaced(name);
+    }
+
+    /// Of the name's definitions since the innermost savepoint, keeps only the last, and the drops, which the catalog is told of.
+    fn forget_replaced(&mut self, name: &str) {
+        let defines = |step: &Step| matches!(step, Step::Define { name: defined, .. } if defined == name);
+        let Some(last) = self.steps.iter().rposition(defines).filter(|&last| last > self.saved_count) else { return };
+        let is_replaced = |step: &mut Step| defines(step) && matches!(step, Step::Define { definition: Some(_), .. });
+        let replaced = self.steps.extract_if(self.saved_count..last, is_replaced);
+        let room = replaced.fold(None, |room, step| match step {
+            Step::Define { reserved, .. } => reserved.or(room),
+            Step::Lock(_) => room,
+        });
+        // A definition that is no larger than the one before has reserved nothing of its own.
+        if let Some(Step::Define { definition: Some(_), reserved: reserved @ None, .. }) =
+            self.steps.iter_mut().rfind(|step| defines(step))
+        {
+            *reserved = room;
+        }
     }
 
     /// The transaction's own definition of the name, if it has made one.
@@ -90,7 +123,8 @@ impl TableSteps {
     }
 
     pub fn truncate(&mut self, node: &Node, count: usize) {
-        for step in self.0.drain(count..) {
+        self.saved_count = self.saved_count.min(count);
+        for step in self.steps.drain(count..) {
             if let Step::Lock(request) = step {
                 node.table_locks.release(&request);
             }
@@ -98,7 +132,7 @@ impl TableSteps {
     }
 
     fn definitions(&self) -> impl DoubleEndedIterator<Item = (&str, Option<&Definition>)> {
-        self.0.iter().filter_map(|step| match step {
+        self.steps.iter().filter_map(|step| match step {
             Step::Define { name, definition, .. } => Some((name.as_str(), definition.as_ref())),
             Step::Lock(_) => None,
         })

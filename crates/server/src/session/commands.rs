@@ -127,8 +127,8 @@ impl Session<'_> {
     }
 
     async fn show(&mut self, name: Option<&str>, call: Call<'_>) -> SqlResult<&'static str> {
-        name.map_or(Ok(()), |name| self.settings.now().check_exists(name))?;
-        self.send_rows(&show_columns(name)?, &self.shown_rows(name), call).await.map(|()| "SHOW")
+        let rows = self.shown_rows(name)?;
+        self.send_rows(&show_columns(name)?, &rows, call).await.map(|()| "SHOW")
     }
 
     async fn wait(&mut self, wait: Wait, call: Call<'_>) -> SqlResult<&'static str> {
@@ -151,7 +151,8 @@ impl Session<'_> {
         sink.rows(rows, Lsn::ZERO).await
     }
 
-    pub(super) fn shown_rows(&self, name: Option<&str>) -> Vec<Vec<Value>> {
+    pub(super) fn shown_rows(&self, name: Option<&str>) -> SqlResult<Vec<Vec<Value>>> {
+        name.map_or(Ok(()), |name| self.settings.now().check_exists(name))?;
         let value_of = |name: &str| {
             Value::Text(match name {
                 "transaction_isolation" => self.isolation().to_owned(),
@@ -159,10 +160,10 @@ impl Session<'_> {
                 _ => self.settings.now().get(name).to_owned(),
             })
         };
-        match name {
+        Ok(match name {
             Some(name) => vec![vec![value_of(name)]],
             None => Settings::names().map(|name| vec![Value::Text(name.into()), value_of(name), Value::Null]).collect(),
-        }
+        })
     }
 
     fn deallocate(&mut self, name: Option<&str>) -> SqlResult<&'static str> {

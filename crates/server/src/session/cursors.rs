@@ -14,7 +14,7 @@ use freshet_types::{Lsn, SqlError, SqlResult, Type, Value};
 
 use super::Session;
 use super::name::Name;
-use super::portal::{Delivery, Held, Portal, State, no_portal};
+use super::portal::{Delivery, Held, Portal, State, already_run, no_portal};
 use super::prepared::Body;
 use super::rows::{Call, Formats, Outcome};
 use crate::client::{Client, attend};
@@ -61,13 +61,15 @@ impl Session<'_> {
                 (portal.statement, portal.parameters) = (named.statement, named.parameters);
                 return Ok(());
             }
-            Command::Fetch { cursor, count, .. } if count.is_none_or(|count| count > limit) => {
+            Command::Fetch { cursor, count, .. } if count.is_none_or(|count| count >= limit) => {
                 let Outcome::Data(tag) = self.fetch(cursor, *count, Delivery::Into(&mut held, signature)).await? else {
                     unreachable!("a FETCH counts its rows")
                 };
                 tag
             }
-            Command::Show(None) => held.rows(&self.shown_rows(None), Lsn::ZERO).await.map(|()| Tag::plain("SHOW"))?,
+            Command::Show(name) => {
+                held.rows(&self.shown_rows(name.as_deref())?, Lsn::ZERO).await.map(|()| Tag::plain("SHOW"))?
+            }
             _ => return Ok(()),
         };
         portal.state = State::Open(Box::new(held.into_cursor(tag, Lsn::ZERO, self.context.database.doubts())));
@@ -119,7 +121,7 @@ impl Session<'_> {
         let outcome = self.run_for(&mut portal, count, delivery).await;
         // A cursor that has failed gives no more rows, but its driver will still close it.
         if outcome.is_err() {
-            (portal.state, portal.outset) = (State::Done(None), None);
+            portal.spend();
         }
         self.portals.insert(name, portal);
         let rows = match outcome? {
@@ -154,6 +156,9 @@ impl Session<'_> {
 
 /// `described` is what the client has been told of the command that would run it.
 fn check_runnable(portal: &Portal, described: Option<&Signature>) -> SqlResult<()> {
+    if matches!(portal.state, State::Done(None)) {
+        return Err(already_run());
+    }
     if !matches!(portal.statement.body, Body::Planned(_)) {
         return Err(SqlError::unsupported("EXECUTE or FETCH of this command"));
     }

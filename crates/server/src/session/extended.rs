@@ -27,9 +27,9 @@ use pgwire::messages::response::EmptyQueryResponse;
 use super::Session;
 use super::commands::{show_columns, wait_columns};
 use super::name::Name;
-use super::portal::{Delivery, State, no_portal};
+use super::portal::{Delivery, Portal, State, no_portal};
 use super::prepared::{Body, Prepared};
-use super::rows::{Call, Formats, description};
+use super::rows::{Call, Formats, Outcome, description};
 use super::settings::isolation_of;
 use super::transaction::Block;
 use crate::client::{Bind, Client, Request, attend, protocol_violation};
@@ -311,7 +311,7 @@ impl Session<'_> {
     pub(super) async fn open_portal(&mut self, name: Name) -> SqlResult<()> {
         self.start_statement();
         let takes_snapshot = !self.has_queried() && isolation_of(self.isolation())? == Isolation::RepeatableRead;
-        let Some(portal) = self.portals.get_mut(&name) else { return Ok(()) };
+        let Some(portal @ Portal { state: State::Bound, .. }) = self.portals.get_mut(&name) else { return Ok(()) };
         let Body::Planned(plan) = &portal.statement.body else { return Ok(()) };
         let Client { requests, replies } = &mut *self.client;
         if takes_snapshot && self.context.database.is_replica() {
@@ -333,24 +333,45 @@ impl Session<'_> {
         let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
         self.context.activity.begin(&portal.statement.text, self.context.statement_time);
         self.start_statement();
-        self.enter(portal.statement.ends_failure())?;
-        let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
-        if let (Some(limit), Body::Other(..), State::Bound) = (limit, &portal.statement.body, &portal.state) {
-            Box::pin(self.open_command(&mut portal, limit)).await?;
+        let ends_failure = portal.statement.ends_failure();
+        let is_empty = matches!(portal.statement.body, Body::Empty(_));
+        if let Err(error) = self.enter(is_empty || ends_failure && matches!(portal.state, State::Bound)) {
+            self.portals.insert(name, portal);
+            return Err(error);
         }
-        let outcome = match &portal.statement.body {
-            Body::Planned(_) => self.run_portal(&mut portal, limit, Delivery::AsBound).await?,
-            Body::Other(..) if matches!(portal.state, State::Open(_)) => {
-                Box::pin(self.give_held_rows(&mut portal, limit)).await?
-            }
-            Body::Other(command, signature) => {
+        if matches!(portal.statement.body, Body::Other(..)) {
+            self.portals.insert(name.clone(), portal.stand_in());
+        }
+        let limit = u64::try_from(execute.max_rows).ok().filter(|&limit| limit > 0);
+        let outcome = self.execute_portal(&mut portal, limit).await;
+        if outcome.is_err() {
+            portal.spend();
+        }
+        // A commit or a rollback ends its own portal as it does any other.
+        if !ends_failure || self.portals.contains_key(&name) {
+            self.portals.insert(name, portal);
+        }
+        outcome
+    }
+
+    async fn execute_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> SqlResult<()> {
+        if let (Some(limit), Body::Other(..), State::Bound) = (limit, &portal.statement.body, &portal.state) {
+            Box::pin(self.open_command(portal, limit)).await?;
+        }
+        let outcome = match (&portal.statement.body, &portal.state) {
+            (Body::Planned(_), _) => self.run_portal(portal, limit, Delivery::AsBound).await?,
+            (Body::Other(..), State::Done(Some(tag))) => Some(Outcome::Data(*tag)),
+            (Body::Other(..), State::Open(_)) => Box::pin(self.give_held_rows(portal, limit)).await?,
+            (Body::Other(command, signature), _) => {
                 portal.state.start_once()?;
                 let substitute = portal.statement.formats_in_place_of(&portal.formats);
                 let formats = substitute.as_ref().unwrap_or(&portal.formats);
                 let call = Call::Extended { formats, signature, parameters: &portal.parameters };
-                Some(self.run_command(command, call).await?)
+                let outcome = self.run_command(command, call).await?;
+                portal.state = State::Done(signature.columns.is_some().then(|| outcome.without_rows()));
+                Some(outcome)
             }
-            Body::Empty(_) => None,
+            (Body::Empty(_), _) => None,
         };
         if !matches!(portal.statement.body, Body::Empty(_)) {
             self.note_executed();
@@ -361,9 +382,6 @@ impl Session<'_> {
             (Some(outcome), _) => self.client.replies.complete(outcome),
             (None, Body::Empty(_)) => self.client.replies.send(EmptyQueryResponse::new()),
             (None, _) => self.client.replies.send(PortalSuspended::new()),
-        }
-        if !portal.statement.ends_failure() {
-            self.portals.insert(name, portal);
         }
         Ok(())
     }

@@ -71,6 +71,10 @@ pub fn no_portal(name: &Name) -> SqlError {
     SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal {name} does not exist"))
 }
 
+pub fn already_run() -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run")
+}
+
 pub enum State {
     Bound,
     Open(Box<Cursor>),
@@ -81,6 +85,30 @@ pub enum State {
 }
 
 impl Portal {
+    /// Lets go of its rows and its view. It keeps its name, and cannot be run.
+    pub fn spend(&mut self) {
+        (self.state, self.outset, self.parameters) = (State::Done(None), None, Vec::new());
+    }
+
+    /// Whether it is a cursor that an earlier transaction has held than the one whose mark is `start`.
+    pub fn is_older_cursor(&self, start: u64) -> bool {
+        self.is_held && self.mark < start
+    }
+
+    /// What stands under its name while it runs a command, as that may look for the name, or end the portal.
+    pub fn stand_in(&self) -> Portal {
+        Portal {
+            statement: self.statement.clone(),
+            formats: Formats::All(Default::default()),
+            state: State::Done(None),
+            outset: None,
+            parameters: Vec::new(),
+            listed: None,
+            _claim: Claim::default(),
+            ..*self
+        }
+    }
+
     /// Notes that its transaction commits in `context`. PostgreSQL computes all of a held cursor's rows then.
     pub fn outlast_commit(&mut self, context: &Context) {
         if let State::Open(cursor) = &mut self.state {
@@ -93,7 +121,7 @@ impl State {
     pub fn start_once(&mut self) -> SqlResult<()> {
         match std::mem::replace(self, State::Done(None)) {
             State::Bound => Ok(()),
-            _ => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been run")),
+            _ => Err(already_run()),
         }
     }
 }

@@ -29,6 +29,17 @@ pub enum Outcome {
     Done(&'static str),
 }
 
+impl Outcome {
+    /// The tag with which a portal that has given all its rows answers a further Execute.
+    pub fn without_rows(&self) -> Tag {
+        match *self {
+            Outcome::Data(tag) => tag.with_rows(0),
+            Outcome::Copied(_) => Tag::counted("COPY", 0),
+            Outcome::Done(command) => Tag::plain(command),
+        }
+    }
+}
+
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -26,7 +26,10 @@ enum Step<'t> {
 impl Session<'_> {
     pub(super) async fn query(&mut self, text: &str) -> SqlResult<()> {
         self.statements.remove(&Name::default());
-        self.portals.remove(&Name::default());
+        // A statement that a failed transaction refuses leaves the unnamed portal.
+        if self.refuse_if_failed().is_ok() {
+            self.portals.remove(&Name::default());
+        }
         let claim = self.room_to_parse(text).await?;
         let text = &*syntax::as_source_reads(text, self.settings.now().conventions())?;
         if text.len() <= PARSED_ONCE_BYTES_MAX {
@@ -81,6 +84,7 @@ impl Session<'_> {
                 }
                 Step::Parsed(command) => self.run_command(&command, Call::Simple { alone: count == 1 }).await?,
             };
+            self.portals.remove(&Name::default());
             self.parsed_in = None;
             self.apply_set_config()?;
             self.hold_replies();

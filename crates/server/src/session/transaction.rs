@@ -3,7 +3,7 @@
 //! Every statement runs in a block. One that BEGIN did not open is implicit, and commits at the end
 //! of its query or at Sync. An error undoes an implicit block. It fails an explicit one, which is
 //! rolled back at once to its innermost savepoint, so that its locks are free while it waits for the
-//! client to say ROLLBACK.
+//! client to say ROLLBACK. Until then its portals keep their names, and nothing else.
 
 use freshet_sql::memory::{Tally, out_of_memory};
 use freshet_sql::syntax::{Control, Modes};
@@ -12,6 +12,7 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::response::TransactionStatus;
 
 use super::Session;
+use super::portal::Portal;
 use super::settings::{SERIALIZABLE, Scoped, isolation_of};
 
 /// Room for so many is not given back.
@@ -63,6 +64,9 @@ impl Block {
     fn keep_savepoints(&mut self, count: usize) {
         self.savepoints.get(count).into_iter().for_each(|first| self.tally.shrink_to(first.bytes_before));
         self.savepoints.truncate(count);
+        if let Some(transaction) = &mut self.transaction {
+            transaction.release_after(self.savepoints.last().map(|innermost| innermost.savepoint));
+        }
         if self.savepoints.capacity() > SAVEPOINTS_KEPT.max(4 * count) {
             self.savepoints.shrink_to(count);
         }
@@ -208,6 +212,8 @@ impl Session<'_> {
             Control::RollbackTo(name) => {
                 let index = self.find_savepoint("ROLLBACK TO SAVEPOINT", name)?;
                 self.block().keep_savepoints(index + 1);
+                let start = self.block().savepoints[index].mark.number;
+                self.portals.retain(|_, portal| portal.mark < start);
                 self.rollback_to_innermost().await?;
                 self.block().failed = false;
                 Ok("ROLLBACK")
@@ -312,13 +318,9 @@ impl Session<'_> {
     }
 
     /// Only the cursors that earlier transactions have held remain.
-    fn drop_portals(&mut self) {
-        let start = self.block.as_ref().map_or(u64::MAX, |block| block.start.number);
-        self.portals.retain(|_, portal| portal.is_held && portal.mark < start);
-    }
-
     fn rollback(&mut self) {
-        self.drop_portals();
+        let start = self.block.as_ref().map_or(u64::MAX, |block| block.start.number);
+        self.portals.retain(|_, portal| portal.is_older_cursor(start));
         if let Some(block) = self.block.take() {
             self.settings = block.start.settings;
         }
@@ -339,7 +341,8 @@ impl Session<'_> {
 
     /// Undoes the whole of a block that is still open for the client.
     fn give_up(&mut self) {
-        self.drop_portals();
+        let start = self.block().start.number;
+        self.portals.values_mut().filter(|portal| !portal.is_older_cursor(start)).for_each(Portal::spend);
         let block = self.block();
         (block.failed, block.transaction) = (true, None);
         block.keep_savepoints(0);
@@ -349,7 +352,7 @@ impl Session<'_> {
     async fn rollback_to_innermost(&mut self) -> SqlResult<()> {
         let block = self.block.as_mut().expect("a statement runs in a block");
         let NamedSavepoint { savepoint, mark, .. } = block.savepoints.last().expect("the caller has found a savepoint");
-        self.portals.retain(|_, portal| portal.mark < mark.number);
+        self.portals.values_mut().filter(|portal| portal.mark >= mark.number).for_each(Portal::spend);
         (self.settings, self.context.read_only) = (mark.settings.clone(), mark.read_only);
         let transaction = block.transaction.as_mut().expect("a block with savepoints has its transaction");
         let outcome = transaction.rollback_to(*savepoint).await;

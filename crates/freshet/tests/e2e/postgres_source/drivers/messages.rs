@@ -5,7 +5,6 @@ use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const STATEMENTS: [&str; 20] = [
@@ -31,18 +30,6 @@ const STATEMENTS: [&str; 20] = [
     "DEALLOCATE a",
 ];
 const LAST: &str = "SELECT 'the end'";
-/// The replies of an open bug, each with the source's in its place. They come only to a portal of `SHOW`, to one
-/// whose command has run, and to one whose transaction has failed.
-const OF_SPENT_PORTALS: [(&str, &str); 8] = [
-    ("C SHOW.", "s "),
-    ("E C55000", "C SHOW."),
-    ("E C0A000", "E C55000"),
-    ("E C34000", "E C55000"),
-    ("E C34000", "E C25P02"),
-    ("E C34000", "n "),
-    ("C DECLARE CURSOR.", "E C42P03"),
-    ("2 ", "E C42P03"),
-];
 
 /// What a client sends, and the same in words.
 #[derive(Default)]
@@ -137,7 +124,6 @@ async fn random_messages_get_the_sources_replies() {
         "CREATE TABLE items (id int PRIMARY KEY, name text); INSERT INTO items VALUES (1, 'a'), (2, 'b'), (3, 'c')";
     let (trio, mut differences) = (Trio::start(schema).await, Vec::new());
     trio.assert_returns("items").await;
-    let mut of_spent_portals = Vec::new();
     for seed in 0..400 {
         let story = Story::random(seed);
         let (wanted, given) =
@@ -145,10 +131,7 @@ async fn random_messages_get_the_sources_replies() {
         let same = wanted.iter().zip(&given).take_while(|(wanted, given)| wanted == given).count();
         if wanted != given {
             let (sent, before) = (story.told.join(" | "), wanted[..same].join(" | "));
-            let pair = given.get(same).zip(wanted.get(same));
-            let is_known =
-                pair.is_some_and(|(given, wanted)| OF_SPENT_PORTALS.contains(&(given.as_str(), wanted.as_str())));
-            if is_known { &mut of_spent_portals } else { &mut differences }.push(format!(
+            differences.push(format!(
                 "seed {seed}: {sent}\n  after {before}\n  came {:?}, and not {:?}",
                 given.get(same),
                 wanted.get(same)
@@ -156,8 +139,4 @@ async fn random_messages_get_the_sources_replies() {
         }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
-    expect_failure("spent-portal-gets-another-reply", Shows::Saying("a spent portal"), async {
-        assert!(of_spent_portals.is_empty(), "a spent portal replies otherwise:\n{}", of_spent_portals.join("\n"));
-    })
-    .await;
 }
