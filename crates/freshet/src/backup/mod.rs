@@ -13,6 +13,7 @@ use std::io::Write;
 use std::pin::pin;
 
 use anyhow::{Context, Result};
+use freshet_sql::syntax::lexemes;
 use futures::TryStreamExt;
 use tokio_postgres::Client;
 
@@ -78,7 +79,7 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
     for views::Saved { view, statements } in views::in_order(client, &catalog).await? {
         match statements {
             Some(statements) => {
-                writeln!(out, "\n{statements}")?;
+                writeln!(out, "\n{}", without_variables(&statements))?;
                 summary.views += 1;
                 summary.guessed_views.extend(view.exact_query.is_none().then(|| view.to_string()));
             }
@@ -95,6 +96,19 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
     Ok(summary)
 }
 
+/// Puts a space after each lone colon, as in a slice. psql would take `a[1:"PORT"]` to name its variable.
+fn without_variables(sql: &str) -> String {
+    let (mut spaced, mut colons) = (String::new(), 0);
+    for lexeme in lexemes(sql) {
+        if colons % 2 == 1 && !matches!(lexeme, ":" | "=" | " ") {
+            spaced.push(' ');
+        }
+        colons = if lexeme == ":" { colons + 1 } else { 0 };
+        spaced += lexeme;
+    }
+    spaced
+}
+
 /// Returns the number of rows.
 async fn save_table(client: &Client, table: &Relation, out: &mut impl Write) -> Result<u64> {
     // Earlier releases cannot COPY such a table.
@@ -104,7 +118,7 @@ async fn save_table(client: &Client, table: &Relation, out: &mut impl Write) -> 
         (0..rows).try_for_each(|_| writeln!(out, "INSERT INTO {table} DEFAULT VALUES;"))?;
         return Ok(rows.try_into()?);
     }
-    let columns = table.columns.iter().map(catalog::Column::definition);
+    let columns = table.columns.iter().map(|column| without_variables(&column.definition()));
     let parts: Vec<_> = columns.chain(table.primary_key.clone()).collect();
     writeln!(out, "\nCREATE TABLE {table} (\n    {}\n);\nCOPY {table} FROM STDIN;", parts.join(",\n    "))?;
 

@@ -6,7 +6,9 @@ use std::process::Command;
 use freshet_net::status::Role;
 use tempfile::tempdir;
 
-use crate::harness::{Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{
+    Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, rows_or_refusal, sql, wait_for,
+};
 
 /// Every release has had all that is in here.
 const TABLES: &str = r#"
@@ -234,6 +236,53 @@ async fn a_column_that_is_named_as_a_table_is_no_whole_row() {
     sql(&client, by_place).await;
     let directory = tempdir().unwrap();
     assert_mentions(&error_of(&mut backup(&primary, &directory.path().join("backup.sql"))), &["renamed"]);
+}
+
+#[tokio::test]
+async fn a_table_that_has_gained_columns_is_not_taken_for_a_with_query() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE orders (id int, paid bool); INSERT INTO orders VALUES (1, true), (2, false);
+        CREATE VIEW share AS WITH orders AS (SELECT * FROM orders WHERE paid)
+            SELECT (SELECT count(*) FROM orders) AS paid, (SELECT count(*) FROM public.orders) AS total;
+        ALTER TABLE orders ADD COLUMN note text";
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["SELECT * FROM share"]).await;
+}
+
+#[tokio::test]
+async fn a_column_hides_a_whole_row_only_where_it_is_in_scope() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE customer (id int); CREATE TABLE orders (customer int);
+        INSERT INTO customer VALUES (1); INSERT INTO orders VALUES (1);
+        CREATE VIEW apart AS SELECT (SELECT jsonb_agg(customer) FROM customer) AS c, (SELECT count(*) FROM orders) AS n;
+        CREATE VIEW derived AS SELECT c FROM orders, (SELECT to_jsonb(customer) AS c FROM customer) AS d;
+        CREATE VIEW renamed AS SELECT to_jsonb(customer) FROM orders AS o (buyer), customer;
+        CREATE VIEW sorted AS SELECT * FROM orders, customer WHERE id = (SELECT customer) ORDER BY customer;
+        ALTER TABLE customer ADD COLUMN age int DEFAULT 7";
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["TABLE apart", "TABLE derived", "TABLE renamed", "TABLE sorted"]).await;
+}
+
+#[tokio::test]
+async fn a_slice_names_no_variable_of_psql() {
+    let primary = Node::primary(&[]).await;
+    let statements = r#"CREATE TABLE t (a int[], "PORT" int, host int); INSERT INTO t VALUES ('{1,2,3}', 2, 1);
+        CREATE VIEW v AS SELECT a[1 : "PORT"]::text AS quoted, a[1 : HOST] AS bare, ':HOST' AS said FROM t"#;
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["TABLE v"]).await;
+}
+
+#[tokio::test]
+async fn no_new_column_makes_a_row_too_long_to_be_loaded() {
+    let primary = Node::primary(&[]).await;
+    let client = primary.connect().await;
+    let fill = "CREATE TABLE files (body text); INSERT INTO files VALUES (repeat('x', 16776000))";
+    let grow = "ALTER TABLE files ADD COLUMN terms text DEFAULT repeat('y', 4000)";
+    assert_mentions(&rows_or_refusal(&client, &format!("{fill}; {grow}")).await.unwrap_err(), &["54000"]);
+    sql(&client, fill).await;
+    assert_mentions(&rows_or_refusal(&client, grow).await.unwrap_err(), &["54000"]);
+    sql(&client, "ALTER TABLE files ADD COLUMN kind text DEFAULT 'plain'").await;
+    assert_round_trip(&primary, &["SELECT md5(body), kind FROM files"]).await;
 }
 
 #[tokio::test]

@@ -38,6 +38,7 @@ mod reading;
 mod relations;
 mod roles;
 mod sessions;
+mod sure_columns;
 mod vacant;
 mod verifiers;
 mod view_queries;

@@ -11,7 +11,7 @@
 //! A table's whole row does have its later columns, as in PostgreSQL. A view that needs both that row and
 //! the hiding has no such query, and gets an empty one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult, Table, TableName, ViewQuery};
@@ -21,10 +21,11 @@ use sqlparser::ast::{
 };
 
 use super::old_views::parse_view;
+use super::sure_columns::sure_columns;
 use super::{Kind, SystemTable};
 use crate::namespace::{Reference, SearchPath};
 use crate::plan::each_relation_named_in;
-use crate::quote::{quote_name, quote_table};
+use crate::quote::quote_name;
 use crate::scalar::identifier;
 use crate::statement::Context;
 use crate::syntax::{parse_query, printed};
@@ -59,7 +60,13 @@ fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
             *name = ObjectName::from(parts);
         }
     });
-    let mut uses = Uses { spans_all_columns: printed(&query).contains(" NATURAL "), ..Uses::default() };
+    let earlier_columns = |name: &ObjectName| {
+        let columns =
+            as_read(name, view, tables).into_iter().flat_map(|(table, width)| table.columns.iter().take(width));
+        columns.map(|column| column.name.clone()).collect()
+    };
+    let sure_columns = sure_columns(&query, &earlier_columns);
+    let mut uses = Uses { spans_all_columns: printed(&query).contains(" NATURAL "), sure_columns, ..Uses::default() };
     let _ = Visit::visit(&query, &mut uses);
     let mut narrowing = Narrowing { view, tables, uses, is_exact: true };
     match VisitMut::visit(&mut query, &mut narrowing) {
@@ -69,11 +76,22 @@ fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
     }
 }
 
+/// The table that a view reads by this name, and how many columns it had. Only a WITH query's name has no schema by now.
+fn as_read<'a>(name: &ObjectName, view: &ViewQuery, tables: &Tables<'a>) -> Option<(&'a Table, usize)> {
+    let Reference { schema, table } = Reference::of(name).ok()?;
+    let name = TableName::new(schema?, table);
+    let (read, width) = view.reads.iter().find(|(read, _)| *read == name.spelled())?;
+    Some((tables.get(&**read)?, *width))
+}
+
 /// How a query may come by its tables' columns.
 #[derive(Default)]
 struct Uses {
     /// Each is a column, or a table's whole row.
     bare_names: BTreeSet<String>,
+    sure_columns: HashSet<*const Expr>,
+    /// The bare names that somewhere are not sure to be columns.
+    possible_rows: BTreeSet<String>,
     /// The tables that have `.*` within an expression.
     starred: BTreeSet<String>,
     /// A `*`, a natural join or a join's alias stands for columns that it does not name.
@@ -102,7 +120,12 @@ impl Visitor for Uses {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
         match expr {
-            Expr::Identifier(name) => drop(self.bare_names.insert(identifier(name).into_owned())),
+            Expr::Identifier(name) => {
+                self.bare_names.insert(identifier(name).into_owned());
+                if !self.sure_columns.contains(&std::ptr::from_ref(expr)) {
+                    self.possible_rows.insert(identifier(name).into_owned());
+                }
+            }
             Expr::QualifiedWildcard(table, _) => {
                 self.note_star(table);
                 self.spans_all_columns = true;
@@ -137,30 +160,22 @@ struct Narrowing<'a> {
 impl Narrowing<'_> {
     fn narrow(&mut self, factor: &mut TableFactor) -> SqlResult<()> {
         let TableFactor::Table { name, alias: given_alias, args: None, .. } = factor else { return Ok(()) };
-        // By now only a WITH query's name has no schema.
-        let Reference { schema: Some(schema), table } = Reference::of(name)? else { return Ok(()) };
-        let name = TableName::new(schema, table);
-        let Some((read, width)) = self.view.reads.iter().find(|(read, _)| *read == name.spelled()) else {
-            return Ok(());
-        };
-        let Some(table) = self.tables.get(&**read).filter(|table| table.columns.len() > *width) else { return Ok(()) };
+        let read = as_read(name, self.view, self.tables);
+        let Some((table, width)) = read.filter(|&(table, width)| table.columns.len() > width) else { return Ok(()) };
+        let name = table.names();
 
-        let Uses { bare_names, starred, spans_all_columns } = &self.uses;
+        let Uses { bare_names, possible_rows, starred, spans_all_columns, .. } = &self.uses;
         let known_as = given_alias.as_ref().map_or(name.table.clone(), |alias| identifier(&alias.name));
-        let (earlier, later) = table.columns.split_at(*width);
-        // A column of any table goes before a table of the same name.
-        let is_column = self.view.reads.iter().any(|(read, width)| {
-            let columns = self.tables.get(&**read).into_iter().flat_map(|table| &table.columns);
-            columns.take(*width).any(|column| column.name == known_as)
-        });
-        if starred.contains(&*known_as) || bare_names.contains(&*known_as) && !is_column {
+        let (earlier, later) = table.columns.split_at(width);
+        if starred.contains(&*known_as) || possible_rows.contains(&*known_as) {
             self.is_exact &= !spans_all_columns && !later.iter().any(|column| bare_names.contains(&column.name));
             return Ok(());
         }
 
         let columns: Vec<_> = earlier.iter().map(|column| quote_name(&column.name)).collect();
-        let (columns, table, alias) = (columns.join(", "), quote_table(&name), quote_name(&name.table));
-        let wrapper = parse_query(&format!("SELECT 1 FROM (SELECT {columns} FROM {table}) AS {alias}"))?;
+        // Without its schema, the name might be taken for that of a WITH query.
+        let (columns, schema, table) = (columns.join(", "), quote_name(&name.schema), quote_name(&name.table));
+        let wrapper = parse_query(&format!("SELECT 1 FROM (SELECT {columns} FROM {schema}.{table}) AS {table}"))?;
         let SetExpr::Select(mut select) = *wrapper.body else { unreachable!("the text is a plain SELECT") };
         let mut subquery = select.from.remove(0).relation;
         if let (TableFactor::Derived { alias, .. }, Some(given)) = (&mut subquery, given_alias.take()) {
