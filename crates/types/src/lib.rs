@@ -63,7 +63,7 @@ pub use record::{Bookmark, Located, Progress, Record, RecoveryPoint, SourceCommi
 pub use run::Run;
 pub use schema::{Column, Table, ViewQuery};
 pub use source_position::{CommitRecord, Restart, SourcePosition};
-pub use sql_error::{ErrorCause, SqlError, SqlResult, SqlState};
+pub use sql_error::{ErrorCause, ErrorObjects, SqlError, SqlResult, SqlState};
 pub use sql_type::{Declared, EnumType, Limit, OidKind, OpaqueType, Times, Type, TypeFacts, TypeName};
 pub use table_state::{RefusedColumn, TableState};
 pub use value::{Interval, Numeric, Value};

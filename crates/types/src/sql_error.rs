@@ -1,5 +1,6 @@
 //! Errors for SQL clients, with the SQLSTATE that PostgreSQL gives in the same situation.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::{Fault, Malformed};
@@ -15,7 +16,11 @@ pub struct SqlError {
     /// The next step.
     pub hint: Option<Box<str>>,
     pub cause: ErrorCause,
+    pub objects: Option<Box<ErrorObjects>>,
 }
+
+/// What an error is about, as `RAISE` may say. Each name is behind its field's letter in an `ErrorResponse`.
+pub type ErrorObjects = BTreeMap<u8, String>;
 
 /// What is known of whether a PostgreSQL source has the same error. It is not sent to clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,7 +36,14 @@ pub enum ErrorCause {
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> SqlError {
-        SqlError { state, message: message.into(), detail: None, hint: None, cause: ErrorCause::Unmarked }
+        SqlError {
+            state,
+            message: message.into(),
+            detail: None,
+            hint: None,
+            cause: ErrorCause::Unmarked,
+            objects: None,
+        }
     }
 
     pub fn unsupported(what: impl fmt::Display) -> SqlError {

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use freshet_types::{ErrorCause, SqlError, SqlState};
+use freshet_types::{ErrorCause, ErrorObjects, SqlError, SqlState};
 
 use super::operation::check_typed;
 use crate::error::{blames_data, explain, external};
@@ -141,7 +141,9 @@ impl ScalarUDFImpl for Raised {
 
 fn write(error: &SqlError) -> String {
     let [detail, hint] = [&error.detail, &error.hint].map(|it| it.as_deref().unwrap_or_default());
-    [error.state.code(), &(error.cause as u8).to_string(), hint, detail, &error.message].join("\0")
+    let objects = error.objects.iter().flat_map(|it| it.iter());
+    let objects = String::from_iter(objects.map(|(&letter, name)| format!("{}{name}\0", char::from(letter))));
+    [error.state.code(), &(error.cause as u8).to_string(), hint, detail, &objects, &error.message].join("\0")
 }
 
 fn read(failure: &str) -> SqlError {
@@ -151,5 +153,13 @@ fn read(failure: &str) -> SqlError {
     let cause = [ErrorCause::Unmarked, ErrorCause::Raised, ErrorCause::InDoubt][number];
     let mut part = || parts.next().filter(|it| !it.is_empty());
     let (hint, detail) = (part().map(Into::into), part().map(Into::into));
-    SqlError { state, message: part().unwrap_or_default().to_owned(), detail, hint, cause }
+    // Each object ends in a zero byte, and one more ends the list.
+    let (mut objects, mut rest) = (ErrorObjects::new(), part().unwrap_or_default());
+    while let Some((object, after)) = rest.split_once('\0') {
+        rest = after;
+        let Some((letter, name)) = object.split_at_checked(1) else { break };
+        objects.insert(letter.as_bytes()[0], name.to_owned());
+    }
+    let objects = (!objects.is_empty()).then(|| objects.into());
+    SqlError { state, message: rest.to_owned(), detail, hint, cause, objects }
 }

@@ -136,7 +136,9 @@ impl Replies {
             (b'H', error.hint.as_deref()),
             (b'R', routine_of(error)),
         ];
-        let fields = fields.into_iter().filter_map(|(code, text)| Some((code, abridged(text?)))).collect();
+        let objects = error.objects.iter().flat_map(|it| it.iter()).map(|(&code, name)| (code, Some(name.as_str())));
+        let fields =
+            fields.into_iter().chain(objects).filter_map(|(code, text)| Some((code, abridged(text?)))).collect();
         if severity >= Severity::Error {
             self.send(ErrorResponse::new(fields))
         } else {

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 
 use freshet_types::routine::Routine;
-use freshet_types::{Declared, ErrorCause, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, ErrorCause, ErrorObjects, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::array::Array;
 use freshet_value::cast::output;
 use freshet_value::format::type_oid;
@@ -401,7 +401,7 @@ impl Call<'_, '_> {
 
     fn error_of(&self, raise: &Raise) -> SqlResult<SqlError> {
         let (mut condition, mut message) = (raise.condition.clone(), self.formatted(raise)?);
-        let (mut detail, mut hint) = (None, None);
+        let (mut detail, mut hint, mut objects) = (None, None, ErrorObjects::new());
         for (option, value) in &raise.options {
             let text = self.text(value)?.ok_or_else(|| null_not_allowed("RAISE statement option cannot be null"))?;
             match option.as_str() {
@@ -409,11 +409,17 @@ impl Call<'_, '_> {
                 "message" => message = Some(text),
                 "detail" => detail = Some(text.into()),
                 "hint" => hint = Some(text.into()),
+                "schema" => drop(objects.insert(b's', text)),
+                "table" => drop(objects.insert(b't', text)),
+                "column" => drop(objects.insert(b'c', text)),
+                "datatype" => drop(objects.insert(b'd', text)),
+                "constraint" => drop(objects.insert(b'n', text)),
                 _ => {}
             }
         }
         let (name, state) = condition.unwrap_or_else(|| ("P0001".to_owned(), SqlState::RAISE_EXCEPTION));
-        Ok(SqlError { detail, hint, ..SqlError::new(state, message.unwrap_or(name)) })
+        let objects = (!objects.is_empty()).then(|| objects.into());
+        Ok(SqlError { detail, hint, objects, ..SqlError::new(state, message.unwrap_or(name)) })
     }
 
     /// A format in which each `%` has been replaced by the next of the values that follow it.

@@ -132,12 +132,32 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
 
 #[tokio::test]
 async fn a_raised_error_names_its_table() {
-    let schema =
-        "CREATE FUNCTION fail() RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE 'no' USING TABLE = 'orders'; END$$";
-    let trio = Trio::start(schema).await;
-    let error = trio.catch_up(&trio.replica).await.simple_query("SELECT fail()").await.unwrap_err();
-    let error = error.as_db_error().unwrap();
-    assert_eq!(error.message(), "no");
-    let promise = async { assert_eq!(error.table(), Some("orders"), "the table is lost") };
-    expect_failure("raise-loses-its-table-and-constraint", Shows::Saying("the table is lost"), promise).await;
+    let trio = Trio::start(
+        "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1), (2);
+        CREATE FUNCTION fail(n int) RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN
+            RAISE 'no' USING SCHEMA = 'shop', TABLE = 'orders', COLUMN = 'c' || n, DATATYPE = '', CONSTRAINT = 'fit';
+        END$$;
+        CREATE FUNCTION fail_again() RETURNS int LANGUAGE plpgsql AS $$BEGIN
+            RETURN fail(3); EXCEPTION WHEN OTHERS THEN RAISE;
+        END$$",
+    )
+    .await;
+    let clients = [trio.postgres.connect().await, trio.catch_up(&trio.replica).await];
+    for query in [
+        "SELECT fail(1)",
+        "SELECT fail_again()",
+        "SET enable_nestloop = off; SELECT sum(fail(id)) FROM items WHERE id > 1",
+        "SET enable_nestloop = off; SELECT (SELECT sum(fail(b.id)) FROM items b WHERE b.id = a.id + 1) FROM items a",
+    ] {
+        let mut told = Vec::new();
+        for client in &clients {
+            let error = client.simple_query(query).await.unwrap_err();
+            let it = error.as_db_error().unwrap();
+            told.push(format!(
+                "{:?}",
+                (it.message(), it.schema(), it.table(), it.column(), it.datatype(), it.constraint())
+            ));
+        }
+        assert_eq!(told[0], told[1], "{query}");
+    }
 }
