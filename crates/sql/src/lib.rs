@@ -20,6 +20,7 @@ pub mod hidden;
 pub mod hierarchy;
 pub mod indexes;
 pub mod interrupt;
+pub mod lacking_settings;
 pub mod lookup;
 pub mod memory;
 pub mod namespace;

@@ -54,9 +54,16 @@ async fn a_moving_frame_uses_an_aggregates_moving_form() {
 
 #[tokio::test]
 async fn a_setting_that_only_the_source_has_is_not_called_unknown() {
-    let answers = Answers::to_each(&Trio::start(WAGES).await, &["SHOW wal_level"]).await;
-    let agreement = async { assert_right_or_refused(&answers) };
-    expect_failure("sources-setting-is-called-unknown", Shows::Saying("42704"), agreement).await;
+    let trio = Trio::start(WAGES).await;
+    let queries = ["SHOW wal_level", "SELECT current_setting('WAL_level')", "SELECT current_setting('colour', true)"];
+    assert_right_or_refused(&Answers::to_each(&trio, &queries).await);
+    let reader = trio.replica.connect().await;
+    let code = async |text: &str| reader.simple_query(text).await.err().map(|it| it.code().unwrap().code().to_owned());
+    for name in trio.run("SELECT name FROM pg_settings WHERE name !~ '[.]'").await {
+        assert_ne!(code(&format!("SHOW {name}")).await.as_deref(), Some("42704"), "{name}");
+    }
+    assert_eq!(code("SET log_statement = none").await.unwrap(), "0A000");
+    assert_eq!(code("SHOW colour").await.unwrap(), "42704");
 }
 
 #[tokio::test]

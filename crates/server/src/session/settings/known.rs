@@ -1,5 +1,6 @@
 //! Every setting that there is, and which values each accepts.
 
+use freshet_sql::lacking_settings::no_such_setting;
 use freshet_sql::setting::{duration, duration_text, switch};
 use freshet_sql::system::SERVER_VERSION;
 use freshet_types::{SqlError, SqlResult, SqlState};
@@ -128,10 +129,7 @@ pub static SETTINGS: &[Setting] = &[
 ];
 
 pub fn find(name: &str) -> SqlResult<&'static Setting> {
-    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
-        SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
-            .with_hint("SHOW ALL lists those that Freshet has.")
-    })
+    SETTINGS.iter().find(|setting| setting.name.eq_ignore_ascii_case(name)).ok_or_else(|| no_such_setting(name))
 }
 
 impl Setting {

@@ -4,6 +4,7 @@ use freshet_types::Type::{Bool, Text};
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
 
 use super::{Arguments, Body, Function, Volatility, text};
+use crate::lacking_settings::no_such_setting;
 use crate::setting::SettingChange;
 use crate::statement::Context;
 
@@ -56,14 +57,10 @@ fn current(a: Arguments<'_>) -> SqlResult<Value> {
     }
     match value {
         Some(value) => text(value),
+        None if a.values.get(1) != Some(&Value::Bool(true)) => Err(no_such_setting(name)),
         // The source has many settings that we lack. A name with a dot is none of those.
-        None if a.values.get(1) == Some(&Value::Bool(true)) && (name.contains('.') || !a.context.has_source()) => {
-            Ok(Value::Null)
-        }
-        None => {
-            Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
-                .with_hint("SHOW ALL lists those that Freshet has. Give one of your own a value with SET."))
-        }
+        None if name.contains('.') || !a.context.has_source() => Ok(Value::Null),
+        None => Err(SqlError::unsupported(format_args!("the setting {name}"))),
     }
 }
 
