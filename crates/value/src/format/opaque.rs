@@ -1,15 +1,18 @@
 //! Values of opaque types, of which we have only the text that the source printed in UTC.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
-use freshet_types::{Interned, OpaqueType, SqlError, SqlResult, Times, Type};
+use freshet_types::{Interned, OpaqueType, SqlError, SqlResult, Times, Type, TypeName};
 use regex::Regex;
 
 use super::{Format, has_binary_form, time};
 use crate::locale::{Locale, TimeZone};
 
-/// No opaque type of PostgreSQL's own holds a bytea. `postgres --single` gives users oids below 16384.
-const FIRST_USER_OID: u32 = 12_000;
+/// The oids of the system's views, some of which have intervals. `postgres --single` gives users such oids too.
+const INITDB_OIDS: Range<u32> = 12_000..16_384;
+/// Of the types with lower oids, only these catalogs' rows hold a bytea.
+const HOLD_BYTEA: [&str; 2] = ["pg_largeobject", "pg_trigger"];
 
 /// The types of common extensions.
 const HOLD_NO_INTERVAL: [&str; 10] =
@@ -37,18 +40,25 @@ pub fn check_writable(ty: Interned<OpaqueType>, format: Format, locale: &Locale)
             .with_hint("A replica has only the text of its values, in UTC. Run SET TIME ZONE 'UTC' first."));
     }
     if locale.conventions.has_iso_intervals
-        && ty.name.oid >= FIRST_USER_OID
+        && may_hold_anything(&ty.name)
         && ty.fields.is_empty()
         && !HOLD_NO_INTERVAL.contains(&ty.name.name.trim_start_matches('_'))
     {
         return Err(SqlError::unsupported(format_args!("showing type {name} while IntervalStyle is iso_8601"))
 .with_hint("It may hold an interval, which a replica has in another style. Run SET IntervalStyle = postgres first."));
     }
-    if locale.escapes_bytea && ty.name.oid >= FIRST_USER_OID {
+    if locale.escapes_bytea
+        && (may_hold_anything(&ty.name) || HOLD_BYTEA.contains(&ty.name.name.trim_start_matches('_')))
+    {
         return Err(SqlError::unsupported(format_args!("showing type {name} while bytea_output is escape"))
             .with_hint("It may hold a bytea, which a replica has in hex. Run SET bytea_output = hex first."));
     }
     Ok(())
+}
+
+/// The information schema's own types have only names, texts, numbers and times.
+fn may_hold_anything(ty: &TypeName) -> bool {
+    ty.oid >= INITDB_OIDS.end || INITDB_OIDS.contains(&ty.oid) && ty.schema != "information_schema"
 }
 
 pub fn write(text: &str, ty: &OpaqueType, zone: &TimeZone, out: &mut Vec<u8>) {

@@ -1,8 +1,9 @@
 //! What `postgres --single` makes just after `initdb` has oids below 16384, as PostgreSQL's own objects do.
 
 use super::promises::{PGOUTPUT, WAL, log_in, wait_for_answer};
+use super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Node, Postgres, Shows, assert_mentions, expect_failure, rows_or_refusal, sql};
+use crate::harness::{Node, Postgres, Shows, assert_mentions, expect_failure, sql};
 
 /// `schema` must fit in one line.
 async fn provisioned(schema: &str, settings: &[&str], flags: &[&str]) -> Trio {
@@ -75,12 +76,15 @@ async fn a_policy_on_its_table_hides_what_it_hides_on_the_source() {
 #[tokio::test]
 async fn a_type_of_the_information_schema_is_not_taken_for_one_of_its_types() {
     let trio = Trio::start(
-        "CREATE TABLE t (id int PRIMARY KEY, role information_schema.enabled_roles); INSERT INTO t VALUES (1, '(a)')",
+        "CREATE TABLE t (id int PRIMARY KEY, role information_schema.enabled_roles, page pg_largeobject, zone pg_timezone_names);
+        INSERT INTO t VALUES (1, '(a)', '(1,2,abc)', '(a,b,1 hour,f)')",
     )
     .await;
     trio.assert_returns("t").await;
-    let answer = rows_or_refusal(&trio.replica.connect().await, "SET bytea_output = escape; TABLE t").await;
-    let promise = async { assert!(answer.is_ok(), "it is refused") };
-    expect_failure("information-schemas-types-are-refused-under-other-styles", Shows::Saying("is refused"), promise)
-        .await;
+    for style in ["SET bytea_output = escape", "SET IntervalStyle = iso_8601"] {
+        assert_right(&[Answers::to(&trio, &[style, "SELECT role FROM t"]).await]);
+        for query in ["SELECT page FROM t", "SELECT zone FROM t"] {
+            assert_right_or_refused(&[Answers::to(&trio, &[style, query]).await]);
+        }
+    }
 }
