@@ -6,7 +6,8 @@ use freshet_net::status::Role;
 use futures::future::join_all;
 
 use crate::harness::{
-    Budgets, Node, Pair, Postgres, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn, wait_for,
+    Budgets, Node, Pair, Postgres, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
+    take_turn, wait_for,
 };
 
 const TOO_COMPLEX: &[&str] = &["54", "0A000"];
@@ -132,6 +133,18 @@ async fn a_query_that_is_hard_to_plan_holds_up_nobody_and_ends_with_its_timeout(
         }
     }
     assert_goes_idle(&pair.replica).await;
+}
+
+#[tokio::test]
+async fn nested_guarded_divisions_are_answered_or_refused() {
+    let primary = Node::primary(&[]).await;
+    let client = primary.connect().await;
+    sql(&client, "CREATE TABLE t (v int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    sql(&client, "SET enable_nestloop = off; SET statement_timeout = '3s'").await;
+    let guarded = format!("SELECT sum(v) FROM t WHERE {} > 0", nested("CASE WHEN v > 0 THEN (@) / v END", 26, "v"));
+    let answer = rows_or_refusal(&client, &guarded).await;
+    let promise = async { assert_right_or_refused(answer, &["1"], TOO_COMPLEX) };
+    expect_failure("nested-guarded-divisions-take-minutes-to-plan", Shows::Saying("57014"), promise).await;
 }
 
 #[tokio::test]
