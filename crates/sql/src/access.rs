@@ -16,7 +16,7 @@ use freshet_types::routine::{Routine, RoutineEntry};
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 use freshet_value::locale::{Revoked, SourceOverrides};
 
-use crate::namespace::{SearchPath, is_reserved};
+use crate::namespace::{Reference, SearchPath, is_reserved};
 use crate::policies;
 use crate::rights::{BoundRole, Grants, Privileges, later_view, rights_are_changing};
 use crate::scalar::truncated;
@@ -194,7 +194,7 @@ impl Request<'_> {
             let granted = relation.column_readers.iter().filter(|(_, readers)| roles.is_among(reader, readers));
             permit.readable = self.only(granted.map(|(&number, _)| number).collect())?;
         }
-        if let Some(oid) = oid.filter(|_| relation.binds(reader, roles)) {
+        if let Some(oid) = oid.filter(|&oid| relation.binds(oid, reader, roles)) {
             let table = policies::Guarded { name: self.name, oid };
             in_force.latest.iter().try_for_each(|latest| table.check_unchanged(context, &**latest))?;
             permit.policy = Some(Arc::new(table.condition_for(reader, roles, context, view)?));
@@ -286,6 +286,18 @@ pub(crate) fn check_execute(routine: &Routine, is_named: bool, context: &Context
         Ok(())
     } else {
         Err(denied("function", &routine.name))
+    }
+}
+
+/// Fails if a client's `name` of a type, a collation or the like begins with a schema that the current role may not use.
+/// This follows `LookupExplicitNamespace` in PostgreSQL. A schema that does not exist is left to the caller.
+pub(crate) fn check_usage(name: &Reference<'_>, context: &Context, view: &dyn View) -> SqlResult<()> {
+    let Some((schema, role)) = name.schema.as_deref().zip(context.user.current_role()) else { return Ok(()) };
+    match RightsInForce::of(context, view)? {
+        Some(RightsInForce { rights, .. }) if rights.may_use(role, schema) == Some(false) => {
+            check_settled(role, &rights).and_then(|()| check_schema(schema, role, &rights))
+        }
+        _ => Ok(()),
     }
 }
 

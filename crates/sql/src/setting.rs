@@ -2,9 +2,16 @@
 
 use std::time::Duration;
 
+use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::parse_text;
 use freshet_value::locale::Locale;
+
+/// Whether a setting changes how values are computed or printed, or whose rights count.
+pub(crate) fn bears_on_answers(name: &str) -> bool {
+    const UNFOLLOWED: [&str; 4] = ["lc_time", "quote_all_identifiers", "role", "session_authorization"];
+    DatabaseSettings::FOLLOWED.iter().chain(&UNFOLLOWED).any(|it| it.eq_ignore_ascii_case(name))
+}
 
 pub trait SettingValues: Send + Sync {
     /// Each name, and its value as SHOW prints it.

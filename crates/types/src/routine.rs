@@ -96,6 +96,18 @@ pub struct AggregateSteps {
     pub finish: Option<String>,
     pub state_type: u32,
     pub initial_state: Option<String>,
+    /// Where the source runs other steps than these, if it has any.
+    #[serde(default)]
+    pub moving_form: Option<MovingForm>,
+}
+
+/// Where PostgreSQL's `initialize_peragg` may choose an aggregate's moving form, whose results need not be the plain form's.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+pub enum MovingForm {
+    /// Over a window whose frame does not start with its partition.
+    InMovingFrame,
+    /// Over every window, since the plain form's final function may change the state.
+    InAnyFrame,
 }
 
 /// A row of `pg_type`.

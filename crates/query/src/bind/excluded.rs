@@ -46,7 +46,9 @@ impl Binder<'_> {
         let is_covered = |column: &Attribute| {
             table.is_none_or(|it| column.table.as_ref().is_some_and(|own| it.qualifies(column.schema.as_deref(), own)))
         };
-        let is_partial = self.scope().attributes.iter().any(|column| column.lacks_sibling && is_covered(column));
+        let (depth, _) = self.columns_of_star(table)?;
+        let columns = &self.scopes[self.scopes.len() - 1 - depth].attributes;
+        let is_partial = columns.iter().any(|column| column.lacks_sibling && is_covered(column));
         refuse(is_partial, "* or a table's row type in a function, beside an excluded column,")
     }
 

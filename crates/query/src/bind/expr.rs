@@ -191,6 +191,7 @@ impl Binder<'_> {
         let context = self.context;
         binder.labels = context.labels.as_deref();
         binder.denial = self.denial();
+        binder.named_windows = self.scopes.last().map(|scope| scope.named_windows.clone()).unwrap_or_default();
         binder.stored_literals = context.stored_literals.as_deref();
         binder.caller = Some(caller(context, !self.views.is_empty())?);
         binder.bound_calls = self.views.last().map(|view| view.calls.clone()).unwrap_or_default();

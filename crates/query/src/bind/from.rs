@@ -113,6 +113,10 @@ impl Binder<'_> {
                         }
                     }
                 };
+                if relation.attributes.is_empty() {
+                    let own_name = alias.as_ref().map_or(table.table.to_string(), |it| super::identifier(&it.name));
+                    self.empty_tables.push(own_name);
+                }
                 relation.aliased(alias.as_ref())
             }
             TableFactor::Derived { subquery, alias, sample: None, .. } => {

@@ -143,7 +143,7 @@ struct Binder<'a> {
     /// Whether subqueries that are written alike in one scope are bound alike, so that one can be found as a key of GROUP BY.
     equates_subqueries: bool,
     has_subquery: bool,
-    /// The aliases of the subqueries in FROM that have no columns, and so are in no scope.
+    /// The names of the tables and subqueries in FROM that have no columns, and so are in no scope.
     empty_tables: Vec<String>,
     partitionings: Vec<Partitioning>,
     kept: Kept,

@@ -1,6 +1,7 @@
 //! The names that an expression can see, innermost query last.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -36,7 +37,9 @@ pub struct Scope {
     pub clause: Clause,
     /// The order of its rows, if they come straight from a sorted subquery.
     pub input_order: Vec<SortExpr>,
-    pub named_windows: Vec<ast::NamedWindowDefinition>,
+    pub named_windows: Arc<[ast::NamedWindowDefinition]>,
+    /// The names of those that a call has used.
+    pub used_windows: HashSet<String>,
     /// The calls met so far, each with the column that will hold its result.
     pub aggregates: Vec<(Attribute, Expr)>,
     pub windows: Vec<(Attribute, Expr)>,
@@ -75,6 +78,7 @@ impl Binder<'_> {
             clause,
             input_order,
             named_windows,
+            used_windows: HashSet::new(),
             aggregates,
             windows,
             sets,
@@ -119,6 +123,19 @@ impl Binder<'_> {
                 }
                 [] => false,
             }
+    }
+
+    /// What `table.*` or `*` stands for, and how many levels out the query is that has the table.
+    pub fn columns_of_star(&self, table: Option<&Reference<'_>>) -> SqlResult<(usize, Vec<&Attribute>)> {
+        // A table that has no columns is in no scope, and still hides an outer one.
+        let looks_out = table.is_some_and(|it| !self.empty_tables.iter().any(|empty| *empty == it.table));
+        for (depth, scope) in self.scopes.iter().rev().enumerate() {
+            let columns = columns_of(&scope.attributes, table)?;
+            if !columns.is_empty() || !looks_out {
+                return Ok((depth, columns));
+            }
+        }
+        Ok((0, Vec::new()))
     }
 
     pub fn column(&self, path: &[ast::Ident]) -> SqlResult<Typed> {

@@ -19,7 +19,7 @@ use super::lateral_guards::guard_laterals;
 use super::order::{bad_reference, named_output};
 use super::places::shows_order;
 use super::relation::{Attribute, Relation, Typed, build};
-use super::scope::{Clause, columns_of};
+use super::scope::{Clause, seen_from};
 use super::set_functions::unnested;
 use super::unnest::has_subquery;
 use super::window::{reorders, row_number, with_windows};
@@ -63,7 +63,7 @@ impl Binder<'_> {
             (plan, input_order) = self.with_places(plan)?;
         }
         self.in_scope(attributes, Clause::Output, |binder| {
-            binder.scope().named_windows = select.named_window.clone();
+            binder.scope().named_windows = select.named_window[..].into();
             binder.scope().input_order = input_order.clone();
             let mut outputs = binder.outputs(&select.projection)?;
             if let Some(filter) = &select.selection {
@@ -79,6 +79,7 @@ impl Binder<'_> {
                 Some(Distinct::On(exprs)) => binder.place(exprs.iter(), &mut outputs, "DISTINCT ON")?,
                 _ => Vec::new(),
             };
+            binder.check_unused_windows(&select.named_window)?;
 
             let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
             // To be grouped by, a quoted literal has become text.
@@ -212,10 +213,11 @@ impl Binder<'_> {
     }
 
     fn expand(&mut self, table: Option<&Reference<'_>>) -> SqlResult<Vec<(String, Typed)>> {
-        let columns = columns_of(&self.scope().attributes, table)?
+        let (depth, columns) = self.columns_of_star(table)?;
+        let columns = columns
             .into_iter()
             .filter(|column| !column.is_system)
-            .map(|column| Ok((column.name.clone(), column.if_granted()?.typed())));
+            .map(|column| Ok((column.name.clone(), seen_from(depth, column.if_granted()?))));
         match (columns.collect::<SqlResult<Vec<_>>>()?, table) {
             (columns, _) if !columns.is_empty() => Ok(columns),
             (_, Some(table)) => Err(table.not_in_from()),

@@ -18,6 +18,7 @@ use sqlparser::ast::{self, NamedWindowExpr, WindowSpec, WindowType};
 
 use super::arguments::no_such_function;
 use super::relation::{Attribute, Typed, build};
+use super::scope::Clause;
 use super::{Binder, identifier, refuse};
 use crate::columns;
 use crate::error::Explained;
@@ -131,13 +132,29 @@ impl Binder<'_> {
         Ok(window)
     }
 
+    /// Binds the keys of each `WINDOW` that no call has used. Their names must exist and be granted all the same.
+    pub fn check_unused_windows(&mut self, named: &[ast::NamedWindowDefinition]) -> SqlResult<()> {
+        for ast::NamedWindowDefinition(name, definition) in named.iter().rev() {
+            let NamedWindowExpr::WindowSpec(spec) = definition else { continue };
+            if self.scope().used_windows.contains(&identifier(name)) {
+                self.scope().used_windows.extend(spec.window_name.as_ref().map(identifier));
+                continue;
+            }
+            for key in spec.partition_by.iter().chain(spec.order_by.iter().map(|item| &item.expr)) {
+                self.in_clause(Clause::WindowArgument, |binder| binder.expr(key))?;
+            }
+        }
+        Ok(())
+    }
+
     fn window_definition(&mut self, over: &WindowType) -> SqlResult<Window> {
         self.count_relations(1)?;
         let named = self.scope().named_windows.clone();
-        let spec = match over {
-            WindowType::NamedWindow(name) => look_up(name, &named)?,
-            WindowType::WindowSpec(spec) => inherit(spec, &named)?,
+        let (spec, used) = match over {
+            WindowType::NamedWindow(name) => (look_up(name, &named)?, Some(name)),
+            WindowType::WindowSpec(spec) => (inherit(spec, &named)?, spec.window_name.as_ref()),
         };
+        self.scope().used_windows.extend(used.map(identifier));
         let (mut partition_by, mut order_by, mut order_types) = (Vec::new(), Vec::new(), Vec::new());
         for expr in &spec.partition_by {
             let value = self.expr(expr)?;

@@ -24,8 +24,9 @@ use parking_lot::Mutex;
 
 /// A query that has read this many settings is taken to have read all.
 const NAMES_MAX: usize = 64;
-/// Casts and operators go by these as they were declared, and do not ask for them by name.
-const ALWAYS_READ: [&str; 4] = ["TimeZone", "DateStyle", "IntervalStyle", "bytea_output"];
+/// Casts, operators and functions go by these as they were declared, and do not ask for them by name.
+const ALWAYS_READ: [&str; 7] =
+    ["TimeZone", "DateStyle", "IntervalStyle", "bytea_output", "lc_monetary", "lc_numeric", "quote_all_identifiers"];
 
 /// The settings and the role that a query runs with, and which of them it has read.
 pub struct Watched {

@@ -3,16 +3,12 @@
 use std::sync::Arc;
 
 use freshet_types::routine::Routine;
-use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlError, SqlResult};
 
 use crate::access::{narrower_path, revoked_built_ins};
 use crate::namespace::SearchPath;
-use crate::setting::SettingValues;
+use crate::setting::{SettingValues, bears_on_answers};
 use crate::statement::Context;
-
-/// Beside the followed ones, the settings that can change an answer.
-const BEARING_ON_ANSWERS: [&str; 4] = ["role", "session_authorization", "quote_all_identifiers", "lc_time"];
 
 /// A session's settings, with one that a function has set.
 struct Overlaid {
@@ -79,13 +75,12 @@ fn become_owner(routine: &Routine, context: &mut Context) -> SqlResult<()> {
 
 fn set(name: &str, value: &str, context: &mut Context) -> SqlResult<()> {
     let refusal = || SqlError::unsupported(format_args!("{name} = '{value}' in a function"));
-    let mut bearing = DatabaseSettings::FOLLOWED.iter().chain(&BEARING_ON_ANSWERS);
     match &*name.to_ascii_lowercase() {
         "search_path" => {
             context.search_path = SearchPath::parse(value, context.user.current_name()).ok_or_else(refusal)?.into()
         }
         "timezone" => context.locale.zone = context.locale.zone.for_session(value)?,
-        _ if bearing.any(|it| it.eq_ignore_ascii_case(name)) => {
+        _ if bears_on_answers(name) => {
             let is_unchanged = context.setting(name).is_some_and(|current| current.eq_ignore_ascii_case(value));
             return if is_unchanged { Ok(()) } else { Err(refusal()) };
         }

@@ -5,18 +5,16 @@
 
 use std::ops::ControlFlow;
 
-use freshet_types::settings::DatabaseSettings;
 use freshet_types::{SqlError, SqlResult};
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, Visit, Visitor};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::scalar::name_in_schema;
+use crate::setting::bears_on_answers;
 use crate::system::PG_CATALOG;
 
 const SET: &str = "set_config";
 const READ: &str = "current_setting";
-/// The settings that bear on what a statement may read.
-const OF_RIGHTS: [&str; 3] = ["role", "row_security", "session_authorization"];
 
 pub fn is_named(tokens: &[TokenWithSpan]) -> bool {
     tokens.iter().any(|it| matches!(&it.token, Token::Word(word) if word.value.eq_ignore_ascii_case(SET)))
@@ -192,9 +190,7 @@ impl Visitor for Calls {
                 }
                 _ => None,
             };
-            let is_followed = |name: String| {
-                DatabaseSettings::FOLLOWED.iter().chain(&OF_RIGHTS).any(|it| it.eq_ignore_ascii_case(&name))
-            };
+            let is_followed = |name: String| bears_on_answers(&name) || name.eq_ignore_ascii_case("row_security");
             self.bears_on_values |= name.is_none_or(is_followed);
             (self.changes, self.outer_changes) = (self.changes + 1, self.outer_changes + outer);
         } else if call_of(expr, READ).is_some() {

@@ -118,9 +118,13 @@ pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context
             continue;
         }
         let names_object = clauses.expects_object();
-        clauses.pass(first);
+        let mut ahead = tokens(rest);
+        let is_hidden = ahead.next() == Some(".")
+            && ahead.next().is_some_and(|name| clauses.is_with_query(name))
+            && ahead.next() != Some("(");
+        clauses.pass(first, tokens(rest));
         let is_kept =
-            shortened.ends_with('.') || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
+            is_hidden || shortened.ends_with('.') || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
         if let Some(named) = rest.strip_prefix('.').filter(|named| !is_kept && !named.is_empty())
             && let (second, after) = named.split_at(token_length(named))
             && (names_object || after.starts_with('('))
@@ -165,6 +169,14 @@ fn are_operators_visible(schema: &str, symbol: &str, context: &Context) -> SqlRe
         earlier.extend(operands);
     }
     Ok(false)
+}
+
+fn tokens(mut text: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let token;
+        (token, text) = text.split_at(token_length(text));
+        Some(token).filter(|token| !token.is_empty())
+    })
 }
 
 /// Of the word, quoted name, string or other character that the text begins with.

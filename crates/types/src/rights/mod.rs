@@ -109,9 +109,12 @@ impl SourceRights {
 }
 
 impl RelationRights {
-    /// Whether its policies bind `role`. This follows `check_enable_rls` in PostgreSQL.
-    pub fn binds(&self, role: RoleId, roles: &Roles) -> bool {
+    /// Whether the policies of this relation, which has `oid`, bind `role`. This follows `check_enable_rls` in PostgreSQL.
+    pub fn binds(&self, oid: u32, role: RoleId, roles: &Roles) -> bool {
+        const FIRST_NORMAL_OID: u32 = 16384;
         let is_bound = match self.row_security {
+            // The source takes a table from `postgres --single` for one of its own.
+            _ if oid < FIRST_NORMAL_OID => false,
             RowSecurity::Off => false,
             RowSecurity::On => !roles.is_among(role, &[self.owner]),
             RowSecurity::Forced => true,

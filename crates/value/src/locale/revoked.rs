@@ -14,6 +14,7 @@ use freshet_types::{SqlError, SqlResult, SqlState, Type};
 
 use crate::cast::{Coercion, can_cast};
 use crate::format::{type_of_oid, type_oid};
+use crate::typing::unbounded;
 
 /// The default is a role that has lost nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -34,6 +35,8 @@ impl Revoked {
 
     /// Fails if a call of this name, with so many arguments, may mean a lost function.
     pub fn check_call(&self, name: &str, arguments: usize) -> SqlResult<()> {
+        // In FROM, `unnest(a, b)` is a call for each array.
+        let may_take = |count: usize| count == arguments || name == "unnest" && count == 1;
         let mut lost_overloads = BTreeSet::new();
         let mut outcome = Ok(());
         for lost in self.all().filter(|it| it.name == name) {
@@ -43,7 +46,7 @@ impl Revoked {
                 let message = format!("permission denied for function {name}");
                 return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
             }
-            if !has_fixed_arity || lost.types.len() == arguments {
+            if !has_fixed_arity || may_take(lost.types.len()) {
                 outcome = Err(refusal(lost));
             }
         }
@@ -64,9 +67,18 @@ impl Revoked {
         if let (Type::Array(from), Type::Array(to)) = (from, to) {
             return self.check_cast(*from, *to);
         }
-        self.refuse_any(|lost| {
-            lost.invocation == Invocation::Cast && from != to && lost.types == [from, to].map(type_oid)
-        })
+        if from == to {
+            return Ok(());
+        }
+        if to != unbounded(to) {
+            self.check_fitting(to)?;
+        }
+        self.refuse_any(|lost| lost.invocation == Invocation::Cast && lost.types == [from, to].map(type_oid))
+    }
+
+    /// Fails if a lost function gives values of this type their length or their precision.
+    pub fn check_fitting(&self, ty: Type) -> SqlResult<()> {
+        self.refuse_any(|lost| lost.invocation == Invocation::Cast && lost.types == [type_oid(ty); 2])
     }
 
     fn refuse_any(&self, may_be_meant: impl Fn(&&ClosedFunction) -> bool) -> SqlResult<()> {

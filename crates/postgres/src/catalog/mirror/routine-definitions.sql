@@ -26,7 +26,11 @@ SELECT routine.oid, nspname, proname, jsonb_build_object(
     'aggregate', (
         SELECT jsonb_build_object(
             'transition', aggtransfn::text, 'is_transition_strict', (SELECT proisstrict FROM pg_proc WHERE oid = aggtransfn),
-            'finish', nullif(aggfinalfn::text, '-'), 'state_type', aggtranstype::int8, 'initial_state', agginitval
+            'finish', nullif(aggfinalfn::text, '-'), 'state_type', aggtranstype::int8, 'initial_state', agginitval,
+            'moving_form', CASE
+                WHEN aggminvtransfn = 0 THEN NULL
+                WHEN aggmfinalmodify = 'r' AND aggfinalmodify <> 'r' THEN 'InAnyFrame' ELSE 'InMovingFrame'
+            END
         )
         FROM pg_aggregate WHERE aggfnoid = routine.oid AND aggkind = 'n' AND NOT aggfinalextra
     ),

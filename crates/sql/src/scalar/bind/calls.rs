@@ -127,7 +127,13 @@ impl Binder<'_> {
         };
         let arguments: Vec<_> = arguments.into_iter().map(|argument| self.bind(argument)).collect::<SqlResult<_>>()?;
         let on_source = if name == "strpos" { "position" } else { name };
-        self.check_revoked(|revoked| revoked.check_call(on_source, arguments.len()))?;
+        self.check_implied_call(on_source, arguments.len())?;
+        // `trim(LEADING FROM x)` has been given a space to trim, and has no second argument on the source.
+        if let Trim { trim_where: Some(_), trim_what: Some(what), .. } = expr
+            && matches!(**what, Value(_))
+        {
+            self.check_implied_call(name, 1)?;
+        }
         self.locale.overrides.check_call(name, &arguments.iter().map(|argument| argument.ty).collect::<Vec<_>>())?;
         self.call(name, arguments)
     }

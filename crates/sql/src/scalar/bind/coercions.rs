@@ -20,6 +20,7 @@ impl Binder<'_> {
             let whole =
                 if let ast::DataType::Time(..) = data_type { ast::DataType::Time } else { ast::DataType::Timestamp };
             let time = self.explicit_cast(value, &whole(None, zone))?;
+            self.check_revoked(|revoked| time.ty.map_or(Ok(()), |ty| revoked.check_fitting(ty)))?;
             return self.call("with precision", vec![time, Typed::constant(Value::Int(places as i64), Type::Int4)]);
         }
         if let Some(interval) = self.printed_interval(&value, data_type) {

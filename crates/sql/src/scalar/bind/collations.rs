@@ -36,9 +36,10 @@ impl<'a> Binder<'a> {
             let message = format!("collations are not supported by type {}", value.type_name());
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
-        let named = self
-            .named_collation(name)
-            .ok_or_else(|| SqlError::unsupported(format_args!("the collation {}", ast::ObjectName(name.to_vec()))))?;
+        let written = ast::ObjectName(name.to_vec());
+        self.check_schema_of(&written)?;
+        let named =
+            self.named_collation(name).ok_or_else(|| SqlError::unsupported(format_args!("the collation {written}")))?;
         self.operand_collations = Derivation::Explicit(named.definition().name.as_str().into());
         Ok(value)
     }

@@ -26,6 +26,7 @@ mod rows;
 mod sets;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 pub use collations::{Purpose, refuse_nondeterministic, text_of_key};
 pub use domains::check_literal_of;
@@ -144,6 +145,8 @@ pub struct Binder<'a> {
     /// What a plan that is kept assumes of those.
     pub routine_uses: Vec<RoutineUse>,
     pub denial: Denial,
+    /// The `WINDOW` clause of the query that the expressions stand in.
+    pub named_windows: Arc<[ast::NamedWindowDefinition]>,
     /// The functions whose bodies are being bound, innermost last.
     inlined: Vec<inlining::Inlined>,
     subqueries_met: usize,
@@ -177,6 +180,7 @@ impl<'a> Binder<'a> {
             bound_calls: BoundCalls::default(),
             routine_uses: Vec::new(),
             denial: Denial::default(),
+            named_windows: Arc::default(),
             inlined: Vec::new(),
             subqueries_met: 0,
             operand_collations: Derivation::Default,
@@ -247,7 +251,12 @@ impl<'a> Binder<'a> {
                 Ok(value)
             }
             _ if let Some((value, name)) = as_collate(expr) => self.collate(value, name),
-            Identifier(name) if self.is_keyword_call(name) => self.call(&identifier(name), Vec::new()),
+            Identifier(name) if self.is_keyword_call(name) => {
+                if !is_bare_call(name) {
+                    self.check_implied_call(&identifier(name), 0)?;
+                }
+                self.call(&identifier(name), Vec::new())
+            }
             _ if let Some(variable) = Variable::of(expr) => self.variable(variable, expr),
             Identifier(name) => self.column(None, name),
             CompoundIdentifier(parts) if let [relation @ .., name] = &parts[..] => {
@@ -325,12 +334,12 @@ impl<'a> Binder<'a> {
                     Typed::constant(freshet_types::Value::Text(field.to_string().replace(['\'', '"'], "")), Type::Text),
                     self.bind(expr)?,
                 ];
-                self.check_revoked(|revoked| revoked.check_call("extract", 2))?;
+                self.check_implied_call("extract", 2)?;
                 self.call("extract", arguments)
             }
             AtTimeZone { timestamp, time_zone } => {
                 let arguments = vec![self.bind(time_zone)?, self.bind(timestamp)?];
-                self.check_revoked(|revoked| revoked.check_call("timezone", 2))?;
+                self.check_implied_call("timezone", 2)?;
                 self.call("timezone", arguments)
             }
             Ceil { .. } | Floor { .. } | Overlay { .. } | Position { .. } | Substring { .. } | Trim { .. } => {

@@ -160,7 +160,10 @@ impl Binder<'_> {
                 value.ty.is_none_or(|ty| is_string(ty) && (coercion == Coercion::Explicit || kind == OidKind::Class));
             if is_name && element_type(to).is_none() {
                 self.note_literal(value.number.filter(|_| value.ty.is_none()), to, &value.expr);
-                return Ok(Typed::new(self.call("oid of name", vec![value, name_of(kind)])?.expr, to));
+                // The source looked a definition's literal up when that was made, with its maker's rights.
+                let is_bound = value.ty.is_none() && self.caller.is_some_and(|caller| caller.is_printed);
+                let function = if is_bound { "oid of bound name" } else { "oid of name" };
+                return Ok(Typed::new(self.call(function, vec![value, name_of(kind)])?.expr, to));
             }
         }
         let to_text = coercion == Coercion::Explicit && is_string(element_type(to).unwrap_or(to));

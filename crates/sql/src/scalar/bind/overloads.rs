@@ -4,7 +4,10 @@ use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::locale::Locale;
 use sqlparser::ast::{ArrayElemTypeDef, DataType, ObjectName};
 
-use super::{Binder, Purpose, Typed};
+use super::{Binder, Denial, Purpose, Typed};
+use crate::access::check_usage;
+use crate::namespace::Reference;
+use crate::routines::Caller;
 use crate::scalar::name_in_schema;
 use crate::system::PG_CATALOG;
 
@@ -19,12 +22,13 @@ pub fn check_overloads(name: &ObjectName, given: impl Iterator<Item = Option<Typ
 
 impl Binder<'_> {
     /// Refuses a built-in type's bare name, if a type of the source's own may come before it in the search path.
+    /// Any other name needs the use of its schema.
     pub fn check_type_name(&self, data_type: &DataType) -> SqlResult<()> {
         let overrides = &self.locale.overrides;
         let name = match data_type {
-            _ if !overrides.have_types() => return Ok(()),
             DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => return self.check_type_name(element),
-            DataType::Custom(name, _) if name.0.len() > 1 => return Ok(()),
+            DataType::Custom(name, _) if name.0.len() > 1 => return self.check_schema_of(name),
+            _ if !overrides.have_types() => return Ok(()),
             DataType::Custom(name, _) => name_in_schema(name, PG_CATALOG).unwrap_or_default().into_owned(),
             other => other.to_string().to_lowercase(),
         };
@@ -37,6 +41,16 @@ impl Binder<'_> {
                 .with_hint("For the built-in type, put pg_catalog before its name."));
         }
         Ok(())
+    }
+
+    /// Fails if the role may not use the schema of a type's or a collation's name, unless the source has looked that up.
+    pub(super) fn check_schema_of(&self, name: &ObjectName) -> SqlResult<()> {
+        match self.caller.filter(|caller| !caller.is_printed && !matches!(self.denial, Denial::Never)) {
+            Some(Caller { context, view, .. }) if let Ok(name) = Reference::within(name, context.database_name()) => {
+                check_usage(&name, context, view)
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn check_operator(&mut self, symbol: impl ToString, left: &Typed, right: &Typed) -> SqlResult<()> {

@@ -10,6 +10,10 @@ use sqlparser::ast::{self, FunctionArguments};
 use super::{Binder, Typed};
 use crate::scalar::{Expr, Function, Volatility, identifier};
 
+/// The functions that a statement's [expansions](crate::syntax) call, each with the source's that it stands for.
+const STAND_INS: [(&str, &str); 2] =
+    [("partition ancestors", "pg_partition_ancestors"), ("token types", "ts_token_type")];
+
 /// When the use of a revoked function fails.
 #[derive(Default)]
 pub enum Denial {
@@ -30,10 +34,16 @@ impl Binder<'_> {
         let is_value =
             |it: &&ast::FunctionArg| !matches!(it, ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard));
         let arguments = list.args.iter().filter(is_value).count() + call.within_group.len();
-        if Function::volatility_of(&name) == Some(Volatility::Volatile) {
-            return self.locale.revoked.check_call(&name, arguments);
+        let name = STAND_INS.iter().find(|(ours, _)| *ours == name).map_or(&*name, |(_, theirs)| theirs);
+        if Function::volatility_of(name) == Some(Volatility::Volatile) {
+            return self.locale.revoked.check_call(name, arguments);
         }
-        self.check_revoked(|revoked| revoked.check_call(&name, arguments))
+        self.check_revoked(|revoked| revoked.check_call(name, arguments))
+    }
+
+    /// Takes the call that PostgreSQL's grammar makes of some other syntax, as `extract` of `EXTRACT(… FROM …)`.
+    pub(super) fn check_implied_call(&mut self, name: &str, arguments: usize) -> SqlResult<()> {
+        self.check_revoked(|revoked| revoked.check_call(name, arguments))
     }
 
     pub(super) fn check_revoked(&mut self, check: impl FnOnce(&Revoked) -> SqlResult<()>) -> SqlResult<()> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_types::routine::{Parameter, Routine};
+use freshet_types::routine::{MovingForm, Parameter, Routine};
 use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::cast::Coercion;
 use freshet_value::composite::{RECORD, fields_of};
@@ -448,6 +448,11 @@ impl<'a> Binder<'a> {
         let polymorphism = choice.polymorphism(&[Some(*given)], []).ok_or_else(refusal)?;
         let types = Types { routine, view: None, given: &[*given], polymorphism };
         let steps = routine.aggregate.as_ref().ok_or_else(refusal)?;
+        if let Some((form, over)) = steps.moving_form.zip(call.over.as_ref())
+            && (form == MovingForm::InAnyFrame || self.frame_moves(over))
+        {
+            return Err(SqlError::unsupported(format_args!("the moving form of aggregate {}", call.name)));
+        }
         let state = types.of(steps.state_type)?;
         let array = array_type(*given).and(types.of(choice.wanted[0])).and_then(array_type)?;
         let group = self.bind(&ast::Expr::Function(called(&[PG_CATALOG, "array_agg"], call, None)))?;
@@ -470,6 +475,21 @@ impl<'a> Binder<'a> {
         }
         self.draws += usize::from(bound.is_volatile);
         Ok(node(bound, inputs))
+    }
+
+    /// Whether rows may leave the frame of a window. One that builds on another never takes its frame.
+    fn frame_moves(&self, over: &ast::WindowType) -> bool {
+        let spec = match over {
+            ast::WindowType::WindowSpec(spec) => spec,
+            ast::WindowType::NamedWindow(name) => {
+                match self.named_windows.iter().find(|it| identifier(&it.0) == identifier(name)) {
+                    Some(ast::NamedWindowDefinition(_, ast::NamedWindowExpr::WindowSpec(spec))) => spec,
+                    // Binding the window tells what is wrong with it.
+                    _ => return false,
+                }
+            }
+        };
+        spec.window_frame.as_ref().is_some_and(|frame| frame.start_bound != ast::WindowFrameBound::Preceding(None))
     }
 }
 

@@ -65,6 +65,7 @@ impl Binder<'_> {
             };
             ends.push(end);
         }
+        self.check_implied_call("overlaps", ends.len())?;
         self.call("overlaps", ends)
     }
 

@@ -33,6 +33,7 @@ pub(super) static READERS: &[Function] = &[
     reader("pg_get_function_sqlbody", &[OID], Text, of_own_function),
     reader("pg_get_functiondef", &[OID], Text, of_own_function),
     reader("pg_get_serial_sequence", &[Text, Text], Text, |a| {
+        super::names::check_schema_in(a.text(0)?, a.context)?;
         let table = parse_name(a.text(0)?)?;
         let (_, oid) = RELATIONS.find(&table, a.context)?.ok_or_else(|| table.undefined())?;
         Ok(look_up(Index::of_answers(a.name), &format!("{oid} {}", a.text(1)?), a.context)?.value())

@@ -11,6 +11,7 @@ use freshet_value::format::oid::{OID, kind_name, kind_named};
 use freshet_value::format::{parse_printed, type_oid};
 
 use super::{Arguments, CLASS, Function, reader, text};
+use crate::access::check_usage;
 use crate::quote::quote_name_in;
 use crate::scalar::type_of;
 use crate::statement::Context;
@@ -25,8 +26,12 @@ const BY_SIGNATURE: Index = Index::of("pg_proc", &["pronamespace", "proname", "p
 pub(super) static READERS: &[Function] = &[
     reader("current_schema", &[], Text, |a| Ok(existing_schemas(a.context)?.first().copied().value())),
     reader("current_schemas", &[Bool], Text, current_schemas),
-    // These three are casts. The second argument is the name of the type.
+    // These four are casts. The second argument is the name of the type.
     reader("oid of name", &[Text, Text], OID, |a| existing_oid(a.text(0)?, kind_at(a, 1)?, a.context).map(Value::Int)),
+    reader("oid of bound name", &[Text, Text], OID, |a| {
+        let (name, kind) = (a.text(0)?, kind_at(a, 1)?);
+        oid_of(name, kind, a.context)?.map(Value::Int).ok_or_else(|| undefined(name, kind))
+    }),
     reader("name of oid", &[OID, Text], Text, |a| text(name_of(a.integer(0)?, kind_at(a, 1)?, a.context)?)),
     reader("names of oids", &[Text, Text], Text, |a| {
         let name =
@@ -124,12 +129,27 @@ fn function_name(oid: i64, printed: String, context: &Context) -> SqlResult<Stri
 
 fn oid_or_null(a: Arguments<'_>) -> SqlResult<Value> {
     let Type::Oid(kind) = a.returns else { unreachable!("it returns an oid") };
+    check_schema_in(a.text(0)?, a.context)?;
     Ok(oid_of(a.text(0)?, kind, a.context)?.value())
 }
 
 /// The oid of the object that `name` means, as a cast to `regclass` or its kin finds it.
 pub(super) fn existing_oid(name: &str, kind: OidKind, context: &Context) -> SqlResult<i64> {
+    check_schema_in(name, context)?;
     oid_of(name, kind, context)?.ok_or_else(|| undefined(name, kind))
+}
+
+/// Fails unless the role may use the schema of a name, which a signature or the brackets of an array may follow.
+pub(super) fn check_schema_in(spelled: &str, context: &Context) -> SqlResult<()> {
+    let mut is_quoted = false;
+    let ends_name = |letter| {
+        is_quoted ^= letter == '"';
+        !is_quoted && matches!(letter, '(' | '[')
+    };
+    match parse_name_in(spelled.split(ends_name).next().unwrap_or_default(), context) {
+        Ok(name) => check_usage(&name, context, context.catalog()?.view()),
+        Err(_) => Ok(()),
+    }
 }
 
 fn oid_of(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<i64>> {

@@ -242,8 +242,8 @@ fn present_oid(q: &Question<'_>, name: &freshet_types::TableName<'_>) -> SqlResu
 fn is_under_policies(a: Arguments<'_>) -> SqlResult<bool> {
     a.context.user.note_reading_role();
     let Some(in_force) = RightsInForce::of(a.context, a.context.catalog()?.view())? else { return Ok(false) };
-    let role = a.context.user.current_role().unwrap_or(PUBLIC);
-    Ok(in_force.find(a.integer(0)? as u32)?.is_some_and(|relation| relation.binds(role, &in_force.rights.roles)))
+    let (oid, role) = (a.integer(0)? as u32, a.context.user.current_role().unwrap_or(PUBLIC));
+    Ok(in_force.find(oid)?.is_some_and(|relation| relation.binds(oid, role, &in_force.rights.roles)))
 }
 
 fn is_sequence(oid: u32, context: &Context) -> SqlResult<bool> {
