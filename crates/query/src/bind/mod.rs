@@ -131,8 +131,8 @@ struct Binder<'a> {
     uses_others_rights: Cell<bool>,
     /// Given for a [third plan](crate::third_plan), whose subqueries it runs.
     runner: Option<Runner>,
-    /// Whether a join has been made of a subquery that a third plan would run for each row.
-    has_joined_subquery: bool,
+    /// Whether a third plan would run some subquery for each row, or have one guard a condition.
+    has_third_plan: bool,
     copying: Copying,
     /// Whether the query has been found too large without that.
     keeps_rows: bool,
@@ -212,7 +212,7 @@ impl<'a> Binder<'a> {
             has_policy: false,
             uses_others_rights: Cell::new(false),
             runner: None,
-            has_joined_subquery: false,
+            has_third_plan: false,
             copying: Copying::Allowed,
             keeps_rows: false,
             has_doubtful_using: false,
@@ -287,7 +287,7 @@ impl<'a> Binder<'a> {
             .into_iter()
             .map(|it| Member { of: Descriptor::of_value(it.ty, &it.collation, it.declared), name: it.name });
         let plan = self.finish(relation.plan)?;
-        let has_third_plan = self.has_joined_subquery && !failures::has_effects(&plan);
+        let has_third_plan = self.has_third_plan && !failures::has_effects(&plan);
         Ok(Report { plan, columns: columns.collect(), reads_hidden, explain, has_third_plan })
     }
 
