@@ -156,7 +156,7 @@ impl Binder<'_> {
     }
 
     /// Binds an expression, leaves its type to `settle`, and keeps its collation.
-    fn derived(
+    pub fn derived(
         &mut self,
         bind: impl FnOnce(&mut scalar::Binder) -> SqlResult<scalar::Typed>,
         settle: impl FnOnce(&mut scalar::Binder, scalar::Typed) -> SqlResult<(scalar::Expr, Type)>,

@@ -7,6 +7,7 @@ mod aggregate;
 mod arguments;
 mod collations;
 mod collected;
+mod denied_outputs;
 mod domain;
 mod drawn;
 mod early_conditions;
@@ -62,6 +63,7 @@ use freshet_types::database::View;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value, ViewQuery};
 use sqlparser::ast;
 
+use self::denied_outputs::DeniedOutputs;
 use self::early_conditions::Partitioning;
 use self::effects::CallCounts;
 pub use self::failures::{carry_failures, may_fail_late};
@@ -105,6 +107,8 @@ struct Binder<'a> {
     common_tables: Vec<CommonTable>,
     /// Those whose queries are being bound, innermost last.
     views: Vec<Arc<ViewQuery>>,
+    /// Those of the innermost view.
+    denied_outputs: DeniedOutputs,
     /// The last number given to a column.
     ids: usize,
     /// Tables, subqueries and windows in the plan, counting each use of a WITH query.
@@ -198,6 +202,7 @@ impl<'a> Binder<'a> {
             scopes,
             common_tables,
             views: context.frame.origin.within().into_iter().cloned().collect(),
+            denied_outputs: DeniedOutputs::default(),
             ids,
             relations,
             conditions,

@@ -61,7 +61,7 @@ pub struct Attribute {
     pub merged: bool,
     /// Its table's primary key. A query grouped by that may use this column too.
     pub key: Option<Arc<[Column]>>,
-    /// The error for naming it, if its reader has been granted only other columns of its table.
+    /// The error for naming it, if its reader has been granted only other columns of its table, or may not compute it.
     pub denial: Option<Arc<SqlError>>,
 }
 
@@ -119,7 +119,7 @@ impl Relation {
     /// Marks the columns that may not be used. `numbers` are those that they have on the source.
     pub fn held_to(mut self, readable: &Readable, numbers: impl Iterator<Item = i16>) -> Relation {
         for (attribute, number) in self.attributes.iter_mut().zip(numbers) {
-            attribute.denial = readable.denial_of(number).cloned();
+            attribute.denial = readable.denial_of(number).cloned().or(attribute.denial.take());
         }
         self
     }

@@ -82,6 +82,8 @@ impl Binder<'_> {
             binder.check_unused_windows(&select.named_window)?;
 
             let keys = binder.group_keys(&select.group_by, &mut outputs.values[..outputs.shown])?;
+            let named = keys.iter().flat_map(|keys| &keys.named).chain(&sorted).chain(&distinct_on);
+            binder.denied_outputs.check_keys(&select.projection, named.copied())?;
             // To be grouped by, a quoted literal has become text.
             keys.iter().flat_map(|keys| &keys.named).for_each(|&index| outputs.settle(index));
             if let Some(keys) = keys.as_ref().filter(|keys| keys.sets.len() > 1) {
@@ -198,7 +200,7 @@ impl Binder<'_> {
             };
             untyped.resize(values.len(), None);
             untyped.push(self.is_untyped(expr).then(|| Arc::new(expr.clone())));
-            let (before, value) = (self.calls, self.expr(expr)?);
+            let (before, value) = (self.calls, self.output(expr, items, values.len())?);
             if self.is_table && (self.calls.volatile > before.volatile || acts(&value.expr)) {
                 held.push(values.len());
             }

@@ -13,6 +13,7 @@ use freshet_sql::system::parse_view;
 use freshet_types::{SqlError, SqlResult, SqlState, TableName, ViewQuery};
 
 use super::Binder;
+use super::denied_outputs::DeniedOutputs;
 use super::relation::{Attribute, Relation, build};
 use super::shared::ROWS_MAX;
 
@@ -51,12 +52,17 @@ impl Binder<'_> {
         let (query, unlisted_before) = (Arc::new(query), self.unlisted_tables);
         let outer = (std::mem::take(&mut self.scopes), std::mem::take(&mut self.common_tables));
         self.views.push(query.clone());
-        let bound = parse_view(&query)
-            .and_then(|query| self.query(&query))
-            .map_err(|error| refusal(format_args!("view {name}"), error));
+        let outer_denials = std::mem::take(&mut self.denied_outputs);
+        let bound = parse_view(&query).and_then(|query| {
+            self.denied_outputs = DeniedOutputs::of(&query);
+            self.query(&query)
+        });
+        let denials = std::mem::replace(&mut self.denied_outputs, outer_denials);
+        let bound = bound.map_err(|error| refusal(format_args!("view {name}"), error));
         self.views.pop();
         (self.scopes, self.common_tables) = outer;
         let Relation { plan, mut attributes } = self.renumber(bound?)?;
+        denials.mark(&mut attributes);
         // Our own primary's may have been given other names.
         if let Some(entry) = self.view.table(&name.spelled())? {
             attributes

@@ -197,6 +197,11 @@ impl<'a> Binder<'a> {
         (self.parameters, self.sets, self.undescribed)
     }
 
+    /// Whether anything that has been bound gives a value by chance, or changes a session.
+    pub fn has_drawn(&self) -> bool {
+        self.draws > 0
+    }
+
     pub fn bind(&mut self, expr: &ast::Expr) -> SqlResult<Typed> {
         if self.depth >= DEPTH_MAX {
             return Err(expression_too_deep(DEPTH_MAX));

@@ -23,6 +23,8 @@ pub enum Denial {
     IfComputed(Option<SqlError>),
     /// The source has stored the expression's result, and its reader calls nothing.
     Never,
+    /// The expression is bound only for its type, and is never computed. That goes for the source's functions too.
+    Waived,
 }
 
 impl Binder<'_> {
@@ -54,7 +56,7 @@ impl Binder<'_> {
         match &mut self.denial {
             Denial::AtOnce => return Err(error),
             Denial::IfComputed(first) => _ = first.get_or_insert(error),
-            Denial::Never => {}
+            Denial::Never | Denial::Waived => {}
         }
         Ok(())
     }

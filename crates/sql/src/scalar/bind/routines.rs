@@ -13,7 +13,7 @@ use freshet_value::typing::{array_type, element_type, is_collatable, unbounded};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName};
 
 use super::extensions::stand_in;
-use super::{Binder, Typed};
+use super::{Binder, Denial, Typed};
 use crate::error::syntax_error;
 use crate::namespace::{PG_CATALOG, Reference};
 use crate::routines::{
@@ -225,7 +225,10 @@ impl<'a> Binder<'a> {
         let (is_printed, executor) = (caller.is_printed, self.bound_calls.executor);
         let row_tables = row_tables(&chosen, caller.view)?;
         let used = RoutineUse { name: name.into_owned(), is_printed, executor, candidates, chosen, row_tables };
-        used.check_rights(caller.context, caller.view)?;
+        match used.check_rights(caller.context, caller.view) {
+            Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE && matches!(self.denial, Denial::Waived) => {}
+            checked => checked?,
+        }
         let Routine { name, language, aggregate, .. } = &*used.chosen;
         if !matches!(language.as_str(), "sql" | "plpgsql") && aggregate.is_none() && stand_in(&used.chosen).is_none() {
             return Err(SqlError::unsupported(format_args!("function {name}, whose language is {language},"))
