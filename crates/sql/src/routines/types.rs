@@ -21,6 +21,8 @@ const CHAR: u32 = 18;
 const NAME: u32 = 19;
 const CHAR_ARRAY: u32 = 1002;
 const NAME_ARRAY: u32 = 1003;
+/// The types that are held as text, and have a [`Limit`] of their own.
+pub(super) const NAMES_AND_CHARS: [u32; 4] = [CHAR, NAME, CHAR_ARRAY, NAME_ARRAY];
 const ANY_ARRAY: u32 = 2277;
 const ANY_ELEMENT: u32 = 2283;
 const ANY_NON_ARRAY: u32 = 2776;

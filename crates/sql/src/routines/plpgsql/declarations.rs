@@ -1,7 +1,8 @@
 //! The types that variables are declared with. Naming a table's type needs no grant on the table.
 
 use freshet_types::mirror::Mirror;
-use freshet_types::{Limit, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_types::{Declared, Limit, SqlError, SqlResult, SqlState, Type, Value};
+use freshet_value::format::with_modifier;
 use freshet_value::typing::element_type;
 
 use super::data::Datum;
@@ -11,6 +12,7 @@ use crate::lookup::Found;
 use crate::namespace::Reference;
 use crate::routines::descriptor::{Descriptor, Member};
 use crate::statement::Context;
+use crate::syntax::lexemes;
 
 /// A NULL of the type that has the name of `relation`. `null` is a query for one.
 pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -> SqlResult<Datum> {
@@ -18,7 +20,12 @@ pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -
         Ok(ty) => ty,
         Err(error) => {
             let is_passing = |other: &SqlError| other.state == SqlState::OBJECT_IN_USE;
-            return null_of_relation(relation, None, context).map_err(|it| if is_passing(&it) { it } else { error });
+            let null = match null_of_domain(relation, context) {
+                Ok(Some(null)) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok(null),
+                Err(other) if is_passing(&other) => Err(other),
+                _ => null_of_relation(relation, None, context),
+            };
+            return null.map_err(|it| if is_passing(&it) { it } else { error });
         }
     };
     let (mut of, element) = (Descriptor::plain(ty), element_type(ty));
@@ -34,6 +41,34 @@ pub fn null_of_type(relation: &NamedRelation, null: &Query, context: &Context) -
     Datum::of(of, Value::Null)
 }
 
+/// A NULL of the domain that has the name of `relation`, if there is one that a variable can have.
+fn null_of_domain(relation: &NamedRelation, context: &Context) -> SqlResult<Option<Datum>> {
+    // Anything beyond the name's parts and their dots makes an array of it.
+    let is_bare = lexemes(&relation.text).filter(|it| !it.trim().is_empty()).count() < 2 * relation.path.len();
+    let Some((reference, view)) = reference_to(relation).zip(context.frame.view()).filter(|_| is_bare) else {
+        return Ok(None);
+    };
+    // A table's row must not wait for the mirror.
+    if reference.candidates(&context.search_path).any(|name| matches!(view.table(&name.spelled()), Ok(Some(_)))) {
+        return Ok(None);
+    }
+    let Some((oid, domain)) = context.plans.column_types.domain_named(&reference, context)? else { return Ok(None) };
+    let Some(mut of) = domain.base.map(Descriptor::plain) else { return Ok(None) };
+    of.facts.declared = Declared::Domain(oid);
+    if let Some(modifier) = domain.modifier {
+        (of.ty, of.facts.limit) = (with_modifier(of.ty, modifier), Limit::Modifier(modifier));
+    }
+    Datum::of(of, Value::Null).map(Some)
+}
+
+fn reference_to(relation: &NamedRelation) -> Option<Reference<'_>> {
+    match &relation.path[..] {
+        [table] => Some(Reference { schema: None, table: table.into() }),
+        [.., schema, table] => Some(Reference { schema: Some(schema.into()), table: table.into() }),
+        [] => None,
+    }
+}
+
 /// A NULL of the type of a relation's row, or of one of its columns.
 pub fn null_of_relation(relation: &NamedRelation, column: Option<&str>, context: &Context) -> SqlResult<Datum> {
     let columns = columns_of(relation, column.is_none(), context)?;
@@ -46,11 +81,7 @@ pub fn null_of_relation(relation: &NamedRelation, column: Option<&str>, context:
 fn columns_of(relation: &NamedRelation, needs_all: bool, context: &Context) -> SqlResult<Vec<Member>> {
     let refusal = || SqlError::unsupported(format_args!("the type of {} here", relation.text));
     let view = context.frame.view().ok_or_else(refusal)?;
-    let reference = match &relation.path[..] {
-        [table] => Reference { schema: None, table: table.into() },
-        [.., schema, table] => Reference { schema: Some(schema.into()), table: table.into() },
-        [] => return Err(refusal()),
-    };
+    let reference = reference_to(relation).ok_or_else(refusal)?;
     for name in reference.candidates(&context.search_path) {
         reference.check_unambiguous(&name.schema, context)?;
         if let Some(table) = view.table(&name.spelled())? {

@@ -159,8 +159,15 @@ impl Call<'_, '_> {
         if *not_null {
             self.variables.forbid_null(*variable);
         }
-        let Some(default) = default else { return Ok(()) };
-        self.variables.assign(&Place { variable: *variable, field: None }, self.evaluate(default)?)
+        let first = match (default, self.variables.datum(*variable)) {
+            (Some(default), _) => self.evaluate(default)?,
+            // As in `exec_stmt_block`, a domain has a say in whether a variable may begin as NULL.
+            (None, Datum::Scalar(of, _)) if matches!(of.facts.declared, Declared::Domain(_)) && matches!(ty, DeclaredType::Named { .. }) => {
+                Datum::plain(of.ty, Value::Null)
+            }
+            (None, _) => return Ok(()),
+        };
+        self.variables.assign(&Place { variable: *variable, field: None }, first)
     }
 
     fn statements<'t>(&mut self, statements: &'t [Statement]) -> SqlResult<Flow<'t>> {
