@@ -105,7 +105,12 @@ impl RoutineCall {
     pub fn fold(&self, values: &[Value], context: &Context) -> Option<Value> {
         let calls = context.frame.calls.as_ref().filter(|_| context.frame.depth == 0 && !self.is_volatile)?;
         let frame = Frame::brief(calls.view.clone(), context.interrupt.clone());
-        self.run(values, &Context { frame, ..context.clone() }).ok()
+        let context = Context { frame, ..context.clone() };
+        let result = self.run(values, &context).ok()?;
+        if context.frame.calls.is_some_and(|own| own.polling.has_read()) {
+            calls.polling.note_read().ok()?;
+        }
+        Some(result)
     }
 
     fn run(&self, values: &[Value], outer: &Context) -> SqlResult<Value> {

@@ -85,6 +85,9 @@ impl Fragment {
     pub fn run(&self, types: &[Descriptor], values: &[Value], rows_max: usize, context: &Context) -> SqlResult<Rows> {
         let context = &*self.context(types, context);
         let (plan, mut tally) = (self.plan(types, context)?, Tally::default());
+        if let Some(calls) = context.frame.calls.as_ref().filter(|_| !plan.is_expression()) {
+            calls.polling.note_read()?;
+        }
         let bytes = |rows: &[Vec<Value>]| size_of_val(rows) + rows.iter().flatten().map(footprint).sum::<usize>();
         let has_failed_by_row = match plan.run(values, context) {
             Ok(Some(mut rows)) => {

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::origin::Origin;
+use super::polling::Polling;
 use super::program::Programs;
 use crate::interrupt::Interrupt;
 use crate::memory::footprint;
@@ -60,6 +61,7 @@ pub struct Calls {
     pub(super) has_checked_domains: AtomicBool,
     /// The bodies that there is no room to keep for longer than the statement.
     pub(super) programs: Programs,
+    pub(crate) polling: Polling,
 }
 
 /// The results of calls that are not volatile, by the function and its arguments.
@@ -96,6 +98,7 @@ impl Frame {
             results: Mutex::default(),
             programs: Programs::default(),
             has_checked_domains: false.into(),
+            polling: Polling::default(),
         })
     }
 
@@ -109,6 +112,7 @@ impl Frame {
             results: Mutex::default(),
             programs: Programs::default(),
             has_checked_domains: false.into(),
+            polling: Polling::default(),
         };
         (Frame::of(calls), CallsGuard(interrupt))
     }
@@ -126,6 +130,9 @@ impl Frame {
     pub(super) fn descend(&mut self) {
         if self.calls.is_none() && self.depth == 0 {
             self.index_steps_left = Some(Arc::new(INDEX_STEPS_MAX.into()));
+        }
+        if let Some(calls) = self.calls.as_ref().filter(|_| self.depth == 0) {
+            calls.polling.restart();
         }
         (self.depth, self.origin, self.parameter_facts) = (self.depth + 1, Origin::Written, None);
         self.tries_first_row = false;

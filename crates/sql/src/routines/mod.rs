@@ -26,6 +26,7 @@ mod immutable;
 mod origin;
 mod output;
 mod plpgsql;
+mod polling;
 mod program;
 mod resolve;
 mod sql_body;

@@ -83,12 +83,20 @@ fn primary_position(a: Arguments<'_>) -> SqlResult<Value> {
 
 fn replica_position(a: Arguments<'_>) -> SqlResult<Value> {
     let Context { database, frame, .. } = a.context;
-    match frame.view().filter(|_| frame.depth > 0) {
-        _ if !database.is_replica() => Ok(Value::Null),
-        // A function may go on to read the rows, and has only its caller's snapshot for that.
-        Some(view) => text(SourcePosition::passed_in(view)?.unwrap_or(view.lsn()).to_string()),
-        None => text(database.position()?.to_string()),
+    if !database.is_replica() {
+        return Ok(Value::Null);
     }
+    let Some(calls) = frame.calls.as_ref().filter(|_| frame.depth > 0) else {
+        return text(database.position()?.to_string());
+    };
+    // A function may go on to read the rows, and has only its caller's snapshot for that.
+    let own = SourcePosition::passed_in(&*calls.view)?.unwrap_or(calls.view.lsn());
+    let told = if calls.polling.is_waiting() { database.position()?.max(own) } else { own };
+    // Under REPEATABLE READ the source too would go on with the old rows.
+    if told > own && a.context.isolation != "repeatable read" {
+        calls.polling.go_ahead()?;
+    }
+    text(told.to_string())
 }
 
 fn position(a: Arguments<'_>, index: usize) -> SqlResult<Lsn> {

@@ -1,0 +1,65 @@
+//! Lets a function wait for a position, by asking `pg_last_wal_replay_lsn()` in a loop.
+//!
+//! A function has only its caller's snapshot, and is told that snapshot's position, since it may go on to read rows. So
+//! such a loop would never end. One that has asked [`ASKS_MAX`] times, and read no table meanwhile, is told the node's.
+//!
+//! Invariant: under READ COMMITTED, no statement is told a later position and also has a function read a table, in either
+//! order. Whichever comes second is refused. The order is not the source's, since calls are folded and remembered.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32};
+
+use freshet_types::{SqlError, SqlResult};
+
+/// How often one call is told its snapshot's position before it is taken to wait for a later one.
+const ASKS_MAX: u32 = 10_000;
+
+const HAS_READ: u8 = 1;
+const IS_AHEAD: u8 = 2;
+
+/// What the functions of one statement have done that bears on which position they are told.
+#[derive(Default)]
+pub struct Polling {
+    /// Since an outermost call began, or a table was read.
+    asks: AtomicU32,
+    /// [`HAS_READ`] and [`IS_AHEAD`].
+    done: AtomicU8,
+}
+
+impl Polling {
+    /// Takes a function's request for the position, and tells whether that function is waiting for it to move.
+    pub fn is_waiting(&self) -> bool {
+        self.asks.load(Relaxed) >= ASKS_MAX || self.asks.fetch_add(1, Relaxed) >= ASKS_MAX
+    }
+
+    /// Notes that a function is to be told a position beyond the snapshot, of which the source would show it the rows.
+    pub fn go_ahead(&self) -> SqlResult<()> {
+        self.note(IS_AHEAD)
+    }
+
+    /// Forgets the requests so far, which have led somewhere.
+    pub(super) fn restart(&self) {
+        if self.asks.load(Relaxed) > 0 {
+            self.asks.store(0, Relaxed);
+        }
+    }
+
+    /// Notes that a function is to run a query that may read a table.
+    pub(super) fn note_read(&self) -> SqlResult<()> {
+        self.restart();
+        self.note(HAS_READ)
+    }
+
+    /// Whether a function has run such a query.
+    pub(super) fn has_read(&self) -> bool {
+        self.done.load(Relaxed) & HAS_READ != 0
+    }
+
+    fn note(&self, deed: u8) -> SqlResult<()> {
+        if self.done.load(Relaxed) == deed || self.done.fetch_or(deed, Relaxed) | deed == deed {
+            return Ok(());
+        }
+        Err(SqlError::unsupported("waiting for a position in a statement whose functions read tables")
+            .with_hint("A function sees only its caller's snapshot. Run WAIT FOR LSN before the statement."))
+    }
+}
