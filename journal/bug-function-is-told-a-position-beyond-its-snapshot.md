@@ -9,5 +9,4 @@
   node's newest.
 - **Fix:** Within a function the position is the snapshot's. So a call runs as it would on a standby that applies nothing meanwhile.
 - **Test:** `a_function_is_told_no_position_whose_rows_it_cannot_read`.
-- **Cost:** A function that spins until the position moves [waits until it is
-  cancelled](bug-volatile-function-never-sees-a-later-commit.md).
+- **Cost:** A function that spins until the position moves [needed a fix of its own](bug-function-that-polls-the-replay-position-never-ends.md).

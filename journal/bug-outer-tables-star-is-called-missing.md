@@ -1,11 +1,11 @@
 # An outer table's `*` in a subquery is `42P01`
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Wrong answers
 - **Found by:** an independent model-run test of the fixes of rights.
 - **How it showed:** `SELECT s.* FROM t, LATERAL (SELECT t.*) s` fails, and the source answers.
-- **Cause:** a qualified star is looked up only among the subquery's own tables.
-- **What a fix needs:** looking outward too, with the check for excluded columns. It has not been tried.
-- **Test:** `a_subquery_can_select_an_outer_tables_star` in `crates/freshet/tests/e2e/postgres_source/edges.rs`, which is expected to fail.
-- **Cost:** none, since nothing has changed.
+- **Cause:** a qualified star was looked up only among the subquery's own tables.
+- **Fix:** it means the nearest table of its name, as a qualified column does, with the same checks of grants and of excluded columns.
+- **Test:** `a_subquery_can_select_an_outer_tables_star`, and for the grants `a_denied_name_is_refused_even_where_it_is_not_read`.
+- **Cost:** none.

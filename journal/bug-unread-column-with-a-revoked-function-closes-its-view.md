@@ -1,11 +1,12 @@
 # A view's unread column needs the right to its function
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Wrong answers
 - **Found by:** an independent model-run check of the promises.
 - **How it showed:** `SELECT id FROM costs` is `42501` where another column calls a `STABLE` function that the reader may not run. The source answers.
-- **Cause:** `check_execute` runs as the view is bound, before unread columns are dropped.
-- **What a fix needs:** checking only the calls that PostgreSQL's plan keeps. It has not been tried.
-- **Test:** `a_views_unread_column_needs_no_right_to_its_stable_function` in `crates/freshet/tests/e2e/postgres_source/edges.rs`, which is expected to fail.
-- **Cost:** none, since nothing has changed.
+- **Cause:** `check_execute` ran as the view was bound, before unread columns are dropped.
+- **Fix:** the denial follows the column, [as for a built-in function](bug-unread-column-with-a-revoked-built-in-closes-its-view.md). A `VOLATILE` call is still
+  denied at once, since the source keeps it.
+- **Test:** `a_views_other_columns_can_be_read_beside_a_revoked_function`.
+- **Cost:** a subquery or another view that names the column is still denied, even if nothing reads it there.

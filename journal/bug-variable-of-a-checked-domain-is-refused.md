@@ -1,12 +1,13 @@
 # A variable that is declared by a domain's name is refused
 
-**Open.**
+**Fixed.**
 
 - **Kind:** Wrong answers
 - **Found by:** an independent model-run test of the promises.
 - **How it showed:** `DECLARE p percent` is `0A000`, while `t.p%TYPE` of the same domain works.
-- **Cause:** `null_of_type` finds a variable's type by a cast, and a replica casts to no domain.
-- **What a fix needs:** The domain must be found by its name and the search path in the mirror, as `%TYPE` finds it by a column. That has
-  not been tried.
-- **Test:** `a_variable_may_be_declared_by_its_domains_name`, which is expected to fail.
-- **Cost:** A needless refusal.
+- **Cause:** `null_of_type` found a variable's type only by a cast, and a replica casts to no domain.
+- **Fix:** The domain is found in the mirror, by its name and the search path. Its modifier and its constraints hold as they do for `%TYPE`, also for the NULL that a
+  variable begins with.
+- **Test:** `a_variable_may_be_declared_by_its_domains_name`.
+- **Cost:** A change of a domain that no table or signature uses follows with the mirror, and not in commit order. Still refused are an array of a domain, one with a collation
+  of its own, and one over `name` or over a type of the source's other than `citext`.

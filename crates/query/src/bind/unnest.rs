@@ -425,7 +425,11 @@ fn guarded_by_subqueries(
     let mut guards = Guards::default();
     let guarded = |condition: Expr| {
         if !has_subquery(&condition) {
-            return if can_fail(&condition) && may_be_guarded(&condition) { guards.around(condition) } else { condition };
+            return if can_fail(&condition) && may_be_guarded(&condition) {
+                guards.around(condition)
+            } else {
+                condition
+            };
         }
         if !needs_join(&condition) && !has_varying_argument(&condition) && may_guard(&condition) {
             guards = guards.clone().and(condition.clone());

@@ -160,7 +160,8 @@ fn read_namesakes(
 ) -> SqlResult<FxHashMap<(String, String), u32>> {
     let column = |table, name| catalog.entries(Index::of(table, &["oid"], name), context);
     let (names, places) = (column("pg_type", "typname")?, column("pg_type", "typnamespace")?);
-    let (schemas, wanted) = (column("pg_namespace", "nspname")?, FxHashSet::from_iter(domains.values().map(|it| &it.name)));
+    let (schemas, wanted) =
+        (column("pg_namespace", "nspname")?, FxHashSet::from_iter(domains.values().map(|it| &it.name)));
     let namesake = |(oid, name): (&String, &Option<String>)| {
         let name = name.as_ref().filter(|name| wanted.contains(name))?;
         let schema = schemas.get(places.get(oid)?.as_ref()?)?.clone()?;

@@ -123,8 +123,9 @@ pub fn without_needless_schemas(sql: &str, keeps_target: bool, context: &Context
             && ahead.next().is_some_and(|name| clauses.is_with_query(name))
             && ahead.next() != Some("(");
         clauses.pass(first, tokens(rest));
-        let is_kept =
-            is_hidden || shortened.ends_with('.') || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
+        let is_kept = is_hidden
+            || shortened.ends_with('.')
+            || keeps_target && [" ON ", " ON ONLY "].iter().any(|it| shortened.ends_with(it));
         if let Some(named) = rest.strip_prefix('.').filter(|named| !is_kept && !named.is_empty())
             && let (second, after) = named.split_at(token_length(named))
             && (names_object || after.starts_with('('))

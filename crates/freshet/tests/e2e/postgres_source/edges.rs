@@ -20,36 +20,11 @@ async fn agreement_for_the_clerk(trio: &Trio, query: &str) -> impl Future<Output
 }
 
 #[tokio::test]
-async fn a_denied_name_is_refused_even_where_it_is_not_read() {
-    let trio = Trio::start(WAGES).await;
-    for query in [
-        "SELECT id FROM wages WINDOW unused AS (ORDER BY amount)",
-        "SELECT has_table_privilege('closed.notes', 'SELECT')",
-    ] {
-        let (agreement, shows) = (agreement_for_the_clerk(&trio, query).await, Shows::Saying(r#"not Err("42501")"#));
-        expect_failure("denied-name-passes-where-it-is-not-read", shows, agreement).await;
-    }
-}
-
-#[tokio::test]
 async fn a_subquery_that_the_sources_plan_drops_needs_no_grant() {
     let trio = Trio::start(WAGES).await;
     let agreement =
         agreement_for_the_clerk(&trio, "SELECT id FROM wages WHERE false AND EXISTS (SELECT amount FROM wages)").await;
     expect_failure("dropped-subquery-needs-a-grant", Shows::Saying(r#"Err("42501"), and not Ok"#), agreement).await;
-}
-
-#[tokio::test]
-async fn a_moving_frame_uses_an_aggregates_moving_form() {
-    let aggregate = "CREATE AGGREGATE total(int) (
-        sfunc = plus, stype = int, initcond = 0, msfunc = plus, minvfunc = minus, mstype = int, minitcond = 1)";
-    let steps = "CREATE FUNCTION plus(a int, b int) RETURNS int STRICT RETURN a + b;
-        CREATE FUNCTION minus(a int, b int) RETURNS int STRICT RETURN a - b;";
-    let trio = Trio::start(&format!("{WAGES} {steps} {aggregate}")).await;
-    let answers =
-        Answers::to_each(&trio, &["SELECT total(amount) OVER (ORDER BY id ROWS 1 PRECEDING) FROM wages"]).await;
-    let shows = Shows::Saying(r#"and not ["11", "31"]"#);
-    expect_failure("moving-aggregate-uses-its-plain-form", shows, async { assert_right_or_refused(&answers) }).await;
 }
 
 #[tokio::test]
@@ -74,17 +49,6 @@ async fn the_mode_of_one_large_group_spills() {
     let (wanted, reader) = (trio.run(query).await, small.connect().await);
     let agreement = async { assert_eq!(sql(&reader, query).await, wanted) };
     expect_failure("aggregate-of-one-large-group-does-not-spill", Shows::Saying("53200"), agreement).await;
-}
-
-#[tokio::test]
-async fn a_views_unread_column_needs_no_right_to_its_stable_function() {
-    let view = "CREATE FUNCTION taxed(n int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN n * 2; END';
-        REVOKE EXECUTE ON FUNCTION taxed FROM PUBLIC;
-        CREATE VIEW costs AS SELECT id, taxed(amount) FROM wages; GRANT SELECT ON costs TO clerk";
-    let trio = Trio::start(&format!("{WAGES} {view}")).await;
-    let agreement = agreement_for_the_clerk(&trio, "SELECT id FROM costs ORDER BY 1").await;
-    let shows = Shows::Saying(r#"Err("42501"), and not Ok"#);
-    expect_failure("unread-column-with-a-revoked-function-closes-its-view", shows, agreement).await;
 }
 
 #[tokio::test]
@@ -115,29 +79,4 @@ async fn a_prepared_statement_outlasts_the_name_of_its_label() {
     trio.assert_same("bills").await;
     let again = async { assert_eq!(reader.query_one(&statement, &[]).await.unwrap().get::<_, i32>(0), 1) };
     expect_failure("prepared-statement-fails-once-its-label-is-renamed", Shows::Saying("22P02"), again).await;
-}
-
-#[tokio::test]
-async fn a_statement_that_turns_quoting_on_follows_that_or_is_refused() {
-    let query =
-        "SELECT set_config('quote_all_identifiers', 'on', true), quote_ident('n' || id) FROM wages WHERE id = 1";
-    let answers = Answers::to_each(&Trio::start(WAGES).await, &[query]).await;
-    let agreement = async { assert_right_or_refused(&answers) };
-    expect_failure("set-config-misses-quote-all-identifiers", Shows::Saying(r#"Ok(["on|n1"])"#), agreement).await;
-}
-
-#[tokio::test]
-async fn a_revoked_function_does_not_run_behind_the_standards_syntax() {
-    let trio = Trio::start(&format!("{WAGES} REVOKE EXECUTE ON FUNCTION rtrim(text) FROM PUBLIC")).await;
-    let agreement = agreement_for_the_clerk(&trio, "SELECT trim(TRAILING FROM id::text) FROM wages").await;
-    let shows = Shows::Saying(r#"]), and not Err("42501")"#);
-    expect_failure("revoked-function-runs-behind-trim-and-similar-to", shows, agreement).await;
-}
-
-#[tokio::test]
-async fn a_subquery_can_select_an_outer_tables_star() {
-    let query = "SELECT s.* FROM wages, LATERAL (SELECT wages.*) s ORDER BY 1";
-    let answers = Answers::to_each(&Trio::start(WAGES).await, &[query]).await;
-    let agreement = async { assert_right_or_refused(&answers) };
-    expect_failure("outer-tables-star-is-called-missing", Shows::Saying("42P01"), agreement).await;
 }

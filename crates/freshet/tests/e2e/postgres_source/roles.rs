@@ -5,6 +5,7 @@ mod cursors;
 mod generated;
 mod in_force;
 mod logins;
+mod names;
 mod plain_use;
 
 use tokio_postgres::{Client, Config, NoTls};

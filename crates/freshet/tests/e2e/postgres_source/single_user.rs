@@ -3,7 +3,7 @@
 use super::promises::{PGOUTPUT, WAL, log_in, wait_for_answer};
 use super::right_or_refused::{Answers, assert_right, assert_right_or_refused};
 use super::{ORDERS, Trio, decoder_at};
-use crate::harness::{Node, Postgres, Shows, assert_mentions, expect_failure, sql};
+use crate::harness::{Node, Postgres, assert_mentions, sql};
 
 /// `schema` must fit in one line.
 async fn provisioned(schema: &str, settings: &[&str], flags: &[&str]) -> Trio {
@@ -67,10 +67,10 @@ async fn a_policy_on_its_table_hides_what_it_hides_on_the_source() {
     .await;
     trio.assert_returns("orders").await;
     let (ann, count) = (log_in(&trio.postgres, "ann", "postgres").await, "SELECT count(*) FROM orders");
-    let (given, right) = (sql(&trio.replica_as("ann").await, count).await, sql(&ann, count).await);
-    let promise = async { assert_eq!(given, right, "ann's orders") };
-    expect_failure("single-user-tables-policy-is-applied-only-by-replicas", Shows::Saying("ann's orders"), promise)
-        .await;
+    let replica = trio.replica_as("ann").await;
+    for query in [count, "SELECT row_security_active('orders')", &format!("SET row_security = off; {count}")] {
+        assert_eq!(sql(&replica, query).await, sql(&ann, query).await, "{query}");
+    }
 }
 
 #[tokio::test]

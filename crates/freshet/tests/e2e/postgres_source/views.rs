@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use super::{ORDERS, Trio};
-use crate::harness::{Shows, assert_mentions, expect_failure, sql, wait_for};
+use crate::harness::{assert_mentions, sql, wait_for};
 
 /// The SQLSTATE and all that is said.
 async fn refusal(client: &Client, query: &str) -> String {
@@ -89,11 +89,16 @@ async fn a_locked_table_keeps_only_its_own_definitions_from_the_mirror() {
 async fn a_printed_view_keeps_the_schema_of_a_table_that_a_with_query_hides() {
     let trio = Trio::start(
         "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY); CREATE TABLE c (id int PRIMARY KEY);
-         CREATE VIEW v AS WITH a AS (TABLE public.a), b (id) AS (TABLE c) TABLE a UNION TABLE public.b UNION TABLE b",
+         CREATE VIEW v AS WITH a AS (TABLE public.a), b (id) AS (TABLE c) TABLE a UNION TABLE public.b UNION TABLE b;
+         CREATE VIEW inner_only AS SELECT id FROM (WITH a AS MATERIALIZED (TABLE b) TABLE public.a) s JOIN a USING (id);
+         CREATE VIEW later_sibling AS WITH x AS (TABLE c), c AS NOT MATERIALIZED (TABLE x) SELECT (TABLE public.c) FROM c, a;
+         CREATE VIEW recursing AS WITH RECURSIVE a (n, m) AS (SELECT id, 1 FROM public.a UNION SELECT n, m FROM a)
+             CYCLE n, m SET b USING c, c AS (TABLE b) SELECT n FROM a, public.c;
+         CREATE FUNCTION a() RETURNS int RETURN 1;
+         CREATE VIEW no_table AS WITH a AS (SELECT 1) SELECT NULL::a AS it FROM a() WITH ORDINALITY f, b WINDOW b AS ()",
     )
     .await;
-    let query = "SELECT pg_get_viewdef('v'::regclass)";
-    let (given, right) = (trio.read(query).await, trio.run(query).await);
-    let (shows, promise) = (Shows::Saying("the view's text"), async { assert_eq!(given, right, "the view's text") });
-    expect_failure("printed-view-takes-a-table-for-its-with-query", shows, promise).await;
+    let query = "SELECT definition, pg_get_viewdef(viewname::regclass, true) FROM pg_views
+        WHERE schemaname = 'public' ORDER BY viewname";
+    assert_eq!(trio.read(query).await, trio.run(query).await);
 }

@@ -73,3 +73,16 @@ async fn a_subquery_that_is_repeated_as_a_key_is_that_key() {
     ];
     assert_all_right(PEOPLE, &queries).await;
 }
+
+#[tokio::test]
+async fn a_subquery_can_select_an_outer_tables_star() {
+    let queries = [
+        "SELECT s.* FROM tags, LATERAL (SELECT tags.*) s ORDER BY 1",
+        "SELECT s.* FROM tags LEFT JOIN LATERAL (SELECT public.tags.*, p.* FROM posts p WHERE p.id = tags.id + 1) s ON true ORDER BY 1",
+        "SELECT (SELECT to_json(r) FROM (SELECT t.*, 1 AS n) r) FROM tags t ORDER BY id",
+        "SELECT id FROM tags t WHERE EXISTS (SELECT t.* FROM posts WHERE parent = t.id * 4000) ORDER BY 1",
+        // The nearest table of that name is meant.
+        "SELECT s.* FROM tags t, LATERAL (SELECT t.* FROM posts t WHERE id = 2) s",
+    ];
+    assert_all_right(POSTS, &queries).await;
+}

@@ -1,6 +1,6 @@
 //! A built-in function that the source has revoked runs in no spelling, and closes nothing else.
 
-use crate::harness::{Shows, assert_mentions, expect_failure};
+use crate::harness::assert_mentions;
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 
@@ -110,11 +110,82 @@ async fn a_revoked_built_in_function_does_not_run_behind_its_operator() {
 }
 
 #[tokio::test]
-async fn a_views_other_columns_can_be_read_beside_a_revoked_built_in() {
+async fn a_revoked_function_does_not_run_behind_the_standards_syntax() {
     let trio = Trio::start(SCHEMA).await;
     trio.assert_returns("notes").await;
-    revoke(&trio, "md5(text), md5(bytea)").await;
-    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("denied for function md5"));
-    let promise = sessions.assert_same("SELECT id FROM hashed");
-    expect_failure("unread-column-with-a-revoked-built-in-closes-its-view", shows, promise).await;
+    let functions = r#"rtrim(text), ltrim(text), btrim(text), similar_to_escape(text), like_escape(text, text),
+        "overlaps"(timestamp, timestamp, timestamp, timestamp), unnest(anyarray), pg_partition_ancestors,
+        "varchar"(varchar, int, bool), "numeric"(numeric, int), timestamptz(timestamptz, int)"#;
+    revoke(&trio, functions).await;
+    let (sessions, keeper) = (trio.sessions_of("ann").await, trio.sessions_of("keeper").await);
+    for value in [
+        "trim(TRAILING FROM id::text)",
+        "trim(LEADING FROM body)",
+        "trim(BOTH FROM body)",
+        "body SIMILAR TO 'o%'",
+        "body NOT SIMILAR TO body",
+        "body LIKE body ESCAPE '!'",
+        "body NOT ILIKE body ESCAPE '!'",
+        "(localtimestamp, localtimestamp) OVERLAPS (timestamp '2020-01-01', timestamp '2020-01-02')",
+        "(SELECT count(*) FROM unnest(ARRAY[id], ARRAY[id]))",
+        "(SELECT count(*) FROM pg_partition_ancestors('notes'))",
+        "body::varchar(2)",
+        "id::numeric(4, 1)",
+        "now()::timestamptz(0) IS NULL",
+    ] {
+        for query in [format!("SELECT {value} FROM notes"), format!("SELECT {value} FROM notes WHERE id = 1")] {
+            assert_mentions(&answer(&sessions.source, &query).await.expect_err(&query), &["42501"]);
+            let error = answer(&sessions.replica, &query).await.expect_err(&query);
+            assert!(error.contains("42501") || error.contains("revoked"), "{query}: {error}");
+            keeper.assert_same(&query).await;
+        }
+    }
+    let others = "rtrim(body, 'n'), body LIKE 'o%', body SIMILAR TO 'o%' ESCAPE '!', body::varchar, id::numeric";
+    sessions.assert_same(&format!("SELECT {others} FROM notes")).await;
+}
+
+#[tokio::test]
+async fn a_views_other_columns_can_be_read_beside_a_revoked_function() {
+    let views = "
+        CREATE FUNCTION taxed(n int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN n * 2; END';
+        CREATE FUNCTION rolled(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
+        CREATE VIEW costs AS SELECT id, taxed(id), taxed(2) AS fixed FROM notes;
+        CREATE VIEW fenced WITH (security_barrier) AS SELECT md5(body), id FROM notes ORDER BY id LIMIT 5;
+        CREATE VIEW above AS SELECT id, md5('a') FROM costs WHERE id IN (SELECT id FROM hashed);
+        CREATE VIEW summed AS SELECT 1 AS id, md5(max(body)) FROM notes WHERE id < 0;
+        CREATE VIEW sorted AS SELECT id, md5(body) FROM notes ORDER BY 2 LIMIT 1;
+        CREATE VIEW grouped AS SELECT min(id) AS id, taxed(id) FROM notes GROUP BY 2;
+        CREATE VIEW unique_rows AS SELECT DISTINCT id, md5(body) FROM notes;
+        CREATE VIEW unique_keys AS SELECT DISTINCT ON (2) id, md5(body) FROM notes;
+        CREATE VIEW united AS SELECT id, md5(body) FROM notes UNION SELECT 2, 'a';
+        CREATE VIEW filtered AS SELECT id, md5 FROM hashed WHERE md5 > '';
+        CREATE VIEW multiplied AS SELECT id, generate_series(1, taxed(id)) FROM notes;
+        CREATE VIEW volatile_call AS SELECT id, rolled(id) FROM notes;
+        CREATE VIEW volatile_argument AS SELECT id, md5(random()::text) FROM notes";
+    let trio = Trio::start(&format!("{SCHEMA} {views}")).await;
+    trio.assert_returns("notes").await;
+    revoke(&trio, "md5(text), md5(bytea), taxed, rolled").await;
+    let views = "hashed costs fenced above summed sorted grouped unique_rows unique_keys united filtered multiplied
+        volatile_call volatile_argument";
+    let reads = views
+        .split_whitespace()
+        .map(|view| format!("SELECT id FROM {view} ORDER BY 1 \n SELECT count(*) FROM {view} \n"));
+    let others = "
+        SELECT id FROM hashed WHERE id = 1
+        SELECT b FROM fenced AS f (a, b)
+        SELECT a FROM fenced AS f (a, b)
+        SELECT taxed FROM costs
+        SELECT fixed FROM costs
+        TABLE costs
+        SELECT to_json(c) FROM costs c
+        SELECT id FROM costs ORDER BY taxed
+        SELECT id FROM hashed WHERE md5 IS NULL
+        SELECT count(*) FROM hashed NATURAL JOIN fenced
+        SELECT (SELECT count(*) FROM notes WHERE body = md5) FROM hashed
+        SELECT s.* FROM hashed, LATERAL (SELECT hashed.*) s
+        WITH kept AS MATERIALIZED (TABLE hashed) SELECT id FROM kept";
+    let queries = String::from_iter(reads) + others;
+    for role in ["ann", "keeper"] {
+        trio.sessions_of(role).await.assert_same(&queries).await;
+    }
 }

@@ -23,6 +23,8 @@ async fn a_cursor_is_refused_after_a_change_of_what_it_reads_and_only_then() {
         ("SELECT current_user FROM tenants", "FETCH 1 FROM rows; SET ROLE bolt"),
         (by_role, "SET ROLE bolt"),
         ("SELECT query FROM pg_stat_activity", "SET ROLE bolt"),
+        ("SELECT quote_ident(name) FROM tenants", "SET quote_all_identifiers = on"),
+        ("SELECT format('%I', name) FROM tenants", "FETCH 1 FROM rows; SET quote_all_identifiers = on"),
         ("SELECT current_schema() FROM tenants", "SET search_path = pg_catalog"),
     ] {
         let start = format!("BEGIN; SET ROLE acme; SET app.tenant = 1; DECLARE rows CURSOR FOR {query}; {change}");

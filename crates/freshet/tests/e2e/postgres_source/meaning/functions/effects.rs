@@ -206,3 +206,47 @@ async fn a_call_that_acts_may_stand_beneath_a_limit() {
     ];
     Login { trio: &trio, user: "app" }.assert_alike(&scripts, &[]).await;
 }
+
+#[tokio::test]
+async fn a_moving_frame_uses_an_aggregates_moving_form() {
+    let trio = Trio::start(
+        "CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 10), (2, 20);
+         CREATE FUNCTION plus(a int, b int) RETURNS int STRICT RETURN a + b;
+         CREATE FUNCTION minus(a int, b int) RETURNS int STRICT RETURN a - b;
+         CREATE AGGREGATE plain(int) (sfunc = plus, stype = int, initcond = 0);
+         CREATE AGGREGATE total(int) (
+             sfunc = plus, stype = int, initcond = 0, msfunc = plus, minvfunc = minus, mstype = int, minitcond = 1);
+         CREATE AGGREGATE unsafe(int) (sfunc = plus, stype = int, initcond = 0, finalfunc_modify = read_write,
+             msfunc = plus, minvfunc = minus, mstype = int, minitcond = 1);
+         CREATE VIEW running AS SELECT total(amount) OVER w FROM wages WINDOW w AS (ORDER BY id);
+         CREATE VIEW moving AS SELECT total(amount) OVER w FROM wages WINDOW w AS (ORDER BY id ROWS CURRENT ROW)",
+    )
+    .await;
+    let everyday = [
+        "SELECT total(amount), unsafe(amount) FROM wages",
+        "SELECT plain(amount) OVER (ORDER BY id ROWS 1 PRECEDING) FROM wages",
+        "SELECT total(amount) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 FOLLOWING) FROM wages",
+        "SELECT total(amount) OVER w, sum(id) OVER m FROM wages WINDOW w AS (ORDER BY id), m AS (w ROWS 1 PRECEDING)",
+        "TABLE running",
+    ];
+    let rare = [
+        "SELECT total(amount) OVER (ORDER BY id ROWS 1 PRECEDING) FROM wages",
+        "SELECT total(amount) OVER (w ROWS 1 PRECEDING) FROM wages WINDOW w AS (ORDER BY id)",
+        "SELECT abs(total(amount) OVER m) FROM wages WINDOW w AS (ORDER BY id), m AS (w ROWS 1 PRECEDING)",
+        "SELECT unsafe(amount) OVER (ORDER BY id) FROM wages",
+        "TABLE moving",
+    ];
+    Login { trio: &trio, user: "freshet" }.assert_alike(&everyday, &rare).await;
+}
+
+#[tokio::test]
+async fn a_statement_that_turns_quoting_on_follows_that_or_is_refused() {
+    let trio = Trio::start("CREATE TABLE wages (id int PRIMARY KEY); INSERT INTO wages VALUES (1)").await;
+    let turn_on = "set_config('quote_all_identifiers', 'on', false)";
+    let rare = [
+        &*format!("SELECT {turn_on}, quote_ident('n' || id) FROM wages WHERE id = 1"),
+        &format!("SELECT {turn_on}, format('%I', 'n')"),
+    ];
+    let everyday = format!("SELECT {turn_on};; SELECT quote_ident('n')");
+    Login { trio: &trio, user: "freshet" }.assert_alike(&[&everyday], &rare).await;
+}

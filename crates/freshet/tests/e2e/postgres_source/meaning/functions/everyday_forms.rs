@@ -119,18 +119,6 @@ async fn a_policy_may_compare_a_column_of_names() {
 }
 
 #[tokio::test]
-async fn a_variable_may_be_declared_by_its_domains_name() {
-    let trio = Trio::start(
-        "CREATE DOMAIN percent AS int CHECK (VALUE <= 100);
-         CREATE FUNCTION half() RETURNS int LANGUAGE plpgsql AS 'DECLARE p percent := 50; BEGIN RETURN p; END'",
-    )
-    .await;
-    let login = Login { trio: &trio, user: "freshet" };
-    let promise = login.assert_alike(&["SELECT half()"], &[]);
-    expect_failure("variable-of-a-checked-domain-is-refused", Shows::Saying("a cast to percent"), promise).await;
-}
-
-#[tokio::test]
 async fn a_raised_error_names_its_table() {
     let trio = Trio::start(
         "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1), (2);
@@ -160,4 +148,65 @@ async fn a_raised_error_names_its_table() {
         }
         assert_eq!(told[0], told[1], "{query}");
     }
+}
+
+#[tokio::test]
+async fn a_variable_may_be_declared_by_its_domains_name() {
+    let function = |name: &str, variable: &str| {
+        format!(
+            "CREATE FUNCTION {name}(given text) RETURNS text LANGUAGE plpgsql AS
+             $$DECLARE it {variable}; BEGIN it := given; RETURN it; END$$;"
+        )
+    };
+    let functions = [
+        function("half", "percent := 50"),
+        function("as_small", "public.small"),
+        function("as_price", "price"),
+        function("as_code", "code"),
+        function("as_moment", "moment"),
+        function("as_email", "email"),
+        function("unset", "required"),
+        function("preset", "required := 1"),
+        function("many", "percent[]"),
+        function("named", "label"),
+    ];
+    let trio = Trio::start(&format!(
+        "CREATE DOMAIN percent AS int CHECK (VALUE <= 100); CREATE DOMAIN small AS percent CHECK (VALUE > 0);
+         CREATE DOMAIN price AS numeric(4, 1); CREATE DOMAIN code AS char(3); CREATE DOMAIN moment AS timestamp(0);
+         CREATE EXTENSION citext; CREATE DOMAIN email AS citext CHECK (VALUE <> 'root');
+         CREATE TABLE users (id int PRIMARY KEY, name citext); CREATE DOMAIN required AS int NOT NULL;
+         CREATE DOMAIN label AS name; CREATE SCHEMA other; CREATE DOMAIN other.percent AS numeric CHECK (VALUE <= 1); {}",
+        functions.concat()
+    ))
+    .await;
+    let everyday = [
+        "SELECT half('7'), as_small('100'), as_price('1.26'), as_code('a') || '|', as_moment('2020-01-01 00:00:00.7'), as_email('Ann')",
+        "SELECT half(NULL), preset('2')",
+        "SELECT half('101')",
+        "SELECT as_small('101')",
+        "SELECT as_small('0')",
+        "SELECT as_price('1000')",
+        "SELECT as_code('long')",
+        "SELECT as_email('ROOT')",
+        "SELECT unset('1')",
+        "SELECT preset(NULL)",
+        "SELECT sum(half(n::text)::int) FROM generate_series(1, 100) n",
+        "SET search_path = other, public;; SELECT half('0.5')",
+    ];
+    let (login, rare) =
+        (Login { trio: &trio, user: "freshet" }, ["SELECT many('{1}')", "SELECT named(repeat('a', 70))"]);
+    login.assert_alike(&everyday, &rare).await;
+    trio.run("DROP DOMAIN price; CREATE DOMAIN price AS numeric(4, 2)").await;
+    let is_new =
+        async || login.answers("SELECT as_price('1.26')").await.1.iter().all(|it| *it == Ok(vec!["1.26".into()]));
+    crate::harness::wait_for("the new domain", async || is_new().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_call_of_a_literal_by_a_domains_name_is_a_cast() {
+    let trio =
+        Trio::start("CREATE DOMAIN code AS char(3); CREATE FUNCTION code(text) RETURNS text RETURN 'called'").await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let promise = login.assert_alike(&[], &["SELECT code('long')"]);
+    expect_failure("call-by-a-domains-name-is-not-taken-for-a-cast", Shows::Saying(r#"Ok(["called"])"#), promise).await;
 }

@@ -1,6 +1,6 @@
 //! What a function sees of the commits after its statement's snapshot.
 
-use crate::harness::{Shows, expect_failure, rows_or_refusal, sql, wait_for};
+use crate::harness::{Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
 use crate::postgres_source::Trio;
 
 const ORDERS: &str = "CREATE TABLE orders (id int PRIMARY KEY);
@@ -54,8 +54,32 @@ async fn a_function_that_polls_the_position_ends_once_that_is_passed() {
     sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders").await;
     let written = &trio.run("INSERT INTO orders VALUES (1); COMMIT; SELECT pg_current_wal_lsn()").await[0];
     trio.catch_up(&trio.replica).await;
-    sql(&reader, "SET statement_timeout = '2s'").await;
-    let answer = rows_or_refusal(&reader, &format!("SELECT await('{written}')")).await;
-    let promise = async { assert_eq!(answer, Ok(vec!["t".to_owned()])) };
-    expect_failure("function-that-polls-the-replay-position-never-ends", Shows::Saying("57014"), promise).await;
+    sql(&reader, "SET statement_timeout = '60s'").await;
+    let query = format!("SELECT await('{written}'), count_since('0/0')");
+    assert_eq!(sql(&reader, &query).await, ["t|0"]);
+}
+
+#[tokio::test]
+async fn no_function_reads_the_old_rows_beside_one_that_has_waited_for_a_position() {
+    let trio = Trio::start(&format!(
+        "{ORDERS}; CREATE FUNCTION counted() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM orders); END';
+         CREATE FUNCTION await_next() RETURNS bool LANGUAGE plpgsql AS $$DECLARE first text := pg_last_wal_replay_lsn(); BEGIN
+             LOOP EXIT WHEN pg_last_wal_replay_lsn() > first::pg_lsn; END LOOP; RETURN true; END$$;
+         CREATE FUNCTION counted_next() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN PERFORM await_next(); RETURN counted(); END'"
+    ))
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    sql(&reader, "SELECT counted(); SET statement_timeout = '60s'").await;
+    let ask_beside_commits = async |query| {
+        let commit_for_ever = async {
+            loop {
+                trio.run("INSERT INTO orders SELECT count(*) FROM orders ON CONFLICT DO NOTHING").await;
+            }
+        };
+        tokio::select! { answer = rows_or_refusal(&reader, query) => answer, never = commit_for_ever => never }
+    };
+    assert_eq!(ask_beside_commits("SELECT await_next()").await, Ok(vec!["t".to_owned()]));
+    for query in ["SELECT counted_next()", "SELECT CASE WHEN await_next() THEN counted() END"] {
+        assert_mentions(&ask_beside_commits(query).await.expect_err(query), &["0A000", "waiting for a position"]);
+    }
 }

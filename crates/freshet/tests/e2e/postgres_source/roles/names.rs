@@ -1,0 +1,80 @@
+//! A name that a role may not use is denied wherever it stands, unless the source has looked it up already.
+
+use crate::postgres_source::Trio;
+
+const SCHEMA: &str = r#"
+    CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 10), (2, 20);
+    CREATE ROLE clerk LOGIN; GRANT SELECT (id) ON wages TO clerk; CREATE ROLE keeper LOGIN IN ROLE pg_read_all_data;
+    CREATE SCHEMA closed; CREATE TABLE closed.notes (id serial PRIMARY KEY); CREATE TABLE closed."a(b" (id int PRIMARY KEY);
+    CREATE TYPE closed.mood AS ENUM ('sad', 'glad'); CREATE COLLATION closed.bytes FROM "C";
+    CREATE FUNCTION closed.one() RETURNS int RETURN 1;
+    CREATE TABLE days (id int PRIMARY KEY, mood closed.mood, is_glad bool GENERATED ALWAYS AS (mood = 'glad') STORED);
+    INSERT INTO days VALUES (1, 'glad'), (2, 'sad');
+    ALTER TABLE days ENABLE ROW LEVEL SECURITY; CREATE POLICY glad ON days USING (mood = 'glad');
+    CREATE VIEW bound AS SELECT id, 'closed.notes'::regclass::text AS name, mood > 'sad' AS is_above,
+        mood::text COLLATE closed.bytes AS word FROM days;
+    CREATE VIEW unbound AS SELECT has_table_privilege('closed.notes', 'SELECT');
+    CREATE FUNCTION standard() RETURNS text RETURN 'closed.notes'::regclass::text;
+    CREATE FUNCTION quoted() RETURNS text LANGUAGE sql AS $$SELECT 'closed.notes'::regclass::text$$;
+    CREATE FUNCTION defined() RETURNS text LANGUAGE sql SECURITY DEFINER AS $$SELECT 'closed.notes'::regclass::text$$;
+    GRANT SELECT ON days, bound, unbound TO clerk"#;
+
+async fn assert_same_for_each_role(queries: &str) {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("wages").await;
+    trio.assert_returns("days").await;
+    for role in ["clerk", "keeper"] {
+        let sessions = trio.sessions_of(role).await;
+        sessions.assert_same(&format!("{queries} \n SET enable_nestloop = off \n {queries}")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_denied_name_is_refused_even_where_it_is_not_read() {
+    let queries = "
+        SELECT id FROM wages WINDOW unused AS (ORDER BY amount) ORDER BY 1
+        SELECT rank() OVER w FROM wages WINDOW w AS (ORDER BY id), unused AS (PARTITION BY amount + 1) ORDER BY 1
+        SELECT rank() OVER w FROM wages WINDOW base AS (PARTITION BY id), w AS (base), unused AS (base ORDER BY amount)
+        SELECT rank() OVER w FROM wages WINDOW base AS (PARTITION BY id), w AS (base ORDER BY id)
+        SELECT id FROM wages WINDOW unused AS (ORDER BY id, (SELECT 1)) ORDER BY 1
+        SELECT id FROM wages WINDOW unused AS (ORDER BY absent)
+        SELECT 1 FROM wages WINDOW unused AS (ORDER BY count(*))
+        SELECT s.id FROM wages, LATERAL (SELECT wages.* OFFSET 0) s ORDER BY 1";
+    assert_same_for_each_role(queries).await;
+}
+
+#[tokio::test]
+async fn a_name_in_a_closed_schema_is_denied_unless_a_definition_has_it() {
+    let queries = r#"
+        SELECT has_table_privilege('closed.notes', 'SELECT')
+        SELECT has_column_privilege('closed.notes', 'id', 'SELECT')
+        SELECT has_function_privilege('closed.one()', 'EXECUTE')
+        SELECT has_type_privilege('closed.mood', 'USAGE')
+        SELECT 'closed.notes'::regclass
+        SELECT 'closed."a(b"'::regclass
+        SELECT to_regclass('closed.absent')
+        SELECT to_regclass('absent.absent')
+        SELECT 'closed.mood[]'::regtype
+        SELECT 'closed'::regnamespace, 'public.wages'::regclass, 'numeric(4, 1)'::regtype
+        SELECT pg_get_serial_sequence('closed.notes', 'id')
+        SELECT 'sad'::closed.mood
+        SELECT id FROM days WHERE id = 1 AND mood = ANY ('{glad}'::closed.mood[])
+        SELECT 'a' COLLATE closed.bytes FROM wages WHERE id = 1
+        SELECT * FROM days WHERE mood = 'glad'
+        SELECT * FROM bound ORDER BY id
+        TABLE unbound
+        SELECT standard(), defined()
+        SELECT quoted()
+        SELECT has_table_privilege(oid, 'SELECT'), oid::regclass FROM pg_class WHERE relname = 'notes'"#;
+    // Tools list the tables that they may read in these ways.
+    let (name, tables) =
+        ("format('%I.%I', schemaname, tablename)", "pg_tables WHERE schemaname IN ('public', 'closed')");
+    let (may_use, may_read) =
+        ("has_schema_privilege(schemaname, 'USAGE')", format!("has_table_privilege({name}, 'SELECT')"));
+    let lists = format!(
+        "SELECT {name} FROM {tables} AND {may_use} AND {may_read} ORDER BY 1
+         SELECT * FROM (SELECT {name}, {may_read} AS may FROM {tables} AND {may_use}) t WHERE may ORDER BY 1
+         SELECT {name}, CASE WHEN {may_use} THEN {may_read} END FROM {tables} ORDER BY 1"
+    );
+    assert_same_for_each_role(&format!("{queries} \n {lists}")).await;
+}
