@@ -75,7 +75,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A view with a column called `variadic` broke at an upgrade, and so did every backup](bug-upgrade-breaks-a-view-and-every-backup.md)
 - Fixed: [`freshet verify` could undo a committed migration on the source](bug-verify-destroys-a-table-on-the-source.md)
 - Fixed: [Behind a standby that replays from an archive, a commit could be applied twice](bug-archive-fed-standby-can-double-a-commit.md)
-- **Open:** [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](bug-clean-stop-just-after-a-halt-drops-the-last-copy.md)
+- Fixed: [A replica that stops within a second of giving up a table's rows for a copy keeps none of them](bug-clean-stop-just-after-a-halt-drops-the-last-copy.md)
 - Fixed: [Rows and columns of a table from single-user mode never arrived](bug-column-added-to-a-single-user-table-never-arrives.md)
 - Fixed: [Behind a standby, a commit that drops many tables was applied on top of the copy that had it](bug-copy-from-a-standby-doubles-a-commit-that-drops-tables.md)
 - Fixed: [On 14.0, a copy could stop waiting for a writer that was prepared](bug-copy-stops-waiting-for-a-writer-that-prepares.md)
@@ -87,11 +87,19 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a standby of 16.1, a prepared job lost rows during a copy](bug-old-standby-loses-a-prepared-job-during-a-copy.md)
 - **Open:** [With `pgoutput`, changes by `pg_surgery` never arrive](bug-pgoutput-misses-changes-by-pg-surgery.md)
 - Fixed: [A prepared job lost rows if the followed standby was promoted during a copy](bug-promotion-during-a-copy-loses-a-prepared-job.md)
-- **Open:** [Rows are lost if one transaction truncates or alters a table, and loads repeated keys with its index switched off by hand](bug-reload-with-its-index-switched-off-loses-rows.md)
-- **Open:** [A table that is renamed while it is set aside or awaits its copy is in no kept copy](bug-renamed-table-that-awaits-its-copy-is-in-no-kept-copy.md)
+- Fixed: [Rows were lost if one transaction truncated or altered a table, and loaded repeated keys with its index switched off by hand](bug-reload-with-its-index-switched-off-loses-rows.md)
+- Fixed: [A table that is renamed while it is set aside or awaits its copy is in no kept copy](bug-renamed-table-that-awaits-its-copy-is-in-no-kept-copy.md)
 - Fixed: [After a restore from a dump, replicas showed the lost commits and nobody could save them](bug-restore-from-a-dump-leaves-nothing-to-salvage.md)
-- **Open:** [Rows are lost if a unique index that one transaction had switched off by hand later becomes the key](bug-second-index-that-was-off-becomes-the-key.md)
+- Fixed: [Rows were lost if a unique index that one transaction had switched off by hand later became the key](bug-second-index-that-was-off-becomes-the-key.md)
 - **Open:** [Built-in voters whose disks are all old take writes until a follower reaches them](bug-voters-on-old-disks-lead-until-a-follower-calls.md)
+- Fixed: [A backup changed the meaning of two kinds of view](bug-backup-changes-views-silently.md)
+- Fixed: [A new column made a row too long for any backup to be loaded](bug-backup-of-a-grown-row-loads-nothing.md)
+- Fixed: [After its disk had once been full, a replica kept no last copy of a halted table](bug-disk-that-was-once-full-drops-every-last-copy.md)
+- **Open:** [A dump misses a `setval` that goes back by less than a second's values](bug-dump-misses-a-small-backward-setval.md)
+- Fixed: [A kept copy lacked a table whose copy had ended just before the replica crashed](bug-kept-copy-lacks-a-table-copied-before-a-crash.md)
+- Fixed: [An outdated store was removed although its successor lacked a table](bug-outdated-store-goes-while-its-table-does-not-stream.md)
+- Fixed: [The 33rd table to halt was in no kept copy](bug-thirty-third-halted-table-is-in-no-kept-copy.md)
+- Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](bug-vacuum-full-makes-an-unsound-index-a-key.md)
 
 ## Wrong answers
 
@@ -346,26 +354,26 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [While two restores of one database both run, `WAIT FOR LSN` on a replica of one can pass for an LSN of the other](bug-bare-lsn-of-another-running-history-passes.md)
 - **Open:** [New indexes, constraints and comments reach the catalog seconds late](bug-comments-and-indexes-reach-the-catalog-late.md)
 - Fixed: [A cursor did not wait for a function that had just been replaced](bug-cursor-does-not-wait-for-a-replaced-function.md)
-- **Open:** [An unused `WINDOW` on a denied column, and names in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
+- Fixed: [An unused `WINDOW` on a denied column, and names in a closed schema, are answered](bug-denied-name-passes-where-it-is-not-read.md)
 - **Open:** [A subquery that the source's plan drops still needs its grants](bug-dropped-subquery-needs-a-grant.md)
 - Fixed: [An enum from single-user mode never got a new label, and reading one broke the connection](bug-enum-from-single-user-mode-breaks-the-connection.md)
 - Fixed: [An `EXISTS` with `LIMIT $1` computed its outputs](bug-exists-with-a-bound-limit-runs-its-outputs.md)
 - Fixed: [A frame a few words after a cast literal was `42601`](bug-frame-after-a-cast-literal-is-a-syntax-error.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](bug-function-is-told-a-position-beyond-its-snapshot.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](bug-functions-char-gives-its-text-the-c-collation.md)
-- **Open:** [In a report's `WHERE`, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
-- **Open:** [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](bug-information-schemas-types-are-refused-under-other-styles.md)
+- Fixed: [In a report's `WHERE`, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
+- Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](bug-information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](bug-json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
 - Fixed: [Behind a standby whose primary is not in the URL, `max_staleness` trusted two servers' clocks](bug-max-staleness-trusts-two-servers-clocks.md)
-- **Open:** [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
+- Fixed: [An aggregate whose moving form disagrees with its plain form gives the plain form's result](bug-moving-aggregate-uses-its-plain-form.md)
 - Fixed: [A function outside the search path closed its built-in namesake](bug-namesake-off-the-path-closes-a-built-in.md)
 - **Open:** [A table with an excluded one's columns is excluded too, if it is made and given an owner while no decoder runs](bug-never-renamed-table-is-taken-for-an-excluded-one.md)
 - Fixed: [A condition on a numeric key failed before its guard in `HAVING`](bug-outer-condition-runs-before-havings-guard.md)
-- **Open:** [An outer table's `*` in a subquery is `42P01`](bug-outer-tables-star-is-called-missing.md)
+- Fixed: [An outer table's `*` in a subquery is `42P01`](bug-outer-tables-star-is-called-missing.md)
 - Fixed: [A policy that compares a column of the type `name` was refused](bug-policy-on-a-column-of-names-is-refused.md)
 - **Open:** [A prepared statement at once reads a new table that hides its own](bug-prepared-statement-reads-a-table-that-hides-its-own.md)
-- **Open:** [A view's printed text takes a table for its `WITH` query of the same name](bug-printed-view-takes-a-table-for-its-with-query.md)
+- Fixed: [A view's printed text takes a table for its `WITH` query of the same name](bug-printed-view-takes-a-table-for-its-with-query.md)
 - Fixed: [A privilege was NULL after its table was swapped](bug-privilege-is-null-after-a-table-is-swapped.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](bug-removed-left-join-runs-its-calls.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](bug-replicas-go-back-when-the-followed-standby-is-down.md)
@@ -373,26 +381,29 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A restore from a dump goes unnoticed if the URL names a second host](bug-restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A `name` or a `"char"` that a function returned was sorted and compared as text](bug-returned-name-sorts-as-text.md)
 - Fixed: [A revoked built-in function closed queries that never call it](bug-revoked-built-in-closes-what-never-calls-it.md)
-- **Open:** [A row stays that `pg_surgery` removes in the transaction that has rewritten its table](bug-row-removed-by-pg-surgery-after-a-rewrite-stays.md)
+- Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](bug-row-removed-by-pg-surgery-after-a-rewrite-stays.md)
 - Fixed: [A row could take a long value of another table](bug-row-takes-the-long-value-of-another-table.md)
 - Fixed: [One reader's condition narrowed a `NOT MATERIALIZED` query for its other readers](bug-self-joined-with-query-loses-rows.md)
-- **Open:** [A statement or cursor misses a change of `quote_all_identifiers`](bug-set-config-misses-quote-all-identifiers.md)
+- Fixed: [A statement or cursor misses a change of `quote_all_identifiers`](bug-set-config-misses-quote-all-identifiers.md)
 - **Open:** [With a polled catalog, a short-lived type or schema can go unseen](bug-short-lived-type-can-go-unseen.md)
-- **Open:** [Replicas apply the policies of a table from single-user mode, which the source ignores](bug-single-user-tables-policy-is-applied-only-by-replicas.md)
+- Fixed: [Replicas apply the policies of a table from single-user mode, which the source ignores](bug-single-user-tables-policy-is-applied-only-by-replicas.md)
 - Fixed: [A sorted `RETURN QUERY` lost the rows before a caught error](bug-sorted-return-query-loses-rows-before-a-caught-error.md)
-- **Open:** [A setting that only the source has, such as `wal_level`, is `42704` and not `0A000`](bug-sources-setting-is-called-unknown.md)
+- Fixed: [A setting that only the source has, such as `wal_level`, is `42704` and not `0A000`](bug-sources-setting-is-called-unknown.md)
 - Fixed: [A spelled-out star read another column](bug-spelled-out-star-reads-another-column.md)
 - Fixed: [A standby that was always a second behind was never waited for](bug-standby-a-second-behind-is-never-waited-for.md)
 - **Open:** [`max_staleness` passes a stale answer on a machine whose clocks have all stood still](bug-stopped-clocks-pass-max-staleness.md)
 - Fixed: [`avg` and `date_trunc` of a time were `42883`](bug-time-is-not-taken-for-an-interval.md)
-- **Open:** [An unread column with a revoked built-in function closes its view](bug-unread-column-with-a-revoked-built-in-closes-its-view.md)
-- **Open:** [A view's unread column needs the right to its function](bug-unread-column-with-a-revoked-function-closes-its-view.md)
+- Fixed: [An unread column with a revoked built-in function closes its view](bug-unread-column-with-a-revoked-built-in-closes-its-view.md)
+- Fixed: [A view's unread column needs the right to its function](bug-unread-column-with-a-revoked-function-closes-its-view.md)
 - Fixed: [An unrelated migration aborted a report on a view](bug-unrelated-migration-aborts-a-report-on-a-view.md)
-- **Open:** [A variable that is declared by a domain's name is refused](bug-variable-of-a-checked-domain-is-refused.md)
+- Fixed: [A variable that is declared by a domain's name is refused](bug-variable-of-a-checked-domain-is-refused.md)
 - **Open:** [A `VOLATILE` function sees only its caller's snapshot, so one that polls for a row never finds it](bug-volatile-function-never-sees-a-later-commit.md)
 - Fixed: [`WAIT FOR LSN` and `max_staleness` passed behind a standby whose primary had been restored](bug-wait-passes-behind-a-standby-of-a-restored-primary.md)
 - **Open:** [`WAIT FOR LSN` passes too soon behind a standby whose primary was restored and is not in the decoder's URL](bug-wait-passes-behind-a-standby-of-an-unnamed-restored-primary.md)
 - Fixed: [`WAIT FOR LSN` passed on a replica of a history that the source had lost](bug-wait-passes-on-a-lost-history.md)
+- **Open:** [A call of a quoted literal runs a function, where the source casts to a domain of that name](bug-call-by-a-domains-name-is-not-taken-for-a-cast.md)
+- Fixed: [`COPY` accepted mixed line endings](bug-copy-accepts-mixed-line-endings.md)
+- Fixed: [Just after a restore of the source, a sequence had its value from the lost history](bug-sequence-of-a-lost-history-outlasts-a-restore.md)
 
 ## Security
 
@@ -487,11 +498,11 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A guard was not called for rows that `OFFSET` skips, in `EXISTS`, or as a needless sort key](bug-offset-skips-a-pages-guard.md)
 - Fixed: [An open snapshot went on reading a revoked catalog](bug-open-snapshot-keeps-a-revoked-catalog.md)
 - Fixed: [Behind PgBouncer, a tenant got another tenant's schema](bug-pgbouncer-gives-a-tenant-another-tenants-schema.md)
-- **Open:** [A revoked built-in function still runs behind `trim` and `SIMILAR TO`](bug-revoked-function-runs-behind-trim-and-similar-to.md)
+- Fixed: [A revoked built-in function still runs behind `trim` and `SIMILAR TO`](bug-revoked-function-runs-behind-trim-and-similar-to.md)
 - Fixed: [A revoked `set_config` still changed the tenant](bug-revoked-set-config-still-changes-the-tenant.md)
 - Fixed: [A revoked `pg_sleep` or `generate_series` ran again](bug-revoked-sleep-and-series-run-again.md)
 - Fixed: [A table that was rotated unseen, and then got a new owner, was replicated](bug-rotated-table-with-a-new-owner-escapes-its-exclusion.md)
-- **Open:** [While a table is set aside, a replica's disk keeps values that are excluded later](bug-set-aside-table-keeps-later-excluded-values-for-ever.md)
+- Fixed: [While a table is set aside, a replica's disk keeps values that are excluded later](bug-set-aside-table-keeps-later-excluded-values-for-ever.md)
 - **Open:** [A table that has an excluded name only while no decoder looks, and keeps no trace of it, is replicated](bug-table-that-leaves-no-trace-escapes-its-exclusion.md)
 - **Open:** [A table that is only left out of `--tables` does not make its row type private](bug-unlisted-tables-row-type-is-not-private.md)
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](bug-unseen-rename-leaks-after-lost-commits.md)
@@ -684,7 +695,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A node exited if its disk was full at its first start on a new release](bug-upgraded-node-exits-on-a-full-disk.md)
 - Fixed: [A query of the catalog with a helper starved beside DDL](bug-catalog-query-with-a-helper-starves-beside-ddl.md)
 - **Open:** [A first copy ends without a table that stays locked for a minute](bug-first-copy-ends-without-a-locked-table.md)
-- **Open:** [A function that polls `pg_last_wal_replay_lsn()` runs until it is cancelled](bug-function-that-polls-the-replay-position-never-ends.md)
+- Fixed: [A function that polls `pg_last_wal_replay_lsn()` runs until it is cancelled](bug-function-that-polls-the-replay-position-never-ends.md)
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](bug-old-decoder-disk-and-a-restart-wipe-replicas.md)
 - **Open:** [An open job that outgrows a node's disk holds up that node's commits](bug-open-job-that-outgrows-a-disk-stops-its-node.md)
 - Fixed: [`pg_settings` hung while the decoder was away](bug-pg-settings-hangs-while-the-decoder-is-away.md)
@@ -696,6 +707,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After one stall, every `WAIT FOR LSN` timed out for good](bug-waits-all-time-out-for-good-after-one-short-stall.md)
 - Fixed: [Behind a delayed standby, waits timed out once the decoder had connected again](bug-waits-time-out-behind-a-delayed-standby-after-a-reconnection.md)
 - **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](bug-waits-time-out-behind-a-delayed-standby-after-a-restart.md)
+- Fixed: [A job in tiny runs stood still for minutes on a busy machine](bug-job-starves-on-an-overloaded-machine.md)
+- **Open:** [Planning a report with twenty nested guarded divisions takes minutes](bug-nested-guarded-divisions-take-minutes-to-plan.md)
 
 ## Memory and delay
 
@@ -803,7 +816,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A statement of very many subqueries took six times its claim](bug-refused-statement-takes-six-times-its-claim.md)
 - Fixed: [`REINDEX CONCURRENTLY` can cost a copy of a table with two unique indexes and no primary key](bug-reindex-concurrently-costs-a-copy.md)
 - Fixed: [A renamed label in a default made each update cost a copy](bug-renamed-label-in-a-default-makes-each-update-cost-a-copy.md)
-- **Open:** [A row stays too large after its long column is dropped](bug-row-stays-too-large-after-its-column-is-dropped.md)
+- Fixed: [A row stayed too large after its long column was dropped](bug-row-stays-too-large-after-its-column-is-dropped.md)
 - Fixed: [`SET TABLESPACE` after a load of any table cost a copy](bug-set-tablespace-after-a-load-costs-a-copy.md)
 - Fixed: [A slow standby held up commits, and could cost a copy of all tables](bug-slow-standby-makes-commits-wait-for-an-open-job.md)
 - Fixed: [After `pg_surgery`, each reconnect costs a copy until the next commit](bug-surgery-costs-a-copy-at-every-reconnect.md)
@@ -820,6 +833,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](bug-source-restart-makes-commits-wait-for-old-wal.md)
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](bug-unsent-catalog-pages-overrun-a-small-decoder.md)
 - **Open:** [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](bug-wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
+- **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bug-bulk-ddl-stalls-replicas.md)
+- **Open:** [A large enum that many tables use takes the decoder past its budget](bug-enum-of-many-tables-overruns-the-decoder.md)
 
 ## Clients and tools
 
@@ -862,17 +877,21 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [JDBC's keywords were denied to ordinary roles](bug-jdbc-keywords-are-denied-to-ordinary-roles.md)
 - Fixed: [A local threshold of similarity broke its connection](bug-local-similarity-threshold-breaks-the-pooled-connection.md)
 - Fixed: [`--log warning` turned the log off, and four other slips passed in silence](bug-mistyped-settings-pass-in-silence.md)
-- **Open:** [On Freshet's own primary, one transaction with hundreds of changes of definitions is refused for lack of memory](bug-one-migration-fills-the-share-of-definitions.md)
+- Fixed: [On Freshet's own primary, one transaction with hundreds of changes of definitions is refused for lack of memory](bug-one-migration-fills-the-share-of-definitions.md)
 - **Open:** [`pg_dump` of a replica or a kept copy fails once the source is lost, if there is a sequence](bug-pg-dump-fails-once-the-source-is-lost.md)
-- **Open:** [With `pgoutput`, `CLUSTER ON` or a replica identity that is set and quickly unset has a sound table set aside until `REINDEX`](bug-plain-ddl-is-taken-for-a-switched-off-index.md)
+- Fixed: [With `pgoutput`, `CLUSTER ON` or a replica identity that was set and quickly unset had a sound table set aside until `REINDEX`](bug-plain-ddl-is-taken-for-a-switched-off-index.md)
 - **Open:** [A prepared statement fails once the label that it names is renamed](bug-prepared-statement-fails-once-its-label-is-renamed.md)
 - **Open:** [psql's `\sf` is refused for a function outside the search path](bug-psql-cannot-show-a-function-outside-the-path.md)
-- **Open:** [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](bug-raise-loses-its-table-and-constraint.md)
+- Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](bug-raise-loses-its-table-and-constraint.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](bug-set-replica-identity-leaves-a-tsquery-key-aside.md)
-- **Open:** [A command's portal, or one of a failed transaction, gets other replies than on the source](bug-spent-portal-gets-another-reply.md)
+- Fixed: [A command's portal, or one of a failed transaction, gets other replies than on the source](bug-spent-portal-gets-another-reply.md)
 - Fixed: [`status` did not name the standby that held commits back](bug-status-does-not-name-the-standby-that-holds-commits.md)
 - **Open:** [With `pgoutput`, a table is set aside if its key's composite type has ever lost a field](bug-type-that-lost-a-field-before-its-table-was-made-is-no-key.md)
 - Fixed: [`freshet verify` failed beside frequent `TRUNCATE`s](bug-verify-fails-beside-frequent-truncates.md)
 - Fixed: [`freshet verify` failed beside many rolled-back savepoints](bug-verify-fails-beside-many-savepoints.md)
 - Fixed: [`freshet verify` failed while a spare decoder was down](bug-verify-fails-while-a-spare-decoder-is-down.md)
 - Fixed: [`freshet verify` waited ten minutes at most](bug-verify-waits-ten-minutes-at-most.md)
+- Fixed: [`ALTER TABLE … RENAME` of a view was called a mistake](bug-alter-table-calls-renaming-a-view-a-mistake.md)
+- Fixed: [psql took a part of a backup's view for one of its variables](bug-backup-view-meets-a-psql-variable.md)
+- Fixed: [`freshet inspect` called a log damaged if its node had been killed as it began a segment](bug-inspect-takes-a-new-segment-for-damage.md)
+- **Open:** [Behind a standby, `freshet verify` fails beside many rolled-back savepoints](bug-verify-fails-behind-a-standby-beside-savepoints.md)
