@@ -19,7 +19,7 @@ use freshet_net::peer::{Border, Broken, Link, Message, Receiver, Sum, Summed};
 use freshet_types::database::View;
 use freshet_types::row::Field;
 use freshet_types::wire::Cursor;
-use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Malformed, Op, SqlResult, Table, Type};
+use freshet_types::{Change, Checksum, Fault, KeyRange, Lsn, Malformed, Op, SqlResult, Table, TableState, Type};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -104,13 +104,20 @@ pub async fn answer<V: View + 'static, F: Future<Output = Result<V, Fault>>>(
             Message::Sum(asked) if asked.table < tables.len() => (tables[asked.table].clone(), asked),
             other => return Err(Broken::unexpected(&other)),
         };
-        let (view, (done, summed)) = (view.clone(), oneshot::channel());
+        let (view, index, (done, summed)) = (view.clone(), asked.table, oneshot::channel());
         let _summer = env.spawn_for_connection("verify", Priority::Bulk, async move {
             let _ = done.send(sum(&*view, &table, asked));
             Ok(())
         });
-        let summed = while_asked(link, summed).await?.map_err(|_| Fault::Stopping)?.map_err(unreadable)?;
-        link.sender.send(&Message::Summed(summed)).await?;
+        let answer = match while_asked(link, summed).await?.map_err(|_| Fault::Stopping)? {
+            Ok(summed) => Message::Summed(summed),
+            // As a decoder of PostgreSQL says it. The other tables can still be compared.
+            Err(error) => {
+                let state = TableState::SetAside { reason: error.message, remedy: String::new() };
+                Message::Tables(vec![Table { state, ..Table::clone(&tables[index]) }])
+            }
+        };
+        link.sender.send(&answer).await?;
     }
 }
 

@@ -23,7 +23,7 @@ pub struct CheckedNode {
     pub has_later_tables: bool,
 }
 
-/// Why a decoder cannot read a table, although that is streaming. It can still be asked about the others.
+/// Why a node cannot read a table, although that is streaming. It can still be asked about the others.
 #[derive(Debug)]
 pub struct Unreadable(pub String);
 

@@ -21,7 +21,7 @@ use freshet_env::Env;
 use freshet_monitor::overview::{Observation, Overview};
 use freshet_net::peer::{Border, Summed};
 use freshet_net::status::Role;
-use freshet_types::{Table, TableState};
+use freshet_types::{Table, TableId, TableState};
 use futures::future::join_all;
 pub use report::Report;
 use report::{Difference, ReplicaReport, SkippedTable, TableReport};
@@ -70,25 +70,41 @@ struct Replica {
     checked: Option<CheckedNode>,
     report: ReplicaReport,
     divisions_left: u32,
+    /// The last table that it could not read, of which it is asked no more.
+    unreadable: Option<TableId>,
 }
 
 impl Replica {
     async fn connect(env: &Env, node: &Observation, primary: &CheckedNode) -> Replica {
         let report = ReplicaReport { name: node.name.clone(), ..ReplicaReport::default() };
-        let mut replica = Replica { checked: None, report, divisions_left: 0 };
+        let mut replica = Replica { checked: None, report, divisions_left: 0, unreadable: None };
         let connected = CheckedNode::connect(env, node, Some(primary.database)).await;
         replica.checked = replica.unless_failed(connected);
         replica
     }
 
     fn unless_failed<T>(&mut self, outcome: anyhow::Result<T>) -> Option<T> {
-        outcome.map_err(|error| (self.checked, self.report.error) = (None, Some(format!("{error:#}")))).ok()
+        if let Err(error) = &outcome {
+            self.checked = None;
+            self.note_error(format!("{error:#}"));
+        }
+        outcome.ok()
+    }
+
+    fn note_error(&mut self, error: String) {
+        let all = Vec::from_iter(self.report.error.take().into_iter().chain([error]));
+        self.report.error = Some(all.join("; "));
     }
 
     /// How many rows it has in the piece, if they differ from the primary's.
     async fn check(&mut self, table: &Table, piece: &Piece) -> Option<u64> {
-        let summed =
-            self.checked.as_mut().filter(|checked| checked.has(table))?.sum(table, &piece.span, u64::MAX).await;
+        let checked = self.checked.as_mut().filter(|it| it.has(table) && self.unreadable != Some(table.id))?;
+        let summed = checked.sum(table, &piece.span, u64::MAX).await;
+        if let Some(Unreadable(reason)) = summed.as_ref().err().and_then(|error| error.downcast_ref()) {
+            self.unreadable = Some(table.id);
+            self.note_error(format!("it cannot read table {}: {reason}", table.name));
+            return None;
+        }
         let Summed { rows, checksum, .. } = self.unless_failed(summed)?;
         ((rows, checksum) != (piece.summed.rows, piece.summed.checksum)).then_some(rows)
     }
@@ -160,6 +176,7 @@ pub async fn verify(env: &Env, overview: &Overview, wait: Duration) -> anyhow::R
         replicas.iter_mut().for_each(|replica| replica.divisions_left = divisions);
         match compare(&mut primary, &mut replicas, &table).await {
             Ok(compared) => tables.push(compared),
+            Err(error) if !reads_postgres(source) => return Err(error.context(format!("in table {}", table.name))),
             Err(error) => skipped.push(SkippedTable::unreadable(&table, error.downcast::<Unreadable>()?.0)),
         }
     }

@@ -146,6 +146,26 @@ async fn the_rows_that_differ_are_named_so_that_they_can_be_queried() {
     assert_mentions(&report, &[&format!("{} agrees", chain.replicas[1].http_address)]);
 }
 
+#[tokio::test]
+async fn a_table_that_a_replica_cannot_read_is_named_and_its_other_tables_are_compared() {
+    let mut chain = Chain::start(Budgets::default()).await;
+    let client = chain.primary.connect().await;
+    sql(&client, "CREATE TABLE broken (id int PRIMARY KEY); CREATE TABLE stray (id int PRIMARY KEY)").await;
+    chain.agree_on("SELECT count(*) FROM stray").await;
+    assert!(chain.replicas[0].terminate().await.success());
+    let tamperer = Tamperer::open(&chain.replicas[0]);
+    let broken = tamperer.0.snapshot().table("broken").unwrap().unwrap();
+    tamperer.apply(Change { op: Op::Insert, table: broken.id, key: &broken.key_of(&[Value::Int(1)]), row: &[0xFF] });
+    tamperer.write(Op::Insert, "stray", &[Value::Int(1)]);
+    drop(tamperer);
+    sql(&client, "CREATE TABLE later (v text); INSERT INTO later VALUES (repeat('x', 1000))").await;
+    chain.replicas[0].restart().await;
+
+    let (agree, report) = verify(&chain, &["--allow-skipped"]).await;
+    assert!(!agree, "{report}");
+    assert_mentions(&report, &["cannot read table broken", "  stray ", "agrees"]);
+}
+
 /// As when two machines' replicas both listen on loopback. Here the second's name for its peer port leads to the first.
 #[tokio::test]
 async fn a_replica_is_not_said_to_agree_when_another_node_answers_at_its_address() {
