@@ -1,5 +1,7 @@
 //! Whatever a replica is doing when the source is lost, every row that it has shown can be salvaged.
 
+use freshet_net::status::Role;
+
 use super::super::copies::FORGETFUL;
 use super::super::lost_in_restores::{LOST, put_back};
 use super::super::promises::wait_for_row;
@@ -7,7 +9,7 @@ use super::super::takeover::wait_until_it_forgets;
 use super::super::{ORDERS, Trio, decoder_at, source_with};
 use super::{kept_by, salvage};
 use crate::harness::link::{Link, State};
-use crate::harness::{Shows, expect_failure, freshet, output_of, sql, wait_for, within};
+use crate::harness::{Node, Shows, expect_failure, freshet, output_of, rows_or_refusal, sql, wait_for, within};
 
 /// What each kept copy answers, oldest first.
 async fn salvage_all(trio: &Trio, query: &str) -> Vec<String> {
@@ -311,6 +313,29 @@ async fn a_sequence_can_be_dumped_once_the_source_is_lost() {
             within(3, "the sequence's value", sql(&reader, "SELECT last_value FROM orders_id_seq")).await;
             trio.decoder.restart().await;
         }
+    })
+    .await;
+}
+
+/// The catalog is mirrored a moment after a migration shows. If that comes before the loss, the bug does not show.
+#[tokio::test]
+async fn the_catalog_can_be_read_if_the_source_is_lost_just_after_a_migration() {
+    let mut trio = Trio::start(ORDERS).await;
+    let reader = trio.catch_up(&trio.replica).await;
+    let listed = "SELECT tablename FROM pg_tables WHERE tablename = 'orders'";
+    assert_eq!(sql(&reader, listed).await, ["orders"]);
+    trio.run("ALTER TABLE orders ADD late int").await;
+    wait_for("the column", async || reader.simple_query("SELECT late FROM orders").await.ok()).await;
+    trio.decoder.kill();
+    drop(reader);
+    trio.replica.terminate().await;
+    let mut copy = Node::new(Role::Replica, &["--salvage"]);
+    copy.data = trio.replica.data.clone();
+    copy.restart().await;
+    let reader = copy.connect().await;
+    expect_failure("kept-copy-has-no-catalog-after-a-migration", Shows::SometimesSaying("the catalog"), async {
+        let answer = within(3, "the catalog", rows_or_refusal(&reader, listed)).await;
+        assert_eq!(answer, Ok(vec!["orders".into()]), "the catalog");
     })
     .await;
 }

@@ -165,18 +165,21 @@ async fn a_disk_that_was_once_full_costs_no_later_copy() {
     trio.replica.restart().await;
     let backup = trio.back_up().await;
     machine.set(Setting::DiskBytes, 1 << 20);
-    wait_for("a full disk", async || {
+    wait_for("a write to find the disk full", async || {
         trio.run("INSERT INTO other SELECT count(*), 'more' FROM other").await;
-        trio.replica.log().contains("is full").then_some(())
+        trio.replica.log().lines().any(|line| line.contains("trouble") && line.contains("is full")).then_some(())
     })
     .await;
     machine.set(Setting::DiskBytes, 1 << 40);
     trio.run(LOST).await;
     set_orders_aside(&trio).await;
-    trio.replica.wait_until("has room", |status| !status.cause.iter().any(|cause| cause.contains("full"))).await;
-    // A new session reports at once, and each report has the copy judged.
-    trio.decoder.restart().await;
-    trio.catch_up(&trio.replica).await;
+    // Once a later copy has come and gone, this one has been judged too.
+    let first = held_by(&trio.replica);
+    trio.run(&format!("INSERT INTO other VALUES (-1, {LONG})")).await;
+    let later =
+        wait_for("a later copy", async || held_by(&trio.replica).into_iter().find(|it| !first.contains(it))).await;
+    trio.run("DROP TABLE other").await;
+    wait_for("the later copy to go", async || (!later.exists()).then_some(())).await;
 
     trio.restore(&backup).await;
     trio.decoder.restart().await;
