@@ -1,6 +1,9 @@
 //! A condition on a table keeps a function in FROM from the rows that it drops.
 
+use super::super::Trio;
+use super::super::right_or_refused::{Answers, assert_right};
 use super::assert_all_right;
+use crate::harness::{Shows, expect_failure};
 
 const DOCUMENTS: &str = r#"
     CREATE TABLE posts (id int PRIMARY KEY, kind text, doc jsonb);
@@ -52,4 +55,13 @@ async fn a_guard_in_where_may_compare_with_a_subquery() {
          AND EXISTS (SELECT FROM posts WHERE id = p.id + 1)",
     ];
     assert_all_right(&format!("{DOCUMENTS}; {function}"), &queries).await;
+}
+
+#[tokio::test]
+async fn a_guard_with_a_subquery_holds_beside_a_correlated_one() {
+    let query = "SELECT bit_or(id) FROM posts p WHERE id > (SELECT 1) AND 10 / (id - 1) > 1
+        AND EXISTS (SELECT FROM posts WHERE id = p.id + 1)";
+    let answers = Answers::to_each(&Trio::start(DOCUMENTS).await, &[query]).await;
+    let promise = async { assert_right(&answers) };
+    expect_failure("guard-beside-a-correlated-subquery-is-asked-last", Shows::Saying("22012"), promise).await;
 }

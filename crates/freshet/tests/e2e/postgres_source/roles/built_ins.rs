@@ -1,6 +1,6 @@
 //! A built-in function that the source has revoked runs in no spelling, and closes nothing else.
 
-use crate::harness::assert_mentions;
+use crate::harness::{Shows, assert_mentions, expect_failure};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 
@@ -188,4 +188,24 @@ async fn a_views_other_columns_can_be_read_beside_a_revoked_function() {
     for role in ["ann", "keeper"] {
         trio.sessions_of(role).await.assert_same(&queries).await;
     }
+}
+
+#[tokio::test]
+async fn a_revoked_helper_of_the_catalog_does_not_run() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("notes").await;
+    revoke(&trio, "pg_options_to_table").await;
+    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying(r#"None, and not Some("42501"#));
+    let promise = sessions.assert_same("SELECT * FROM pg_options_to_table(ARRAY['a=1'])");
+    expect_failure("revoked-catalog-helper-still-runs", shows, promise).await;
+}
+
+#[tokio::test]
+async fn a_subquery_may_pass_on_a_revoked_column_that_nothing_reads() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("notes").await;
+    revoke(&trio, "md5(text), md5(bytea)").await;
+    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("denied for function md5"));
+    let promise = sessions.assert_same("SELECT id FROM (SELECT * FROM hashed) s");
+    expect_failure("revoked-column-is-denied-in-a-subquery-that-drops-it", shows, promise).await;
 }

@@ -1,5 +1,6 @@
 //! A name that a role may not use is denied wherever it stands, unless the source has looked it up already.
 
+use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const SCHEMA: &str = r#"
@@ -77,4 +78,13 @@ async fn a_name_in_a_closed_schema_is_denied_unless_a_definition_has_it() {
          SELECT {name}, CASE WHEN {may_use} THEN {may_read} END FROM {tables} ORDER BY 1"
     );
     assert_same_for_each_role(&format!("{queries} \n {lists}")).await;
+}
+
+#[tokio::test]
+async fn a_collation_in_a_closed_schema_is_denied_with_no_table_too() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("wages").await;
+    let (sessions, shows) = (trio.sessions_of("clerk").await, Shows::Saying(r#"None, and not Some("42501"#));
+    let promise = sessions.assert_same("SELECT 'a' COLLATE closed.bytes");
+    expect_failure("collation-in-a-closed-schema-passes-with-no-table", shows, promise).await;
 }
