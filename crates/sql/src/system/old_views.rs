@@ -6,8 +6,9 @@ use std::ops::ControlFlow;
 use freshet_types::{SqlResult, TableName, ViewQuery};
 use sqlparser::ast::{self, VisitMut, VisitorMut};
 
+use super::{PG_CATALOG, computed};
 use crate::namespace::{Reference, SearchPath};
-use crate::plan::each_relation_named_in;
+use crate::plan::{each_relation_named_in, relations_named_in};
 use crate::scalar::output_name;
 use crate::syntax::parse_query;
 
@@ -16,9 +17,24 @@ pub fn parse_view(view: &ViewQuery) -> SqlResult<ast::Query> {
     let mut query = parse_query(&view.sql)?;
     if view.is_of_format_7 {
         let _ = query.visit(&mut NamesOfFormat7);
+    }
+    if view.is_of_format_7 || has_lost_a_name(&query, view) {
         qualify_tables(&mut query, view);
     }
     Ok(query)
+}
+
+/// Whether a name that meant a user's table has since become a system table's. A view lists one read for each name that was not.
+fn has_lost_a_name(query: &ast::Query, view: &ViewQuery) -> bool {
+    let is_system = |name: TableName<'_>| computed(&name).is_some();
+    let has_namesake =
+        |read: &str| TableName::parse(read).is_some_and(|it| is_system(TableName::new(PG_CATALOG, it.table)));
+    if !view.reads.iter().any(|(read, _)| has_namesake(read)) {
+        return false;
+    }
+    let path = SearchPath::of(view.search_path.clone());
+    let is_users = |name: &&ast::ObjectName| Reference::of(name).is_ok_and(|it| !it.candidates(&path).any(is_system));
+    relations_named_in(query).iter().filter(is_users).count() < view.reads.len()
 }
 
 /// A system table that is newer than the view would else hide the user's table of that name.
@@ -83,6 +99,17 @@ mod tests {
             ..ViewQuery::default()
         };
         assert_eq!(parse_view(&view).unwrap().to_string(), r#"SELECT 1 FROM "public"."freshet_partitions", pg_class"#);
+    }
+
+    #[test]
+    fn so_does_a_later_view_unless_it_meant_the_system_view() {
+        let parsed = |sql: &str| {
+            let (search_path, reads) = (vec!["public".into()], vec![("pg_cursors".into(), 1)]);
+            parse_view(&ViewQuery { sql: sql.into(), search_path, reads, ..ViewQuery::default() }).unwrap().to_string()
+        };
+        assert_eq!(parsed("SELECT 1 FROM pg_cursors, pg_class"), r#"SELECT 1 FROM "public"."pg_cursors", pg_class"#);
+        let both = "SELECT 1 FROM public.pg_cursors AS own, pg_cursors";
+        assert_eq!(parsed(both), both);
     }
 
     #[test]
