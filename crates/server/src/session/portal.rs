@@ -19,6 +19,7 @@ use freshet_sql::plan::{Outset, Plan, Tag, UNCLAIMED_BYTES_MAX, is_change_of_res
 use freshet_sql::setting::SettingChange;
 use freshet_sql::stars::with_star_as_parsed;
 use freshet_sql::statement::{Context, RowSink, Signature};
+use freshet_sql::syntax;
 use freshet_sql::table_wait::TableWait;
 use freshet_types::database::{ReadOnly, Transaction, View, check_undoubted};
 use freshet_types::rights::RoleId;
@@ -278,6 +279,8 @@ pub struct Cursor {
     source: Source,
     /// Its query has it too, and begins only once it is known.
     first_rows: Arc<OnceLock<usize>>,
+    /// How many calls of `set_config` each row is sure to make.
+    changes_per_row: usize,
     /// The most that it has been taken to hold.
     bytes_if_stopped: usize,
     /// `None` if all its rows were computed at once.
@@ -318,6 +321,7 @@ impl Cursor {
         let first_rows = Arc::new(OnceLock::new());
         context.first_rows = Some(first_rows.clone());
         let watched = Some(Watched::begin(plan.clone(), &mut context, role));
+        let changes_per_row = syntax::changes_per_row(&plan.statement());
         let (sender, batches) = mpsc::channel(1);
         let query = Box::pin(async move {
             plan.execute(&parameters, outset.as_ref(), &mut frozen, &context, &mut Handover(sender)).await
@@ -329,6 +333,7 @@ impl Cursor {
             doubts,
             source,
             first_rows,
+            changes_per_row,
             bytes_if_stopped: 0,
             watched,
             held_in: None,
@@ -373,7 +378,12 @@ impl Cursor {
             }
             sent += count as u64;
         }
-        check_changes_are_of_sent_rows(&context.setting_changes.lock(), sent as usize, self.rows.len())?;
+        check_changes_are_of_sent_rows(
+            &context.setting_changes.lock(),
+            self.changes_per_row,
+            sent as usize,
+            self.rows.len(),
+        )?;
         self.count_at_least(self.bytes_if_stopped, &context.memory)?;
         Ok(None)
     }
@@ -381,12 +391,17 @@ impl Cursor {
 
 /// Fails if a query that stops may have called `set_config` for a row that PostgreSQL would not have computed yet,
 /// unless every row has made the same calls.
-fn check_changes_are_of_sent_rows(changes: &[SettingChange], sent: usize, unsent: usize) -> SqlResult<()> {
+fn check_changes_are_of_sent_rows(
+    changes: &[SettingChange],
+    per_row: usize,
+    sent: usize,
+    unsent: usize,
+) -> SqlResult<()> {
     let is_of_every_row = |change: &SettingChange| {
         let mut namesakes = changes.iter().filter(|other| other.name == change.name);
         namesakes.clone().count() >= sent + unsent && namesakes.all(|other| other == change)
     };
-    if unsent == 0 && changes.len() <= sent || changes.iter().all(is_of_every_row) {
+    if unsent == 0 && changes.len() <= sent * per_row.max(1) || changes.iter().all(is_of_every_row) {
         return Ok(());
     }
     Err(SqlError::unsupported("fetching only some rows of a query whose rows call set_config differently")
@@ -437,6 +452,7 @@ impl Held<'_> {
             doubts,
             source: Source::Ended(tag),
             first_rows: Arc::default(),
+            changes_per_row: 0,
             bytes_if_stopped: 0,
             watched: None,
             held_in: None,

@@ -33,6 +33,7 @@ use lists::NumberLists;
 pub(crate) use made_up_aliases::check_whole_rows;
 pub use print::{printed, stored_text};
 pub(crate) use rare_forms::symmetric_bound;
+pub use set_config::changes_per_row;
 pub use source_reading::{as_source_reads, lexemes};
 pub(crate) use split::{Lexeme, lexeme};
 pub use split::{PARSED_ONCE_BYTES_MAX, statements, tokens_at_once, without_outer_comments};

@@ -58,6 +58,12 @@ impl Placement<'_> {
     }
 }
 
+/// How many calls of `set_config` a query is sure to make for each row: those that are whole items of its select list.
+pub fn changes_per_row(statement: &ast::Statement) -> usize {
+    let ast::Statement::Query(query) = statement else { return 0 };
+    query.body.as_select().map_or(0, |select| select.projection.iter().filter_map(assignment).count())
+}
+
 /// Whether `item` may have an aggregate, whose arguments PostgreSQL computes before the select list.
 fn may_aggregate(item: &SelectItem) -> bool {
     Calls::in_part(item).has_outer_nesting

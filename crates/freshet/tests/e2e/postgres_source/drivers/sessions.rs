@@ -122,7 +122,11 @@ async fn a_prepared_statement_keeps_its_table_when_a_new_one_hides_it() {
 async fn the_only_row_of_a_cursor_may_change_a_setting_twice() {
     let trio = start("").await;
     let sessions = trio.sessions_of("web").await;
-    let steps = "DECLARE c CURSOR FOR SELECT set_config('app.t', '1', true), set_config('app.t', '2', true); FETCH c";
-    let shows = Shows::Saying("fetching only some rows");
-    expect_failure("fetchval-of-one-row-that-sets-twice-is-refused", shows, sessions.assert_same(steps)).await;
+    let cursor = "DECLARE c CURSOR FOR SELECT set_config('app.t', '1', true), set_config('app.t', '2', true)";
+    for rows in ["", "FROM tenants WHERE id = 1"] {
+        sessions.assert_same(&format!("{cursor} {rows}; FETCH c; SHOW app.t")).await;
+    }
+    let each = "SELECT set_config('app.t', '0', true), set_config('app.t', id::text, true) FROM tenants ORDER BY id";
+    let fetched = answer(&sessions.replica, &format!("DECLARE c CURSOR FOR {each}; FETCH c")).await;
+    assert_mentions(&fetched.expect_err(each), &["0A000"]);
 }
