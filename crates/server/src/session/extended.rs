@@ -232,7 +232,12 @@ impl Session<'_> {
         };
         self.start_statement();
         self.enter(false)?;
-        let later = self.prepare(command, wording).await?;
+        if let Body::Planned(plan) = &statement.body {
+            self.context.labels = plan.labels();
+        }
+        let later = self.prepare(command, wording).await;
+        self.context.labels = None;
+        let later = later?;
         if let (Body::Planned(plan), Body::Planned(later)) = (&statement.body, &later) {
             plan.check_labels(later)?;
         }

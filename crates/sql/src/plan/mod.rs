@@ -142,17 +142,26 @@ impl Plan {
         {
             return Ok((plan, execution.into_view()));
         }
-        let labels = Arc::default();
+        let labels = Arc::new(context.labels.as_deref().map(LiteralLabels::copied).unwrap_or_default());
         let labelled = context.with_labels(&labels);
         let mut execution = execution.with_context(&labelled);
         let mut bound = Box::pin(Bound::new(&statement, table, &wording.declared, &mut execution)).await?;
         let signature = Box::pin(bound.describe(&statement, &mut execution)).await?;
+        let has_former_name = labels.has_recalled();
         let plan = Plan::new(statement, signature, bound, labels)?;
+        if has_former_name {
+            return Ok((Arc::new(plan), execution.into_view()));
+        }
         Ok((context.plans.keep(wording, plan, context.session_key(), &context.memory), execution.into_view()))
     }
 
     pub fn statement(&self) -> Arc<Statement> {
         self.statement.clone()
+    }
+
+    /// What its literal labels mean. A plan that is prepared in a context that has these keeps their meanings.
+    pub fn labels(&self) -> Option<Arc<LiteralLabels>> {
+        self.labels.clone()
     }
 
     /// Fails if a literal label means something else in a later plan of the same statement.

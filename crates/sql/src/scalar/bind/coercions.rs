@@ -138,7 +138,8 @@ impl Binder<'_> {
         if element == Type::TimestampTz || matches!(element, Type::Opaque(it) if it.times != Times::None) {
             self.check_zone_of_literal(text, ty)?;
         }
-        let value = parse_text(text, ty, self.locale)?;
+        let recalled = |error| self.labels.and_then(|labels| labels.recall(ty, text)).ok_or(error);
+        let value = parse_text(text, ty, self.locale).or_else(recalled)?;
         if let (Type::Enum(_), Some(labels)) = (element_type(ty).unwrap_or(ty), self.labels) {
             labels.check(ty, text, &value)?;
         }
