@@ -1,7 +1,7 @@
 //! Aggregates, grants, names and settings at their edges, where a replica and its source disagree. Each test is of an open bug.
 
 use super::Trio;
-use super::right_or_refused::{Answers, ask, assert_right, assert_right_or_refused};
+use super::right_or_refused::{Answers, ask, assert_right, assert_right_or_refused, until_right_or_refused};
 use crate::harness::{Node, Shows, expect_failure, sql, wait_for};
 
 const WAGES: &str = "CREATE TABLE wages (id int PRIMARY KEY, amount int); INSERT INTO wages VALUES (1, 10), (2, 20);
@@ -54,15 +54,44 @@ async fn the_mode_of_one_large_group_spills() {
 #[tokio::test]
 async fn tools_can_describe_a_function_in_any_schema() {
     let trio = Trio::start(&format!("{WAGES} CREATE FUNCTION closed.total(n int) RETURNS int RETURN n")).await;
-    let answers = Answers::to_each(&trio, &["SELECT 'closed.total'::regproc::oid"]).await;
-    let agreement = async { assert_right(&answers) };
-    expect_failure("psql-cannot-show-a-function-outside-the-path", Shows::Saying("0A000"), agreement).await;
+    let queries = [
+        "SELECT 'closed.total'::regproc::oid",
+        "SELECT 'closed.total'::regproc, to_regproc('closed.total'), to_regproc('total'), to_regproc('closed.absent')",
+        "SELECT pg_get_functiondef('closed.total'::regproc::oid)",
+    ];
+    assert_right(&Answers::to_each(&trio, &queries).await);
+    trio.run(
+        "CREATE FUNCTION public.twice() RETURNS int RETURN 1; CREATE FUNCTION public.twice(int) RETURNS int RETURN 2",
+    )
+    .await;
+    until_right_or_refused(&trio, "SELECT count(*) FROM pg_proc WHERE proname = 'twice'").await;
+    assert_right_or_refused(&Answers::to_each(&trio, &["SELECT to_regproc('public.twice')"]).await);
+}
 
-    let query =
-        "SELECT parameter_name, parameter_default FROM information_schema.parameters WHERE specific_schema = 'closed'";
-    let answers = Answers::to_each(&trio, &[query]).await;
+#[tokio::test]
+async fn the_information_schema_lists_element_types_and_options() {
+    let trio = Trio::start("CREATE TABLE lists (id int PRIMARY KEY, tags text[])").await;
+    let queries = [
+        "SELECT object_name, data_type FROM information_schema.element_types WHERE object_schema = 'public'",
+        "SELECT * FROM information_schema.column_options",
+        "SELECT * FROM information_schema.foreign_server_options",
+    ];
+    let answers = Answers::to_each(&trio, &queries).await;
+    assert_right_or_refused(&answers);
     let agreement = async { assert_right(&answers) };
-    expect_failure("information-schema-parameters-is-refused", Shows::Saying("0A000"), agreement).await;
+    expect_failure("information-schema-options-are-refused", Shows::Saying("0A000"), agreement).await;
+}
+
+#[tokio::test]
+async fn the_information_schema_lists_parameters() {
+    let functions = "CREATE FUNCTION closed.total(n int) RETURNS int RETURN n;
+        CREATE FUNCTION closed.note(a int[], OUT b text, c text DEFAULT 'it''s', date DEFAULT now()) RETURN c";
+    let trio = Trio::start(&format!("{WAGES} {functions}")).await;
+    let all =
+        "FROM information_schema.parameters WHERE specific_schema = 'closed' ORDER BY specific_name, ordinal_position";
+    for columns in ["parameter_name, parameter_default", "*"] {
+        assert_right(&Answers::to_each(&trio, &[&format!("SELECT {columns} {all}")]).await);
+    }
 }
 
 #[tokio::test]
@@ -73,10 +102,24 @@ async fn a_prepared_statement_outlasts_the_name_of_its_label() {
     )
     .await;
     let reader = trio.catch_up(&trio.replica).await;
-    let statement = reader.prepare("SELECT id FROM bills WHERE stage = 'payed'").await.unwrap();
-    reader.query_one(&statement, &[]).await.unwrap();
+    let (mut prepared, queries) = (
+        Vec::new(),
+        [
+            "SELECT id FROM bills WHERE stage = 'payed'",
+            "SELECT id, stage FROM bills WHERE id = 1 AND stage = 'payed'",
+            "SELECT max(id), max(stage) FROM bills WHERE stage IN ('payed') GROUP BY ROLLUP (id) LIMIT 1",
+        ],
+    );
+    for query in queries {
+        prepared.push(reader.prepare(query).await.unwrap());
+        reader.query_one(prepared.last().unwrap(), &[]).await.unwrap();
+    }
     trio.run("ALTER TYPE stage RENAME VALUE 'payed' TO 'paid'").await;
     trio.assert_same("bills").await;
-    let again = async { assert_eq!(reader.query_one(&statement, &[]).await.unwrap().get::<_, i32>(0), 1) };
-    expect_failure("prepared-statement-fails-once-its-label-is-renamed", Shows::Saying("22P02"), again).await;
+    for (statement, query) in prepared.iter().zip(queries).cycle().take(6) {
+        assert_eq!(reader.query_one(statement, &[]).await.expect(query).get::<_, i32>(0), 1);
+        for afresh in [reader.query(query, &[]).await.map(drop), reader.batch_execute(query).await] {
+            assert_eq!(afresh.expect_err(query).code().unwrap().code(), "22P02");
+        }
+    }
 }

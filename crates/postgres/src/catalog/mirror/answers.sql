@@ -1,6 +1,6 @@
 -- What the source's functions say of the objects of one shard, where that takes no lock: the function, its arguments, and its answer.
 WITH pg_type AS (SELECT oid, typtype, typbasetype, typtypmod FROM pg_type WHERE oid $IN_SHARD),
-pg_proc AS (SELECT oid FROM pg_proc WHERE oid $IN_SHARD),
+pg_proc AS (SELECT oid, pronargdefaults, coalesce(cardinality(proallargtypes), pronargs) AS places FROM pg_proc WHERE oid $IN_SHARD),
 pg_operator AS (SELECT oid FROM pg_operator WHERE oid $IN_SHARD),
 pg_roles AS (SELECT oid FROM pg_roles WHERE oid $IN_SHARD),
 typed (type, modifier) AS (
@@ -21,6 +21,8 @@ UNION ALL SELECT 'regcollation', oid::text, oid::regcollation::text FROM pg_coll
 UNION ALL SELECT 'pg_get_function_arguments', oid::text, pg_get_function_arguments(oid) FROM pg_proc
 UNION ALL SELECT 'pg_get_function_identity_arguments', oid::text, pg_get_function_identity_arguments(oid) FROM pg_proc
 UNION ALL SELECT 'pg_get_function_result', oid::text, pg_get_function_result(oid) FROM pg_proc
+UNION ALL SELECT 'pg_get_function_arg_default', concat(oid, ' ', place), pg_get_function_arg_default(oid, place)
+    FROM pg_proc, generate_series(1, places) AS place WHERE pronargdefaults > 0
 UNION ALL SELECT 'pg_encoding_to_char', number::text, pg_encoding_to_char(number) FROM generate_series(-1, 41) AS number
     WHERE 0::oid $IN_SHARD
 UNION ALL SELECT 'token types', oid::text, (SELECT json_agg(it) FROM ts_token_type(oid) AS it)::text

@@ -30,6 +30,7 @@ pub(super) static READERS: &[Function] = &[
     reader("pg_get_function_arguments", &[OID], Text, as_given),
     reader("pg_get_function_identity_arguments", &[OID], Text, as_given),
     reader("pg_get_function_result", &[OID], Text, as_given),
+    reader("pg_get_function_arg_default", &[OID, Int4], Text, parameter_default),
     reader("pg_get_function_sqlbody", &[OID], Text, of_own_function),
     reader("pg_get_functiondef", &[OID], Text, of_own_function),
     reader("pg_get_serial_sequence", &[Text, Text], Text, |a| {
@@ -118,6 +119,16 @@ fn partition_constraint(a: Arguments<'_>) -> SqlResult<Value> {
     {
         return Err(unasked(a));
     }
+    as_given(a)
+}
+
+/// Only functions that have defaults are listed, and an earlier release's mirror lists none.
+fn parameter_default(a: Arguments<'_>) -> SqlResult<Value> {
+    const DEFAULTS: Index = Index::of("pg_proc", &["oid"], "pronargdefaults");
+    if !a.context.has_source() || look_up(DEFAULTS, &a.integer(0)?.to_string(), a.context)?.is_none_or(|it| it == "0") {
+        return Ok(Value::Null);
+    }
+    answer(a, "")?.ok_or_else(|| unasked(a))?;
     as_given(a)
 }
 

@@ -166,7 +166,7 @@ fn oid_of(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<i64>
         OidKind::Role => look_up(Index::of("pg_roles", &["rolname"], "oid"), &alone().unwrap_or_default(), context)?,
         // Its name means it only if no other function has that name.
         OidKind::Proc => match in_schema(FUNCTIONS)? {
-            Some(oid) if parse_name(&name_of(oid.parse().unwrap_or(0), kind, context)?)?.schema.is_some() => {
+            Some(oid) if has_namesake(&oid, parse_name(name)?.schema.is_some(), context)? => {
                 return Err(SqlError::unsupported("a regproc whose name alone does not mean it"));
             }
             found => found,
@@ -177,6 +177,18 @@ fn oid_of(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<i64>
         ),
     };
     Ok(oid.and_then(|oid| oid.parse().ok()))
+}
+
+/// Whether a function shares its name with another: in its schema if the name `is_qualified`, and else on the search path.
+fn has_namesake(oid: &str, is_qualified: bool, context: &Context) -> SqlResult<bool> {
+    match FUNCTIONS.name(oid, context)? {
+        Some(name) if is_qualified && name.schema != PG_CATALOG => {
+            let prefix = format!("{} {} ", schema_oid(&name.schema, context)?.unwrap_or_default(), name.table);
+            let all = context.catalog()?.entries(BY_SIGNATURE, context)?;
+            Ok(all.iter().any(|(key, other)| key.starts_with(&prefix) && other.as_deref() != Some(oid)))
+        }
+        _ => Ok(parse_name(&name_of(oid.parse().unwrap_or(0), OidKind::Proc, context)?)?.schema.is_some()),
+    }
 }
 
 fn printed_as(name: &str, kind: OidKind, context: &Context) -> SqlResult<Option<String>> {
