@@ -34,6 +34,8 @@ pub struct Pages {
     at: u64,
     /// Nothing before this is wanted: it is padding, or comes before the first record.
     wanted_from: u64,
+    /// The first record's place is yet to be learned from a page's header.
+    is_seeking: bool,
     /// As much as has come of the header of the page that `at` is in.
     page_header: Vec<u8>,
     partial: Option<Partial>,
@@ -60,7 +62,25 @@ impl Pages {
         assert!(segment_bytes.is_power_of_two() && segment_bytes >= PAGE_BYTES, "a segment is made of pages");
         let (input, page_header, partial, buffer, previous) = Default::default();
         let (at, wanted_from, end) = (Pages::page_of(from).0, from.0, from);
-        Pages { version, segment_bytes, input, at, wanted_from, page_header, partial, buffer, previous, end }
+        let is_seeking = false;
+        Pages {
+            version,
+            segment_bytes,
+            input,
+            at,
+            wanted_from,
+            is_seeking,
+            page_header,
+            partial,
+            buffer,
+            previous,
+            end,
+        }
+    }
+
+    /// Begins with the first record that starts on the page of `near`, or after that. The bytes must begin with that page.
+    pub fn seeking(version: Version, segment_bytes: u64, near: Lsn) -> Pages {
+        Pages { is_seeking: true, ..Pages::new(version, segment_bytes, Pages::page_of(near)) }
     }
 
     pub fn page_of(lsn: Lsn) -> Lsn {
@@ -131,6 +151,11 @@ impl Pages {
         self.page_header.clear();
         if magic != self.version.page_magic() && magic != 0 {
             return Err(Error::Unknown("a page has another format than this version's"));
+        }
+        if std::mem::take(&mut self.is_seeking) && flags & CONTINUES != 0 {
+            let (rest_end, page_end) = (self.at + u64::from(rest_bytes), page.0 + PAGE_BYTES);
+            self.wanted_from = rest_end.next_multiple_of(RECORD_ALIGNMENT).min(page_end);
+            self.is_seeking = rest_end > page_end;
         }
         // A crash has cut the record short, and the server has gone on from here without it.
         let abandons = if self.version.is_at_least(19) { 4 } else { 8 };

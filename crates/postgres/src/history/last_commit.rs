@@ -84,7 +84,12 @@ pub(crate) async fn look_beforehand(sql: &mut Connection, source: &Source, commi
 }
 
 async fn is_readable(sql: &mut Connection, commit: CommitRecord) -> Result<bool> {
-    Ok(commit.start < commit.end && sql.ask("SELECT to_json(version() ~ '64-bit')").await?)
+    Ok(commit.start < commit.end && has_known_layout(sql).await?)
+}
+
+/// Whether the server lays out its records as we read them.
+pub(super) async fn has_known_layout(sql: &mut Connection) -> Result<bool> {
+    sql.ask("SELECT to_json(version() ~ '64-bit')").await
 }
 
 pub(crate) async fn look(sql: &mut Connection, server: &Server, commit: CommitRecord) -> Result<Sighting> {
@@ -251,7 +256,7 @@ fn compare(ending: &Ending, commit: CommitRecord) -> Sighting {
 }
 
 /// Of the WAL in a sender's message.
-fn end_of(message: &[u8]) -> Option<Lsn> {
+pub(super) fn end_of(message: &[u8]) -> Option<Lsn> {
     let (start, rest) = message.strip_prefix(b"w")?.split_first_chunk()?;
     Some(Lsn(u64::from_be_bytes(*start)) + rest.get(2 * size_of::<u64>()..)?.len() as u64)
 }

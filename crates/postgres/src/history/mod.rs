@@ -4,6 +4,7 @@
 
 pub(crate) mod landmark;
 pub(crate) mod last_commit;
+pub(crate) mod overwrites;
 mod proof;
 pub(crate) mod replay;
 pub(crate) mod timeline;

@@ -52,7 +52,7 @@ use crate::catalog::unseen_names;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
 use crate::copy::{Site, as_owner};
-use crate::history::{self, Verdict, last_commit};
+use crate::history::{self, Verdict, last_commit, overwrites};
 use crate::preflight::front_end;
 use crate::slot::flag_notes::FlagNote;
 use crate::slot::former_databases::FormerDatabases;
@@ -401,6 +401,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
 async fn resume(source: &Source, slot: &mut Slot<'_>, log: &mut Sequencer, shown: &Shown) -> Result<Lsn> {
     ownership::check_came_through(log.catalog(), source)?;
     let confirmed = slot.check_reaches(shown.position.needed_from()).await?;
+    overwrites::check(slot, log.catalog(), shown.position, confirmed).await?;
     let has_restarted = shown.lineage.as_ref().map(|lineage| &*lineage.server_start) != source.server.pin();
     if has_restarted {
         log.fall_back_to_slot(confirmed);

@@ -2,6 +2,7 @@
 
 mod copies;
 mod freshness;
+mod overwrites;
 mod slots;
 mod slow_commits;
 mod waits;
