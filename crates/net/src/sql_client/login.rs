@@ -12,10 +12,11 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, SCR
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use super::abandoned::AbandonedLogins;
 use super::error::LoginError;
 use super::password_file;
 use super::settings::{Binding, Host, Settings, Target};
-use super::transport::{Link, Socket, TcpHandle, Transport};
+use super::transport::{Address, Link, Socket, TcpHandle, Transport};
 
 /// The most that one message of a login may take. libpq allows an error 30,000 bytes.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
@@ -55,21 +56,28 @@ pub(super) struct Login<'a> {
     pub parameters: &'a [(&'a str, &'a str)],
     /// The address is not the host's own, and may be a stranger's. Only SCRAM may then be used.
     pub is_elsewhere: bool,
+    pub abandoned: &'a AbandonedLogins,
 }
 
 impl Login<'_> {
-    /// Logs in over `transport`.
-    pub async fn run(&self, Transport { socket, link, tcp, end_point }: Transport) -> Result<Session> {
+    /// Logs in over `transport`, which leads to `address`.
+    pub async fn run(&self, address: &Address, transport: Transport) -> Result<Session> {
+        let Transport { socket, link, tcp, descriptor, end_point } = transport;
+        let session = Session { socket, link, tcp, reports: BTreeMap::new() };
+        let mut attempt = self.abandoned.attempt(session, descriptor, address, self.database);
+        let (outcome, session) = (self.exchange(attempt.session(), end_point).await, attempt.end());
+        outcome.map(|()| session)
+    }
+
+    async fn exchange(&self, session: &mut Session, end_point: Option<Vec<u8>>) -> Result<()> {
         let Settings { user, options, application_name, .. } = self.settings;
         let mut packet = BTreeMap::from([("user", user.as_str()), ("database", self.database)]);
         packet.extend(options.as_deref().map(|options| ("options", options)));
         packet.extend(application_name.as_deref().map(|name| ("application_name", name)));
         packet.extend(self.parameters.iter().copied());
-        let mut session = Session { socket, link, tcp, reports: BTreeMap::new() };
         session.send(|out| frontend::startup_message(packet, out)).await?;
-        self.authenticate(&mut session, end_point).await?;
-        session.await_ready().await?;
-        Ok(session)
+        self.authenticate(session, end_point).await?;
+        session.await_ready().await.map(drop)
     }
 
     async fn authenticate(&self, session: &mut Session, end_point: Option<Vec<u8>>) -> Result<()> {

@@ -12,6 +12,7 @@
 //! Where libpq would silently do without a check, this module is stricter: a file that is named
 //! must exist, and a named `sslrootcert` turns `allow` and `prefer` into `verify-full`.
 
+mod abandoned;
 mod client;
 mod error;
 mod login;

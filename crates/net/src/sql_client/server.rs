@@ -10,6 +10,7 @@ use rand::seq::SliceRandom;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
 
+use super::abandoned::AbandonedLogins;
 use super::client::{self, Connected};
 use super::error::LoginError;
 use super::login::{Login, Session};
@@ -37,6 +38,8 @@ pub struct Server {
     pin: Option<Arc<str>>,
     /// See [`Server::at`].
     address: Option<SocketAddr>,
+    /// All clones share it.
+    abandoned: Arc<AbandonedLogins>,
 }
 
 impl Server {
@@ -181,8 +184,9 @@ impl Server {
 
     /// Logs in at the first of this host's addresses where a server suits `target`.
     async fn log_in_if(&self, target: Target, parameters: &[(&str, &str)]) -> Result<Session, LoginError> {
-        let (settings, is_elsewhere) = (&*self.settings, self.address.is_some());
-        let login = Login { settings, host: self.host(), database: &self.database, parameters, is_elsewhere };
+        let (settings, is_elsewhere, abandoned) = (&*self.settings, self.address.is_some(), &*self.abandoned);
+        let login =
+            Login { settings, host: self.host(), database: &self.database, parameters, is_elsewhere, abandoned };
         let mut failure = None;
         for address in self.addresses().await? {
             let attempt = async {
@@ -202,11 +206,12 @@ impl Server {
 
     /// `allow` and `prefer` try the other way if the handshake fails, or the login is not accepted.
     async fn log_in_at(&self, login: &Login<'_>, address: &Address) -> Result<Session, LoginError> {
+        self.abandoned.await_turn(address, &self.database).await;
         let mode = self.settings.tls.mode;
         let (first, has_had_tls) = match self.open(address, mode >= SslMode::Prefer).await {
             Ok(transport) => {
                 let has_tls = transport.link.tls.is_some();
-                match login.run(transport).await {
+                match login.run(address, transport).await {
                     Err(why) if why.has_code(NOT_AUTHORIZED) => (why, has_tls),
                     outcome => return outcome,
                 }
@@ -218,7 +223,7 @@ impl Server {
         if !has_other_way || matches!(address, Address::Unix(_)) {
             return Err(first);
         }
-        match login.run(self.open(address, !has_had_tls).await?).await {
+        match login.run(address, self.open(address, !has_had_tls).await?).await {
             // The server has no rule for the second way, so the first failure is the one to mend.
             Err(second) if second.has_code(NO_RULE) => Err(first),
             outcome => outcome,
@@ -246,7 +251,7 @@ impl FromStr for Server {
     fn from_str(text: &str) -> anyhow::Result<Server> {
         let settings = Arc::new(Settings::parse(text, &Environment::current())?);
         let database = settings.database.as_str().into();
-        Ok(Server { settings, host: 0, database, is_alone: false, pin: None, address: None })
+        Ok(Server { settings, host: 0, database, is_alone: false, pin: None, address: None, abandoned: Arc::default() })
     }
 }
 

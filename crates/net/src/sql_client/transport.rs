@@ -49,6 +49,7 @@ impl TcpHandle {
 }
 
 /// One of the places that a host leads to.
+#[derive(Clone, PartialEq)]
 pub(super) enum Address {
     Tcp(SocketAddr),
     Unix(String),
@@ -60,6 +61,8 @@ pub(super) struct Transport {
     pub link: Link,
     /// `None` for a Unix socket.
     pub tcp: Option<TcpHandle>,
+    /// A duplicate of the socket's, beneath any TLS.
+    pub descriptor: OwnedFd,
     /// See [`Encrypted::end_point`].
     pub end_point: Option<Vec<u8>>,
 }
@@ -74,7 +77,7 @@ impl Transport {
     ) -> Result<Transport, LoginError> {
         let address = match address {
             Address::Tcp(address) => address,
-            Address::Unix(path) => return Ok(Transport::plain(open_unix(settings, path).await?, true, None)),
+            Address::Unix(path) => return Transport::plain(open_unix(settings, path).await?, true, None),
         };
         let is_local = address.ip().to_canonical().is_loopback();
         let mut socket = TcpStream::connect(address).await?;
@@ -84,14 +87,14 @@ impl Transport {
         })?;
         let tcp = Some(TcpHandle(socket.as_fd().try_clone_to_owned()?));
         if !asks_for_tls {
-            return Ok(Transport::plain(socket, is_local, tcp));
+            return Transport::plain(socket, is_local, tcp);
         }
         if !settings.tls.is_direct {
             socket.write_u64(TLS_REQUEST).await?;
             // Exactly one byte is read, so that nothing sent in plain can pass for encrypted.
             match socket.read_u8().await? {
                 b'S' => {}
-                b'N' if settings.tls.mode < SslMode::Require => return Ok(Transport::plain(socket, is_local, tcp)),
+                b'N' if settings.tls.mode < SslMode::Require => return Transport::plain(socket, is_local, tcp),
                 b'N' => return Err(LoginError::Tls(format!("the server has no TLS; see {}", settings.tls.demand()))),
                 // Its text is not shown, since anyone on the way could have written it.
                 b'E' => return Err(io::Error::other("the server sent an error in place of TLS; see its log").into()),
@@ -102,12 +105,19 @@ impl Transport {
         let shared = settings.clone();
         let context = tokio::task::spawn_blocking(move || shared.tls.context()).await.map_err(io::Error::from)?;
         let context = context.map_err(|why| LoginError::Setup(format!("{why:#}")))?;
+        let descriptor = socket.as_fd().try_clone_to_owned()?;
         let Encrypted { stream, verified, end_point } = settings.tls.encrypt(&context, socket, name).await?;
-        Ok(Transport { socket: Box::new(stream), link: Link { is_local, tls: Some(verified) }, tcp, end_point })
+        let link = Link { is_local, tls: Some(verified) };
+        Ok(Transport { socket: Box::new(stream), link, tcp, descriptor, end_point })
     }
 
-    fn plain(socket: impl Socket + 'static, is_local: bool, tcp: Option<TcpHandle>) -> Transport {
-        Transport { socket: Box::new(socket), link: Link { is_local, tls: None }, tcp, end_point: None }
+    fn plain(
+        socket: impl Socket + AsFd + 'static,
+        is_local: bool,
+        tcp: Option<TcpHandle>,
+    ) -> Result<Transport, LoginError> {
+        let descriptor = socket.as_fd().try_clone_to_owned()?;
+        Ok(Transport { socket: Box::new(socket), link: Link { is_local, tls: None }, tcp, descriptor, end_point: None })
     }
 }
 

@@ -110,6 +110,8 @@ async fn logins_that_wait_for_a_locked_catalog_do_not_pile_up() {
     decoder.start();
     let too_many = "SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(*) > 9";
     let have_piled_up = allow_for(110, wait_for_row(&watcher, too_many)).await;
-    let promise = async { assert!(!have_piled_up, "logins pile up") };
-    expect_failure("abandoned-logins-take-all-the-sources-connections", Shows::Saying("pile up"), promise).await;
+    assert!(!have_piled_up, "logins pile up");
+
+    sql(&locker, "COMMIT").await;
+    wait_for_log(&decoder, "no host is a standby").await;
 }
