@@ -17,7 +17,7 @@ pub struct Whereabouts {
     pub database: Option<Oid>,
     /// Each with a position that its slot had not passed when we left it.
     pub former_databases: BTreeMap<Oid, Lsn>,
-    /// The address and port of each server that we have followed, and its timeline then. A standby on which we have
-    /// only kept a slot has [`STANDBY`] before its address.
+    /// The address and port of each server that we have followed, and its timeline then. A standby that we have
+    /// followed, or have only kept a slot on, has [`STANDBY`] before its address.
     pub servers: BTreeMap<String, u32>,
 }

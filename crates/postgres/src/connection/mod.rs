@@ -38,7 +38,7 @@ const HEADER_BYTES: usize = 5;
 /// The database's, and the most bytes that a character takes in it.
 const ENCODING: &str = "SELECT json_build_array(name, pg_encoding_max_length(pg_char_to_encoding(name)))
                         FROM current_setting('server_encoding') AS name";
-const SERVER_START: &str = "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
+pub(crate) const SERVER_START: &str = "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
 pub(crate) const SAVEPOINT: &str = "SAVEPOINT unlocked";
 /// An answer that is larger than the socket's buffers keeps its locks until we have read it.

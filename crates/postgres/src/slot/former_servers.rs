@@ -2,7 +2,7 @@
 //! slot is still there. So each session notes the address that the name stood for, and the one that the server gives for itself.
 //!
 //! It also notes the standbys on which it [keeps a slot](super::standby_slots). Those slots are left over once such a host is
-//! taken out of the URL. Once a standby is followed, so are those of all other servers.
+//! taken out of the URL, as is that of a standby which is no longer followed. Once a standby is followed, so are those of all other servers.
 //!
 //! Invariant: such an address may be a stranger's by now, or always have been. It is never sent a password but by SCRAM, its
 //! certificate is checked against the URL's name, and only [leftovers](crate::slot::leftovers) of the same cluster are dropped there.
@@ -36,7 +36,9 @@ pub(crate) struct FormerServers<'a> {
     source: &'a Source,
     /// Their entries in the whereabouts.
     entries: Vec<(String, u32)>,
-    leftovers: Option<Leftovers>,
+    /// On the servers that were primaries then.
+    on_primaries: Option<Leftovers>,
+    on_standbys: Option<Leftovers>,
 }
 
 impl<'a> FormerServers<'a> {
@@ -48,9 +50,12 @@ impl<'a> FormerServers<'a> {
         witness: Witness,
     ) -> Result<FormerServers<'a>> {
         let (replication, timeline) = (&mut slot.connection, slot.timeline);
-        let follows_standby = source.server.wants_standby();
+        let follows_standby = source.server.wants_standby() || !replication.is_to_primary;
         let mut present = Vec::from_iter(addresses_of(replication, source).await?.iter().map(SocketAddr::to_string));
-        let as_standby = Vec::from_iter(present.iter().map(|address| format!("{STANDBY}{address}")));
+        let mut in_other_role = Vec::from_iter(present.iter().map(|address| format!("{STANDBY}{address}")));
+        if !replication.is_to_primary {
+            std::mem::swap(&mut present, &mut in_other_role);
+        }
         for other in hosts::rivals(&source.server).iter().filter(|_| source.reads_wal()) {
             let addresses = timeout(LOOKUP_TIMEOUT, other.look_up()).await.unwrap_or_default();
             present.extend(addresses.iter().map(|address| format!("{STANDBY}{address}")));
@@ -59,7 +64,7 @@ impl<'a> FormerServers<'a> {
         let is_full = servers.len() > SERVERS_MAX;
         servers.retain(|entry, &mut then| {
             let is_forgotten = then + TIMELINES_MAX < timeline || is_full && entry.starts_with(STANDBY);
-            !(is_forgotten || cleared.contains(&(entry.clone(), then)) || as_standby.contains(entry))
+            !(is_forgotten || cleared.contains(&(entry.clone(), then)) || in_other_role.contains(entry))
         });
         source.seen.cleared_servers.lock().retain(|(entry, _)| !present.contains(entry));
         servers.extend(present.iter().map(|entry| (entry.clone(), timeline)));
@@ -68,27 +73,29 @@ impl<'a> FormerServers<'a> {
             !present.contains(entry) && (*then < timeline || follows_standby || entry.starts_with(STANDBY))
         };
         let entries = Vec::from_iter(servers.clone().into_iter().filter(is_former));
-        let leftovers = match entries.is_empty() {
-            true => None,
-            false => Some(Leftovers::elsewhere(source, replication, witness == Witness::Stream).await?),
+        let mut leftovers = async |on_standbys| match entries.iter().any(|it| it.0.starts_with(STANDBY) == on_standbys)
+        {
+            true => Leftovers::elsewhere(source, replication, witness == Witness::Stream, on_standbys).await.map(Some),
+            false => Ok(None),
         };
-        Ok(FormerServers { source, entries, leftovers })
+        let (on_primaries, on_standbys) = (leftovers(false).await?, leftovers(true).await?);
+        Ok(FormerServers { source, entries, on_primaries, on_standbys })
     }
 
     pub async fn keep_dropping(&self) -> Infallible {
-        if let Some(leftovers) = &self.leftovers {
-            join_all(self.entries.iter().map(|(entry, then)| self.clear(leftovers, entry, *then))).await;
-        }
+        join_all(self.entries.iter().map(|(entry, then)| self.clear(entry, *then))).await;
         std::future::pending().await
     }
 
-    async fn clear(&self, leftovers: &Leftovers, entry: &str, then: u32) {
+    async fn clear(&self, entry: &str, then: u32) {
+        let was_standby = entry.starts_with(STANDBY);
+        let Some(leftovers) = (if was_standby { &self.on_standbys } else { &self.on_primaries }) else { return };
         let Ok(address) = entry.trim_start_matches(STANDBY).parse::<SocketAddr>() else { return };
         let (hosts, mut pause) = (self.source.server.hosts(), PAUSE_MIN);
         let in_url = join_all(hosts.iter().map(Server::look_up)).await.iter().position(|it| it.contains(&address));
         let server = match in_url {
-            // A session on the primary tends the URL's hosts itself.
-            Some(_) if !self.source.server.wants_standby() => return,
+            // A session on the primary tends the URL's hosts itself, but for a logical slot that was read on a standby.
+            Some(_) if !self.source.server.wants_standby() && (!was_standby || self.source.reads_wal()) => return,
             Some(place) => hosts[place].clone(),
             None => hosts[0].clone().at(address),
         };
@@ -98,7 +105,7 @@ impl<'a> FormerServers<'a> {
                 Err(why) if pause == PAUSE_MIN => warn!(
                     "our slot may still be on {}, and keep its WAL; unless {server} can be reached, \
                      drop it there: {why}",
-                    if entry.starts_with(STANDBY) { "a standby" } else { "the old primary" }
+                    if was_standby { "a standby" } else { "the old primary" }
                 ),
                 _ => {}
             }

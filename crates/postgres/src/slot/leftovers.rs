@@ -2,7 +2,7 @@
 //! for ever, and from PostgreSQL 17 keep that server from syncing any slot.
 //!
 //! Invariant: the decoder leaves no slot behind on any host of the URL that answers. It takes none that another decoder
-//! holds, that is synced from the primary, or that has been read on a standby since the last promotion.
+//! holds, that is synced from the primary, or that others have read on a standby since the last promotion.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,11 +10,12 @@ use std::time::Duration;
 use freshet_net::sql_client::Server;
 use freshet_types::Lsn;
 use futures::future::join_all;
+use postgres_protocol::escape::escape_literal;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info};
 
 use super::{claim, ownership, slot_names};
-use crate::connection::{Connection, hosts, wal};
+use crate::connection::{Connection, SERVER_START, hosts, wal};
 use crate::{FrontEnd, Result, Source};
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -45,29 +46,45 @@ impl Leftovers {
             source.reads_wal()
         );
         let kept: String = replication.ask(&kept).await?;
-        Ok(Leftovers { hosts, ..Leftovers::but_for(&kept, source, replication, with_logical).await? })
+        Ok(Leftovers { hosts, ..Leftovers::but_for(&kept, source, replication, with_logical, false).await? })
     }
 
     /// For [`Leftovers::clear`], on servers that are not in the URL. Nobody moves a standby's slot on there.
-    pub async fn elsewhere(source: &Source, replication: &mut Connection, with_logical: bool) -> Result<Leftovers> {
-        Leftovers::but_for("", source, replication, with_logical).await
+    /// `on_standbys` says that we have had our slot there while they were standbys, and so may have read it.
+    pub async fn elsewhere(
+        source: &Source,
+        replication: &mut Connection,
+        with_logical: bool,
+        on_standbys: bool,
+    ) -> Result<Leftovers> {
+        let mut leftovers = Leftovers::but_for("", source, replication, with_logical, on_standbys).await?;
+        // Such an address may lead to the very server that we follow.
+        let own_start = escape_literal(source.server.pin().unwrap_or_default());
+        leftovers.rows += &format!(" AND {SERVER_START} <> {own_start}");
+        Ok(leftovers)
     }
 
     /// `kept` has the names of physical slots that standbys may have, between commas.
-    async fn but_for(kept: &str, source: &Source, replication: &mut Connection, with_logical: bool) -> Result<Self> {
+    async fn but_for(
+        kept: &str,
+        source: &Source,
+        replication: &mut Connection,
+        with_logical: bool,
+        were_read: bool,
+    ) -> Result<Self> {
         let wal::Identity { system, timeline, .. } = wal::identify(replication).await?;
         let promoted_at = wal::ancestors(&wal::history(replication, timeline).await?).last();
-        let promoted_at = promoted_at.map_or(Lsn::ZERO, |(_, end)| end);
+        let read_to = if were_read { Lsn::MAX } else { promoted_at.map_or(Lsn::ZERO, |(_, end)| end) };
         let logical = format!("{with_logical} AND {}", ownership::is_named_in_sql(source));
         let physical = slot_names::is_named_in_sql(source, FrontEnd::Wal);
         // While a standby is followed, nothing moves a slot on its own primary on either.
-        let unfollowed = timeline + u32::from(source.server.wants_standby());
+        let unfollowed = timeline + u32::from(source.server.wants_standby() || !replication.is_to_primary);
         let rows = format!(
             "FROM pg_replication_slots AS slot
              WHERE (SELECT system_identifier FROM pg_control_system()) = {system} AND CASE
                  WHEN NOT pg_is_in_recovery() THEN {own_timeline} < {unfollowed} AND ({logical} OR {physical} OR {orphan})
                  WHEN slot_type = 'physical' THEN {physical} AND slot_name <> ALL ('{{{kept}}}') OR {orphan}
-                 ELSE {logical} AND confirmed_flush_lsn <= '{promoted_at}'
+                 ELSE {logical} AND confirmed_flush_lsn <= '{read_to}'
                      AND to_json(slot) ->> 'synced' IS DISTINCT FROM 'true' END",
             system = system as i64,
             own_timeline = wal::PRIMARYS_TIMELINE,

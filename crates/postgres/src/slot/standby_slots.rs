@@ -27,12 +27,14 @@ pub(crate) async fn keep(source: &Source, name: &str, durable: &watch::Receiver<
         let (mut sql, is_standby) = connect(source, other).await?;
         loop {
             let needed = durable.borrow().needed_from();
+            // Moving it to where it is counts as a use, which keeps `idle_replication_slot_timeout` off.
             let statements = format!(
-                "SELECT pg_drop_replication_slot(slot_name) {ours} AND {is_standby} AND restart_lsn IS NULL;
+                "SELECT pg_drop_replication_slot(slot_name) {ours} AND {is_standby}
+                     AND (restart_lsn IS NULL OR wal_status = 'lost');
                  SELECT pg_create_physical_replication_slot({name}, true)
                      WHERE {is_standby} AND NOT EXISTS (SELECT {ours});
-                 SELECT pg_replication_slot_advance(slot_name, '{needed}')
-                     {ours} AND {is_standby} AND restart_lsn < '{needed}'"
+                 SELECT pg_replication_slot_advance(slot_name, greatest(restart_lsn, '{needed}'))
+                     {ours} AND {is_standby} AND restart_lsn <= pg_last_wal_replay_lsn() AND NOT active"
             );
             super::in_time(sql.execute(&statements)).await?;
             sleep(PERIOD).await;

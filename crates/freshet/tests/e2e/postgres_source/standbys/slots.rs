@@ -1,5 +1,7 @@
 //! With the physical WAL the decoder has a slot on each host. It leaves none that it no longer moves on.
 
+use super::super::lost_in_restores::keep_writing;
+use super::super::promises::wait_for_row;
 use super::{ON_A_STANDBY, another, flags_for, follow, servers};
 use crate::harness::link::{Link, State};
 use crate::harness::{Postgres, assert_mentions, connect, error_of, freshet, sql, wait_for};
@@ -88,4 +90,76 @@ async fn a_standby_that_lacks_commits_is_not_copied_while_the_followed_one_is_do
     let has_decided = |log: &String| log.contains("has yet to replay") || log.contains("afresh");
     let log = wait_for("the decoder to decide", async || Some(trio.decoder.log()).filter(has_decided)).await;
     assert!(!log.contains("copying the source afresh"), "it copies a server that lacks commits");
+}
+
+/// No URL says what kind of server its host is.
+#[tokio::test]
+async fn a_decoder_whose_only_host_is_changed_leaves_no_slot_on_the_last() {
+    let (primary, mut first) = servers(&[]).await;
+    let second = another(&mut first, &primary).await;
+    // A copy of the primary's logical slot would be in the way of ours.
+    first.restart_with("sync_replication_slots=off").await;
+    let writer = primary.connect().await;
+    let mut trio = follow(flags_for(&[&primary], ""), primary).await;
+    let (mut last, hosts) = (&trio.postgres, [&first, &second, &trio.postgres]);
+    for (id, host) in (1..).zip(hosts) {
+        wait_for_slots(last, 1).await;
+        trio.decoder.flags = flags_for(&[host], "");
+        tokio::select! { () = trio.decoder.restart() => {}, () = keep_writing(&writer) => unreachable!() }
+        wait_for_slots(last, 0).await;
+        trio.run(&format!("INSERT INTO orders VALUES ({id})")).await;
+        tokio::select! { () = trio.assert_returns("orders") => {}, () = keep_writing(&writer) => unreachable!() }
+        last = host;
+    }
+}
+
+#[tokio::test]
+async fn a_standby_keeps_its_slot_if_it_is_only_given_another_address() {
+    let (primary, standby) = servers(&[]).await;
+    let (writer, link) = (primary.connect().await, Link::to(&standby.address).await);
+    let story = async {
+        let mut flags = flags_for(&[&standby], "");
+        flags[1] = flags[1].replace(&standby.address, &link.address);
+        let mut trio = follow(flags, primary).await;
+        trio.run("INSERT INTO orders VALUES (1)").await;
+        trio.assert_returns("orders").await;
+        trio.decoder.flags = flags_for(&[&standby], "");
+        trio.decoder.restart().await;
+        trio.run("INSERT INTO orders VALUES (2)").await;
+        trio.assert_returns("orders").await;
+        assert_eq!(trio.copies().await, 0);
+    };
+    tokio::select! { () = story => {}, () = keep_writing(&writer) => unreachable!() }
+}
+
+#[tokio::test]
+async fn a_standbys_slot_is_used_while_the_primary_is_idle_and_is_made_again_if_it_has_timed_out() {
+    let mut primary = Postgres::start_at_least(18, &["wal_level=logical"]).await;
+    sql(&primary.connect().await, super::ORDERS).await;
+    let standby = primary.standby().await;
+    let mut trio = follow(wal_flags(&[&primary, &standby], ""), primary).await;
+    let (session, ours) = (standby.connect().await, "FROM pg_replication_slots WHERE slot_name LIKE 'freshet%'");
+    wait_for_slots(&standby, 1).await;
+    let mut last: Vec<String> = Vec::new();
+    wait_for("a use that does not move it", async || {
+        let use_of_it = format!("SELECT unnest(ARRAY[restart_lsn::text, inactive_since::text]) {ours} AND NOT active");
+        let before = std::mem::replace(&mut last, sql(&session, &use_of_it).await);
+        (before.len() == 2 && last.len() == 2 && before[0] == last[0] && before[1] != last[1]).then_some(())
+    })
+    .await;
+
+    trio.decoder.kill();
+    let set_timeout = async |timeout| {
+        sql(&session, &format!("ALTER SYSTEM SET idle_replication_slot_timeout = '{timeout}'")).await;
+        sql(&session, "SELECT pg_reload_conf()").await;
+    };
+    set_timeout("1s").await;
+    wait_for("the slot to time out", async || {
+        trio.run("CHECKPOINT").await;
+        sql(&session, &format!("CHECKPOINT; SELECT {ours} AND invalidation_reason = 'idle_timeout'")).await.pop()
+    })
+    .await;
+    set_timeout("1h").await;
+    trio.decoder.start();
+    wait_for_row(&session, &format!("SELECT {ours} AND invalidation_reason IS NULL")).await;
 }
