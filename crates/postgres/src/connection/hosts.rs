@@ -1,7 +1,7 @@
 //! Chooses among the hosts of the source's URL. All of a session's connections go to the one that is chosen.
 //!
 //! That is the primary, unless the URL asks for a standby. An old primary may not know that it has been replaced,
-//! so of two primaries the one on the later timeline is taken, and the others are watched for a promotion.
+//! so of two primaries the one on the later timeline is taken, and the others are [watched](super::promotions) for a promotion.
 //!
 //! Invariant: once any host has shown a timeline, none on an earlier one is chosen, however much sooner it answers.
 //!
@@ -27,12 +27,12 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{Connection, check_pin, wal};
 use crate::{Interruption, Result, Seen, Source};
 
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// For a host that may be the primary. Each name server that is down costs a login five seconds.
-const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(12);
+pub(super) const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(12);
 /// Once a primary of the latest timeline that is known has answered, the other hosts have this long to show that they have replaced it.
 const GRACE: Duration = Duration::from_millis(300);
-const WATCH_PERIOD: Duration = Duration::from_millis(250);
+pub(super) const WATCH_PERIOD: Duration = Duration::from_millis(250);
 /// Each look takes a login.
 const MOVE_WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -41,15 +41,15 @@ pub(crate) const WAY_BACK: &str = "to follow it all the same, restart the decode
                                    empty the directories of the decoders and every replica";
 
 #[derive(Deserialize)]
-struct Host {
+pub(super) struct Host {
     /// `None` on a standby.
-    timeline: Option<u32>,
+    pub timeline: Option<u32>,
     /// A copy that is synced from the primary does not count, since it cannot be read.
     has_slot: bool,
 }
 
 impl Host {
-    async fn ask(sql: &mut Connection, slot: &str) -> Result<Host> {
+    pub async fn ask(sql: &mut Connection, slot: &str) -> Result<Host> {
         let query = format!(
             "SELECT json_build_object(
                  'timeline', {},
@@ -61,14 +61,14 @@ impl Host {
         within(ANSWER_TIMEOUT, sql.ask(&query)).await
     }
 
-    fn note_role(&self, server: &Server, seen: &Seen) {
+    pub fn note_role(&self, server: &Server, seen: &Seen) {
         match self.timeline {
             None => seen.standbys.lock().insert(server.to_string()),
             Some(_) => seen.standbys.lock().remove(&server.to_string()),
         };
     }
 
-    async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
+    pub async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
         let mut sql = within(login_timeout, Connection::for_sql(server)).await?;
         Ok((Host::ask(&mut sql, slot).await?, sql))
     }
@@ -243,34 +243,6 @@ async fn find_standby(hosts: &[Server], slot: &str, seen: &Seen) -> Result<Serve
 fn none_fits(summary: &str, mut reasons: Vec<String>) -> Interruption {
     reasons.sort();
     Interruption::Reconnect(format!("{summary} ({})", reasons.join("; ")))
-}
-
-/// Ends once another host is the primary of a later timeline. Our own host may have vanished without closing its
-/// connections, or may go on as if nothing had happened. If it is a standby, it may go on following the old primary, so
-/// the next session waits until it has come to that timeline.
-pub(crate) async fn watch_for_promotion(source: &Source, ours: u32) -> Result<Infallible> {
-    let watch = async |other: Server| {
-        let mut kept = None;
-        loop {
-            let answer = match kept.take() {
-                Some(mut sql) => Host::ask(&mut sql, "").await.map(|host| (host, sql)),
-                None => Host::visit(&other, "", SLOW_LOGIN_TIMEOUT).await,
-            };
-            match answer.inspect(|(host, _)| host.note_role(&other, &source.seen)) {
-                Ok((host, _)) if host.timeline > Some(ours) => {
-                    source.seen.note_timeline(host.timeline);
-                    return other;
-                }
-                Ok((_, sql)) => kept = Some(sql),
-                Err(_) => {}
-            }
-            sleep(WATCH_PERIOD).await;
-        }
-    };
-    match others(&source.server).into_iter().map(watch).collect::<FuturesUnordered<_>>().next().await {
-        Some(promoted) => Err(Interruption::Reconnect(format!("{promoted} has been promoted"))),
-        None => std::future::pending().await,
-    }
 }
 
 /// Ends once the address of a pinned server leads to another. A login that fails says nothing.

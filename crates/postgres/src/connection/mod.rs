@@ -7,6 +7,7 @@ pub(crate) mod login;
 pub(crate) mod names;
 mod own_objects;
 pub(crate) mod pipeline;
+pub(crate) mod promotions;
 pub(crate) mod reopening;
 pub(crate) mod wal;
 

@@ -154,7 +154,7 @@ impl Node {
         let (deliveries, mut delivered) = mpsc::channel(DELIVERIES_QUEUED_MAX);
         let term = self.shell.env.random.next_u64();
         *self.term.lock() = Some(term);
-        *self.first_current.lock() = None;
+        *self.status.first_current.lock() = None;
         let bookmarks = match catalog.choices.reads_wal {
             true => files.stream.bookmarks(self.status.budget.share_bytes)?,
             false => Vec::new(),
@@ -185,7 +185,7 @@ impl Node {
                 self.status.slot.confirmable.store(confirmable.0, Relaxed);
                 if current_at.is_some() {
                     *self.from_replicas.lock() = Default::default();
-                    self.first_current.lock().get_or_insert_with(|| files.stream.tip());
+                    self.status.first_current.lock().get_or_insert_with(|| files.stream.tip());
                     self.current_at.send_replace(current_at);
                     self.shell.trouble.clear();
                 }

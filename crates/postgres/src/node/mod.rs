@@ -48,7 +48,7 @@ use freshet_net::peer::{Broken, PartnerRequest, RETRY_PAUSE, Request};
 use freshet_net::status::{Duty, NodeStatus};
 use freshet_stream::{LatestVouch, role_names};
 use freshet_translate::{Budget, Spill};
-use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState, Tip};
+use freshet_types::{DatabaseId, Fault, Frame, Lsn, RecoveryPoint, SourcePosition, TableState};
 use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -117,8 +117,6 @@ struct Node {
     released: watch::Sender<Released>,
     /// Every commit that the source had made by this moment has been released.
     current_at: watch::Sender<Option<Instant>>,
-    /// Where the stream stood when the latest session first caught up with the source, if it has.
-    first_current: Mutex<Option<Tip>>,
     unmet: Mutex<Option<serving::UnmetRequests>>,
     copies: AtomicU64,
     withdrawals: withdrawals::Withdrawals,
@@ -162,7 +160,6 @@ pub fn start_decoder(
         slot_seen_ahead: Mutex::default(),
         released: watch::Sender::default(),
         current_at: watch::Sender::default(),
-        first_current: Mutex::default(),
         unmet: Mutex::default(),
         copies: AtomicU64::default(),
         withdrawals: Default::default(),

@@ -45,19 +45,21 @@ impl Node {
 
     /// A position from which the stream's places in the WAL are those of the server as it runs after this call.
     ///
-    /// That is where the session first caught up, and not where it began. A restore may lose no commit, and yet
-    /// put new ones where the stream had passed already.
+    /// On a server that has restarted, that is where the session first caught up, and not where it began. A restore
+    /// may lose no commit, and yet put new ones where the stream had passed already.
     pub(super) async fn confirm_history(&self) -> Result<Tip, Broken> {
-        let position = self.first_current.lock().ok_or_else(Broken::behind_the_source)?;
+        let position = self.status.first_current.lock().ok_or_else(Broken::behind_the_source)?;
         let (asked, mut standby) = (Instant::now(), self.status.slot.standby_lag.subscribe());
         let confirming = async {
+            // A promotion ends the session, and so the probes.
+            self.status.promotions.rule_out().await;
             self.status.slot.confirm_held().await;
             // A standby runs on when its primary is restored.
             let is_followed = |lag: StandbyLag| !lag.has_primary_answered || lag.followed_at >= Some(asked);
             let _ = standby.wait_for(|lag| lag.is_none_or(is_followed)).await;
         };
         let is_held = timeout(STALE_AFTER, confirming).await.is_ok();
-        let is_same_session = *self.first_current.lock() == Some(position);
+        let is_same_session = *self.status.first_current.lock() == Some(position);
         if is_held && is_same_session { Ok(position) } else { Err(Broken::behind_the_source()) }
     }
 

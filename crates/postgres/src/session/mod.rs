@@ -49,6 +49,7 @@ use crate::catalog::mirror::{MirrorReader, MirrorTrouble};
 use crate::catalog::poller::{CatalogPoller, Mailbox, PollerConnection};
 use crate::catalog::settings::{RolesDeadline, SettingsWatch};
 use crate::catalog::unseen_names;
+use crate::connection::promotions::PromotionWatch;
 use crate::connection::reopening::Reopener;
 use crate::connection::{Connection, hosts, in_time};
 use crate::copy::{Site, as_owner};
@@ -103,6 +104,9 @@ pub(crate) struct SessionStatus {
     pub position_limit: Mutex<Lsn>,
     /// The id of the term of a session that is running, once that has a final verdict on the history.
     pub proved_term: Mutex<Option<u64>>,
+    /// Where the stream stood when it was first known, in the latest session, to have caught up with the running server.
+    pub first_current: Mutex<Option<Tip>>,
+    pub promotions: PromotionWatch,
     pub jobs: jobs::Jobs,
     pub budget: Budget,
     /// The names of the source's roles, past and present.
@@ -358,6 +362,10 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     log.catalog_mut().kept_off_before.merge(kept_off);
     let loss = if let Verdict::Broken(loss) = verdict { Some(loss) } else { None };
     status.heed(shown.tip, verdict);
+    let watching_others = status.promotions.run(&source, slot.timeline);
+    if verdict == Verdict::Continues && has_read_this_run(&source, &slot, &log) {
+        *status.first_current.lock() = Some(shown.tip);
+    }
 
     as_owner::drop_orphans(&mut sql).await?;
 
@@ -366,7 +374,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
         Session { env: env.clone(), source: source.clone(), status: status.clone(), durable, witness, bookmarks };
     let ((probes, probed), holder) = (mpsc::channel(PROBES_QUEUED_MAX), Some(slot.holder));
     let sql = sql.repeat_if_lost(Reopener::new(&source.server));
-    let (timeline, mut outlet) = (slot.timeline, Outlet::new(sql, position_limit, deliveries, &status.budget));
+    let mut outlet = Outlet::new(sql, position_limit, deliveries, &status.budget);
     let following = async {
         let confirmed = match loss {
             Some(loss) => {
@@ -376,7 +384,10 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
             None if is_slot_read => Some(resume(&source, &mut slot, &mut log, &shown).await?),
             None => proofs::leave_before_a_copy(&mut log, &mut outlet.sql).await.map(|()| None)?,
         };
-        if let (Verdict::Continues, Some(lineage), Some(start)) = (verdict, log.lineage_mut(), source.server.pin()) {
+        // A standby takes no landmark. A primary's start is noted only once the stream has moved.
+        if let (Verdict::Continues, Some(lineage), Some(start)) = (verdict, log.lineage_mut(), source.server.pin())
+            && !slot.connection.is_to_primary
+        {
             lineage.server_start = start.into();
         }
         session.follow(slot, log, outlet, probed, confirmed).await
@@ -384,7 +395,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let awaits_slot = (verdict == Verdict::ContinuesIfTheSlotAgrees).then_some(shown.position.passed);
     let ended = tokio::select! {
         never = proofs::show_proved(&status.proved_term, term, session.durable.clone(), awaits_slot) => match never {},
-        ended = hosts::watch_for_promotion(&source, timeline) => ended,
+        ended = watching_others => ended,
         ended = hosts::watch_for_move(&source.server) => ended,
         never = flag_note.drop_when_needless() => match never {},
         never = former_databases.keep_dropping() => match never {},
@@ -395,6 +406,14 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let has_slot_answered = session.durable.borrow().passed != shown.position.passed;
     unjudged.take_if(|_| verdict != Verdict::ContinuesIfTheSlotAgrees || has_slot_answered);
     ended
+}
+
+/// Whether an earlier session has passed the stream's place in the WAL of this very run of a primary. During a copy of all
+/// tables, replicas may still be at a place from before that.
+fn has_read_this_run(source: &Source, slot: &Slot<'_>, log: &Sequencer) -> bool {
+    let Catalog { lineage, copy_of_all, .. } = log.catalog();
+    let is_same_run = lineage.as_ref().is_some_and(|lineage| Some(&*lineage.server_start) == source.server.pin());
+    is_same_run && slot.connection.is_to_primary && copy_of_all.is_none()
 }
 
 /// Fails unless the stream can go on from the slot. Returns how far that is confirmed.

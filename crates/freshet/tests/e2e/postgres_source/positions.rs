@@ -11,7 +11,7 @@ use super::promises::{drop_slots, is_copy_held_by_a_job};
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio};
 use crate::harness::link::{Link, State};
-use crate::harness::{DEADLINE, Node, Shows, expect_failure, only_pgoutput, sql, within};
+use crate::harness::{DEADLINE, Node, only_pgoutput, sql, within};
 
 /// The next record's place is then past a page's header, where the WAL of an idle source never ends.
 /// On a primary the decoder writes a record to move it on, but on a standby it cannot.
@@ -130,7 +130,27 @@ async fn a_wait_for_an_old_position_passes_while_a_fresh_copy_waits_for_its_slot
     let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
     trio.decoder.start();
     trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
-    let outcome = sql(&reader, "SELECT wait_for_lsn('0/1', '2s')").await;
-    let passes = async { assert_eq!(outcome, ["success"]) };
-    expect_failure("wait-for-an-old-lsn-times-out-while-a-copy-waits", Shows::Saying("timeout"), passes).await;
+    assert_eq!(sql(&reader, "SELECT wait_for_lsn('0/1', '60s')").await, ["success"]);
+}
+
+/// The restore loses no commit. No session gets as far as to read the new one.
+#[tokio::test]
+async fn but_not_for_a_new_one_in_wal_that_a_restore_has_written_anew() {
+    let _front_end = only_pgoutput();
+    let mut trio = Trio::start(ORDERS).await;
+    trio.run("INSERT INTO orders VALUES (1, 'kept')").await;
+    let backup = trio.back_up().await;
+    trio.run("SELECT pg_logical_emit_message(true, 'test', repeat('x', 500000))").await;
+    trio.restore(&backup).await;
+    let written = &trio.run("INSERT INTO orders VALUES (2, 'early'); COMMIT; SELECT pg_current_wal_lsn()").await[0];
+    trio.run("SELECT pg_logical_emit_message(true, 'test', repeat('x', 1000000))").await;
+    let _job = trio.begin("INSERT INTO orders VALUES (0, 'a job')").await;
+    for _ in 0..2 {
+        trio.decoder.kill();
+        drop_slots(&trio.postgres).await;
+        trio.decoder.start();
+        trio.decoder.wait_until("waits", is_copy_held_by_a_job).await;
+        let outcome = sql(&trio.replica.connect().await, &format!("SELECT wait_for_lsn('{written}', '2s')")).await;
+        assert_eq!(outcome, ["timeout"]);
+    }
 }

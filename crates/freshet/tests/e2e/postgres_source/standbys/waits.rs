@@ -8,7 +8,8 @@ use super::super::Trio;
 use super::super::lost_in_restores::{keep_writing, put_back};
 use super::super::promises::wait_for_row;
 use super::{ON_A_STANDBY, flags_for, follow, servers};
-use crate::harness::{Postgres, Shows, expect_failure, output_of, sql, wait_for};
+use crate::harness::link::{Link, State};
+use crate::harness::{DEADLINE, Postgres, Shows, expect_failure, output_of, sql, wait_for, within};
 
 async fn passes(reader: &Client, position: &str) -> bool {
     reader.simple_query(&format!("WAIT FOR LSN '{position}' WITH (TIMEOUT '5s')")).await.is_ok()
@@ -83,4 +84,32 @@ async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not
         promise,
     )
     .await;
+}
+
+/// The old primary runs on, and has long passed that LSN.
+#[tokio::test]
+async fn a_wait_does_not_pass_for_a_write_to_a_standby_that_has_just_been_promoted() {
+    let (primary, mut standby) = servers(&[]).await;
+    let link = Link::to(&primary.address).await;
+    standby.restart_with(&format!("primary_conninfo=postgres://freshet@{}/postgres", link.address)).await;
+    link.set(State::Reset);
+    let trio = follow(flags_for(&[&primary, &standby], ""), primary).await;
+    trio.run("SELECT pg_logical_emit_message(true, 'test', repeat('x', 1000000))").await;
+    let (reader, writer) = (trio.catch_up(&trio.replica).await, standby.connect().await);
+    until_a_wait_passes(&reader).await;
+
+    sql(&writer, "SELECT pg_promote(false)").await;
+    let write = "INSERT INTO orders VALUES (1) RETURNING pg_current_wal_insert_lsn()::text";
+    let written: String = within(DEADLINE.as_secs(), "the promotion", async {
+        loop {
+            if let Ok(row) = writer.query_one(write, &[]).await {
+                break row.get(0);
+            }
+        }
+    })
+    .await;
+    if passes(&reader, &written).await {
+        let found = reader.query("SELECT FROM orders WHERE id = 1", &[]).await;
+        assert!(!found.is_ok_and(|rows| rows.is_empty()), "the replica lacks that write");
+    }
 }
