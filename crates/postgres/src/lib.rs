@@ -111,8 +111,8 @@ pub struct Seen {
     first_copy_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     /// The servers in the whereabouts of the stream's catalog.
     followed_servers: parking_lot::Mutex<BTreeMap<String, u32>>,
-    /// The URL's hosts that were standbys when they last answered.
-    standbys: parking_lot::Mutex<BTreeSet<String>>,
+    /// Whether each of the URL's hosts was a standby when it last answered.
+    standbys: parking_lot::Mutex<BTreeMap<String, bool>>,
     /// Those of the catalog's former servers that have no slot of ours any more.
     cleared_servers: parking_lot::Mutex<BTreeSet<(String, u32)>>,
     /// For each host, the last commit that was looked for there before a session, when it had started, and what was found.

@@ -10,6 +10,8 @@ use super::pgoutput::Oid;
 
 /// See [`Whereabouts::servers`].
 pub const STANDBY: &str = "standby ";
+/// See [`Whereabouts::servers`].
+pub const OTHER_STANDBY: &str = "other standby ";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Whereabouts {
@@ -18,6 +20,7 @@ pub struct Whereabouts {
     /// Each with a position that its slot had not passed when we left it.
     pub former_databases: BTreeMap<Oid, Lsn>,
     /// The address and port of each server that we have followed, and its timeline then. A standby that we have
-    /// followed, or have only kept a slot on, has [`STANDBY`] before its address.
+    /// followed, or have only kept a slot on, has [`STANDBY`] before its address. While a standby is followed,
+    /// the URL's other standbys are here too, as [`OTHER_STANDBY`] and the host. We have no slot on those.
     pub servers: BTreeMap<String, u32>,
 }

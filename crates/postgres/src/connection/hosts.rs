@@ -17,6 +17,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::sql_client::{Server, Target};
+use freshet_translate::whereabouts::{OTHER_STANDBY, Whereabouts};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -62,10 +63,7 @@ impl Host {
     }
 
     pub fn note_role(&self, server: &Server, seen: &Seen) {
-        match self.timeline {
-            None => seen.standbys.lock().insert(server.to_string()),
-            Some(_) => seen.standbys.lock().remove(&server.to_string()),
-        };
+        seen.standbys.lock().insert(server.to_string(), self.timeline.is_none());
     }
 
     pub async fn visit(server: &Server, slot: &str, login_timeout: Duration) -> Result<(Host, Connection)> {
@@ -131,15 +129,30 @@ pub(crate) fn others(server: &Server) -> Vec<Server> {
 pub(crate) async fn are_all_standbys(source: &Source) -> bool {
     let is_standby = async |server: Server| match Host::visit(&server, "", ANSWER_TIMEOUT).await {
         Ok((host, _)) => host.timeline.is_none(),
-        Err(_) => source.seen.standbys.lock().contains(&server.to_string()),
+        Err(_) => source.seen.standbys.lock().get(&server.to_string()) == Some(&true),
     };
     !join_all(source.server.hosts().into_iter().map(is_standby)).await.contains(&false)
 }
 
+/// Has `whereabouts` say which other hosts are standbys, so that a restart does not forget that. What they said before
+/// counts for a host that has been silent since, unless there has been a promotion.
+pub(crate) fn remember_standbys(source: &Source, whereabouts: &mut Whereabouts, timeline: u32) {
+    let stored: BTreeMap<_, _> =
+        whereabouts.servers.extract_if(.., |entry, _| entry.starts_with(OTHER_STANDBY)).collect();
+    let mut seen = source.seen.standbys.lock();
+    for host in others(&source.server).iter().filter(|_| source.server.wants_standby()) {
+        let entry = format!("{OTHER_STANDBY}{host}");
+        if *seen.entry(host.to_string()).or_insert(stored.get(&entry) == Some(&timeline)) {
+            whereabouts.servers.insert(entry, timeline);
+        }
+    }
+}
+
 /// Whether each host of the URL says now that it is a standby. A silent one may have commits that the others lack.
 pub(crate) async fn all_answer_as_standbys(server: &Server) -> bool {
-    let is_standby =
-        async |host: Server| Host::visit(&host, "", ANSWER_TIMEOUT).await.is_ok_and(|it| it.0.timeline.is_none());
+    async fn is_standby(host: Server) -> bool {
+        Host::visit(&host, "", ANSWER_TIMEOUT).await.is_ok_and(|it| it.0.timeline.is_none())
+    }
     !join_all(server.hosts().into_iter().map(is_standby)).await.contains(&false)
 }
 

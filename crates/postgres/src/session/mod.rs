@@ -341,6 +341,7 @@ async fn run_at<F: Future<Output = Option<Resumption>>>(
     let passed = catalog.is_whole.then_some(shown.position.passed);
     let former_databases = FormerDatabases::find(&mut sql, &source, &mut whereabouts, passed).await?;
     let former_servers = FormerServers::find(&mut slot, &source, &mut whereabouts, witness).await?;
+    hosts::remember_standbys(&source, &mut whereabouts, slot.timeline);
     let mut is_slot_read = catalog.is_whole && !must_copy;
     // This is usual after a failover. To find it out only in `resume` would cost another session's round trips.
     if is_slot_read && ownership::check_came_through(&catalog, &source).is_ok() && slot.confirmed().await?.is_none() {

@@ -12,7 +12,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use freshet_net::sql_client::Server;
-use freshet_translate::whereabouts::{STANDBY, Whereabouts};
+use freshet_translate::whereabouts::{OTHER_STANDBY, STANDBY, Whereabouts};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -70,7 +70,8 @@ impl<'a> FormerServers<'a> {
         servers.extend(present.iter().map(|entry| (entry.clone(), timeline)));
 
         let is_former = |(entry, then): &(String, u32)| {
-            !present.contains(entry) && (*then < timeline || follows_standby || entry.starts_with(STANDBY))
+            let had_slot = !present.contains(entry) && !entry.starts_with(OTHER_STANDBY);
+            had_slot && (*then < timeline || follows_standby || entry.starts_with(STANDBY))
         };
         let entries = Vec::from_iter(servers.clone().into_iter().filter(is_former));
         let mut leftovers = async |on_standbys| match entries.iter().any(|it| it.0.starts_with(STANDBY) == on_standbys)

@@ -11,7 +11,7 @@ use super::super::Trio;
 use super::super::promises::{wait_for_answer, wait_for_log, wait_for_row};
 use super::{ON_A_STANDBY, another, flags_for, follow, servers};
 use crate::harness::link::{Link, State};
-use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for, within};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -191,11 +191,7 @@ async fn so_it_does_if_the_decoder_has_restarted_since_that_went_down() {
     wait_for_row(&followed.connect().await, "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)").await;
     trio.replica.terminate().await;
     trio.replica.start();
-    expect_failure("replica-never-starts-behind-idle-standbys-if-one-is-down", Shows::Saying("its start"), async {
-        let answer = wait_for("an answer", async || count_under(&trio.replica, "").await);
-        assert_eq!(within(5, "its start", answer).await, 1);
-    })
-    .await;
+    assert_eq!(wait_for("an answer", async || count_under(&trio.replica, "").await).await, 1);
 }
 
 #[tokio::test]
