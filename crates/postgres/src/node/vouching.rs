@@ -55,7 +55,7 @@ impl Node {
             self.status.promotions.rule_out().await;
             self.status.slot.confirm_held().await;
             // A standby runs on when its primary is restored.
-            let is_followed = |lag: StandbyLag| !lag.has_primary_answered || lag.followed_at >= Some(asked);
+            let is_followed = |lag: StandbyLag| lag.followed_at >= Some(asked);
             let _ = standby.wait_for(|lag| lag.is_none_or(is_followed)).await;
         };
         let is_held = timeout(STALE_AFTER, confirming).await.is_ok();

@@ -39,8 +39,8 @@ pub(crate) struct StandbyLag {
     pub proved_through: Option<Instant>,
     /// The same, but by the servers' clocks if the primary has never answered.
     pub reckoned_through: Option<Instant>,
-    pub has_primary_answered: bool,
-    /// The primary was still in the standby's history at some moment after this.
+    /// The primary was still in the standby's history at some moment after this. If it has never answered, that is
+    /// only so far as the standby's receiver shows.
     pub followed_at: Option<Instant>,
     /// For people: how far behind it seems to be.
     pub apparent: Duration,
@@ -62,6 +62,10 @@ struct State {
     replayed: Lsn,
     /// How far it has received, and since when.
     received: (Lsn, Instant),
+    /// The process of its WAL receiver.
+    receiver: Option<u32>,
+    /// How much WAL it had when a receiver had last ended.
+    cut_off_at: Lsn,
 }
 
 /// What a standby says of itself. Places are in bytes, and ages in seconds.
@@ -70,7 +74,7 @@ struct Replay {
     start: String,
     replayed: u64,
     received: u64,
-    is_receiving: bool,
+    receiver: Option<u32>,
     commit_age: Option<f64>,
     /// The end of the primary's WAL in its last message, and the age of that.
     heard: Option<(u64, f64)>,
@@ -90,6 +94,8 @@ impl Marks {
             seemed_current_at,
             has_primary_answered,
             received,
+            receiver: None,
+            cut_off_at: Lsn::ZERO,
         }))
     }
 
@@ -99,7 +105,7 @@ impl Marks {
                 'start', extract(epoch FROM pg_postmaster_start_time())::text,
                 'replayed', pg_last_wal_replay_lsn() - '0/0',
                 'received', coalesce(pg_last_wal_receive_lsn() - '0/0', 0),
-                'is_receiving', EXISTS (SELECT FROM pg_stat_wal_receiver),
+                'receiver', (SELECT pid FROM pg_stat_wal_receiver),
                 'commit_age', extract(epoch FROM clock_timestamp() - last_commit),
                 'heard', (SELECT json_build_array(latest_end_lsn - '0/0', extract(epoch FROM
                                      clock_timestamp() - least(last_msg_send_time, last_msg_receipt_time)))
@@ -185,13 +191,20 @@ impl State {
         if self.received.0 != received {
             self.received = (received, asked);
         }
+        if std::mem::replace(&mut self.receiver, replay.receiver).is_some_and(|last| Some(last) != replay.receiver) {
+            self.cut_off_at = received.max(replayed);
+        }
         if !self.has_primary_answered {
+            // A restore ends the receiver, and the standby can replay nothing that comes after that.
+            if replayed > self.cut_off_at {
+                self.followed_at = Some(asked);
+            }
             let ago = |seconds: f64| asked.checked_sub(Duration::try_from_secs_f64(seconds.max(0.0)).ok()?);
             self.reckoned_through = self.reckoned_through.max(replay.commit_age.and_then(ago));
             if let Some((end, Some(at))) = replay.heard.map(|(end, age)| (Lsn(end), ago(age))) {
                 self.add(end, at);
             }
-            if replay.is_receiving && replayed >= received && asked - self.received.1 >= IDLE_AFTER {
+            if replay.receiver.is_some() && replayed >= received && asked - self.received.1 >= IDLE_AFTER {
                 self.seemed_current_at = Some(asked);
             }
         }
@@ -203,7 +216,6 @@ impl State {
         let current_at = self.seemed_current_at.max(self.reckoned_through).unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
         StandbyLag {
-            has_primary_answered: self.has_primary_answered,
             followed_at: self.followed_at,
             proved_through: self.proved_through,
             reckoned_through: self.reckoned_through,

@@ -57,16 +57,15 @@ async fn a_wait_passes_behind_a_paused_standby_after_a_restart_of_the_primary() 
         .await;
 }
 
-#[tokio::test]
-async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not_name() {
-    let (mut primary, standby) = servers(&[]).await;
+/// Whether a wait passes for a write that the replica lacks.
+async fn is_misled_by_a_restore(mut primary: Postgres, standby: &Postgres) -> bool {
     let backup = primary.data.with_extension("backup");
     primary.stop().await;
     output_of(Command::new("cp").arg("-a").args([&primary.data, &backup]));
     primary.restart().await;
     let writer = primary.connect().await;
     let start = async {
-        let trio = follow(flags_for(&[&standby], ON_A_STANDBY), primary).await;
+        let trio = follow(flags_for(&[standby], ON_A_STANDBY), primary).await;
         trio.run("SELECT pg_switch_wal(); INSERT INTO orders VALUES (1)").await;
         (trio.catch_up(&trio.replica).await, trio)
     };
@@ -76,7 +75,21 @@ async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not
     put_back(&mut trio, &backup).await;
     let written = &trio.run("INSERT INTO orders VALUES (2); COMMIT; SELECT pg_current_wal_insert_lsn()").await[0];
     let has_passed = reader.simple_query(&format!("WAIT FOR LSN '{written}' WITH (TIMEOUT '60s')")).await.is_ok();
-    let is_misled = has_passed && sql(&reader, "SELECT id FROM orders WHERE id = 2").await.is_empty();
+    has_passed && sql(&reader, "SELECT id FROM orders WHERE id = 2").await.is_empty()
+}
+
+#[tokio::test]
+async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not_name() {
+    let (primary, standby) = servers(&[]).await;
+    assert!(!is_misled_by_a_restore(primary, &standby).await, "the replica lacks that write");
+}
+
+#[tokio::test]
+async fn nor_if_another_standby_stands_between_the_two() {
+    let (primary, mut between) = servers(&[]).await;
+    let mut standby = between.standby().await;
+    standby.restart_with("sync_replication_slots=off").await;
+    let is_misled = is_misled_by_a_restore(primary, &standby).await;
     let promise = async { assert!(!is_misled, "the replica lacks that write") };
     expect_failure(
         "wait-passes-behind-a-standby-of-an-unnamed-restored-primary",
@@ -84,6 +97,22 @@ async fn a_wait_does_not_pass_after_a_restore_of_a_primary_that_the_url_does_not
         promise,
     )
     .await;
+}
+
+#[tokio::test]
+async fn but_waits_pass_again_after_a_mere_restart_of_that_primary() {
+    let (primary, standby) = servers(&[]).await;
+    let writer = primary.connect().await;
+    let start = async {
+        let trio = follow(flags_for(&[&standby], ON_A_STANDBY), primary).await;
+        (trio.catch_up(&trio.replica).await, trio)
+    };
+    let (reader, mut trio) = tokio::select! { it = start => it, () = keep_writing(&writer) => unreachable!() };
+    trio.postgres.restart().await;
+    standby.wait_until_streamed_from(&trio.postgres).await;
+    let writer = trio.postgres.connect().await;
+    tokio::select! { () = until_a_wait_passes(&reader) => {}, () = keep_writing(&writer) => unreachable!() }
+    until_a_wait_passes(&reader).await;
 }
 
 /// The old primary runs on, and has long passed that LSN.
