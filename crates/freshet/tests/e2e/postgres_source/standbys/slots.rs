@@ -4,7 +4,7 @@ use super::super::lost_in_restores::keep_writing;
 use super::super::promises::wait_for_row;
 use super::{ON_A_STANDBY, another, flags_for, follow, servers};
 use crate::harness::link::{Link, State};
-use crate::harness::{Postgres, assert_mentions, connect, error_of, freshet, sql, wait_for};
+use crate::harness::{Postgres, Shows, assert_mentions, connect, error_of, expect_failure, freshet, sql, wait_for};
 
 fn wal_flags(hosts: &[&Postgres], parameters: &str) -> Vec<String> {
     [&flags_for(hosts, parameters)[..2], &["--read".into(), "wal".into()]].concat()
@@ -162,4 +162,35 @@ async fn a_standbys_slot_is_used_while_the_primary_is_idle_and_is_made_again_if_
     set_timeout("1h").await;
     trio.decoder.start();
     wait_for_row(&session, &format!("SELECT {ours} AND invalidation_reason IS NULL")).await;
+}
+
+/// The prepared transaction keeps the slot before both.
+#[tokio::test]
+async fn two_failovers_within_one_file_of_archived_wal_cost_no_copy() {
+    let (primary, mut first) =
+        servers(&["archive_mode=on", "archive_command=true", "max_prepared_transactions=1"]).await;
+    let mut second = another(&mut first, &primary).await;
+    let mut trio = follow(wal_flags(&[&primary, &first, &second], ""), primary).await;
+    trio.run("SELECT pg_switch_wal()").await;
+    trio.run("BEGIN; INSERT INTO orders VALUES (1); PREPARE TRANSACTION 'order'").await;
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    trio.assert_returns("orders").await;
+    for standby in [&first, &second] {
+        wait_for_slots(standby, 1).await;
+        standby.wait_until_streamed_from(&trio.postgres).await;
+    }
+    trio.decoder.kill();
+    second.stop().await;
+    first.wait_until_streamed_from(&trio.postgres).await;
+    trio.postgres.crash();
+    trio.promote(&mut first).await;
+    second.restart_with(&format!("primary_conninfo={}", trio.postgres.url())).await;
+    second.wait_until_streamed_from(&trio.postgres).await;
+    trio.postgres.crash();
+    trio.promote(&mut second).await;
+    trio.run("COMMIT PREPARED 'order'").await;
+    trio.decoder.start();
+    trio.assert_returns("orders").await;
+    let is_kept = async { assert_eq!(trio.copies().await, 0, "copies of all tables") };
+    expect_failure("two-failovers-with-archiving-cost-a-copy", Shows::Saying("copies of all tables"), is_kept).await;
 }
