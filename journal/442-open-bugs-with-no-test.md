@@ -2,11 +2,6 @@
 
 Each was seen on real processes. The causes are by reading.
 
-## wait-passes-just-after-a-promotion-beside-the-old-primary
-
-- **Seen:** for up to 0.07 s after a promotion, while the old primary still ran, a wait for an LSN of the new primary passed without its row.
-- **Cause:** the old primary confirms the wait, and promotions are polled for every 250 ms.
-
 ## What some fixes have left
 
 - A `STABLE` call can fail falsely in `EXISTS (VALUES …)`, and in a subquery under an outer sorted `LIMIT`. So can a left-joined view's function in `FROM`, in a report.

@@ -101,8 +101,8 @@ pub struct Seen {
     has_other_reader: AtomicBool,
     /// The server has hung up in the middle of the schemas, as it does if a slow link leaves them unread for a second.
     has_lost_schemas: AtomicBool,
-    /// A session has begun since this decoder started, so its settings are not mistaken.
-    has_had_session: AtomicBool,
+    /// Where a session has last begun since this decoder started. That host is not mistyped.
+    session_host: parking_lot::Mutex<Option<String>>,
     /// The starts of a primary and of a standby that has caught up with it since. A restore takes a new start.
     followed_starts: parking_lot::Mutex<Option<(String, String)>>,
     /// Another decoder had the slot when we wanted it.

@@ -142,7 +142,7 @@ impl Node {
         resume: oneshot::Sender<Resumption>,
     ) -> Result<(), Fault> {
         self.announce_front_end();
-        self.source.seen.has_had_session.store(true, Relaxed);
+        *self.source.seen.session_host.lock() = self.status.host.lock().clone();
         let (received, catalog) = (files.stream.received(), (*files.catalog.1).clone());
         let mut saved = catalog.kept_off_before.clone();
         saved.merge(kept_off.clone());

@@ -4,9 +4,9 @@
 //! Invariant: this takes no more than a login. Evidence of a loss is heeded at once, from any host. A mere lack of proof
 //! is heeded only from the host that we would follow, and unless no session can come, only once it has lasted.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_net::sql_client::Server;
 use freshet_translate::lineage::{Lineage, Loss};
 use freshet_types::{DatabaseId, Lsn, SourcePosition, Tip};
 use futures::future::join_all;
@@ -83,7 +83,7 @@ impl Judge {
         let lineage = shown.lineage.as_ref().filter(|_| is_due)?;
         let strange_since = self.strange_since.lock().take();
         let Some((mut sql, server_start, timeline, impression)) = self.look(source, shown, lineage).await.ok()? else {
-            return self.note_stranger(source, strange_since);
+            return self.note_stranger(source, shown.database, strange_since).await;
         };
         source.seen.note_timeline(Some(timeline));
         let (replayed, is_pressing) = match impression {
@@ -130,11 +130,16 @@ impl Judge {
         join_all(source.server.hosts().into_iter().map(look)).await.into_iter().flatten().next()
     }
 
-    /// A stranger that stays at the only address where we have followed the source has taken its place.
-    fn note_stranger(&self, source: &Source, since: Option<Instant>) -> Option<Loss> {
+    /// A stranger that stays where we have last followed the source has taken its place, unless another host has that.
+    async fn note_stranger(&self, source: &Source, followed: DatabaseId, since: Option<Instant>) -> Option<Loss> {
         let has_stayed = self.strange_since.lock().insert(since.unwrap_or_else(Instant::now)).elapsed() > PATIENCE;
-        let is_our_address = source.seen.has_had_session.load(Relaxed) && hosts::others(&source.server).is_empty();
-        (has_stayed && is_our_address).then_some(Loss::Unproved)
+        let is_our_address = *source.seen.session_host.lock() == Some(source.server.to_string());
+        let is_the_source = async |other: Server| {
+            let identify = async { slot::identify_by_sql(&mut Connection::for_sql(&other).await?, source).await };
+            matches!(timeout(GLANCE_MAX, identify).await, Ok(Ok((database, _))) if database == followed)
+        };
+        let others = hosts::others(&source.server).into_iter().map(is_the_source);
+        (has_stayed && is_our_address && !join_all(others).await.contains(&true)).then_some(Loss::Unproved)
     }
 
     fn is_due(&self) -> bool {

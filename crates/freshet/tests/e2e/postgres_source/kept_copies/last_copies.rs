@@ -279,10 +279,7 @@ async fn so_it_is_if_the_url_also_names_a_host_that_is_gone() {
     trio.decoder.restart().await;
     trio.catch_up(&trio.replica).await;
     put_back(&mut trio, &restored.data).await;
-    expect_failure("restore-from-a-dump-goes-unnoticed-with-two-hosts", Shows::Saying("a kept copy"), async {
-        within(12, "a kept copy", trio.replica.wait_until("has one", |status| !status.kept_copies.is_empty())).await;
-    })
-    .await;
+    trio.replica.wait_until("has kept a copy", |status| !status.kept_copies.is_empty()).await;
 }
 
 #[tokio::test]
