@@ -18,5 +18,4 @@
   `REINDEX CONCURRENTLY` cost a copy with `pgoutput`.
 - **Test:** `wal::unenforced_keys::with_pgoutput_an_index_is_switched_off_and_then_replaced_between_two_readings` is an
   expected failure. `an_index_is_switched_off_and_then_replaced_between_two_readings` passes.
-- **Cost:** The rows are missing until `source recopy`. With the physical WAL, `REINDEX CONCURRENTLY` now costs a copy if the
-  former index was also altered, or the table reloaded, between the same two readings.
+- **Cost:** The rows are missing until `source recopy`.

@@ -13,9 +13,8 @@
 - **What failed:** To check only that no key is repeated: an index that lacks a row lets its key in again. To trust the
   planner's choice: another index on the same column finds the row too, so the count of the key's scans must rise for each
   row. Ranges will not do, since the stream could delete one of two rows that no range has seen together.
-- **What stays refused:** A key whose lookup might run a user's code or scan the table, that is, one with a type, an operator
-  class or a collation of its own, or with `indcheckxmin`. Also one that the planner passes over for a twin. The remedy is
-  `REINDEX`, as before.
+- **What stays refused:** A key whose lookup might run a user's code or scan the table, or that the planner passes over for
+  another index. That is [an open bug](bug-plain-ddl-sets-aside-a-table-whose-key-cannot-be-probed.md).
 - **Test:** `wal::unenforced_keys::a_table_is_marked_for_clustering_and_unmarked_between_two_readings` and
   `a_sound_key_outlasts_ddl_that_looks_like_a_switch`. `with_pgoutput_an_index_that_lacks_a_row_is_no_key_although_none_is_repeated`
   guards the other side.

@@ -254,11 +254,12 @@ impl TableSchema {
     }
 
     /// Whether the index of its key may have been switched off between this schema and a later one,
-    /// or the later key is one that no copy has checked.
+    /// or the later key is one that no copy has checked. Nothing excuses a change to a doubted key's row.
     pub fn key_may_lapse_until(&self, later: &TableSchema) -> bool {
         let doubted = |schema: &TableSchema| schema.doubted_key().map(|key| key.index);
         self.key_history.index.zip(later.key_history.index).is_some_and(|(old, new)| old.is_edited_in(new))
             || doubted(later).is_some() && doubted(later) != doubted(self)
+            || doubted(self).is_some() && self.key_history.index != later.key_history.index
     }
 
     pub fn stays_published_until(&self, later: &TableSchema) -> bool {

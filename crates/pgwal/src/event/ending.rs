@@ -3,6 +3,8 @@
 //! It may be of any size. Its files are all kept, and its subtransactions unless the reader [takes them](crate::pages::Pages::take_subxids)
 //! as they arrive. If it is too large, invalidations are shed, and it counts as having altered every relation of its database.
 
+use std::ops::RangeInclusive;
+
 use super::kind;
 use crate::fields::Fields;
 use crate::record::{File, Record, manager};
@@ -12,6 +14,8 @@ use crate::{Error, Oid, Xid};
 const HAS_FLAGS: u8 = 0x80;
 const FILE_BYTES: usize = 12;
 const INVALIDATION_BYTES: usize = 16;
+/// `INDEXRELID` is 32 up to PostgreSQL 17, and 34 from 18. Its neighbours are of foreign tables and of languages.
+const CACHE_OF_PG_INDEX: RangeInclusive<u8> = 32..=34;
 
 mod has {
     pub const DATABASE: u32 = 1;
@@ -149,6 +153,12 @@ impl<'a> Ending<'a> {
     pub fn may_have_changed_roles(&self) -> bool {
         let is_of_shared_row = |message: &[u8]| message[0] as i8 >= 0 && message[4..8] == [0; 4];
         self.shed_in.is_some() || self.invalidations.chunks_exact(INVALIDATION_BYTES).any(is_of_shared_row)
+    }
+
+    /// Whether it may have written a row of `pg_index`. A message about a cached row begins with the number of its cache.
+    pub fn may_have_written_pg_index(&self) -> bool {
+        let is_of_index = |message: &[u8]| CACHE_OF_PG_INDEX.contains(&message[0]);
+        self.shed_in.is_some() || self.invalidations.chunks_exact(INVALIDATION_BYTES).any(is_of_index)
     }
 
     /// The relations of this database that other sessions must look up again. Zero stands for all of them.

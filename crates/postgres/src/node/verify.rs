@@ -11,7 +11,7 @@ use freshet_net::peer::{Broken, Link, Message};
 use freshet_stream::verify::{add_row, next_message, while_asked};
 use freshet_translate::Catalog;
 use freshet_translate::copies::Extent;
-use freshet_translate::schema::{Attribute, TableSchema};
+use freshet_translate::schema::{Attribute, KeyHistory, TableSchema};
 use freshet_types::change::positioned;
 use freshet_types::{Lsn, Table, TableState, Type};
 
@@ -55,7 +55,9 @@ impl Node {
         table: &Table,
     ) -> Result<Message> {
         let with_rows = catalog.tables.values().filter(|it| it.id == table.id && it.schema.can_stream());
-        let targets = with_rows.clone().map(|it| Target::new(it.id, it.schema.clone(), Extent::Table)).collect();
+        // A doubted key needs no lookups here: if rows share it, the sums differ.
+        let undoubted = |schema: &TableSchema| TableSchema { key_history: KeyHistory::default(), ..schema.clone() };
+        let targets = with_rows.clone().map(|it| Target::new(it.id, undoubted(&it.schema), Extent::Table)).collect();
         let share_bytes = self.status.budget.share_bytes;
         let site = Site::new(self.shell.env.clone(), source.clone(), share_bytes, None);
         let mut copier = Copier::at(&site, snapshot, targets, READERS);

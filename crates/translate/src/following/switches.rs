@@ -9,7 +9,7 @@
 //! The cost is one entry for each such file, and nothing for a transaction that has none.
 
 use crate::pgoutput::{Oid, SourceXid};
-use crate::system_catalog::rows::PgClass;
+use crate::system_catalog::rows::{PgClass, PgIndex};
 use crate::system_catalog::{Row, View};
 
 #[derive(Default)]
@@ -25,12 +25,19 @@ struct LapsedFile {
     table_file: u32,
 }
 
+/// Whether this write is one by hand that lets rows go unchecked. No command changes `indisunique`, and those that drop
+/// an index make it invalid in an earlier step than unready.
+fn suspends_checks(old: &PgIndex, new: &PgIndex) -> bool {
+    old.indisunique != new.indisunique || old.indisunique && old.indisvalid && !new.indisready
+}
+
 impl Switches {
     /// Takes a catalog row that the subtransaction `writer` has written. `view` shows it already.
     pub fn note(&mut self, writer: SourceXid, old: Option<&Row>, new: &Row, view: View) {
         let file_of = |relation| view.get::<PgClass>(relation).map_or(0, |class| class.relfilenode);
         let (index, table) = match (old, new) {
             (_, Row::PgIndex(new)) if new.indisunique && new.is_switched_off() => (new.indexrelid, new.indrelid),
+            (Some(Row::PgIndex(old)), Row::PgIndex(new)) if suspends_checks(old, new) => (new.indexrelid, new.indrelid),
             (Some(Row::PgClass(old)), Row::PgClass(new)) if old.relfilenode != new.relfilenode => {
                 let Some(lapsed) = self.0.iter().rfind(|it| (it.index, it.file) == (old.oid, old.relfilenode)) else {
                     return;

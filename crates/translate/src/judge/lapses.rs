@@ -1,7 +1,7 @@
 //! Finds the unique indexes that have *lapsed*: rows may have been written that they never checked.
 //!
-//! Bulk loaders clear `pg_index.indisready` by hand, load, and set it again. The catalog then looks
-//! as it did, but the table may repeat a key, and replicas would fold those rows into one. So:
+//! Bulk loaders clear `pg_index.indisready` or `indisunique` by hand, load, and set it again. The catalog
+//! then looks as it did, but the table may repeat a key, and replicas would fold those rows into one. So:
 //!
 //! > An index is a key only if it has been enforced ever since a build that checked its rows.
 //!
@@ -38,6 +38,12 @@ impl FormerKey {
         let mut former = FormerKey::of(schema);
         (former.history.index, former.history.other_indexes) = (None, Vec::new());
         former
+    }
+
+    /// Whether an index could have been the key, or had lapsed.
+    fn knows(&self, index: Oid) -> bool {
+        let KeyHistory { index: key, other_indexes, lapsed_indexes, .. } = &self.history;
+        key.iter().chain(other_indexes).any(|it| it.oid == index) || lapsed_indexes.iter().any(|it| it.0 == index)
     }
 
     /// Whether an index had lapsed, and may not have been checked since. `class` is the index's own.
@@ -135,11 +141,15 @@ impl Judging<'_> {
                 || former.history.other_indexes.iter().any(|row| is_edited(row, index));
             let is_rewritten_since = Command::of_index(index).precedes(Command::of_class(table))
                 && former.may_be_built_by_rewrite(table, &class);
-            let has_lapsed = index.is_switched_off()
-                || was_edited && (is_written_after_build(index, &class) || is_rewritten_since)
+            let is_off_or_edited =
+                index.is_switched_off() || was_edited && (is_written_after_build(index, &class) || is_rewritten_since);
+            let has_lapsed = index.indisunique && is_off_or_edited
+                || !(index.indisunique && index.indisready) && former.knows(index.indexrelid)
                 || former.is_still_lapsed(table, index, &class);
             has_lapsed.then_some(class)
         };
-        indexes.iter().filter(|index| index.indisunique).filter_map(if_lapsed).collect()
+        let may_lapse =
+            |it: &&PgIndex| it.indisunique || former.knows(it.indexrelid) || !former.history.lapsed_files.is_empty();
+        indexes.iter().filter(may_lapse).filter_map(if_lapsed).collect()
     }
 }

@@ -154,14 +154,14 @@ impl Checks<'_> {
         if table.key.is_some() || self.class.relreplident == b'f' {
             return Ok(());
         }
-        if table.indexes.iter().any(|index| index.indisprimary && table.can_identify(index, index.key_columns())) {
-            return fail("it does not log its primary key", format!("run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"));
-        }
         let is_identity =
             |oid| table.indexes.iter().any(|it| it.indexrelid == oid && (it.indisprimary || it.indisreplident));
         if let Some(index) = table.lapsed.iter().find(|index| is_identity(index.oid)) {
             let remedy = format!("run REINDEX INDEX {}", self.judging.name_of(index));
             return fail("the index of its key has been switched off, so rows may share a key", remedy);
+        }
+        if table.indexes.iter().any(|index| index.indisprimary && table.can_identify(index, index.key_columns())) {
+            return fail("it does not log its primary key", format!("run ALTER TABLE {name} REPLICA IDENTITY DEFAULT"));
         }
         let fit = table.indexes.iter().find(|index| table.can_identify(index, &index.indkey));
         let fit = fit.and_then(|index| self.judging.view.get::<PgClass>(index.indexrelid));

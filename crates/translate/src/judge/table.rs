@@ -23,7 +23,7 @@ use crate::system_catalog::MissingValue;
 use crate::system_catalog::rows::{
     FIRST_UNPINNED_OID, PgAttrdef, PgAttribute, PgClass, PgConstraint, PgDatabase, PgIndex,
 };
-use crate::types::forms;
+use crate::types::{Kind, forms};
 
 /// A chosen table, before it is judged fit or not.
 pub(super) struct Table<'a> {
@@ -55,6 +55,16 @@ impl Column<'_> {
     pub fn is_excluded(&self) -> bool {
         self.withheld.is_some() || self.is_private
     }
+
+    /// Whether `=` finds PostgreSQL's own operator for it. It finds none for a domain over an enum, and a cast
+    /// may give it a second one.
+    fn has_plain_equality(&self) -> bool {
+        match &*self.typing.types {
+            _ if self.row.atttypid < FIRST_UNPINNED_OID => true,
+            [only] if only.kind == Kind::Enum => !only.has_own_cast,
+            types => !types.is_empty() && types.iter().all(|it| it.kind == Kind::Domain),
+        }
+    }
 }
 
 impl Table<'_> {
@@ -80,7 +90,7 @@ impl Table<'_> {
     fn can_be_probed(&self, index: &PgIndex) -> bool {
         let mut parts = index.key_columns().iter().zip(&index.indclass).zip(&index.indcollation);
         let is_plain = |((&number, &class), &collation)| {
-            let fits = |it: &Column| it.row.atttypid < FIRST_UNPINNED_OID && it.row.attcollation == collation;
+            let fits = |it: &Column| it.has_plain_equality() && it.row.attcollation == collation;
             class < FIRST_UNPINNED_OID && self.all_of(&[number], fits)
         };
         // With `indcheckxmin`, the planner may scan the table for each row instead.

@@ -35,6 +35,7 @@ pub(super) struct Commit {
     transaction: Open,
     /// The relations whose definitions it may have changed. Zero stands for all.
     altered: Vec<Oid>,
+    may_have_written_pg_index: bool,
     dropped: Vec<File>,
     /// What it has done to the catalog, if that is known exactly. Set this before its rows are translated.
     pub change: Option<Box<CatalogChange>>,
@@ -72,6 +73,7 @@ impl Commit {
             has_changed_our_catalog,
             transaction,
             altered,
+            may_have_written_pg_index: ending.may_have_written_pg_index(),
             dropped,
             change: None,
             migration,
@@ -130,7 +132,8 @@ impl Commit {
 
     /// Call this once its rows have been translated.
     pub fn finish(self, readers: &mut RowReaders, translator: &mut Translator) -> Result<()> {
-        let Commit { xid, record, mut transaction, altered, dropped, change, swaps, .. } = self;
+        let Commit { xid, record, mut transaction, altered, may_have_written_pg_index, dropped, change, swaps, .. } =
+            self;
         let is_streamed = transaction.is_streamed;
         // It counts as a commit with changes, so that no later session takes it again, when other tables may be known.
         let Translator { log, tables, current, .. } = translator;
@@ -144,7 +147,9 @@ impl Commit {
         if change.is_none() {
             swaps.into_iter().for_each(|swap| swap.apply(&mut transaction, log, tables));
             identity::check(log, tables, &altered, &transaction.updated_without_key);
-            identity::check_replaced_indexes(log, tables, &altered, &transaction.ledger);
+            if may_have_written_pg_index {
+                identity::check_replaced_indexes(log, tables, &altered, &transaction.ledger);
+            }
             for oid in readers.still_named(&dropped, log) {
                 tables.recopy(log, oid, "its file has been replaced by another with the same number".into());
             }

@@ -47,8 +47,8 @@ pub(super) fn check(log: &mut Sequencer, tables: &mut Tables, altered: &[Oid], u
     }
 }
 
-/// Has a table copied if its key has another index in the later reading, and this commit may have switched the former
-/// one off or on. No reading shows that any more.
+/// Has a table copied if its key has another index in the later reading, and this commit, which has written `pg_index`,
+/// may have switched the former one off or on. No reading shows that any more.
 ///
 /// An `UPDATE` of `pg_index` names only the index among the `altered`. Each step of `REINDEX CONCURRENTLY` names the table
 /// too, and has written none of its rows.

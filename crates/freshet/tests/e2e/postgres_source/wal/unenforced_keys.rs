@@ -2,6 +2,7 @@
 
 use super::super::{ORDERS, Trio, source_with};
 use crate::harness::{Shows, expect_failure, sql, wait_for};
+use crate::verify::verify_nodes;
 
 const SWITCH_OFF: &str = "UPDATE pg_index SET indisready = false WHERE indrelid = 'orders'::regclass";
 const SWITCH_ON: &str = "UPDATE pg_index SET indisready = true WHERE indrelid = 'orders'::regclass";
@@ -296,6 +297,146 @@ async fn a_sound_key_outlasts_ddl_that_looks_like_a_switch() {
     trio.run("REINDEX TABLE probe").await;
     trio.assert_returns("probe").await;
     assert_eq!(trio.copies_of("probe"), copies);
+}
+
+/// Plain DDL that leaves the trace of a switch on the table's primary key.
+fn mark_and_unmark(table: &str) -> String {
+    format!("ALTER TABLE {table} CLUSTER ON {table}_pkey; ALTER TABLE {table} SET WITHOUT CLUSTER")
+}
+
+#[tokio::test]
+async fn keys_of_enums_and_domains_outlast_ddl_that_looks_like_a_switch() {
+    let trio = with_pgoutput(
+        "CREATE TYPE mood AS ENUM ('calm', 'glad'); CREATE DOMAIN code AS varchar(9) CHECK (VALUE <> '');
+         CREATE TABLE moods (id int, mood mood, PRIMARY KEY (id, mood)); CREATE TABLE codes (code code PRIMARY KEY);
+         INSERT INTO moods VALUES (1, 'calm'), (1, 'glad'); INSERT INTO codes VALUES ('a'), ('b')",
+    )
+    .await;
+    for table in ["moods", "codes"] {
+        trio.assert_returns(table).await;
+        trio.run(&format!("{}; ALTER TABLE {table} ADD more int", mark_and_unmark(table))).await;
+        assert_is_not_set_aside(&trio, table).await;
+        trio.assert_same(table).await;
+    }
+    let load = format!("{SWITCH_OFF}; INSERT INTO orders VALUES (1, 'calm'); {SWITCH_ON}").replace("orders", "moods");
+    trio.run(&load).await;
+    assert!(trio.wait_until_set_aside("moods").await.contains("REINDEX INDEX public.moods_pkey"));
+}
+
+#[tokio::test]
+async fn a_doubted_key_is_switched_off_and_then_replaced_or_marked() {
+    let mut trio = with_pgoutput("").await;
+    trio.run(&mark_and_unmark("orders")).await;
+    trio.assert_returns("orders").await;
+    trio.run_unseen(&[SWITCH_OFF, LOAD, MEND, SWITCH_ON, "REINDEX TABLE CONCURRENTLY orders"]).await;
+    trio.assert_returns("orders").await;
+    trio.run(&mark_and_unmark("orders")).await;
+    trio.assert_returns("orders").await;
+    trio.run_unseen(&[SWITCH_OFF, LOAD, SWITCH_ON, "ALTER TABLE orders CLUSTER ON orders_pkey"]).await;
+    assert!(trio.wait_until_set_aside("orders").await.contains("REINDEX INDEX public.orders_pkey"));
+}
+
+#[tokio::test]
+async fn verify_compares_a_table_whose_doubted_key_has_got_a_twin() {
+    let trio = with_pgoutput("").await;
+    trio.run(&mark_and_unmark("orders")).await;
+    trio.assert_returns("orders").await;
+    trio.run("CREATE INDEX twin ON orders (id)").await;
+    trio.assert_returns("orders").await;
+    let (passed, report) = verify_nodes([&trio.decoder, &trio.replica], &[]).await;
+    assert!(passed, "{report}");
+}
+
+#[tokio::test]
+async fn upkeep_before_an_index_is_replaced_costs_no_copy() {
+    let mut trio = trio_with_an_order().await;
+    let fill = "INSERT INTO orders SELECT generate_series(2, 2000)";
+    for upkeep in [&[fill, "VACUUM ANALYZE orders"][..], &["ALTER INDEX orders_pkey SET (fillfactor = 80)"]] {
+        trio.run_unseen(&[upkeep, &["REINDEX TABLE CONCURRENTLY orders"]].concat()).await;
+        trio.assert_returns("orders").await;
+        assert_eq!(trio.copies_of("orders"), 0, "{upkeep:?}");
+    }
+}
+
+/// What switches the indexes of `orders` off, and what switches them on, by these columns of `pg_index`.
+fn switches(flags: &[&str]) -> [String; 2] {
+    [false, true].map(|state| {
+        let flags = Vec::from_iter(flags.iter().map(|flag| format!("{flag} = {state}"))).join(", ");
+        format!("UPDATE pg_index SET {flags} WHERE indrelid = 'orders'::regclass")
+    })
+}
+
+#[tokio::test]
+async fn other_flags_switch_an_index_off_as_well() {
+    let trio = trio_with_an_order().await;
+    for [off, on] in [switches(&["indisready", "indisvalid"]), switches(&["indisunique"])] {
+        let reload = format!("TRUNCATE orders; INSERT INTO orders VALUES (1, 'old'); {off}; {LOAD}; {on}");
+        for job in [&[reload.as_str()][..], &[&off, LOAD, &on]] {
+            trio.run_each(job).await;
+            assert_has_all_rows(&trio, "orders").await;
+            trio.run_each(&[MEND, "UPDATE orders SET note = 'old'", "REINDEX TABLE orders"]).await;
+            trio.assert_returns("orders").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn with_pgoutput_other_flags_switch_an_index_off_as_well() {
+    for [off, on] in [switches(&["indisready", "indisvalid"]), switches(&["indisunique"])] {
+        let trio = with_pgoutput("").await;
+        trio.run_each(&[&off, LOAD]).await;
+        trio.wait_until_set_aside("orders").await;
+        trio.run(&on).await;
+        trio.catch_up(&trio.replica).await;
+        assert!(trio.wait_until_set_aside("orders").await.contains("REINDEX INDEX public.orders_pkey"));
+        trio.run_each(&[MEND, "REINDEX TABLE orders"]).await;
+        trio.assert_returns("orders").await;
+    }
+}
+
+#[tokio::test]
+async fn a_change_to_the_index_itself_follows_a_switch_between_two_readings() {
+    let mut trio = trio_with_an_order().await;
+    trio.run_unseen(&[SWITCH_OFF, LOAD, SWITCH_ON, "ALTER INDEX orders_pkey RENAME TO orders_key"]).await;
+    expect_failure("upkeep-of-an-index-is-taken-for-a-reindex", LOST, assert_has_all_rows(&trio, "orders")).await;
+}
+
+#[tokio::test]
+async fn an_index_that_is_the_identity_is_switched_off_between_two_readings() {
+    let mut trio =
+        Trio::following(&format!("{USERS} ALTER TABLE users REPLICA IDENTITY USING INDEX users_code_key")).await;
+    trio.assert_returns("users").await;
+    trio.run_unseen(&[&repeat_a_code(), "GRANT SELECT ON users TO PUBLIC"]).await;
+    expect_failure("switch-of-an-identity-index-is-taken-for-ddl", LOST, assert_has_all_rows(&trio, "users")).await;
+}
+
+#[tokio::test]
+async fn a_sound_key_with_a_twin_outlasts_ddl_that_looks_like_a_switch() {
+    let trio = with_pgoutput("CREATE INDEX twin ON orders (id)").await;
+    trio.run(&format!("{}; ALTER TABLE orders ADD more int", mark_and_unmark("orders"))).await;
+    let shows = Shows::Saying("a sound table");
+    expect_failure(
+        "plain-ddl-sets-aside-a-table-whose-key-cannot-be-probed",
+        shows,
+        assert_is_not_set_aside(&trio, "orders"),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_table_is_rewritten_after_ddl_that_looked_like_a_switch() {
+    let mut trio = trio_with_an_order().await;
+    trio.run_unseen(&["CLUSTER orders USING orders_pkey", "ALTER TABLE orders SET WITHOUT CLUSTER"]).await;
+    trio.assert_returns("orders").await;
+    let copies = trio.copies_of("orders");
+    for _ in 0..2 {
+        trio.run("VACUUM FULL orders").await;
+        trio.assert_returns("orders").await;
+    }
+    expect_failure("false-lapse-costs-a-copy-at-every-vacuum-full", Shows::Saying("needless copies"), async {
+        assert!(trio.copies_of("orders") <= copies + 1, "needless copies");
+    })
+    .await;
 }
 
 #[tokio::test]
