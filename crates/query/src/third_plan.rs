@@ -1,6 +1,6 @@
-//! The last try of a report that has failed on its data, and has a subquery.
+//! The last try of a report that has failed on its data, and has a correlated subquery.
 //!
-//! Its first two plans make a join of a correlated subquery, for all outer rows at once. The [second](crate::bind::carry_failures)
+//! Its first two plans make a join of such a subquery, for all outer rows at once. The [second](crate::bind::carry_failures)
 //! keeps most failures as values, but not that of a key of a sort, a group or a join. So
 //!
 //! ```sql
@@ -9,8 +9,6 @@
 //!
 //! fails in both for any row of `a` whose `note` is no number. The third plan runs the subquery
 //! [for each outer row](crate::functions::per_row), as a `SubPlan` of PostgreSQL's does. It is then an expression like any other.
-//!
-//! It also keeps the order of `WHERE id > (SELECT 1) AND 10 / (id - 1) > 1`, whose second condition the others give to the scan.
 //!
 //! Cost: a statement for each row. So after [`RUNS_MAX`] of those, the first error stands.
 

@@ -128,10 +128,7 @@ impl Binder<'_> {
     fn filter(&mut self, rows: LogicalPlan, predicate: Expr) -> SqlResult<LogicalPlan> {
         let columns = rows.schema().columns().into_iter().map(Expr::Column);
         let conditions = split_conjunction_owned(predicate);
-        let conditions = match are_groups(&rows) {
-            true => guarded_by_subqueries(conditions, |guard| !can_fail(guard), |_| true),
-            false => self.guarded_if_need_be(conditions),
-        };
+        let conditions = if are_groups(&rows) { guarded_by_subqueries(conditions) } else { conditions };
         let (nested, plain): (Vec<_>, _) = conditions.into_iter().partition(has_subquery);
         let (mut outer, mut rest) = (Outer::new(self.share_outer(filtered(rows, plain)?)?), Vec::new());
         for condition in nested.into_iter().map(without_unknown) {
@@ -165,19 +162,6 @@ impl Binder<'_> {
             self.semi_join(&mut outer, matches, if wanted { JoinType::LeftSemi } else { JoinType::LeftAnti })?;
         }
         build(filtered(outer.joined, rest)?, |plan| plan.project(columns))
-    }
-
-    /// The conditions of a WHERE or a join. One that is [guarded](guarded_by_subqueries) is hidden from scans, so that is
-    /// left to the [third plan](crate::third_plan). A function's report has none, and does it at once if it can.
-    fn guarded_if_need_be(&mut self, conditions: Vec<Expr>) -> Vec<Expr> {
-        let guarded = guarded_by_subqueries(conditions.clone(), |_| true, |it| !may_be_key_of_join(it));
-        if guarded == conditions {
-            return conditions;
-        }
-        self.has_third_plan = true;
-        // A subquery that becomes a join would be run for the rows that a guarded condition drops.
-        let is_last_try = self.runner.is_some() || self.context.frame.depth > 0 && !conditions.iter().any(needs_join);
-        if is_last_try { guarded } else { conditions }
     }
 
     fn semi_join(&mut self, outer: &mut Outer, inner: LogicalPlan, kind: JoinType) -> SqlResult<()> {
@@ -416,43 +400,26 @@ fn are_groups(rows: &LogicalPlan) -> bool {
 }
 
 /// Has each plain condition that can fail asked only where an earlier one holds whose subqueries stand alone. PostgreSQL takes
-/// such a subquery for a constant.
-fn guarded_by_subqueries(
-    conditions: Vec<Expr>,
-    may_guard: fn(&Expr) -> bool,
-    may_be_guarded: fn(&Expr) -> bool,
-) -> Vec<Expr> {
+/// such a subquery for a constant. Elsewhere than above groups, this would hide conditions from scans and joins.
+fn guarded_by_subqueries(conditions: Vec<Expr>) -> Vec<Expr> {
+    let needs_join = |node: &Expr| {
+        Ok(matches!(node, Expr::Exists(_) | Expr::SetComparison(_))
+            || matches!(node, Expr::ScalarSubquery(_)) && !columns_used(node).is_empty())
+    };
     let mut guards = Guards::default();
     let guarded = |condition: Expr| {
         if !has_subquery(&condition) {
-            return if can_fail(&condition) && may_be_guarded(&condition) {
-                guards.around(condition)
-            } else {
-                condition
-            };
+            return if can_fail(&condition) { guards.around(condition) } else { condition };
         }
-        if !needs_join(&condition) && !has_varying_argument(&condition) && may_guard(&condition) {
+        if matches!(condition.exists(needs_join), Ok(false))
+            && !has_varying_argument(&condition)
+            && !can_fail(&condition)
+        {
             guards = guards.clone().and(condition.clone());
         }
         condition
     };
     conditions.into_iter().map(guarded).collect()
-}
-
-/// Whether a condition has any subquery but a scalar one that stands alone.
-fn needs_join(condition: &Expr) -> bool {
-    let is_joined = |node: &Expr| {
-        Ok(matches!(node, Expr::Exists(_) | Expr::SetComparison(_))
-            || matches!(node, Expr::ScalarSubquery(_)) && !columns_used(node).is_empty())
-    };
-    matches!(condition.exists(is_joined), Ok(true))
-}
-
-/// Whether a join might match its rows by this condition, and would have to try every pair without it.
-fn may_be_key_of_join(condition: &Expr) -> bool {
-    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
-    let (left, right) = (left.column_refs(), right.column_refs());
-    !left.is_empty() && !right.is_empty() && left.is_disjoint(&right)
 }
 
 /// Whether `plan` may run as a query of its own: it shares no rows with the one around it, and equal values give equal results.
