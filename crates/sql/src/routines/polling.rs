@@ -1,18 +1,19 @@
 //! Lets a function wait for a position, by asking `pg_last_wal_replay_lsn()` in a loop.
 //!
 //! A function has only its caller's snapshot, and is told that snapshot's position, since it may go on to read rows. So
-//! such a loop would never end. One that has asked [`ASKS_MAX`] times, and read no table meanwhile, is told the node's.
+//! such a loop would never end. A `WHILE` or `LOOP` that has asked in [`TURNS_MAX`] turns, and read no table meanwhile,
+//! is told the node's. A query or a `FOR` ends by itself, however often it asks.
 //!
 //! Invariant: under READ COMMITTED, no statement is told a later position and also has a function read a table, in either
 //! order. Whichever comes second is refused. The order is not the source's, since calls are folded and remembered.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 
 use freshet_types::{SqlError, SqlResult};
 
-/// How often one call is told its snapshot's position before it is taken to wait for a later one.
-const ASKS_MAX: u32 = 10_000;
+/// In how many turns a loop is told its snapshot's position before it is taken to wait for a later one.
+const TURNS_MAX: u32 = 10_000;
 
 const HAS_READ: u8 = 1;
 const IS_AHEAD: u8 = 2;
@@ -20,8 +21,10 @@ const IS_AHEAD: u8 = 2;
 /// What the functions of one statement have done that bears on which position they are told.
 #[derive(Default)]
 pub struct Polling {
-    /// Since an outermost call began, or a table was read.
-    asks: AtomicU32,
+    /// Whether the position has been asked for since a loop's last turn began.
+    has_asked: AtomicBool,
+    /// The turns that have asked, since an outermost call began or a table was read.
+    turns: AtomicU32,
     /// [`HAS_READ`] and [`IS_AHEAD`].
     done: AtomicU8,
 }
@@ -29,7 +32,16 @@ pub struct Polling {
 impl Polling {
     /// Takes a function's request for the position, and tells whether that function is waiting for it to move.
     pub fn is_waiting(&self) -> bool {
-        self.asks.load(Relaxed) >= ASKS_MAX || self.asks.fetch_add(1, Relaxed) >= ASKS_MAX
+        self.has_asked.store(true, Relaxed);
+        self.turns.load(Relaxed) >= TURNS_MAX
+    }
+
+    /// Notes another turn of a loop that only a condition can end.
+    pub(super) fn note_turn(&self) {
+        if self.has_asked.load(Relaxed) && self.turns.load(Relaxed) < TURNS_MAX {
+            self.has_asked.store(false, Relaxed);
+            self.turns.fetch_add(1, Relaxed);
+        }
     }
 
     /// Notes that a function is to be told a position beyond the snapshot, of which the source would show it the rows.
@@ -39,8 +51,8 @@ impl Polling {
 
     /// Forgets the requests so far, which have led somewhere.
     pub(super) fn restart(&self) {
-        if self.asks.load(Relaxed) > 0 {
-            self.asks.store(0, Relaxed);
+        if self.turns.load(Relaxed) > 0 {
+            self.turns.store(0, Relaxed);
         }
     }
 

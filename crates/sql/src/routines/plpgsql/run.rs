@@ -251,6 +251,9 @@ impl Call<'_, '_> {
         let mut repeat = |call: &mut Self, prepare: &mut dyn FnMut(&mut Self) -> SqlResult<bool>| {
             while prepare(call)? {
                 turns += 1;
+                if let (Iteration::Forever | Iteration::While(_), Some(calls)) = (over, &call.context.frame.calls) {
+                    calls.polling.note_turn();
+                }
                 match call.statements(body)? {
                     flow @ Flow::Leave { label: Some(label), .. } if Some(label) != own => return Ok(flow),
                     Flow::Return => return Ok(Flow::Return),

@@ -83,3 +83,25 @@ async fn no_function_reads_the_old_rows_beside_one_that_has_waited_for_a_positio
         assert_mentions(&ask_beside_commits(query).await.expect_err(query), &["0A000", "waiting for a position"]);
     }
 }
+
+#[tokio::test]
+async fn a_function_that_asks_the_position_for_each_row_is_not_taken_to_wait() {
+    let trio = Trio::start(&format!(
+        "{ORDERS}; CREATE FUNCTION stamped() RETURNS bigint LANGUAGE plpgsql AS $$DECLARE n int; lsn text; BEGIN
+             FOR n IN SELECT generate_series(1, 30000) LOOP lsn := pg_last_wal_replay_lsn(); END LOOP;
+             RETURN (SELECT count(pg_last_wal_replay_lsn()) FROM generate_series(1, 30000)); END$$"
+    ))
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    let commit_for_ever = async {
+        loop {
+            trio.run("INSERT INTO orders SELECT count(*) FROM orders ON CONFLICT DO NOTHING").await;
+        }
+    };
+    let ask_often = async {
+        for _ in 0..10 {
+            assert_eq!(sql(&reader, "SELECT stamped()").await, ["30000"]);
+        }
+    };
+    tokio::select! { () = ask_often => {}, never = commit_for_ever => never }
+}
