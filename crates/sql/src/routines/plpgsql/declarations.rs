@@ -56,6 +56,10 @@ fn null_of_domain(relation: &NamedRelation, context: &Context) -> SqlResult<Opti
     let Some(mut of) = domain.base.map(Descriptor::plain) else { return Ok(None) };
     of.facts.declared = Declared::Domain(oid);
     if let Some(modifier) = domain.modifier {
+        // The fields of an interval decide how the source reads a text: as `interval day`, '3' is three days.
+        if element_type(of.ty).unwrap_or(of.ty) == Type::Interval {
+            return Ok(None);
+        }
         (of.ty, of.facts.limit) = (with_modifier(of.ty, modifier), Limit::Modifier(modifier));
     }
     Datum::of(of, Value::Null).map(Some)

@@ -162,9 +162,7 @@ impl Call<'_, '_> {
         let first = match (default, self.variables.datum(*variable)) {
             (Some(default), _) => self.evaluate(default)?,
             // As in `exec_stmt_block`, a domain has a say in whether a variable may begin as NULL.
-            (None, Datum::Scalar(of, _))
-                if matches!(of.facts.declared, Declared::Domain(_)) && matches!(ty, DeclaredType::Named { .. }) =>
-            {
+            (None, Datum::Scalar(of, _)) if matches!(of.facts.declared, Declared::Domain(_)) => {
                 Datum::plain(of.ty, Value::Null)
             }
             (None, _) => return Ok(()),

@@ -167,6 +167,8 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
         function("as_email", "email"),
         function("unset", "required"),
         function("preset", "required := 1"),
+        function("copied", "required := 1; other it%TYPE"),
+        "CREATE FUNCTION as_days(text) RETURNS text LANGUAGE plpgsql AS $$DECLARE it days := '3'; BEGIN RETURN it; END$$;".to_owned(),
         function("many", "percent[]"),
         function("named", "label"),
     ];
@@ -175,7 +177,8 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
          CREATE DOMAIN price AS numeric(4, 1); CREATE DOMAIN code AS char(3); CREATE DOMAIN moment AS timestamp(0);
          CREATE EXTENSION citext; CREATE DOMAIN email AS citext CHECK (VALUE <> 'root');
          CREATE TABLE users (id int PRIMARY KEY, name citext); CREATE DOMAIN required AS int NOT NULL;
-         CREATE DOMAIN label AS name; CREATE SCHEMA other; CREATE DOMAIN other.percent AS numeric CHECK (VALUE <= 1); {}",
+         CREATE DOMAIN label AS name; CREATE DOMAIN days AS interval day;
+         CREATE SCHEMA other; CREATE DOMAIN other.percent AS numeric CHECK (VALUE <= 1); {}",
         functions.concat()
     ))
     .await;
@@ -189,12 +192,15 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
         "SELECT as_code('long')",
         "SELECT as_email('ROOT')",
         "SELECT unset('1')",
+        "SELECT copied('1')",
         "SELECT preset(NULL)",
         "SELECT sum(half(n::text)::int) FROM generate_series(1, 100) n",
         "SET search_path = other, public;; SELECT half('0.5')",
     ];
-    let (login, rare) =
-        (Login { trio: &trio, user: "freshet" }, ["SELECT many('{1}')", "SELECT named(repeat('a', 70))"]);
+    let (login, rare) = (
+        Login { trio: &trio, user: "freshet" },
+        ["SELECT as_days('3')", "SELECT many('{1}')", "SELECT named(repeat('a', 70))"],
+    );
     login.assert_alike(&everyday, &rare).await;
     trio.run("DROP DOMAIN price; CREATE DOMAIN price AS numeric(4, 2)").await;
     let is_new =
