@@ -88,3 +88,12 @@ async fn a_collation_in_a_closed_schema_is_denied_with_no_table_too() {
     let promise = sessions.assert_same("SELECT 'a' COLLATE closed.bytes");
     expect_failure("collation-in-a-closed-schema-passes-with-no-table", shows, promise).await;
 }
+
+#[tokio::test]
+async fn a_prepared_statement_keeps_its_type_under_a_role_that_lacks_the_schema() {
+    let trio = Trio::start(&format!("{SCHEMA}; GRANT clerk TO keeper")).await;
+    trio.assert_returns("days").await;
+    let (sessions, shows) = (trio.sessions_of("keeper").await, Shows::Saying("denied for schema closed"));
+    sessions.assert_same("PREPARE sad AS SELECT 'sad'::closed.mood \n EXECUTE sad \n SET ROLE clerk").await;
+    expect_failure("prepared-statement-loses-its-schema-at-set-role", shows, sessions.assert_same("EXECUTE sad")).await;
+}
