@@ -24,14 +24,16 @@ impl Binder<'_> {
 
     /// Fails if the whole row of `columns` lacks an excluded one, in the source's own text: a view, a policy or a function.
     pub fn check_row_is_whole(&self, columns: &[&Attribute]) -> SqlResult<()> {
-        let is_partial = columns.iter().any(|column| column.lacks_sibling);
+        let is_partial = self.has_read_columnless_table || columns.iter().any(|column| column.lacks_sibling);
         refuse(is_partial && self.is_in_sources_text(), "a whole row here, beside an excluded column,")
     }
 
-    /// Fails if the source's own text reads a table whose every column is excluded. No column would tell of those.
-    pub fn check_has_column(&self, table: &Table) -> SqlResult<()> {
+    /// Notes a table whose every column is excluded, since no column will tell of those. Fails within a function: only
+    /// the text of a view or a policy has had its stars expanded by the source.
+    pub fn check_has_column(&mut self, table: &Table) -> SqlResult<()> {
         let lacks_all = table.columns.is_empty() && !table.excluded_columns.is_empty();
-        refuse(lacks_all && self.is_in_sources_text(), "a table here whose every column is excluded")
+        self.has_read_columnless_table |= lacks_all && self.is_in_sources_text();
+        refuse(lacks_all && self.context.frame.depth > 0, "a table here whose every column is excluded")
     }
 
     fn is_in_sources_text(&self) -> bool {

@@ -120,6 +120,8 @@ struct Binder<'a> {
     unlisted_tables: usize,
     /// The [excluded] columns of the tables so far, once for each time that its table is named.
     excluded_columns: Vec<String>,
+    /// The source's own text has read a table whose every column is excluded.
+    has_read_columnless_table: bool,
     /// The address of the last EXISTS's select list in its syntax tree, if nothing reads that list.
     unread_outputs: Option<usize>,
     /// Whether the query that is being bound stands in FROM or WITH, so that its outputs may go unread.
@@ -209,6 +211,7 @@ impl<'a> Binder<'a> {
             depth,
             unlisted_tables: 0,
             excluded_columns: Vec::new(),
+            has_read_columnless_table: false,
             unread_outputs: None,
             is_table: false,
             calls: CallCounts::default(),

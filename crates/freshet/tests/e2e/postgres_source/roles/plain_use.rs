@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use crate::harness::{Shows, assert_mentions, expect_failure, sql, wait_for};
+use crate::harness::{assert_mentions, sql, wait_for};
 use crate::postgres_source::Trio;
 use crate::postgres_source::locales::answer;
 
@@ -101,10 +101,17 @@ async fn a_view_may_use_any_whole_row_that_lacks_no_excluded_column() {
 async fn a_view_may_count_a_table_whose_every_column_is_excluded() {
     let schema = "
         CREATE TABLE tokens (token text); ALTER TABLE tokens REPLICA IDENTITY FULL; INSERT INTO tokens VALUES ('x');
-        CREATE VIEW counted AS SELECT count(*) FROM tokens";
+        CREATE VIEW counted AS SELECT count(*) FROM tokens;
+        CREATE TABLE ids (id int PRIMARY KEY); INSERT INTO ids VALUES (1), (2);
+        CREATE VIEW tested AS SELECT id FROM ids WHERE EXISTS (SELECT FROM tokens) ORDER BY id;
+        CREATE VIEW whole AS SELECT json_agg(t) FROM tokens t;
+        CREATE VIEW joined AS SELECT json_agg(j) FROM (ids CROSS JOIN tokens) j;
+        CREATE VIEW matched AS SELECT count(t.*) FROM ids LEFT JOIN tokens t ON id = 1";
     let trio = start(schema, &["--read=wal", "--exclude-columns=tokens.token"]).await;
-    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("every column is excluded"));
+    let sessions = trio.sessions_of("ann").await;
     wait_for("the table", async || answer(&sessions.replica, "SELECT count(*) FROM tokens").await.ok()).await;
-    let promise = sessions.assert_same("SET enable_nestloop = off; TABLE counted");
-    expect_failure("report-on-a-view-that-counts-a-wholly-excluded-table-is-refused", shows, promise).await;
+    sessions.assert_same("SET enable_nestloop = off; TABLE counted \n TABLE tested").await;
+    for query in ["TABLE whole", "TABLE joined", "TABLE matched"] {
+        assert_mentions(&answer(&sessions.replica, query).await.expect_err(query), &["0A000"]);
+    }
 }
