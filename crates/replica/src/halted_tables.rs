@@ -114,7 +114,8 @@ impl TableFinder {
         Ok(None)
     }
 
-    fn find(&self, view: &Snapshot, oid: u32, old_name: &str) -> SqlResult<Option<Arc<Table>>> {
+    /// The table that has this oid on the source, whatever it is called by now.
+    pub fn find(&self, view: &Snapshot, oid: u32, old_name: &str) -> SqlResult<Option<Arc<Table>>> {
         let new_name = self.0.lock().get(&oid).cloned();
         for name in new_name.as_deref().into_iter().chain([old_name]) {
             if let Some(table) = view.table(name)?

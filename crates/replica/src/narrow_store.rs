@@ -48,17 +48,16 @@ pub(crate) async fn fill(
     writer.write_batch().await
 }
 
-/// An excluded column may have been renamed, and cannot then be told from a dropped one. Both go.
+/// Goes by the columns' numbers, since names may have been swapped. So a dropped column cannot be told from an
+/// excluded one, and both go.
 fn leave_out_excluded_columns(table: &mut Table, now: &Table) {
-    if now.excluded_columns == table.excluded_columns {
+    let (present, numbers) = (BTreeSet::from_iter(now.column_numbers()), Vec::from_iter(table.column_numbers()));
+    if now.excluded_columns.is_empty() || numbers.iter().all(|number| present.contains(number)) {
         return;
     }
-    let is_any_renamed =
-        now.excluded_columns.iter().any(|name| !table.has_excluded(name) && table.column_index(name).is_none());
-    let (present, numbers) = (BTreeSet::from_iter(now.column_numbers()), Vec::from_iter(table.column_numbers()));
     let mut last = 0;
     for (mut column, number) in std::mem::take(&mut table.columns).into_iter().zip(numbers) {
-        if now.has_excluded(&column.name) || is_any_renamed && !present.contains(&number) {
+        if !present.contains(&number) {
             table.excluded_columns.push(column.name);
         } else {
             column.gap = (number - std::mem::replace(&mut last, number) - 1) as u16;

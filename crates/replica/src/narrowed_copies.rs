@@ -86,25 +86,42 @@ fn vouched_view(node: &Node, store: &Store, copy: &Contents) -> Option<Snapshot>
 impl Narrowing {
     fn if_due(node: &Node, store: &Store, dir: PathBuf, contents: Contents) -> SqlResult<Option<Narrowing>> {
         let Some(view) = vouched_view(node, store, &contents) else { return Ok(None) };
-        let mut tables = Vec::new();
+        let has_new_protections = contents.protections != digest_of_protections(&view)?;
+        let (mut tables, mut stays) = (Vec::new(), false);
         for halted in contents.halted() {
-            tables.extend(node.table_finder.unreadable_successor(&view, &halted)?.map(|now| (halted, now)));
+            let Some(awaited) = node.table_finder.unreadable_successor(&view, &halted)? else { continue };
+            // A copy whose tables are only being copied goes by itself.
+            stays |= matches!(awaited.state, TableState::SetAside { .. });
+            match halted.oid.map(|oid| node.table_finder.find(&view, oid, &halted.name)).transpose()? {
+                None => tables.push((halted, awaited)),
+                Some(Some(itself)) if itself.id == awaited.id => tables.push((halted, awaited)),
+                // It has been dropped in favour of its namesake, whose columns say nothing of its own.
+                Some(None) if !has_new_protections => {
+                    let with_no_exclusion = Table::new(awaited.id, &halted.name);
+                    tables.push((halted, with_no_exclusion.into()));
+                }
+                // The store has its rows under another name, or it may have been excluded.
+                Some(_) => {}
+            }
         }
-        // A copy whose tables are only being copied goes by itself.
-        let stays = tables.iter().any(|(_, now)| matches!(now.state, TableState::SetAside { .. }));
         let narrowing = Narrowing { dir, contents, tables };
         let is_due = match &narrowing.contents.narrowed_by {
             Some(excluded_columns) => *excluded_columns != narrowing.excluded_columns(),
             None => {
                 let age = Duration::from_micros(node.env.clock.now().0).saturating_sub(made_at(&narrowing.dir));
-                age > WHOLE_AGE_MAX || narrowing.contents.protections != digest_of_protections(&view)?
+                age > WHOLE_AGE_MAX || has_new_protections
             }
         };
         Ok((stays && is_due).then_some(narrowing))
     }
 
+    /// Each table's excluded names. If it has any, the numbers of its other columns follow: a name may pass to another.
     fn excluded_columns(&self) -> Vec<Vec<String>> {
-        self.tables.iter().map(|(_, now)| now.excluded_columns.clone()).collect()
+        let of_table = |now: &Table| {
+            let numbers = now.column_numbers().filter(|_| !now.excluded_columns.is_empty());
+            now.excluded_columns.iter().cloned().chain(numbers.map(|number| number.to_string())).collect()
+        };
+        self.tables.iter().map(|(_, now)| of_table(now)).collect()
     }
 
     async fn run(self, node: &Node) -> SqlResult<()> {

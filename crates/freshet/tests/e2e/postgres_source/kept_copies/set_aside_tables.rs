@@ -140,6 +140,42 @@ async fn a_copy_loses_its_own_tables_excluded_columns_and_keeps_the_rest_through
     assert_eq!(sql(&client, "SELECT * FROM orders WHERE id = 1").await, ["1|c4ca4238a0b923820dcc509a6f75849b|7"; 2]);
 }
 
+#[tokio::test]
+async fn a_copy_loses_an_excluded_column_that_has_taken_a_dropped_ones_name() {
+    let mut trio = Trio::start(
+        "CREATE TABLE orders (id int PRIMARY KEY, note text, token text, next_token text);
+         INSERT INTO orders VALUES (1, 'first', 'old', 'hunter')",
+    )
+    .await;
+    set_orders_aside(&trio).await;
+    trio.run("ALTER TABLE orders DROP token; ALTER TABLE orders RENAME next_token TO token").await;
+    trio.decoder.flags.extend(["--exclude-columns", "orders.token"].map(String::from));
+    trio.decoder.restart().await;
+    let narrowed = wait_for("the copy to be replaced", async || {
+        let copy = sole_copy(&trio.replica).await;
+        String::from_utf8_lossy(&std::fs::read(copy.join("contents")).ok()?).contains("token").then_some(copy)
+    });
+    assert_eq!(salvage(narrowed.await, "TABLE orders").await, ["1|first"]);
+}
+
+#[tokio::test]
+async fn a_copy_that_is_held_for_a_namesake_does_not_outlast_the_exclusion_of_its_own_table() {
+    for exclusion in [["--exclude", "old_orders"], ["--exclude-columns", "old_orders.note"]] {
+        let mut trio = Trio::start(&format!("{ORDERS} INSERT INTO orders VALUES (1, 'hunter')")).await;
+        set_orders_aside(&trio).await;
+        trio.run(&format!(
+            "ALTER TABLE orders RENAME TO old_orders; CREATE TABLE orders (id int PRIMARY KEY, note text);
+             INSERT INTO orders VALUES (0, {LONG})"
+        ))
+        .await;
+        trio.wait_until_set_aside("old_orders").await;
+        trio.wait_until_set_aside("orders").await;
+        trio.decoder.flags.extend(exclusion.map(String::from));
+        trio.decoder.restart().await;
+        wait_for("the copies to go", async || held_by(&trio.replica).is_empty().then_some(())).await;
+    }
+}
+
 /// Its files may have values that were excluded before it was made, and that the store had yet to compact.
 #[tokio::test]
 async fn an_old_copy_is_narrowed_though_nothing_has_been_excluded_since() {
