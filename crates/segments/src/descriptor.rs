@@ -1,10 +1,11 @@
 //! A segment's open file. A store's segments hold no more than their share of the files that the process may open.
-//! Any other segment is opened for each read, and stays on the disk for as long as its handle lives.
+//! Any other segment is opened for each read, and stays on the disk for as long as its handle lives, unless the
+//! whole store is replaced.
 
 use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use freshet_env::{Disk, File};
@@ -19,6 +20,8 @@ pub struct Descriptor {
     disk: Arc<dyn Disk>,
     pub path: PathBuf,
     held: OnceLock<Held>,
+    /// The file goes with its store, so its absence is no damage.
+    is_retired: AtomicBool,
     count: Arc<AtomicU64>,
 }
 
@@ -30,7 +33,8 @@ struct Held {
 impl Descriptor {
     /// `count` is of those that the store holds.
     pub fn new(disk: &Arc<dyn Disk>, path: &Path, count: &Arc<AtomicU64>) -> Descriptor {
-        Descriptor { disk: disk.clone(), path: path.to_owned(), held: OnceLock::new(), count: count.clone() }
+        let (held, is_retired) = Default::default();
+        Descriptor { disk: disk.clone(), path: path.to_owned(), held, is_retired, count: count.clone() }
     }
 
     /// Another descriptor of the same path, which opens the file afresh.
@@ -47,8 +51,10 @@ impl Descriptor {
         self.file_within(SHARE).and_then(|file| file.read_at(offset, bytes)).map_err(|cause| self.failed(cause))
     }
 
-    /// For a file that is about to be removed.
+    /// For a file that is about to be removed. Past the store's share it is not held, and later reads fail with
+    /// [`Fault::StoreReplaced`].
     pub fn keep_open(&self) -> Result<(), Fault> {
+        self.is_retired.store(true, Relaxed);
         self.file_within(SHARE_OF_A_RETIRED_STORE).map(drop).map_err(|cause| self.failed(cause))
     }
 
@@ -58,6 +64,7 @@ impl Descriptor {
 
     fn failed(&self, cause: io::Error) -> Fault {
         match cause.kind() {
+            io::ErrorKind::NotFound if self.is_retired.load(Relaxed) => Fault::StoreReplaced,
             io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => self.damaged(cause),
             _ => Fault::disk(&self.path)(cause),
         }

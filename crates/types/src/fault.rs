@@ -31,6 +31,10 @@ pub enum Fault {
     #[error("the store is damaged in {0}; a replica copies it again by itself, and a primary must be restored")]
     DamagedStore(String),
 
+    /// A snapshot has outlasted its store, and needs a file that has gone with that. Only its readers fail.
+    #[error("this snapshot is of a store that a base backup has replaced")]
+    StoreReplaced,
+
     /// Data that passed its checksums contradicts itself.
     #[error("inconsistent data: {0}")]
     Inconsistent(String),

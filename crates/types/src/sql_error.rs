@@ -69,6 +69,10 @@ impl From<Fault> for SqlError {
         let state = match fault {
             Fault::Stopping => SqlState::ADMIN_SHUTDOWN,
             Fault::Damaged { .. } | Fault::DamagedStore(_) | Fault::Inconsistent(_) => SqlState::DATA_CORRUPTED,
+            Fault::StoreReplaced => {
+                return SqlError::new(SqlState::SERIALIZATION_FAILURE, fault.to_string())
+                    .with_hint("Begin the transaction again.");
+            }
             Fault::RowTooLarge { .. } => {
                 return SqlError::new(SqlState::OUT_OF_MEMORY, fault.to_string())
                     .with_hint("Shorten or delete the row at the source, or ask the source. Other keys can be read.");

@@ -10,7 +10,8 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, DEADLINE, Machine, Node, Pair, Setting, connect, rows_or_refusal, sql, take_turn, wait_for,
+    Budgets, DEADLINE, Machine, Node, Pair, Setting, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn,
+    wait_for,
 };
 
 /// About 1 kB that does not compress to less than half.
@@ -99,6 +100,43 @@ async fn a_report_on_more_segments_than_a_replica_may_open_does_not_halt_it() {
     let report = rows_or_refusal(&client, "SELECT count(*), max(length(note)) FROM t").await;
     assert_eq!(report.unwrap(), ["300000|32"]);
     pair.write("INSERT INTO ticks VALUES (1)").await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_outlasts_a_store_of_many_segments_is_not_told_of_damage() {
+    const TOTALS: &str = "SELECT count(*), sum(length(note)) FROM t";
+    const CAPPED: &[&str] = &["--retain", "2MB", "--segment-size", "300kB"];
+    let budgets = Budgets {
+        primary: &["--retain", "2MB", "--segment-size", "300kB", "--large-transaction", "4kB"],
+        decoder: CAPPED,
+        replica: &["--seal-size", "16kB"],
+    };
+    let pair = Pair::start(budgets, &[(Setting::OpenFiles, 512)]).await;
+    pair.write("CREATE TABLE t (id int PRIMARY KEY, note text); CREATE TABLE later (note text)").await;
+    for part in 0..200 {
+        let rows = format!("SELECT {part} * 400 + g, repeat(md5(g::text), 5) FROM generate_series(1, 400) g");
+        pair.write(&format!("INSERT INTO t {rows}")).await;
+    }
+    let (client, writer) = (pair.replica.connect().await, pair.primary.connect().await);
+    sql(&client, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE later").await;
+
+    let backups = pair.replica.status().await.totals.base_backups;
+    wait_for("a base backup", async || {
+        pair.replica.pause();
+        for _ in 0..40 {
+            sql(&writer, &format!("INSERT INTO later SELECT {} FROM generate_series(1, 500)", noise())).await;
+            pair.decoder.catch_up_with(&pair.primary).await;
+        }
+        pair.decoder.wait_until("is within its cap", |it| it.disk.log_bytes + it.disk.spool_bytes <= 3_000_000).await;
+        pair.replica.resume();
+        pair.write("TRUNCATE later").await;
+        (pair.replica.status().await.totals.base_backups > backups).then_some(())
+    })
+    .await;
+
+    assert_right_or_refused(rows_or_refusal(&client, TOTALS).await, &["80000|12800000"], &["40001"]);
+    sql(&client, "ROLLBACK").await;
+    assert_eq!(sql(&client, TOTALS).await, ["80000|12800000"]);
 }
 
 #[tokio::test]

@@ -229,6 +229,7 @@ impl Cursor for MergedCursor {
     fn entry(&self) -> Result<Option<Entry<'_>>, Fault> {
         match &self.fault {
             Some(Fault::DamagedStore(what)) => Err(Fault::DamagedStore(what.clone())),
+            Some(Fault::StoreReplaced) => Err(Fault::StoreReplaced),
             Some(Fault::Stopping) => Err(Fault::Stopping),
             Some(other) => Err(Fault::Store(other.to_string())),
             None if self.order.is_lt() => self.rows.entry(),
