@@ -116,7 +116,9 @@ impl ExcludedTables {
     /// Notes that this entry of `--exclude` may have named a table while no judge looked.
     pub fn suspect(&self, table: Oid, flag: &str) {
         let exclusion = || Exclusion { flag: flag.into(), marks: Vec::new(), is_in_doubt: false };
-        self.0.lock().tables.entry(table).or_insert_with(exclusion);
+        let Remembered { tables, is_saved } = &mut *self.0.lock();
+        *is_saved &= tables.contains_key(&table);
+        tables.entry(table).or_insert_with(exclusion);
     }
 
     /// The entry of `--exclude` that has once named the table with this oid and these marks.

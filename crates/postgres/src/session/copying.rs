@@ -61,6 +61,10 @@ pub(super) async fn begin(
         never = reading_settings.as_mut().then(|()| std::future::pending()) => never,
     };
     drop(precedent);
+    // The next frame saves the flags. Without what they name now, a rename before the next start would escape them.
+    let kept_off = &mut log.catalog_mut().kept_off_before;
+    kept_off.merge(KeptOff::among(tables.iter(), &source.choices()));
+    source.seen.excluded_tables.save_in(kept_off);
     outlet.meanwhile(log, reading_settings.as_mut()).await?;
     let settings = reading_settings.take_output().expect("they have been read")?;
     let tables = tables.into_iter().map(|table| (table.oid, table)).collect();
@@ -78,8 +82,6 @@ pub(super) async fn begin(
     let catalog = log.catalog_mut();
     (catalog.origin, catalog.is_whole, catalog.publication) = (origin, false, publication);
     catalog.choices = source.choices();
-    catalog.kept_off_before.merge(KeptOff::among(tables.values(), &catalog.choices));
-    source.seen.excluded_tables.save_in(&mut catalog.kept_off_before);
     drop(tables);
     // From here on every node that has the stream shows whether a logical slot is ours, even if the copy is interrupted.
     log.commit_catalog();

@@ -1,6 +1,9 @@
 //! An exclusion names something, and lasts through renames, moves and old disks until it is lifted.
 
+use freshet_env::Env;
+use freshet_log::control;
 use freshet_net::status::Role;
+use freshet_translate::protections::Protections;
 
 use super::promises::{WAL, drop_slots, wait_for_answer, wait_for_log};
 use super::protections::assert_has_no_secret;
@@ -92,6 +95,50 @@ async fn so_does_one_that_is_unlike_any_which_has_had_that_name() {
     let kept_off = assert_kept_off(&trio, &["trail"]);
     expect_failure("table-that-leaves-no-trace-escapes-its-exclusion", Shows::Saying("trail is replicated"), kept_off)
         .await;
+}
+
+/// Starts a decoder, and kills it as soon as it has saved an entry of `--exclude`. Returns what it has saved by then.
+async fn kill_once_it_has_an_exclusion(decoder: &mut Node) -> Protections {
+    let (env, path) = (Env::system(), decoder.data.join("protections"));
+    decoder.start();
+    let saved = wait_for("the flag to be saved", async || {
+        // The next version may follow within a few milliseconds.
+        (0..2000)
+            .find_map(|_| control::read(&env, &path).ok()?.filter(|it: &Protections| !it.choices.excluded.is_empty()))
+    })
+    .await;
+    decoder.kill();
+    saved
+}
+
+#[tokio::test]
+async fn a_table_that_is_renamed_after_a_short_first_start_stays_excluded() {
+    let users = format!("{USERS} INSERT INTO users VALUES (1, 'hunter-3');");
+    let postgres = source_with(&format!("{ORDERS} {AUDIT} {users}")).await;
+    let mut decoder = decoder_at(&postgres.address, &["--exclude=audit,pay", "--exclude-columns=users.password"]);
+    kill_once_it_has_an_exclusion(&mut decoder).await;
+    let migration = format!(
+        "ALTER TABLE audit RENAME TO audit_1; ALTER TABLE pay DETACH PARTITION pay_1;
+         CREATE TABLE audit (LIKE audit_1 INCLUDING ALL); INSERT INTO audit VALUES (2, 'hunter-4');
+         ALTER TABLE users RENAME TO old_users; {USERS}"
+    );
+    for statements in [&*migration, "ALTER TABLE audit RENAME TO audit_2"] {
+        sql(&postgres.connect().await, statements).await;
+    }
+    decoder.restart().await;
+    let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
+    assert_kept_off(&trio, &["audit_1", "audit_2", "pay_1"]).await;
+    assert_eq!(trio.read("TABLE old_users").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_later_exclusion_is_saved_together_with_its_tables() {
+    let mut trio = Trio::start(&format!("{ORDERS} {AUDIT}")).await;
+    trio.decoder.kill();
+    trio.decoder.flags.push("--exclude=audit,pay".into());
+    let saved = kill_once_it_has_an_exclusion(&mut trio.decoder).await;
+    let oids = trio.run("SELECT oid FROM pg_class WHERE relname IN ('audit', 'pay', 'pay_1') ORDER BY oid").await;
+    assert_eq!(Vec::from_iter(saved.kept_off.0.keys().map(|(oid, _)| oid.to_string())), oids);
 }
 
 #[tokio::test]
