@@ -86,3 +86,11 @@ async fn a_subquery_can_select_an_outer_tables_star() {
     ];
     assert_all_right(POSTS, &queries).await;
 }
+
+#[tokio::test]
+async fn a_join_with_no_columns_hides_an_outer_tables_star() {
+    let trio = super::Trio::start(POSTS).await;
+    let query = "SELECT s.* FROM tags t, LATERAL (SELECT t.* FROM ((SELECT) a CROSS JOIN (SELECT) b) t) s";
+    let answers = super::Answers::to(&trio, &[query]).await;
+    assert!(answers.replica.is_err() || answers.is_right_or_refused(), "{answers:?}");
+}
