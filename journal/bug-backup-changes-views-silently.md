@@ -10,4 +10,4 @@
   and so for no [whole row](bug-backup-narrows-a-view-of-whole-rows.md), if any table of the view had one, in scope or not.
 - **Fix:** The subquery names the schema. A name is a column only where a plain table that has one is in scope (`crates/sql/src/system/sure_columns.rs`).
 - **Test:** `a_table_that_has_gained_columns_is_not_taken_for_a_with_query` and `a_column_hides_a_whole_row_only_where_it_is_in_scope` in `backup.rs`.
-- **Cost:** If the column that is named as a grown table comes through a subquery, and the view has a `*` too, the view is saved as a comment, and the command says so.
+- **Cost:** At first a view with a `*`, whose column came through a subquery, was saved only as a comment. An independent model-run test found nine such, so for those the old guess is back, with [its error](bug-backup-narrows-a-whole-row-beside-a-star.md).

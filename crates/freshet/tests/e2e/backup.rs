@@ -7,7 +7,8 @@ use freshet_net::status::Role;
 use tempfile::tempdir;
 
 use crate::harness::{
-    Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, rows_or_refusal, sql, wait_for,
+    Node, Postgres, Shows, assert_mentions, connect, error_of, expect_failure, freshet, output_of, rows_or_refusal,
+    sql, wait_for,
 };
 
 /// Every release has had all that is in here.
@@ -261,6 +262,20 @@ async fn a_column_hides_a_whole_row_only_where_it_is_in_scope() {
         ALTER TABLE customer ADD COLUMN age int DEFAULT 7";
     sql(&primary.connect().await, statements).await;
     assert_round_trip(&primary, &["TABLE apart", "TABLE derived", "TABLE renamed", "TABLE sorted"]).await;
+}
+
+#[tokio::test]
+async fn a_column_that_is_named_as_a_table_may_come_through_a_with_query() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE customer (id int); CREATE TABLE orders (customer int);
+        INSERT INTO customer VALUES (1); INSERT INTO orders VALUES (1);
+        CREATE VIEW v AS WITH recent AS (SELECT * FROM orders) SELECT * FROM customer JOIN recent ON customer = id;
+        CREATE VIEW export AS SELECT (SELECT jsonb_agg(customer) FROM customer) AS c, * FROM (SELECT 1 FROM orders) o;
+        ALTER TABLE customer ADD COLUMN age int DEFAULT 7";
+    sql(&primary.connect().await, statements).await;
+    assert_round_trip(&primary, &["TABLE v"]).await;
+    let round_trip = assert_round_trip(&primary, &["TABLE export"]);
+    expect_failure("backup-narrows-a-whole-row-beside-a-star", Shows::Saying("TABLE export"), round_trip).await;
 }
 
 #[tokio::test]

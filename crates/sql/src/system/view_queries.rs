@@ -167,8 +167,14 @@ impl Narrowing<'_> {
         let Uses { bare_names, possible_rows, starred, spans_all_columns, .. } = &self.uses;
         let known_as = given_alias.as_ref().map_or(name.table.clone(), |alias| identifier(&alias.name));
         let (earlier, later) = table.columns.split_at(width);
-        if starred.contains(&*known_as) || possible_rows.contains(&*known_as) {
-            self.is_exact &= !spans_all_columns && !later.iter().any(|column| bare_names.contains(&column.name));
+        let may_stay = !spans_all_columns && !later.iter().any(|column| bare_names.contains(&column.name));
+        // A column may come through a subquery. Where the table cannot stay, one of any table is taken to be meant.
+        let may_be_column = self.view.reads.iter().any(|(read, width)| {
+            let columns = self.tables.get(&**read).into_iter().flat_map(|table| &table.columns);
+            columns.take(*width).any(|column| column.name == known_as)
+        });
+        if starred.contains(&*known_as) || possible_rows.contains(&*known_as) && (may_stay || !may_be_column) {
+            self.is_exact &= may_stay;
             return Ok(());
         }
 
