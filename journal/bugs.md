@@ -100,6 +100,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [An outdated store was removed although its successor lacked a table](bug-outdated-store-goes-while-its-table-does-not-stream.md)
 - Fixed: [The 33rd table to halt was in no kept copy](bug-thirty-third-halted-table-is-in-no-kept-copy.md)
 - Fixed: [Rows were lost if `VACUUM FULL`, `CLUSTER` or a move gave a new file to an index that had been switched off by hand](bug-vacuum-full-makes-an-unsound-index-a-key.md)
+- **Open:** [A backup can take later columns out of a whole row, in a view that has a `*` too](bug-backup-narrows-a-whole-row-beside-a-star.md)
+- Fixed: [With `pgoutput`, rows were lost if a doubted key was switched off and then replaced or marked](bug-doubted-key-that-is-replaced-or-marked-loses-rows.md)
+- Fixed: [Rows were lost if a load cleared `indisunique`, or `indisvalid` together with `indisready`](bug-index-switched-off-by-other-flags-loses-rows.md)
+- Fixed: [Commits were skipped on a standby whose WAL a restored primary had overwritten](bug-restored-primary-overwrites-its-standbys-wal.md)
+- **Open:** [Rows are lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](bug-switch-of-an-identity-index-is-taken-for-ddl.md)
+- **Open:** [Rows are lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](bug-upkeep-of-an-index-is-taken-for-a-reindex.md)
 
 ## Wrong answers
 
@@ -361,7 +367,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A frame a few words after a cast literal was `42601`](bug-frame-after-a-cast-literal-is-a-syntax-error.md)
 - Fixed: [A function was told that a replica had passed a position, and then read older rows](bug-function-is-told-a-position-beyond-its-snapshot.md)
 - Fixed: [Text made from a function's `"char"` had the collation `C`](bug-functions-char-gives-its-text-the-c-collation.md)
-- Fixed: [In a report's `WHERE`, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
+- **Open:** [In a report's `WHERE`, a condition with a subquery does not guard the conditions after it](bug-guard-with-a-subquery-is-asked-last.md)
 - Fixed: [Columns of the information schema's types are refused under `bytea_output = escape` or ISO intervals](bug-information-schemas-types-are-refused-under-other-styles.md)
 - Fixed: [A JSON view was refused for an excluded column that it does not use](bug-json-view-without-the-excluded-column-is-refused.md)
 - Fixed: [`pg_cancel_backend` beneath an outer `LIMIT` was refused](bug-limited-cancel-query-is-refused.md)
@@ -377,8 +383,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A privilege was NULL after its table was swapped](bug-privilege-is-null-after-a-table-is-swapped.md)
 - **Open:** [A `VOLATILE` call can fail in a left join that PostgreSQL removes](bug-removed-left-join-runs-its-calls.md)
 - Fixed: [Replicas went back to a stale standby when the followed one was down](bug-replicas-go-back-when-the-followed-standby-is-down.md)
-- **Open:** [A report is refused if its view reads a table whose every column is excluded](bug-report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
-- **Open:** [A restore from a dump goes unnoticed if the URL names a second host](bug-restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
+- Fixed: [A report is refused if its view reads a table whose every column is excluded](bug-report-on-a-view-that-counts-a-wholly-excluded-table-is-refused.md)
+- Fixed: [A restore from a dump goes unnoticed if the URL names a second host](bug-restore-from-a-dump-goes-unnoticed-with-two-hosts.md)
 - Fixed: [A `name` or a `"char"` that a function returned was sorted and compared as text](bug-returned-name-sorts-as-text.md)
 - Fixed: [A revoked built-in function closed queries that never call it](bug-revoked-built-in-closes-what-never-calls-it.md)
 - Fixed: [A row stayed that `pg_surgery` had removed in the transaction that rewrote its table](bug-row-removed-by-pg-surgery-after-a-rewrite-stays.md)
@@ -404,6 +410,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A call of a quoted literal runs a function, where the source casts to a domain of that name](bug-call-by-a-domains-name-is-not-taken-for-a-cast.md)
 - Fixed: [`COPY` accepted mixed line endings](bug-copy-accepts-mixed-line-endings.md)
 - Fixed: [Just after a restore of the source, a sequence had its value from the lost history](bug-sequence-of-a-lost-history-outlasts-a-restore.md)
+- **Open:** [A query with no table may name a collation in a closed schema](bug-collation-in-a-closed-schema-passes-with-no-table.md)
+- **Open:** [A prepared statement is denied its type's schema after `SET ROLE`](bug-prepared-statement-loses-its-schema-at-set-role.md)
+- **Open:** [A revoked `pg_options_to_table` still runs](bug-revoked-catalog-helper-still-runs.md)
+- **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](bug-revoked-column-is-denied-in-a-subquery-that-drops-it.md)
+- Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](bug-upgrade-turns-a-view-to-a-new-system-table.md)
+- Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](bug-wait-passes-just-after-a-promotion-beside-the-old-primary.md)
 
 ## Security
 
@@ -508,6 +520,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [After a restore, a table that had been rotated unseen was replicated](bug-unseen-rename-leaks-after-lost-commits.md)
 - **Open:** [A stream from 0.1.0 spools the rows of a job that enables row security](bug-upgraded-stream-spools-a-job-that-enables-row-security.md)
 - Fixed: [A view dropped its revoked sort key, and showed other rows](bug-view-drops-its-revoked-sort-key-and-shows-other-rows.md)
+- Fixed: [An excluded table was replicated if it was renamed after a decoder's short first start](bug-excluded-table-renamed-after-a-short-first-start-is-replicated.md)
+- Fixed: [A narrowed copy kept an excluded column after a swap of names](bug-narrowed-copy-keeps-an-excluded-column-after-a-rename.md)
 
 ## Harm to the source
 
@@ -546,7 +560,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [The metric of retained WAL stood still while the decoder could not stream](bug-retained-wal-metric-stands-still.md)
 - Fixed: [`source remove` left a standby's slot without a word](bug-source-remove-silently-leaves-a-standbys-slot.md)
 - Fixed: [`--max-source-wal` was not enforced while no sender was free](bug-wal-cap-fails-when-no-sender-is-free.md)
-- **Open:** [While `pg_class` is locked for minutes, abandoned logins take all the source's connections](bug-abandoned-logins-take-all-the-sources-connections.md)
+- Fixed: [While `pg_class` is locked for minutes, abandoned logins take all the source's connections](bug-abandoned-logins-take-all-the-sources-connections.md)
 - **Open:** [The end of a busy table's copy can hold one snapshot for long](bug-busy-tables-copy-holds-one-long-snapshot.md)
 - **Open:** [With `pgoutput`, following a subscriber uses up to 105 of its transaction ids a second](bug-commits-with-an-origin-use-up-transaction-ids.md)
 - Fixed: [A crash of the source amid a copy made `DROP ROLE` fail for good](bug-crash-amid-a-copy-leaves-a-procedure.md)
@@ -557,6 +571,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Behind a paused standby, the decoder opened sender after sender](bug-paused-standby-is-asked-for-sender-after-sender.md)
 - Fixed: [After a restore from a dump, a second cluster with the same `--slot` dropped the first one's slot](bug-second-cluster-drops-a-slot-after-a-restore.md)
 - **Open:** [A slot has no cap while no decoder runs](bug-slot-has-no-cap-while-no-decoder-runs.md)
+- Fixed: [`idle_replication_slot_timeout` ruined our slot on a standby for good](bug-idle-timeout-ruins-the-standbys-slot.md)
+- Fixed: [A slot stayed for ever on the last host of a URL that names only one](bug-move-between-lone-hosts-leaves-an-uncapped-slot.md)
 
 ## Crashes and hangs
 
@@ -699,7 +715,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [A lone decoder's old disk, with a restart of the source or a lost slot, made every replica fill itself again](bug-old-decoder-disk-and-a-restart-wipe-replicas.md)
 - **Open:** [An open job that outgrows a node's disk holds up that node's commits](bug-open-job-that-outgrows-a-disk-stops-its-node.md)
 - Fixed: [`pg_settings` hung while the decoder was away](bug-pg-settings-hangs-while-the-decoder-is-away.md)
-- **Open:** [Behind an idle primary, a replica does not start if one of two standbys has been down since before the decoder's start](bug-replica-never-starts-behind-idle-standbys-if-one-is-down.md)
+- Fixed: [Behind an idle primary, a replica does not start if one of two standbys has been down since before the decoder's start](bug-replica-never-starts-behind-idle-standbys-if-one-is-down.md)
 - Fixed: [A replica started late while one of two standbys was down](bug-replica-never-starts-while-one-of-two-standbys-is-down.md)
 - **Open:** [Replicas stand still while `synchronous_standby_names` matches the decoder](bug-replicas-stand-still-under-a-star-for-standbys.md)
 - Fixed: [A replica stopped answering each time that it met the same stale upstream](bug-stale-upstream-is-believed-again-and-again.md)
@@ -832,9 +848,12 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A source and its lone decoder that are restored from one moment can cost a needless copy of all tables](bug-source-and-decoder-restored-together-now-cost-a-full-copy.md)
 - Fixed: [After a restart of the source, commits waited for the WAL of old transactions](bug-source-restart-makes-commits-wait-for-old-wal.md)
 - Fixed: [Unsent pages of the catalog took a small decoder over its budget](bug-unsent-catalog-pages-overrun-a-small-decoder.md)
-- **Open:** [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](bug-wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
+- Fixed: [`WAIT FOR LSN` times out even for an old LSN until a decoder that has reconnected has caught up](bug-wait-for-an-old-lsn-times-out-while-a-copy-waits.md)
 - **Open:** [Bulk DDL that has many tables judged again at each commit stalls replicas for half a minute](bug-bulk-ddl-stalls-replicas.md)
 - **Open:** [A large enum that many tables use takes the decoder past its budget](bug-enum-of-many-tables-overruns-the-decoder.md)
+- **Open:** [After DDL that was undone while the decoder was down, each `VACUUM FULL` costs a copy until `REINDEX`](bug-false-lapse-costs-a-copy-at-every-vacuum-full.md)
+- **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](bug-two-failovers-with-archiving-cost-a-copy.md)
+- Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](bug-upkeep-before-reindex-concurrently-costs-a-copy.md)
 
 ## Clients and tools
 
@@ -872,16 +891,16 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [`freshet user set`, run as root, locked everybody out](bug-user-set-as-root-locks-everyone-out.md)
 - Fixed: [asyncpg was taken for JDBC](bug-asyncpg-with-three-settings-is-taken-for-jdbc.md)
 - Fixed: [A cursor that had failed could not be closed](bug-failed-cursor-cannot-be-closed.md)
-- **Open:** [Fetching one row is refused if that row changes a setting twice](bug-fetchval-of-one-row-that-sets-twice-is-refused.md)
-- **Open:** [`information_schema.parameters` is refused](bug-information-schema-parameters-is-refused.md)
+- Fixed: [Fetching one row is refused if that row changes a setting twice](bug-fetchval-of-one-row-that-sets-twice-is-refused.md)
+- Fixed: [`information_schema.parameters` is refused](bug-information-schema-parameters-is-refused.md)
 - Fixed: [JDBC's keywords were denied to ordinary roles](bug-jdbc-keywords-are-denied-to-ordinary-roles.md)
 - Fixed: [A local threshold of similarity broke its connection](bug-local-similarity-threshold-breaks-the-pooled-connection.md)
 - Fixed: [`--log warning` turned the log off, and four other slips passed in silence](bug-mistyped-settings-pass-in-silence.md)
 - Fixed: [On Freshet's own primary, one transaction with hundreds of changes of definitions is refused for lack of memory](bug-one-migration-fills-the-share-of-definitions.md)
 - **Open:** [`pg_dump` of a replica or a kept copy fails once the source is lost, if there is a sequence](bug-pg-dump-fails-once-the-source-is-lost.md)
 - Fixed: [With `pgoutput`, `CLUSTER ON` or a replica identity that was set and quickly unset had a sound table set aside until `REINDEX`](bug-plain-ddl-is-taken-for-a-switched-off-index.md)
-- **Open:** [A prepared statement fails once the label that it names is renamed](bug-prepared-statement-fails-once-its-label-is-renamed.md)
-- **Open:** [psql's `\sf` is refused for a function outside the search path](bug-psql-cannot-show-a-function-outside-the-path.md)
+- Fixed: [A prepared statement fails once the label that it names is renamed](bug-prepared-statement-fails-once-its-label-is-renamed.md)
+- Fixed: [psql's `\sf` is refused for a function outside the search path](bug-psql-cannot-show-a-function-outside-the-path.md)
 - Fixed: [`RAISE … USING TABLE`, `COLUMN` or `CONSTRAINT` gives an error without those fields](bug-raise-loses-its-table-and-constraint.md)
 - Fixed: [`--set-replica-identity` left a table aside whose key is a `tsquery`](bug-set-replica-identity-leaves-a-tsquery-key-aside.md)
 - Fixed: [A command's portal, or one of a failed transaction, gets other replies than on the source](bug-spent-portal-gets-another-reply.md)
@@ -895,3 +914,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [psql took a part of a backup's view for one of its variables](bug-backup-view-meets-a-psql-variable.md)
 - Fixed: [`freshet inspect` called a log damaged if its node had been killed as it began a segment](bug-inspect-takes-a-new-segment-for-damage.md)
 - **Open:** [Behind a standby, `freshet verify` fails beside many rolled-back savepoints](bug-verify-fails-behind-a-standby-beside-savepoints.md)
+- **Open:** [The information schema's options of foreign objects are refused](bug-information-schema-options-are-refused.md)
+- **Open:** [A kept copy refuses every query of the catalog if the source was lost just after a migration](bug-kept-copy-has-no-catalog-after-a-migration.md)
+- **Open:** [With `pgoutput`, DDL that is undone at once sets a sound table aside if the planner prefers another index to its key](bug-plain-ddl-sets-aside-a-table-whose-key-cannot-be-probed.md)
+- Fixed: [A transaction that was open across a base backup was told that the store is damaged](bug-snapshot-across-a-base-backup-is-told-of-damage.md)
+- Fixed: [`freshet verify` did not name a table that a replica could not read, and compared no further one there](bug-verify-does-not-name-a-table-that-gives-xx001.md)
