@@ -16,8 +16,7 @@ use rustix::net::{RecvFlags, recv};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
-use super::login::Session;
-use super::transport::Address;
+use super::transport::{Address, Socket};
 
 const WAITING_MAX: usize = 4;
 /// Before one more login than that. It doubles with each.
@@ -42,10 +41,10 @@ struct Abandoned {
 }
 
 /// A login that is under way. To drop this before [`Attempt::end`] is to abandon it.
-pub(super) struct Attempt<'a> {
+pub(super) struct Attempt<'a, S: AsMut<Box<dyn Socket>>> {
     logins: &'a AbandonedLogins,
     /// `at` is when it began.
-    pending: Option<(Session, Abandoned)>,
+    pending: Option<(S, Abandoned)>,
 }
 
 impl AbandonedLogins {
@@ -69,30 +68,36 @@ impl AbandonedLogins {
     }
 
     /// Begins a login over `session`, whose socket `descriptor` is a duplicate of.
-    pub fn attempt(&self, session: Session, descriptor: OwnedFd, address: &Address, database: &str) -> Attempt<'_> {
+    pub fn attempt<S: AsMut<Box<dyn Socket>>>(
+        &self,
+        session: S,
+        descriptor: OwnedFd,
+        address: &Address,
+        database: &str,
+    ) -> Attempt<'_, S> {
         let entry = Abandoned { address: address.clone(), database: database.into(), descriptor, at: Instant::now() };
         Attempt { logins: self, pending: Some((session, entry)) }
     }
 }
 
-impl Attempt<'_> {
-    pub fn session(&mut self) -> &mut Session {
+impl<S: AsMut<Box<dyn Socket>>> Attempt<'_, S> {
+    pub fn session(&mut self) -> &mut S {
         &mut self.pending.as_mut().expect("only its end takes it").0
     }
 
     /// For when the server has accepted or refused it.
-    pub fn end(mut self) -> Session {
+    pub fn end(mut self) -> S {
         self.pending.take().expect("only its end takes it").0
     }
 }
 
-impl Drop for Attempt<'_> {
+impl<S: AsMut<Box<dyn Socket>>> Drop for Attempt<'_, S> {
     fn drop(&mut self) {
         let Some((mut session, entry)) = self.pending.take() else { return };
         let mut logins = self.logins.0.lock();
         if entry.at.elapsed() >= WAIT_MIN || logins.iter().any(|other| other.address == entry.address) {
             // The server reads this once it is through, and so keeps no idle session for us.
-            let _ = session.socket.write_all(TERMINATE).now_or_never();
+            let _ = session.as_mut().write_all(TERMINATE).now_or_never();
             logins.push(Abandoned { at: Instant::now(), ..entry });
         }
     }

@@ -47,6 +47,12 @@ pub struct Session {
     reports: BTreeMap<String, String>,
 }
 
+impl AsMut<Box<dyn Socket>> for Session {
+    fn as_mut(&mut self) -> &mut Box<dyn Socket> {
+        &mut self.socket
+    }
+}
+
 /// Who logs in, and where.
 pub(super) struct Login<'a> {
     pub settings: &'a Settings,

@@ -12,7 +12,6 @@ use freshet_types::{SqlError, SqlResult, SqlState};
 use pgwire::messages::response::TransactionStatus;
 
 use super::Session;
-use super::portal::Portal;
 use super::settings::{SERIALIZABLE, Scoped, isolation_of};
 
 /// Room for so many is not given back.
@@ -342,7 +341,7 @@ impl Session<'_> {
     /// Undoes the whole of a block that is still open for the client.
     fn give_up(&mut self) {
         let start = self.block().start.number;
-        self.portals.values_mut().filter(|portal| !portal.is_older_cursor(start)).for_each(Portal::spend);
+        self.portals.values_mut().filter(|portal| !portal.is_older_cursor(start)).for_each(|portal| portal.spend());
         let block = self.block();
         (block.failed, block.transaction) = (true, None);
         block.keep_savepoints(0);
@@ -352,7 +351,7 @@ impl Session<'_> {
     async fn rollback_to_innermost(&mut self) -> SqlResult<()> {
         let block = self.block.as_mut().expect("a statement runs in a block");
         let NamedSavepoint { savepoint, mark, .. } = block.savepoints.last().expect("the caller has found a savepoint");
-        self.portals.values_mut().filter(|portal| portal.mark >= mark.number).for_each(Portal::spend);
+        self.portals.values_mut().filter(|portal| portal.mark >= mark.number).for_each(|portal| portal.spend());
         (self.settings, self.context.read_only) = (mark.settings.clone(), mark.read_only);
         let transaction = block.transaction.as_mut().expect("a block with savepoints has its transaction");
         let outcome = transaction.rollback_to(*savepoint).await;
