@@ -21,4 +21,7 @@ that long, or else the decoder would need more than the eight connections that i
 must be compared with the catalog that the copy begins with.
 
 **The test** counts, and does not time. Its link holds back all answers until the server has answered and no thread of the decoder can run, and then
-delivers them as one round. From a decoder's start to the copy's end there were 274 rounds, and are 148. It allows 190.
+delivers them as one round. From a decoder's start to the copy's end there were 274 rounds, and are 148. It allowed 190.
+
+It also counted the rounds that delivered nothing, one for every few milliseconds in which the decoder waited for its replicas. So it failed now and then, and on a quiet
+machine 25 times of 25, with 210 to 241 rounds, of which 145 to 159 had delivered something. It now counts only those, and allows 180.

@@ -2,6 +2,7 @@
 //!
 //! It holds back all answers until both ends have nothing left to do, and then delivers them together as one round.
 //! So queries that run side by side count once, as they would over a long link, and a busy machine adds none.
+//! Nor does a pause in which the node has asked nothing.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -23,38 +24,48 @@ const QUIET_LOOKS: u32 = 3;
 pub struct Lockstep {
     pub address: String,
     round: watch::Sender<u32>,
-    /// How many queries the server is working on.
-    unanswered: Arc<AtomicU32>,
+    counts: Arc<Counts>,
     _relay: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct Counts {
+    /// The queries that the server is working on.
+    unanswered: AtomicU32,
+    /// The rounds that have delivered something.
+    deliveries: AtomicU32,
+    /// The number of the last of those.
+    last_delivery: AtomicU32,
 }
 
 impl Lockstep {
     pub async fn to(server: &str) -> Lockstep {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, (round, rounds)) = (listener.local_addr().unwrap().to_string(), watch::channel(0));
-        let (server, unanswered, mut relay) = (server.to_owned(), Arc::<AtomicU32>::default(), JoinSet::new());
-        let count = unanswered.clone();
+        let (server, counts, mut relay) = (server.to_owned(), Arc::<Counts>::default(), JoinSet::new());
+        let shared = counts.clone();
         relay.spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(carry(client, server.clone(), rounds.clone(), count.clone()));
+                tokio::spawn(carry(client, server.clone(), rounds.clone(), shared.clone()));
             }
         });
-        Lockstep { address, round, unanswered, _relay: relay }
+        Lockstep { address, round, counts, _relay: relay }
     }
 
     /// Delivers rounds to the process `node` until `is_done`, and returns how many that took.
     pub async fn count_rounds(&self, node: Pid, is_done: impl Fn() -> bool) -> u32 {
-        let (first, deadline, mut quiet_looks) = (*self.round.borrow(), Instant::now() + super::DEADLINE, 0);
+        let Counts { unanswered, deliveries, .. } = &*self.counts;
+        let (first, deadline, mut quiet_looks) = (deliveries.load(Relaxed), Instant::now() + super::DEADLINE, 0);
         while !is_done() {
             assert!(Instant::now() < deadline, "gave up after round {}", *self.round.borrow());
             sleep(Duration::from_millis(1)).await;
-            quiet_looks = if self.unanswered.load(Relaxed) > 0 || is_working(node) { 0 } else { quiet_looks + 1 };
+            quiet_looks = if unanswered.load(Relaxed) > 0 || is_working(node) { 0 } else { quiet_looks + 1 };
             if quiet_looks == QUIET_LOOKS {
                 self.round.send_modify(|round| *round += 1);
                 quiet_looks = 0;
             }
         }
-        *self.round.borrow() - first
+        deliveries.load(Relaxed) - first
     }
 }
 
@@ -69,8 +80,9 @@ async fn carry(
     mut client: TcpStream,
     server: String,
     mut rounds: watch::Receiver<u32>,
-    unanswered: Arc<AtomicU32>,
+    counts: Arc<Counts>,
 ) -> io::Result<()> {
+    let Counts { unanswered, deliveries, last_delivery } = &*counts;
     let mut server = TcpStream::connect(server).await?;
     client.set_nodelay(true).and(server.set_nodelay(true))?;
     let (mut request, mut held) = (Vec::with_capacity(1 << 20), Vec::with_capacity(1 << 20));
@@ -90,7 +102,13 @@ async fn carry(
             read = server.read_buf(&mut held) => if read? == 0 {
                 return client.write_all(&held).await;
             },
-            Ok(()) = rounds.changed() => client.write_all(&std::mem::take(&mut held)).await?,
+            Ok(()) = rounds.changed() => {
+                let round = *rounds.borrow();
+                if !held.is_empty() && last_delivery.swap(round, Relaxed) != round {
+                    deliveries.fetch_add(1, Relaxed);
+                }
+                client.write_all(&std::mem::take(&mut held)).await?;
+            }
         }
     }
 }

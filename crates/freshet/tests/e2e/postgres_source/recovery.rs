@@ -166,5 +166,5 @@ async fn a_fresh_copy_makes_few_round_trips_in_turn() {
     trio.decoder.start();
     let is_whole = || trio.decoder.log().matches("the copy is whole").count() == 2;
     let rounds = link.count_rounds(trio.decoder.pid(), is_whole).await;
-    assert!(rounds <= 190, "it took {rounds} rounds");
+    assert!(rounds <= 180, "it took {rounds} rounds");
 }
