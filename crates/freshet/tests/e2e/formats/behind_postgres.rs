@@ -20,7 +20,7 @@ use freshet_types::settings::DatabaseSettings;
 use freshet_types::{Format, Frame, KeyRange, Lsn, Record, SourcePosition, TableState, Value};
 
 use super::recording::{copy_directory, files};
-use super::{RELEASED, samples};
+use super::{SAMPLED, samples};
 use crate::harness::{Node, sql};
 
 const FRONT_ENDS: [&str; 2] = ["pgoutput", "wal"];
@@ -101,7 +101,7 @@ fn check_store(view: &dyn View, catalog: &Catalog) {
 
 #[tokio::test]
 async fn a_decoder_and_its_replica_go_on_from_each_sample() {
-    for (&version, front_end) in RELEASED.iter().flat_map(|version| FRONT_ENDS.map(|it| (version, it))) {
+    for (&version, front_end) in SAMPLED.iter().flat_map(|version| FRONT_ENDS.map(|it| (version, it))) {
         nodes_go_on_from(&samples("disk", version).join(front_end), front_end).await;
     }
 }
@@ -109,7 +109,7 @@ async fn a_decoder_and_its_replica_go_on_from_each_sample() {
 /// A decoder that was behind at the upgrade must do this, or it would empty itself.
 #[test]
 fn the_patches_in_a_samples_log_add_up_to_its_catalog() {
-    for (&version, front_end) in RELEASED.iter().flat_map(|version| FRONT_ENDS.map(|it| (version, it))) {
+    for (&version, front_end) in SAMPLED.iter().flat_map(|version| FRONT_ENDS.map(|it| (version, it))) {
         let decoder = samples("disk", version).join(front_end).join("decoder");
         let (log, mut frames) = (decoder.join("stream/commits"), Vec::<Frame>::new());
         for segment in files(&log) {

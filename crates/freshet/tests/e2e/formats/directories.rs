@@ -12,14 +12,14 @@ use freshet_types::DISK_VERSION;
 use tempfile::TempDir;
 
 use super::recording::{ANSWERS, PASSWORD, SMALL_FILES, copy_directory, files, pair, record};
-use super::{RELEASED, is_recording, samples};
+use super::{SAMPLED, is_recording, samples};
 use crate::harness::{Machine, Node, Setting, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 #[tokio::test]
 async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
     let (fresh, present) = (TempDir::new().unwrap(), samples("disk", DISK_VERSION));
     record(fresh.path()).await;
-    if RELEASED.contains(&DISK_VERSION) {
+    if SAMPLED.contains(&DISK_VERSION) {
         if is_recording() && !present.join("primary").exists() {
             copy_directory(fresh.path(), &present);
         }
@@ -27,7 +27,7 @@ async fn every_kind_of_file_has_a_sample_that_nodes_go_on_from() {
         assert!(unsampled.is_empty(), "{unsampled:?} are new; CONTRIBUTING.md says how to raise the version");
     }
 
-    for sample in RELEASED.iter().map(|&version| samples("disk", version)).chain([fresh.path().into()]) {
+    for sample in SAMPLED.iter().map(|&version| samples("disk", version)).chain([fresh.path().into()]) {
         tokio::join!(cluster_goes_on(&sample), postgres_decoder_feeds_a_replica(&sample), users_can_log_in(&sample));
     }
 }
@@ -113,7 +113,7 @@ async fn a_directory_of_another_version_is_refused_and_left_as_it_is() {
 #[tokio::test]
 async fn a_node_whose_disk_is_full_at_its_first_start_on_this_release_waits_for_room() {
     let mut replica = Node::new(Role::Replica, &["--upstream", "127.0.0.1:1"]);
-    copy_directory(&samples("disk", RELEASED[0]).join("replica"), &replica.data);
+    copy_directory(&samples("disk", SAMPLED[0]).join("replica"), &replica.data);
     fs::write(replica.data.join("lock"), "").unwrap();
     let machine = Machine::under(&mut replica, &[(Setting::NoInodes, 1)]);
     replica.start();

@@ -15,6 +15,9 @@ use std::path::PathBuf;
 /// The versions that have been released. None ever leaves this list, and their samples never change.
 const RELEASED: &[u16] = &[7, 8];
 
+/// The versions whose directories have samples. An unreleased one's are recorded again when a stored form changes.
+const SAMPLED: &[u16] = &[7, 8, 9];
+
 fn samples(kind: &str, version: u16) -> PathBuf {
     format!("{}/tests/samples/{kind}-{version}", env!("CARGO_MANIFEST_DIR")).into()
 }

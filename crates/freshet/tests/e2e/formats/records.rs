@@ -11,7 +11,7 @@ use freshet_types::{
 };
 
 use super::messages::bytes_of;
-use super::{RELEASED, is_recording, samples};
+use super::{RELEASED, SAMPLED, is_recording, samples};
 
 const FILE: &str = "records.frame";
 const OPS: [Op; 10] = {
@@ -96,7 +96,7 @@ fn record_catalog_rows(path: &Path) {
 /// `tables.txt` has a line of JSON, and then the catalog rows of those tables, with every type and kind of value.
 #[test]
 fn every_catalog_row_reads_as_it_did() {
-    for &version in RELEASED {
+    for &version in SAMPLED {
         let path = samples("disk", version).join("tables.txt");
         if is_recording() && version == DISK_VERSION {
             record_catalog_rows(&path);

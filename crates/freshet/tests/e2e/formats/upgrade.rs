@@ -17,7 +17,7 @@ use serde_json::Value;
 use tokio_postgres::Client;
 
 use super::recording::{SMALL_FILES, copy_directory, files};
-use super::{RELEASED, is_recording, samples};
+use super::{SAMPLED, is_recording, samples};
 use crate::harness::{
     Node, Postgres, Tap, assert_mentions, connect, error_of, freshet, freshet_at, output_of, sql, wait_for,
 };
@@ -228,7 +228,7 @@ async fn upgrade_behind_postgres(front_end: &str) {
 
     site.upgrade(&mut [], |decoder, replica| {
         let sample = samples("disk", DISK_VERSION).join(front_end);
-        if is_recording() && old_program().is_none() && RELEASED.contains(&DISK_VERSION) && !sample.exists() {
+        if is_recording() && old_program().is_none() && SAMPLED.contains(&DISK_VERSION) && !sample.exists() {
             copy_directory(&decoder.data, &sample.join("decoder"));
             copy_directory(&replica.data, &sample.join("replica"));
         }
