@@ -244,7 +244,8 @@ async fn a_statement_that_turns_quoting_on_follows_that_or_is_refused() {
     let trio = Trio::start("CREATE TABLE wages (id int PRIMARY KEY); INSERT INTO wages VALUES (1)").await;
     let turn_on = "set_config('quote_all_identifiers', 'on', false)";
     let rare = [
-        &*format!("SELECT {turn_on}, quote_ident('n' || id) FROM wages WHERE id = 1"),
+        "SELECT set_config('quote_all_identifiers', 'on', true), quote_ident('n' || id) FROM wages WHERE id = 1",
+        &format!("SELECT {turn_on}, quote_ident('n' || id) FROM wages WHERE id = 1"),
         &format!("SELECT {turn_on}, format('%I', 'n')"),
     ];
     let everyday = format!("SELECT {turn_on};; SELECT quote_ident('n')");

@@ -160,6 +160,7 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
     };
     let functions = [
         function("half", "percent := 50"),
+        "CREATE FUNCTION fifty() RETURNS int LANGUAGE plpgsql AS 'DECLARE p percent := 50; BEGIN RETURN p; END';".to_owned(),
         function("as_small", "public.small"),
         function("as_price", "price"),
         function("as_code", "code"),
@@ -183,6 +184,7 @@ async fn a_variable_may_be_declared_by_its_domains_name() {
     ))
     .await;
     let everyday = [
+        "SELECT fifty()",
         "SELECT half('7'), as_small('100'), as_price('1.26'), as_code('a') || '|', as_moment('2020-01-01 00:00:00.7'), as_email('Ann')",
         "SELECT half(NULL), preset('2')",
         "SELECT half('101')",
