@@ -3,7 +3,7 @@
 **Fixed.**
 
 - **Kind:** Harm to the source
-- **Found by:** an independent model-run test of the core, of which only the name was kept. `idle_session_timeout` was suspected, but each login turns that off.
+- **Found by:** an independent model-run test of the core. `idle_session_timeout` was suspected, but each login turns that off.
 - **How it showed:** On PostgreSQL 18 the standby's slot was invalidated, and stayed so. The next failover cost a copy of all tables.
 - **Cause:** The slot was used only when it could move, so not beside an idle primary or an old transaction. And it was made again only if it had lost its place, which this kind of invalidation leaves.
 - **Fix:** It is advanced every second, if only to where it is, and is made again whatever has invalidated it.
