@@ -4,8 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use super::lost_in_restores::put_back;
+use super::promises::{WAL, follow};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{assert_mentions, output_of, sql, wait_for};
+use crate::harness::{Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for, within};
 
 impl Trio {
     /// As a snapshot of the source's disk would have it, slot and all.
@@ -219,4 +221,39 @@ async fn a_replica_gives_up_a_history_that_both_the_source_and_the_decoder_have_
         trio.replica.wait_until("fills itself", |status| status.totals.base_backups > copies).await;
         trio.assert_same("orders").await;
     }
+}
+
+/// The catalog is read far ahead of the stream, which a standby's slot holds just past the migration.
+#[tokio::test]
+async fn a_migration_ends_though_a_restore_has_lost_the_wal_in_which_it_was_seen() {
+    let postgres = Postgres::start_at_least(17, &["wal_level=logical"]).await;
+    sql(&postgres.connect().await, &format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
+    let mut trio = follow(postgres, &WAL).await;
+    trio.assert_returns("orders").await;
+    trio.decoder.kill();
+    trio.run("ALTER TABLE orders ADD paid bool").await;
+    trio.run("INSERT INTO orders VALUES (2)").await;
+    trio.run("SELECT pg_create_physical_replication_slot('held', true)").await;
+    trio.run("SELECT pg_replication_slot_advance('held', pg_current_wal_lsn())").await;
+    trio.postgres.stop().await;
+    let backup = trio.postgres.data.with_extension("backup");
+    output_of(Command::new("cp").arg("-a").args([&trio.postgres.data, &backup]));
+    trio.postgres.restart().await;
+    trio.run("ALTER SYSTEM SET synchronized_standby_slots = 'held'").await;
+    trio.run("SELECT pg_reload_conf()").await;
+    trio.wait_on_source("current_setting('synchronized_standby_slots') = 'held'").await;
+
+    let (writer, url) = (trio.postgres.connect().await, trio.replica.url());
+    trio.decoder.start();
+    wait_for("the migration to begin", async || {
+        sql(&writer, "SELECT pg_logical_emit_message(true, 'test', repeat('x', 300000))").await;
+        let error = connect(&url).await.ok()?.simple_query("SELECT FROM orders").await.err()?;
+        error.as_db_error()?.message().contains("being altered").then_some(())
+    })
+    .await;
+    put_back(&mut trio, &backup).await;
+    trio.run("INSERT INTO orders VALUES (3)").await;
+    trio.catch_up(&trio.replica).await;
+    let promise = within(8, "the table", trio.assert_returns("orders"));
+    expect_failure("table-stays-being-altered-after-a-restore", Shows::SometimesSaying("the table"), promise).await;
 }
