@@ -7,6 +7,7 @@ mod in_force;
 mod logins;
 mod names;
 mod plain_use;
+mod variables;
 
 use tokio_postgres::{Client, Config, NoTls};
 

@@ -5,6 +5,7 @@ use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::harness::{Shows, expect_failure};
 use crate::postgres_source::Trio;
 
 const STATEMENTS: [&str; 20] = [
@@ -139,4 +140,22 @@ async fn random_messages_get_the_sources_replies() {
         }
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[tokio::test]
+async fn a_portal_cannot_close_itself() {
+    let trio = Trio::start("CREATE TABLE items (id int PRIMARY KEY)").await;
+    trio.assert_returns("items").await;
+    let mut story = Story::default();
+    story.send(b'Q', &[], &["BEGIN"], &[]);
+    story.send(b'P', &[], &["", "CLOSE p"], &[0; 2]);
+    story.send(b'B', &[], &["p", ""], &[0; 6]);
+    story.send(b'E', &[], &["p"], &[0; 4]);
+    story.send(b'S', &[], &[], &[]);
+    story.send(b'Q', &[], &["ROLLBACK"], &[]);
+    story.send(b'Q', &[], &[LAST], &[]);
+    let (wanted, given) =
+        tokio::join!(story.replies_of(&trio.postgres.address), story.replies_of(&trio.replica.sql_address));
+    let promise = async { assert_eq!(given, wanted) };
+    expect_failure("portal-can-close-itself", Shows::Saying("CLOSE CURSOR"), promise).await;
 }

@@ -209,3 +209,26 @@ async fn a_subquery_may_pass_on_a_revoked_column_that_nothing_reads() {
     let promise = sessions.assert_same("SELECT id FROM (SELECT * FROM hashed) s");
     expect_failure("revoked-column-is-denied-in-a-subquery-that-drops-it", shows, promise).await;
 }
+
+#[tokio::test]
+async fn a_view_that_aggregates_a_revoked_function_can_be_counted() {
+    let trio = Trio::start(&format!("{SCHEMA} CREATE VIEW greatest_hash AS SELECT max(md5(body)) FROM notes")).await;
+    trio.assert_returns("notes").await;
+    revoke(&trio, "md5(text), md5(bytea)").await;
+    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("denied for function md5"));
+    let promise = sessions.assert_same("SELECT count(*) FROM greatest_hash");
+    expect_failure("unread-aggregate-of-a-revoked-function-closes-its-view", shows, promise).await;
+}
+
+#[tokio::test]
+async fn the_standards_syntax_runs_though_an_overload_that_it_does_not_call_is_revoked() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("notes").await;
+    revoke(&trio, "rtrim(text), unnest(tsvector), like_escape(bytea, bytea)").await;
+    let (sessions, shows) = (trio.sessions_of("ann").await, Shows::Saying("0A000 ERROR: what may call"));
+    let queries = "
+        SELECT trim(TRAILING 'n' FROM body) FROM notes
+        SELECT * FROM unnest(ARRAY[1], ARRAY[2])
+        SELECT body LIKE 'o%' ESCAPE '!' FROM notes";
+    expect_failure("revoked-overload-refuses-syntax-that-calls-another", shows, sessions.assert_same(queries)).await;
+}

@@ -97,3 +97,12 @@ async fn a_prepared_statement_keeps_its_type_under_a_role_that_lacks_the_schema(
     sessions.assert_same("PREPARE sad AS SELECT 'sad'::closed.mood \n EXECUTE sad \n SET ROLE clerk").await;
     expect_failure("prepared-statement-loses-its-schema-at-set-role", shows, sessions.assert_same("EXECUTE sad")).await;
 }
+
+#[tokio::test]
+async fn an_unused_window_may_name_a_whole_row() {
+    let trio = Trio::start(SCHEMA).await;
+    trio.assert_returns("wages").await;
+    let (sessions, shows) = (trio.sessions_of("keeper").await, Shows::Saying("using a whole row as a value"));
+    let promise = sessions.assert_same("SELECT id FROM wages WINDOW unused AS (PARTITION BY wages) ORDER BY 1");
+    expect_failure("unused-window-with-a-whole-row-is-refused", shows, promise).await;
+}

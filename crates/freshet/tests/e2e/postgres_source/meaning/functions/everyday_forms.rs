@@ -218,3 +218,11 @@ async fn a_call_of_a_literal_by_a_domains_name_is_a_cast() {
     let promise = login.assert_alike(&[], &["SELECT code('long')"]);
     expect_failure("call-by-a-domains-name-is-not-taken-for-a-cast", Shows::Saying(r#"Ok(["called"])"#), promise).await;
 }
+
+#[tokio::test]
+async fn a_statement_may_set_quoting_beside_a_column_that_it_has_no_bearing_on() {
+    let trio = Trio::start("CREATE TABLE wages (id int PRIMARY KEY); INSERT INTO wages VALUES (1)").await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let promise = login.assert_alike(&["SELECT set_config('quote_all_identifiers', 'off', false), id FROM wages"], &[]);
+    expect_failure("set-config-of-quoting-is-refused-beside-a-table", Shows::Saying("0A000"), promise).await;
+}

@@ -105,3 +105,20 @@ async fn a_function_that_asks_the_position_for_each_row_is_not_taken_to_wait() {
     };
     tokio::select! { () = ask_often => {}, never = commit_for_ever => never }
 }
+
+#[tokio::test]
+async fn a_function_that_polls_the_position_by_a_subquery_ends_too() {
+    let trio = Trio::start(&format!(
+        "{ORDERS}; CREATE FUNCTION await(lsn text) RETURNS bool LANGUAGE plpgsql AS
+         'BEGIN LOOP EXIT WHEN (SELECT pg_last_wal_replay_lsn() >= lsn::pg_lsn); END LOOP; RETURN true; END'"
+    ))
+    .await;
+    let reader = trio.catch_up(&trio.replica).await;
+    sql(&reader, "SELECT await('0/0')").await;
+    sql(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE orders").await;
+    let written = &trio.run("INSERT INTO orders VALUES (1); COMMIT; SELECT pg_current_wal_lsn()").await[0];
+    trio.catch_up(&trio.replica).await;
+    let answer = rows_or_refusal(&reader, &format!("SET statement_timeout = '3s'; SELECT await('{written}')")).await;
+    let promise = async { assert_eq!(answer, Ok(vec!["t".to_owned()])) };
+    expect_failure("loop-that-polls-the-position-by-a-subquery-never-ends", Shows::Saying("57014"), promise).await;
+}
