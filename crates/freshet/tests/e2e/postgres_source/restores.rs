@@ -3,11 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
 
 use super::lost_in_restores::put_back;
 use super::promises::{WAL, follow};
 use super::{ORDERS, Trio, many_orders, source_with};
-use crate::harness::{Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{Postgres, Shows, assert_mentions, connect, expect_failure, output_of, sql, wait_for};
 
 impl Trio {
     /// As a snapshot of the source's disk would have it, slot and all.
@@ -230,6 +233,7 @@ async fn a_migration_ends_though_a_restore_has_lost_the_wal_in_which_it_was_seen
     sql(&postgres.connect().await, &format!("{ORDERS} INSERT INTO orders VALUES (1)")).await;
     let mut trio = follow(postgres, &WAL).await;
     trio.assert_returns("orders").await;
+    let before = trio.decoder.status().await.position;
     trio.decoder.kill();
     trio.run("ALTER TABLE orders ADD paid bool").await;
     trio.run("INSERT INTO orders VALUES (2)").await;
@@ -243,17 +247,29 @@ async fn a_migration_ends_though_a_restore_has_lost_the_wal_in_which_it_was_seen
     trio.run("SELECT pg_reload_conf()").await;
     trio.wait_on_source("current_setting('synchronized_standby_slots') = 'held'").await;
 
-    let (writer, url) = (trio.postgres.connect().await, trio.replica.url());
+    let writer = trio.postgres.connect().await;
     trio.decoder.start();
-    wait_for("the migration to begin", async || {
-        sql(&writer, "SELECT pg_logical_emit_message(true, 'test', repeat('x', 300000))").await;
-        let error = connect(&url).await.ok()?.simple_query("SELECT FROM orders").await.err()?;
-        error.as_db_error()?.message().contains("being altered").then_some(())
-    })
-    .await;
+    let write_for_ever = async {
+        loop {
+            sql(&writer, "SELECT pg_logical_emit_message(true, 'test', repeat('x', 50000))").await;
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    // Nothing tells that the migration has begun. If it has not, the bug merely does not show.
+    let begin = async {
+        trio.decoder.wait_until("streams again", |status| status.position > before).await;
+        sleep(Duration::from_secs(3)).await;
+    };
+    tokio::select! { () = begin => {}, never = write_for_ever => never }
     put_back(&mut trio, &backup).await;
     trio.run("INSERT INTO orders VALUES (3)").await;
-    trio.catch_up(&trio.replica).await;
-    let promise = within(8, "the table", trio.assert_returns("orders"));
-    expect_failure("table-stays-being-altered-after-a-restore", Shows::SometimesSaying("the table"), promise).await;
+    let promise = async {
+        if timeout(Duration::from_secs(15), trio.assert_returns("orders")).await.is_err() {
+            let read = async { connect(&trio.replica.url()).await?.batch_execute("TABLE orders").await };
+            let given = read.await.map_err(|error| error.as_db_error().map(|it| it.message().to_owned()));
+            panic!("the table is not back: {given:?}");
+        }
+    };
+    let shows = Shows::SometimesSaying("the table is not back");
+    expect_failure("table-stays-being-altered-after-a-restore", shows, promise).await;
 }
