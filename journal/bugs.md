@@ -416,6 +416,15 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [A view's column with a revoked function is denied in a subquery whose reader drops it](bug-revoked-column-is-denied-in-a-subquery-that-drops-it.md)
 - Fixed: [After an upgrade from format 8, a view read `pg_cursors` in place of the user's table](bug-upgrade-turns-a-view-to-a-new-system-table.md)
 - Fixed: [`WAIT FOR LSN` passed just after a promotion, while the old primary still ran](bug-wait-passes-just-after-a-promotion-beside-the-old-primary.md)
+- **Open:** [An assignment to a variable runs a revoked cast to a length](bug-assignment-runs-a-revoked-cast.md)
+- **Open:** [A variable of a domain of `information_schema` is not checked](bug-information-schemas-domain-is-not-checked.md)
+- **Open:** [Behind a standby, replicas show without end the commits that its restored primary has lost](bug-lost-commits-show-without-end-behind-a-standby.md)
+- **Open:** [A revoked overload refuses syntax that calls another](bug-revoked-overload-refuses-syntax-that-calls-another.md)
+- **Open:** [`set_config` of `quote_all_identifiers` is refused beside any column](bug-set-config-of-quoting-is-refused-beside-a-table.md)
+- **Open:** [A view's unread aggregate of a revoked function closes the view](bug-unread-aggregate-of-a-revoked-function-closes-its-view.md)
+- **Open:** [An unused window that names a whole row is refused](bug-unused-window-with-a-whole-row-is-refused.md)
+- **Open:** [A variable's domain is looked up again after `SET ROLE`](bug-variable-changes-its-domain-at-set-role.md)
+- **Open:** [A variable may take its type from a table in a closed schema](bug-variable-takes-its-type-from-a-closed-schema.md)
 
 ## Security
 
@@ -725,6 +734,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Behind a delayed standby, waits time out for the length of the delay after a restart of the decoder or of either server](bug-waits-time-out-behind-a-delayed-standby-after-a-restart.md)
 - Fixed: [A job in tiny runs stood still for minutes on a busy machine](bug-job-starves-on-an-overloaded-machine.md)
 - **Open:** [Planning a report with twenty nested guarded divisions takes minutes](bug-nested-guarded-divisions-take-minutes-to-plan.md)
+- **Open:** [A loop that polls the position by a subquery runs until it is cancelled](bug-loop-that-polls-the-position-by-a-subquery-never-ends.md)
+- **Open:** [A table stays "being altered" after a restore of an idle source](bug-table-stays-being-altered-after-a-restore.md)
 
 ## Memory and delay
 
@@ -919,3 +930,4 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [With `pgoutput`, DDL that is undone at once sets a sound table aside if the planner prefers another index to its key](bug-plain-ddl-sets-aside-a-table-whose-key-cannot-be-probed.md)
 - Fixed: [A transaction that was open across a base backup was told that the store is damaged](bug-snapshot-across-a-base-backup-is-told-of-damage.md)
 - Fixed: [`freshet verify` did not name a table that a replica could not read, and compared no further one there](bug-verify-does-not-name-a-table-that-gives-xx001.md)
+- **Open:** [A portal that runs `CLOSE` of its own name succeeds](bug-portal-can-close-itself.md)
