@@ -15,3 +15,30 @@ Each was seen on real processes. The causes are by reading.
 - `trim(TRAILING FROM v, 'x')` is `42601`. The source answers.
 - A type in a closed schema is `42704`, and not `42501`, among the parameters of `PREPARE` and the columns of `json_to_record`.
 - An unused `WINDOW`'s keys are never computed, so `ORDER BY 1 / (id - 1)` in one is answered where the source fails. So is an ungrouped column there.
+
+## Seen once, by tests of the last fixes
+
+- When another host of the URL goes silent, waits stall once for 3 s (`rule_out` in `promotions.rs`). A fix caused this.
+- With `pgoutput` and only a standby in the URL, a restart of that standby after `ALTER PUBLICATION … ADD TABLE` cost a copy.
+- A prepared `= ANY('{payed}')` is `22P02` once that label is renamed.
+- A clean stop took 16 s, on a loaded machine, to store the last rows of 150 tables that had just been set aside.
+- `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica leaves out unlogged rows in silence, and fails with `--quote-all-identifiers` or beside a user mapping.
+- While a job locks a table, unrelated DDL makes that table's views and SQL functions `55006` until the job ends.
+
+## Only by reading
+
+- A halted table's last snapshot is in memory for about a second, and longer if many halt at once. A crash then loses it, if the store has been flushed meanwhile.
+- An index goes unseen if `indisvalid` is cleared in one statement and `indisready` in the next.
+- Before the first copy lists its tables, one that was made and renamed while no decoder ran is caught only by its key's name.
+  A decoder that finds lost commits sends one frame before it saves a new exclusion's tables, and a new entry of `--exclude-columns` is saved shortly before its columns.
+- The doubt about sequences after a restart of the source is only in the decoder's memory.
+- A host is no longer waited for after one failed connection, so a wait might pass too soon if that host is promoted within 250 ms.
+
+## Reported with no script
+
+Searches of `432e4565` reported these, and only their names were kept. They have not been reproduced since.
+
+- A computed name in a closed schema is resolved. `1x` is taken for a number and an alias.
+- An idle source fills its archive. `CREATE INDEX` suffers beside the snapshot of a copy from a standby.
+- Later DDL hides a load whose index was switched off.
+- With `pgoutput`, or if the source is lost before their first reading, a dump has no sequences.
