@@ -72,7 +72,12 @@ impl Login<'_> {
         let session = Session { socket, link, tcp, reports: BTreeMap::new() };
         let mut attempt = self.abandoned.attempt(session, descriptor, address, self.database);
         let (outcome, session) = (self.exchange(attempt.session(), end_point).await, attempt.end());
-        outcome.map(|()| session)
+        outcome?;
+        // A login for physical replication enters no database, and so passes its locks.
+        if !self.parameters.contains(&("replication", "true")) {
+            self.abandoned.forget(address, self.database);
+        }
+        Ok(session)
     }
 
     async fn exchange(&self, session: &mut Session, end_point: Option<Vec<u8>>) -> Result<()> {
