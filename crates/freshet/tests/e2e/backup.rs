@@ -279,6 +279,19 @@ async fn a_column_that_is_named_as_a_table_may_come_through_a_with_query() {
 }
 
 #[tokio::test]
+async fn a_whole_row_keeps_a_later_column_whose_name_the_view_uses_elsewhere() {
+    let primary = Node::primary(&[]).await;
+    let statements = "CREATE TABLE customer (id int); CREATE TABLE orders (customer int, note text);
+        INSERT INTO customer VALUES (1); INSERT INTO orders VALUES (1, 'rush');
+        CREATE VIEW rushed AS SELECT to_jsonb(customer) FROM customer
+            WHERE id IN (SELECT customer FROM orders WHERE note = 'rush');
+        ALTER TABLE customer ADD COLUMN note text DEFAULT 'later'";
+    sql(&primary.connect().await, statements).await;
+    let round_trip = assert_round_trip(&primary, &["TABLE rushed"]);
+    expect_failure("backup-narrows-a-whole-row-with-no-star", Shows::Saying("TABLE rushed"), round_trip).await;
+}
+
+#[tokio::test]
 async fn a_slice_names_no_variable_of_psql() {
     let primary = Node::primary(&[]).await;
     let statements = r#"CREATE TABLE t (a int[], "PORT" int, host int); INSERT INTO t VALUES ('{1,2,3}', 2, 1);

@@ -7,7 +7,7 @@ use freshet_net::status::Role;
 use super::super::lost_in_restores::LOST;
 use super::super::{ORDERS, Trio};
 use super::{kept_by, salvage};
-use crate::harness::{Machine, Node, Setting, assert_mentions, sql, wait_for};
+use crate::harness::{Machine, Node, Setting, Shows, assert_mentions, expect_failure, rows_or_refusal, sql, wait_for};
 use crate::security::refusal;
 
 /// A value that sets its table aside.
@@ -235,4 +235,34 @@ async fn each_of_many_tables_that_halt_one_after_another_has_its_copy() {
         wait_for("the halt", async || reader.simple_query(&format!("TABLE {table}")).await.err()).await;
     }
     wait_for("every copy", async || (held_by(&trio.replica).len() == tables.len()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_is_held_for_a_namesake_outlasts_the_rotation_of_an_excluded_table() {
+    let audit = "CREATE TABLE audit (id int PRIMARY KEY)";
+    let mut trio = Trio::start_with(&format!("{ORDERS} {audit}"), &["--exclude", "audit"]).await;
+    let backup = trio.back_up().await;
+    trio.run(LOST).await;
+    set_orders_aside(&trio).await;
+    let whole = sole_copy(&trio.replica).await;
+    trio.run(
+        "CREATE TABLE rebuilt (LIKE orders INCLUDING ALL); INSERT INTO rebuilt TABLE orders;
+         DROP TABLE orders; ALTER TABLE rebuilt RENAME TO orders",
+    )
+    .await;
+    trio.catch_up(&trio.replica).await;
+    trio.wait_until_set_aside("orders").await;
+    trio.run(&format!("ALTER TABLE audit RENAME TO old_audit; {audit}")).await;
+    wait_for("the copy to be replaced", async || (!whole.exists()).then_some(())).await;
+    trio.restore(&backup).await;
+    trio.decoder.restart().await;
+    trio.assert_returns("orders").await;
+
+    let mut answers = Vec::new();
+    for copy in kept_by(&trio.replica).await {
+        let reader = read(copy).await;
+        answers.push(rows_or_refusal(&reader.connect().await, "SELECT note FROM orders").await);
+    }
+    let promise = async { assert!(answers.contains(&Ok(vec!["lost".to_owned()])), "no copy has the row: {answers:?}") };
+    expect_failure("held-copy-loses-a-replaced-table", Shows::Saying("no copy has the row"), promise).await;
 }

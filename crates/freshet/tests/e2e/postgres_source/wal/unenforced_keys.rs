@@ -477,3 +477,12 @@ async fn an_index_is_rebuilt_under_old_snapshot_threshold() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn an_index_is_rebuilt_while_it_is_not_unique() {
+    let (mut trio, [off, on]) = (trio_with_an_order().await, switches(&["indisunique"]));
+    trio.run_unseen(&[&off, LOAD]).await;
+    assert_has_all_rows(&trio, "orders").await;
+    trio.run_unseen(&["REINDEX TABLE orders", &on]).await;
+    expect_failure("reindex-while-not-unique-loses-rows", LOST, assert_has_all_rows(&trio, "orders")).await;
+}

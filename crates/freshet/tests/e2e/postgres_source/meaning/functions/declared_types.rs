@@ -1,7 +1,7 @@
 //! A type keeps its collation, its domain and its limit through parameters, variables and results.
 
 use super::Login;
-use crate::harness::wait_for;
+use crate::harness::{Shows, expect_failure, wait_for};
 use crate::postgres_source::Trio;
 
 async fn assert_alike(schema: &str, everyday: &[&str], rare: &[&str]) {
@@ -168,4 +168,18 @@ async fn naming_a_tables_type_needs_no_grant() {
     )
     .await;
     Login { trio: &trio, user: "alice" }.assert_alike(&["SELECT monthly(1000)"], &[]).await;
+}
+
+#[tokio::test]
+async fn a_variable_takes_the_type_of_a_column_whose_domain_only_the_source_can_check() {
+    let trio = Trio::start(
+        "CREATE DOMAIN markup AS text CHECK (VALUE IS NULL OR xml_is_well_formed(VALUE));
+         CREATE TABLE pages (id int PRIMARY KEY, body markup);
+         CREATE FUNCTION one() RETURNS int LANGUAGE plpgsql AS 'DECLARE unused pages.body%TYPE; BEGIN RETURN 1; END'",
+    )
+    .await;
+    let login = Login { trio: &trio, user: "freshet" };
+    let shows = Shows::Saying("xml_is_well_formed(text) is not supported");
+    expect_failure("percent-type-of-a-domain-is-newly-refused", shows, login.assert_alike(&["SELECT one()"], &[]))
+        .await;
 }
