@@ -112,3 +112,33 @@ async fn a_commit_that_only_the_followed_standby_still_has_is_not_shown_for_ever
     let shows = Shows::SometimesSaying("its withdrawal");
     expect_failure("lost-commits-show-without-end-behind-a-standby", shows, promise).await;
 }
+
+/// Nothing is restored. Our physical slot is moved no further than the standby has replayed, which is into the job.
+#[tokio::test]
+async fn a_failover_to_a_standby_that_lags_within_a_rolled_back_job_costs_no_copy() {
+    let (primary, mut standby) = servers(&[]).await;
+    let flags = [&flags_for(&[&primary, &standby], "")[..2], &["--read".into(), "wal".into()]].concat();
+    let mut trio = follow(flags, primary).await;
+    let xid = &trio.run("INSERT INTO orders VALUES (1, 'kept') RETURNING pg_current_xact_id()").await[0];
+    wait_for_a_landmark_after(&trio, xid).await;
+    move_the_slot_on(&trio, &standby).await;
+
+    let (job, on_standby) = (trio.begin("INSERT INTO orders VALUES (2, 'undone')").await, standby.connect().await);
+    standby.wait_until_streamed_from(&trio.postgres).await;
+    sql(&on_standby, "SELECT pg_wal_replay_pause()").await;
+    wait_for_row(&on_standby, "SELECT WHERE pg_get_wal_replay_pause_state() = 'paused'").await;
+    sql(&job, "ROLLBACK").await;
+    trio.catch_up(&trio.replica).await;
+    wait_for_row(&on_standby, &format!("SELECT {OUR_SLOT} AND restart_lsn >= pg_last_wal_replay_lsn()")).await;
+
+    trio.decoder.kill();
+    trio.postgres.stop().await;
+    trio.promote(&mut standby).await;
+    trio.decoder.start();
+    trio.run("INSERT INTO orders VALUES (3, 'later')").await;
+    trio.assert_returns("orders").await;
+    let is_doubted = trio.decoder.log().contains("is of another history than our slot");
+    let promise = async { assert!(!is_doubted, "all tables are copied for another history") };
+    expect_failure("failover-after-a-rolled-back-job-costs-a-copy", Shows::Saying("for another history"), promise)
+        .await;
+}

@@ -57,6 +57,43 @@ async fn a_wait_passes_behind_a_paused_standby_after_a_restart_of_the_primary() 
         .await;
 }
 
+/// The URL names only the standby. The pause keeps some WAL for it to replay once its link has dropped.
+#[tokio::test]
+async fn a_wait_passes_once_a_delayed_standby_replays_more_after_a_dropped_link() {
+    let (primary, standby) = servers(&["autovacuum=off"]).await;
+    let (writer, on_standby) = (primary.connect().await, standby.connect().await);
+    let start = async {
+        let trio = follow(flags_for(&[&standby], ON_A_STANDBY), primary).await;
+        (trio.catch_up(&trio.replica).await, trio)
+    };
+    let (reader, trio) = tokio::select! { it = start => it, () = keep_writing(&writer) => unreachable!() };
+    // Its last write may still be under way.
+    sql(&writer, "SELECT").await;
+    standby.wait_until_streamed_from(&trio.postgres).await;
+    sql(&on_standby, "ALTER SYSTEM SET recovery_min_apply_delay = '1h'").await;
+    sql(&on_standby, "SELECT pg_reload_conf(), pg_wal_replay_pause()").await;
+    wait_for_row(&on_standby, "SELECT WHERE pg_get_wal_replay_pause_state() = 'paused'").await;
+    wait_for_row(&on_standby, "SELECT WHERE current_setting('recovery_min_apply_delay') = '1h'").await;
+
+    let paused_at = &sql(&on_standby, "SELECT pg_last_wal_replay_lsn()").await[0];
+    trio.run("INSERT INTO orders VALUES (1)").await;
+    let committed = &trio.run("SELECT pg_current_wal_flush_lsn()").await[0];
+    wait_for_row(&on_standby, &format!("SELECT WHERE pg_last_wal_receive_lsn() >= '{committed}'")).await;
+    until_a_wait_passes(&reader).await;
+    trio.run("SELECT pg_terminate_backend(pid) FROM pg_stat_replication").await;
+    wait_for_row(&on_standby, "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_wal_receiver)").await;
+    sql(&on_standby, "SELECT pg_wal_replay_resume()").await;
+    wait_for_row(&on_standby, &format!("SELECT WHERE pg_last_wal_replay_lsn() > '{paused_at}'")).await;
+
+    let promise = async { assert!(passes(&reader, "0/1").await, "the wait fails") };
+    expect_failure(
+        "waits-time-out-behind-a-delayed-standby-after-a-dropped-link",
+        Shows::Saying("the wait fails"),
+        promise,
+    )
+    .await;
+}
+
 /// Whether a wait passes for a write that the replica lacks.
 async fn is_misled_by_a_restore(mut primary: Postgres, standby: &Postgres) -> bool {
     let backup = primary.data.with_extension("backup");
