@@ -16,8 +16,9 @@ Each was seen on real processes. The causes are by reading.
 - A type in a closed schema is `42704`, and not `42501`, among the parameters of `PREPARE` and the columns of `json_to_record`.
 - An unused `WINDOW`'s keys are never computed, so `ORDER BY 1 / (id - 1)` in one is answered where the source fails. So is an ungrouped column there.
 
-## Seen once, by tests of the last fixes
+## Seen by tests of the last fixes
 
+- A switchover to a server whose clock is 5 s behind costs a copy of all tables, behind a followed standby. [A fix](bug-restored-primary-overwrites-its-standbys-wal.md) caused this: `is_in_order` compares two machines' commit times.
 - When another host of the URL goes silent, waits stall once for 3 s (`rule_out` in `promotions.rs`). A fix caused this.
 - With `pgoutput` and only a standby in the URL, a restart of that standby after `ALTER PUBLICATION … ADD TABLE` cost a copy.
 - A prepared `= ANY('{payed}')` is `22P02` once that label is renamed.

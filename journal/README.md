@@ -344,3 +344,4 @@ The protocol that Raft replaced, whose code is gone:
 - [443](443-a-restart-after-every-frame.md) A restart after every frame
 - [444](444-what-the-second-fixes-cost.md) What the second fixes cost
 - [446](446-a-stricter-oracle.md) A stricter oracle
+- [447](447-what-the-third-fixes-cost.md) What the third fixes cost

@@ -106,6 +106,9 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - Fixed: [Commits were skipped on a standby whose WAL a restored primary had overwritten](bug-restored-primary-overwrites-its-standbys-wal.md)
 - **Open:** [Rows are lost if the index of `REPLICA IDENTITY USING INDEX` is switched off by hand between two readings](bug-switch-of-an-identity-index-is-taken-for-ddl.md)
 - **Open:** [Rows are lost if an index that was switched off by hand is renamed, moved or given an owner before the next reading](bug-upkeep-of-an-index-is-taken-for-a-reindex.md)
+- **Open:** [A backup can take a later column out of a whole row, if the view uses that name elsewhere](bug-backup-narrows-a-whole-row-with-no-star.md)
+- **Open:** [The copy that is held for a set-aside table can lose it, or a dropped column, beside an exclusion](bug-held-copy-loses-a-replaced-table.md)
+- **Open:** [Rows are lost if an index is rebuilt while `indisunique` is cleared](bug-reindex-while-not-unique-loses-rows.md)
 
 ## Wrong answers
 
@@ -425,6 +428,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [An unused window that names a whole row is refused](bug-unused-window-with-a-whole-row-is-refused.md)
 - **Open:** [A variable's domain is looked up again after `SET ROLE`](bug-variable-changes-its-domain-at-set-role.md)
 - **Open:** [A variable may take its type from a table in a closed schema](bug-variable-takes-its-type-from-a-closed-schema.md)
+- **Open:** [A `%TYPE` variable is refused if a replica cannot run its domain's check](bug-percent-type-of-a-domain-is-newly-refused.md)
 
 ## Security
 
@@ -736,6 +740,8 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [Planning a report with twenty nested guarded divisions takes minutes](bug-nested-guarded-divisions-take-minutes-to-plan.md)
 - **Open:** [A loop that polls the position by a subquery runs until it is cancelled](bug-loop-that-polls-the-position-by-a-subquery-never-ends.md)
 - **Open:** [A table stays "being altered" after a restore of an idle source](bug-table-stays-being-altered-after-a-restore.md)
+- Fixed: [After a failover behind a proxy, the decoder does not log in for minutes](bug-logins-stay-throttled-after-a-failover-behind-a-proxy.md)
+- **Open:** [Behind a delayed standby whose primary the URL does not name, one dropped link makes waits time out for the length of the delay](bug-waits-time-out-behind-a-delayed-standby-after-a-dropped-link.md)
 
 ## Memory and delay
 
@@ -865,6 +871,7 @@ Every bug that has been found since `f6fbb40`, by kind. The open ones are the [k
 - **Open:** [After DDL that was undone while the decoder was down, each `VACUUM FULL` costs a copy until `REINDEX`](bug-false-lapse-costs-a-copy-at-every-vacuum-full.md)
 - **Open:** [Two failovers within one file of archived WAL cost a copy of all tables](bug-two-failovers-with-archiving-cost-a-copy.md)
 - Fixed: [`ANALYZE` or `ALTER INDEX` before `REINDEX CONCURRENTLY` cost a copy while the catalog was polled](bug-upkeep-before-reindex-concurrently-costs-a-copy.md)
+- **Open:** [A failover to a standby that lags within a rolled-back job costs a copy of all tables](bug-failover-after-a-rolled-back-job-costs-a-copy.md)
 
 ## Clients and tools
 
