@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build dist test deny simulate faults differential upheaval front-ends upgrade fuzz demo
+.PHONY: build dist test one deny simulate faults differential upheaval front-ends upgrade fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -32,8 +32,17 @@ test:
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
+	cargo build $(CARGO_FLAGS)
 	cargo test $(CARGO_FLAGS) --no-fail-fast
 	READ=pgoutput cargo test $(CARGO_FLAGS) --test e2e -- postgres_source:: --skip postgres_source::wal::
+
+## The tests whose names contain a word of T, after a quick build: make one T='psql backup'
+## IN names other test programs: IN=--lib for the unit tests, IN='--test sim' for the simulator's.
+QUICK_FLAGS := --config .cargo/quick.toml $(CARGO_FLAGS)
+IN ?= --test e2e
+one:
+	cargo build $(QUICK_FLAGS)
+	cargo test $(QUICK_FLAGS) $(IN) -- $(T)
 
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
 deny:
@@ -76,9 +85,9 @@ differential: build
 ## takes as long as any first build, unless you have their binaries: make upgrade OLD_FRESHET=/usr/bin/freshet
 RELEASES := 1c593c10 154e4b65
 OLD_FRESHET ?= $(RELEASES:%=target/releases/%/freshet)
-upgrade: $(OLD_FRESHET)
+upgrade: build $(OLD_FRESHET)
 	@scripts/install-dependencies test
-	for old in $(abspath $^); do OLD_FRESHET=$$old cargo test $(CARGO_FLAGS) --test e2e formats::upgrade || exit; done
+	for old in $(abspath $(OLD_FRESHET)); do OLD_FRESHET=$$old cargo test $(CARGO_FLAGS) --test e2e formats::upgrade || exit; done
 
 target/releases/%/freshet:
 	mkdir -p $(@D)/source

@@ -6,7 +6,7 @@ warning. And when the primary's machine died, writes waited for a person.
 
 **What the old protocol taught.** Its core was a sound Paxos with lopsided quorums. What was wrong was who voted. Decoders had
 no store, erased themselves when in trouble, voted again when empty, and were listed only on a command line. Custody, vouching,
-witnesses and jumps each patched one consequence ([66](66-epochs.md), [96](96-custody.md), [97](97-the-last-check.md)).
+witnesses and jumps each patched one consequence ([66](066-epochs.md), [96](096-custody.md), [97](097-the-last-check.md)).
 The simulator passed because its operator avoided what failed. A node that is cheap to throw away must not be a copy that counts.
 
 | Option | Why, or why not |

@@ -94,5 +94,5 @@ One query in fifty reads a table of 13,000 rows whose values come in runs. In a 
 | | The same | Now | 5,760 | 7.7% | 0 |
 | | 930000 to 930018 | Now | 36,523 | 7.2% | 3 |
 
-"Now" is the build that first had [guarded subqueries](bug-guarded-expressions-fail.md). The three all have [a cast to `name`](bug-cast-to-name-takes-the-c-collation.md).
+"Now" is the build that first had [guarded subqueries](bugs/guarded-expressions-fail.md). The three all have [a cast to `name`](bugs/cast-to-name-takes-the-c-collation.md).
 These are 92,000 queries. The million that was wanted has not been run: on a crowded machine each run asked some thirty a second.

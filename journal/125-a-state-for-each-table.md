@@ -10,7 +10,7 @@ The difficulty is that `pgoutput` sends no DDL, and the catalog can be read only
 | An event trigger that logs DDL | Needs a superuser, and a trigger that fails stops the application's migrations. |
 | Place each change by the `xmin` of its catalog rows | That names the last writer only, and from 15 a transaction with no rows is not sent at all. |
 | Hold back all commits until the stream has passed the change | One table's migration would stall every other, for as long as the decoder had been down. |
-| Keep the check after the translator ([80](80-a-sentry-for-the-catalog.md)) | By then the commit has its position, and the only answer left is to end the session. |
+| Keep the check after the translator ([80](080-a-sentry-for-the-catalog.md)) | By then the commit has its position, and the only answer left is to end the session. |
 
 None of these was built.
 

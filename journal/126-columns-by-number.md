@@ -23,7 +23,7 @@ were written both columns were there.
 
 **Measured** behind 19, on a busy machine: adding and filling a column of 10 million rows took no copy, and nor did truncating
 and loading 5 million. The job wrote a million rows a second, five times what the sender can send, so everything lagged by 40 s
-at its end. That is [the sender's limit](35-the-senders-limit.md), as for any job.
+at its end. That is [the sender's limit](035-the-senders-limit.md), as for any job.
 
 **Rewrites.** A new file with untouched columns is `VACUUM FULL` or a truncation. With a touched column it may be `ALTER TYPE …
 USING`. Our first rule would have copied at every `VACUUM FULL` after an `ADD COLUMN … DEFAULT`, which clears the missing value and so

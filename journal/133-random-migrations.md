@@ -6,7 +6,7 @@ would miss it. Every answer must be checked against the source as it was at that
 **How.** Each transaction on the source ends by taking the next number from a one-row table, and then reads its own tables.
 Whoever had the number before has committed, so that is the state at that number. Readers note the number with each answer.
 The application's statements cannot fail by themselves, so any failure is ours. A ninth table, of 100,000 rows, makes copies
-last; its transactions keep its totals, and only those are checked. [The test](../crates/freshet/tests/e2e/postgres_source/upheaval/mod.rs)
+last; its transactions keep its totals, and only those are checked. [The test](../tools/e2e/tests/e2e/postgres_source/upheaval/mod.rs)
 kills and pauses nodes and ends their sessions. It does not crash the source.
 
 **What it found.**

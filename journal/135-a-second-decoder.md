@@ -13,7 +13,7 @@ commits, and losing its machine cost a copy of the whole source, with every repl
 Only the last was built. With a partner, a decoder sets its own `wal_sender_timeout` to 3 s. The standby follows the
 active one's stream, and whenever it cannot, asks for the slot.
 
-**No answer depends on the two agreeing.** A session's positions lie beyond all earlier ones ([30](30-positions-behind-postgresql.md)),
+**No answer depends on the two agreeing.** A session's positions lie beyond all earlier ones ([30](030-positions-behind-postgresql.md)),
 provided that a decoder raises its limit only while it holds the slot, which is now checked. Its first record says where the
 log before it ended, and a node that holds more starts over. All the rest is there to make that rare:
 

@@ -9,7 +9,7 @@ have sent us commits that the standby never got.
 | Check | Why not |
 |---|---|
 | Demand `synchronized_standby_slots` | It stops our stream whenever the standby is down, which is the operator's choice to make. And it may have been unset when it mattered. |
-| Only that the last commit comes again ([79](79-a-source-that-was-put-back.md)) | It misses a lost change of schema, and replicas would claim LSNs that the new primary has yet to write. |
+| Only that the last commit comes again ([79](079-a-source-that-was-put-back.md)) | It misses a lost change of schema, and replicas would claim LSNs that the new primary has yet to write. |
 | **The new timeline's history, as well** | Chosen: it must part from ours no earlier than we have read. |
 
 If it parts earlier, replicas show rows that the source does not have. We first let them answer until the new copy was
@@ -19,7 +19,7 @@ whole, as they do when only the slot is lost. But those rows are stale, and thes
 their timeline, which also spares it a 30 s timeout when the machine has vanished, and it never returns to an earlier one.
 Each timeline adds 64 GB to the LSN from which positions are made, so that the new primary's lie beyond the old one's.
 
-**A standby cannot be written,** and positions come from pushing the WAL on ([30](30-positions-behind-postgresql.md)).
+**A standby cannot be written,** and positions come from pushing the WAL on ([30](030-positions-behind-postgresql.md)).
 
 | Option | Why not |
 |---|---|

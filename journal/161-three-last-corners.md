@@ -4,7 +4,7 @@ The docs admitted three wrong answers. Only the chosen options were built; the o
 
 ## A restored source, and a decoder that has lost its disk
 
-Positions come from the source's WAL ([journal 30](30-positions-behind-postgresql.md)), so a restore gives them out again. A replica that
+Positions come from the source's WAL ([journal 30](030-positions-behind-postgresql.md)), so a restore gives them out again. A replica that
 was ahead waited for the decoder to reach it, showed the lost rows meanwhile, and could then go on from the middle of another history.
 
 | Option | Why not |

@@ -1,7 +1,7 @@
 # Two pools of threads for sessions
 
 **The question.** Sessions had three kinds of thread, and moved between them by a credit of short polls. Beside that there are
-[permits](55-thousands-of-jobs.md) and [helpers](91-working-ahead.md). Could [admission control](184-admission-control.md) replace them all? Each simpler
+[permits](055-thousands-of-jobs.md) and [helpers](091-working-ahead.md). Could [admission control](184-admission-control.md) replace them all? Each simpler
 design was built, and was to be kept unless it lost by over a tenth.
 
 The old threads also had a fault of their own. Once a pipelining client was behind, its polls were long, so it lost its credit and went to its own thread. Then 64
@@ -24,7 +24,7 @@ One pool and two run the same code here, since nothing steps aside, so their dif
 each request, to watch the sockets during the poll, and a lone connection lost up to half. Now a deputy looks once a millisecond instead.
 
 The second pool is a dozen lines. It is kept because a statement parses, and reads its first rows, before admission knows of it. One pool was not measured beside jobs.
-Tokio's own pool was not used: it cannot grow when its threads are stuck, and [one long poll can hold up its sockets](83-checking-every-promise.md).
+Tokio's own pool was not used: it cannot grow when its threads are stuck, and [one long poll can hold up its sockets](083-checking-every-promise.md).
 The scheduler is no shorter than it was, but the credit, the return from a stalled pool, and the budgets of memory and files for threads are gone.
 
 **Wrong guess.** A poll that took over 10 ms at first sent its session to the background. Under 3,000 jobs small transactions were preempted for that long, went there, and so became slower

@@ -11,7 +11,7 @@ about 65 µs on the primary, 6.5 on each of two decoders and 17 on each replica:
 | A decoder's syncs, and preparing files for them | 3 | [Gone](189-three-voters-latency.md) |
 | Flushes and compactions, on each store | 3 to 4 | Nothing |
 
-**Gaps.** A table had [a frontier](54-small-transactions.md), above which an insert needs no look at the store. That serves one ascending
+**Gaps.** A table had [a frontier](054-small-transactions.md), above which an insert needs no look at the store. That serves one ascending
 key. But orders are often numbered by branch, tenant or day, and then every branch but the last is below the frontier. So the primary
 now remembers any range in which the store has nothing, and the frontier is just the last of them. A gap is found by one seek after every 32nd
 miss, so keys in random order pay for one seek in 32 more. The argument that it is safe is the frontier's: a row is outside every gap before it

@@ -1,6 +1,6 @@
 # 191. A thin link again: pauses, interruptions and urgent chunks
 
-**The problem.** On a link that a job fills, small commits' p99 lag was 92 to 175 ms [after the window was mended](05-two-lanes.md), and we
+**The problem.** On a link that a job fills, small commits' p99 lag was 92 to 175 ms [after the window was mended](005-two-lanes.md), and we
 wanted 30. [Traces](188-where-a-slow-commit-spent-its-time.md) showed two causes.
 
 **The first chunks.** The window had grown while the link was fast, and kept its size while idle. So a job began by queueing all of it: `link 244 ms`, once.

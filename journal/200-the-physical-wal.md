@@ -1,6 +1,6 @@
 # A second front end, which reads the physical WAL
 
-**Problem.** Behind PostgreSQL every change passes [one sending process](35-the-senders-limit.md). Four flat-out jobs outrun it, and
+**Problem.** Behind PostgreSQL every change passes [one sending process](035-the-senders-limit.md). Four flat-out jobs outrun it, and
 then every commit lags by as much as the jobs are ahead: the very thing that Freshet is meant to end.
 
 A trial read a backlog of 2M updated rows each way, on PostgreSQL 19:
@@ -16,7 +16,7 @@ A trial read a backlog of 2M updated rows each way, on PostgreSQL 19:
 transaction's raw rows, up to 256 kB, and hands them to the translator at the commit or when the buffer is full. Feeding every row
 straight to the translator would have been less code. But a small transaction is better read *after* the catalog has been, when
 its own DDL is known, and it would have counted as a reason for a table's copy not to begin. Table states, copies, the guard against
-[overtaking](32-an-insert-before-a-delete.md) and the second decoder are all the ones that were there.
+[overtaking](032-an-insert-before-a-delete.md) and the second decoder are all the ones that were there.
 
 **What turned out simpler than planned.**
 

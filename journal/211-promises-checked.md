@@ -4,7 +4,7 @@ Someone who had written none of the code held an optimised build of `0d78d5d` ag
 scripts and new seeds. Every node was its own process. The scripts broke nodes under load, recorded what clients sent and got back, and judged only that record.
 **No acknowledged commit was lost. Three promises were seen broken: G8, G19 and P5.** The runs shared 32 cores at a load of 13 to 260.
 
-"Kept" means in these runs. **A promise with an [open bug](bugs.md) is still broken,** though these loads did not meet it. Later commits were not checked here.
+"Kept" means in these runs. **A promise with an [open bug](bugs/README.md) is still broken,** though these loads did not meet it. Later commits were not checked here.
 
 ## What was run
 
@@ -35,10 +35,10 @@ Its first draft used `DECLARE … FOR UPDATE`, which is `0A000` at both commits;
   At `f6fbb40` only decoders and replicas had been seen over theirs in such runs. Both builds were then run side by side, with that seed and with 5116: voters
   peaked at 235 and 249 MB at `f6fbb40`, and at 242 and 247 MB here. Under one leader for two minutes (5126, 5136) they reached about 230 MB in both.
   So both run close to the budget, and **it is not known whether the fixes made this worse, or what held the memory.**
-  [An open bug](bug-primary-memory-outside-the-budget.md) names memory that a primary does not count, but nothing ties this to it,
-  so it is [one of its own](bug-many-jobs-take-a-leader-over-its-budget.md).
-- **G19.** Once, as the leader was stopped, `ROLLBACK TO` got `3B001`. That is [a known bug](bug-savepoint-vanishes-at-failover.md), which was still open at this commit.
-- **P5.** After a restore and after a lossy failover, 441 snapshots showed lost commits before a decoder had connected. That is [an open bug](bug-documented-lost-commits-after-restore.md), as at `f6fbb40`.
+  [An open bug](bugs/primary-memory-outside-the-budget.md) names memory that a primary does not count, but nothing ties this to it,
+  so it is [one of its own](bugs/many-jobs-take-a-leader-over-its-budget.md).
+- **G19.** Once, as the leader was stopped, `ROLLBACK TO` got `3B001`. That is [a known bug](bugs/savepoint-vanishes-at-failover.md), which was still open at this commit.
+- **P5.** After a restore and after a lossy failover, 441 snapshots showed lost commits before a decoder had connected. That is [an open bug](bugs/documented-lost-commits-after-restore.md), as at `f6fbb40`.
 
 ## Every promise
 
@@ -78,30 +78,30 @@ The first six had 106,412 reads, and the next eight 133,445 snapshots.
   The stall had begun 5 s before that fault. With no link cut, nodes' connections to one another timed out, the leader stepped down, and an election took 7 s.
   The load was about 250, so starved processes are the likely cause, **but that is not proved.** The first minute of that seed was then run on this build and on `f6fbb40`,
   side by side at a load of 85, and writes stopped for 0.04 s in both. That does not undo the verdict.
-- **G8.** Leaders held 299 MB of 256 in 6106, which is [the open bug](bug-many-jobs-take-a-leader-over-its-budget.md), and **267 MB in 6105, which has no crowd of jobs.**
+- **G8.** Leaders held 299 MB of 256 in 6106, which is [the open bug](bugs/many-jobs-take-a-leader-over-its-budget.md), and **267 MB in 6105, which has no crowd of jobs.**
   That one gained 59 MB in a second, as a partition healed and both decoders turned to it. What held the memory is not known.
   Side by side at a lower load, the highest voter of 6105 had 214 MB at `f6fbb40` and 232 MB here, and each of the six was 3 to 23 MB higher here.
   With 6106, the voters peaked at 235, 246 and 240 MB at `f6fbb40`, which kept the promise, and at 263, 259 and 257 MB here, which broke it.
   **That comparison is not a fair one.** A nearly idle primary had 70 MB of its program resident at `f6fbb40`, and 86 MB here, but 83 MB from a fresh copy of
   the same `f6fbb40` file, probably for how the kernel had cached it. Its other memory differed by 1 MB. So 13 MB of a gap of 13 to 28 may be no doing of the
   code, and **it is still not known whether the fixes made this worse.** Either way the budget leaves too little room.
-- **P5.** 906 snapshots showed lost commits before a decoder had connected. That is [the same open bug](bug-documented-lost-commits-after-restore.md).
+- **P5.** 906 snapshots showed lost commits before a decoder had connected. That is [the same open bug](bugs/documented-lost-commits-after-restore.md).
 
 G19 was kept this time. Every other verdict in the table above is the same, and the same promises were not checked. G12 met two leaders that were cut off, and P23 two failovers.
 The worst lag with no fault was 5.67 s, just before that stall, and otherwise 1.02 s. Behind PostgreSQL it was 0.43 s, and the longest wait for a lock 0.32 s.
 
-Scripts for single faults, beside these runs, found that [a change of `--read` can still cost a subscriber its slot](bug-decoder-drops-a-subscribers-slot.md), or leave ours behind.
+Scripts for single faults, beside these runs, found that [a change of `--read` can still cost a subscriber its slot](bugs/decoder-drops-a-subscribers-slot.md), or leave ours behind.
 
 ## The simulator, and each bug's own script
 
 | Commit | Seeds | Verdict |
 |---|---|---|
-| `3e74718` | 8200000..8210000 | One failed, on [a bug that is open](bug-replica-refuses-while-it-replaces-its-store.md). Later code plays that seed another way, and it passes. |
-| `82128ea` | 8300000..8320000, stopped after about 19,000 | Two failed, on [a fix that was then undone](bug-rolled-back-job-leaves-a-quota-used-up.md). |
+| `3e74718` | 8200000..8210000 | One failed, on [a bug that is open](bugs/replica-refuses-while-it-replaces-its-store.md). Later code plays that seed another way, and it passes. |
+| `82128ea` | 8300000..8320000, stopped after about 19,000 | Two failed, on [a fix that was then undone](bugs/rolled-back-job-leaves-a-quota-used-up.md). |
 | `620a1ac` | 8300000..8320000 | All passed. |
 
 Undoing that fix is the only change to the product after `82128ea`, and the checks from outside were not repeated for it.
 
 At `82128ea` the 211 outside scripts, each of which had shown a bug at `f6fbb40`, gave 122 kept and 89 broken. Those of every fixed bug were kept.
-So were those of two open ones: [a race](bug-lossy-failover-with-a-decoder-lost-shows-lost-commits.md), and [one that has other forms](bug-join-using-shows-the-wrong-side.md).
+So were those of two open ones: [a race](bugs/lossy-failover-with-a-decoder-lost-shows-lost-commits.md), and [one that has other forms](bugs/join-using-shows-the-wrong-side.md).
 At `620a1ac` the 66 of the worst bugs were kept again, and the 11 of them that can be told to read the physical WAL were kept that way too.

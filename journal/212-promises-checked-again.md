@@ -6,7 +6,7 @@ scripts, new seeds, every node its own process, and only the clients' record jud
 **No acknowledged commit was lost. At `1230cd0a`, B7, G8, G19, P13, P14, P22 and P25 were seen broken. On the later build, P6 and P14 were.** Two of the causes were not known before.
 
 Freshet's own crates were built at `opt-level = 1`, and so were larger and slower than a release. Three runs at a time shared 32 cores with other work, at a load of 120 to 400.
-Both bear on every verdict about memory or time. "Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** Later commits were not checked here.
+Both bear on every verdict about memory or time. "Kept" means in these runs: **a promise with an [open bug](bugs/README.md) is still broken.** Later commits were not checked here.
 
 ## What was run
 
@@ -55,12 +55,12 @@ They run beside the old ones, with the requests and faults behind known bugs. Ea
 - **P14, new: a table that exists is called missing.** With `--read wal`, just after a namesake earlier on the search path was dropped, `rates` got `42P01`: once in 7118, and once in 7138.
   The dropped name stays among the overrides until the change has ended, and a name that is listed there but has no table is taken for one that the replica lacks.
   The smallest story is that drop, and a few more migrations 10 to 100 ms apart, beside steady commits. On the later build it gave `42P01` to 97 reads of 3,295.
-- **P13 and P25.** At `1230cd0a`, 52 answers of views or labels were wrong, and 12 of the catalog were too old. Those that were looked at were bugs then open, such as [a view's wrong column](bug-view-reads-the-wrong-column.md)
-  and [an older catalog](bug-catalog-older-than-the-tables-it-is-read-with.md). The later build has their fixes, and its four runs had no such answer.
+- **P13 and P25.** At `1230cd0a`, 52 answers of views or labels were wrong, and 12 of the catalog were too old. Those that were looked at were bugs then open, such as [a view's wrong column](bugs/view-reads-the-wrong-column.md)
+  and [an older catalog](bugs/catalog-older-than-the-tables-it-is-read-with.md). The later build has their fixes, and its four runs had no such answer.
 - **B7, G8 and G19, in 7101.** Two replicas held 400 and 274 MB of 256. On the first, which sealed segments of 16 kB, reports took over 60 s, and a read of 128 keys over 10.
-  That looks like [overlapping segments](bug-overlapping-segments-exceed-replica-memory.md), which was then open, but nothing ties it to that. The later build has the fix, and with
+  That looks like [overlapping segments](bugs/overlapping-segments-exceed-replica-memory.md), which was then open, but nothing ties it to that. The later build has the fix, and with
   that seed they held 178 and 156 MB. But that run made half as many commits, so it proves little, and it does not undo the verdict.
-- **G8, in 7106.** Two voters held 310 and 266 MB of 256. The first grew steadily, through the minute that it led with no fault. That is [a known bug](bug-many-jobs-take-a-leader-over-its-budget.md).
+- **G8, in 7106.** Two voters held 310 and 266 MB of 256. The first grew steadily, through the minute that it led with no fault. That is [a known bug](bugs/many-jobs-take-a-leader-over-its-budget.md).
 - **P22, in 7108.** A decoder returned from a cut with more than its partner had, and gave up its stream to fill itself again. 90 ms later the partner lost its disk. An empty decoder does not
   begin from a replica, so all tables were copied, and no reason was logged. No answer was wrong. The list's limit, an active decoder lost while the standby is behind, may be read to cover it.
 
@@ -71,7 +71,7 @@ They run beside the old ones, with the requests and faults behind known bugs. Ea
 | B1 to B6, B9 to B12, G1 to G7, G9 to G11, G15 to G18, G21 | kept. The worst lag with no fault was 3.99 s |
 | P1 to P4, P7 to P12, P15 to P21, P30 | kept. The worst lag with no fault was 3.68 s, and the longest wait for a lock 0.28 s |
 | G12, P23 | kept, but each was put to the test only once |
-| P5 | not seen broken this time, though [its bug](bug-documented-lost-commits-after-restore.md) is open |
+| P5 | not seen broken this time, though [its bug](bugs/documented-lost-commits-after-restore.md) is open |
 | B7, G8, G19; P6, P13, P14, P22, P25 | **broken**, above |
 | B8, G13, G14, G20, G22 to G30; P24, P26 to P29 | not checked |
 
@@ -92,15 +92,15 @@ Another outsider repeated all twenty runs on an optimised build of `1368177e`, w
 | 7217, 7218, 7220 | 7137, 7138, 7140 | 82 | 36,224 | kept |
 | 7219 | 7139 | 26 | 12,572 | **P5** |
 
-- **P5.** After two lossy failovers and a restore, 189 snapshots showed lost commits. Until a decoder has connected, that is [the open bug](bug-documented-lost-commits-after-restore.md).
+- **P5.** After two lossy failovers and a restore, 189 snapshots showed lost commits. Until a decoder has connected, that is [the open bug](bugs/documented-lost-commits-after-restore.md).
   The scripts count only from a fault's end, so runs that they call kept have such answers too.
-- **P5, new: lost commits still show while a decoder that has connected [waits for silent peers](bug-withdrawal-waits-for-silent-peers.md).** In those three runs, replicas answered with them for 1.1, 2.5 and 1.3 s after a decoder
+- **P5, new: lost commits still show while a decoder that has connected [waits for silent peers](bugs/withdrawal-waits-for-silent-peers.md).** In those three runs, replicas answered with them for 1.1, 2.5 and 1.3 s after a decoder
   had logged in to the source. In two the other replica was paused, and in the third both decoders had just been killed. The smallest story has two decoders, and a restore while one of two replicas is paused.
   The other showed the lost row for 1.1 s after the login, with both front ends, and for at most 0.06 s with nobody paused. The likely cause is that a session holds its stream against the source
   only after `catch_up` in `crates/postgres/src/node/takeover.rs`, which waits a second for a silent peer, and 1.5 s after a start. The scripts take this for the open bug, so earlier checks may have met it too.
 
-B7, G8, G19, P6, P13, P14, P22 and P25, which were broken above, were kept. So were the smallest stories of [the starving copy](bug-first-copy-starves-beside-savepoints.md) and
-[the namesake](bug-namesake-called-missing.md), with both front ends. Every other verdict is the same, and the same promises were not checked. G12 was put to the test once, and P23 twice.
+B7, G8, G19, P6, P13, P14, P22 and P25, which were broken above, were kept. So were the smallest stories of [the starving copy](bugs/first-copy-starves-beside-savepoints.md) and
+[the namesake](bugs/namesake-called-missing.md), with both front ends. Every other verdict is the same, and the same promises were not checked. G12 was put to the test once, and P23 twice.
 Behind PostgreSQL the worst lag with no fault was 0.91 s, the slowest recovery 14.8 s, and the longest wait for a lock 0.29 s.
 
 On the same build, the 211 outside scripts that had each shown a bug at `f6fbb40` were run once: 200 were kept, and 11 broken. All of those are of bugs that are still open.

@@ -4,7 +4,7 @@ Someone who had written none of the code held an optimised build of `87b896bf` a
 scripts, new seeds, every node its own process, and only the clients' record judged. A stricter judge of P5 and the requests behind the known memory bugs were added beside the old ones.
 
 **No acknowledged commit was lost. B7, G8, P5, P9 and P19 were seen broken.** Four to six runs at a time shared 32 cores with other work, at a load of 35 to 185.
-"Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** Two later commits were checked, [`75e6f485`](#again-at-75e6f485) and [`79c44665`](#again-at-79c44665).
+"Kept" means in these runs: **a promise with an [open bug](bugs/README.md) is still broken.** Two later commits were checked, [`75e6f485`](#again-at-75e6f485) and [`79c44665`](#again-at-79c44665).
 
 ## The twenty runs of before
 
@@ -35,8 +35,8 @@ changed source was ready and shows a lost commit, and tells those before a decod
 | 7320 | 24 | 4 | 0.01 s |
 | 7338 | 6 | 19 | 0.15 s |
 
-Those before are [the open bug](bug-documented-lost-commits-after-restore.md). Most of those after came within 0.15 s, which is probably the time to examine the source and to tell the replicas.
-The 0.49 s ended as a paused replica went on, which is [the wait for silent peers](bug-withdrawal-waits-for-silent-peers.md). The 0.27 s came just after another replica's restart, and was not traced.
+Those before are [the open bug](bugs/documented-lost-commits-after-restore.md). Most of those after came within 0.15 s, which is probably the time to examine the source and to tell the replicas.
+The 0.49 s ended as a paused replica went on, which is [the wait for silent peers](bugs/withdrawal-waits-for-silent-peers.md). The 0.27 s came just after another replica's restart, and was not traced.
 No snapshot mixed the two histories. The records of 7208, 7210 and 7219 give 1.20, 5.84 and 1.30 s; the 5.84 was on a replica that had been paused for 5.6 of them.
 
 ## Hungry requests
@@ -53,16 +53,16 @@ These are the highest peaks in MB, of 256 for a primary, 64 for a decoder and 16
 | 250 inserts of 1 MB that wait for one key, three times; 699 got `53200` | 112, 32, 83 | | |
 | A snapshot that stays open through 1,200 large transactions | **388**, 34, 105 | 52, 114 | 48, 104 |
 
-These are the bugs of [wide rows](bug-wide-rows-exceed-follower-memory.md) and of [a long snapshot](bug-long-report-pins-primary-memory.md), which were open. The 67 MB came as the jobs committed,
-before the copy, so [the bug of rows of 1 MB](bug-copying-wide-rows-exceeds-least-memory.md) was not one of copies alone.
+These are the bugs of [wide rows](bugs/wide-rows-exceed-follower-memory.md) and of [a long snapshot](bugs/long-report-pins-primary-memory.md), which were open. The 67 MB came as the jobs committed,
+before the copy, so [the bug of rows of 1 MB](bugs/copying-wide-rows-exceeds-least-memory.md) was not one of copies alone.
 **The other loads can fail too:** at `f6fbb40` the one row took a replica to 229 MB, the inserts a primary to 366, and the savepoints a primary to 420 and a decoder to 146.
 
 ## The documents, against `f6fbb40`
 
 Two new sentences admitted what the promises forbid, with no bug to their name. Both were tried, and both were true.
 
-- **G8 and B7: "nor is a session's first open cursor" counted.** [94 sessions took a node to 1,580 MB](bug-first-cursors-exceed-memory.md). That is now fixed.
-  The older limit beside it, of [a client that stops reading](bug-answers-on-their-way-are-not-counted.md), took one to 693 MB, and has been fixed since.
+- **G8 and B7: "nor is a session's first open cursor" counted.** [94 sessions took a node to 1,580 MB](bugs/first-cursors-exceed-memory.md). That is now fixed.
+  The older limit beside it, of [a client that stops reading](bugs/answers-on-their-way-are-not-counted.md), took one to 693 MB, and has been fixed since.
 - **P19: the server hangs up on a reading of the schemas "after ten" seconds.** Beside a paused decoder, `VACUUM FULL pg_attribute` waited 10.0 s, where one is promised.
   In 7309 it waited 1.08 s for a reading's query, which the scripts' limit of 2 s let pass.
 
@@ -74,12 +74,12 @@ These promise less than they did, as the price of a fix. Each refuses, waits or 
 | G10, G17 | A voter that was once alone, or is alone again, waits until a person mends its `--voters`. Growing from one voter takes a restart |
 | G9 | A voter or a group stops once a follower shows that its disk is behind |
 | P6 | With `pgoutput`, minor versions from before August 2025 are refused. The decoder hangs up under `synchronous_standby_names = '*'`, and waits for a person where it cannot prove that the slot is its own or what was kept off. A definition over 16 MB sets its table aside |
-| P7, P16 | After a reconnect all tables wait for the decoder to catch up, where only parents did. Migrations that never pause [can hold replicas back](bug-overtaken-migrations-hold-replicas-back.md) |
-| P17, P23 | All tables are copied where the source [cannot prove](bug-failover-that-leaves-no-proof-stops-replicas.md) that it lost nothing, at every change of timeline before 16 with `pgoutput`, and at the promotion of a followed standby with no sender free |
+| P7, P16 | After a reconnect all tables wait for the decoder to catch up, where only parents did. Migrations that never pause [can hold replicas back](bugs/overtaken-migrations-hold-replicas-back.md) |
+| P17, P23 | All tables are copied where the source [cannot prove](bugs/failover-that-leaves-no-proof-stops-replicas.md) that it lost nothing, at every change of timeline before 16 with `pgoutput`, and at the promotion of a followed standby with no sender free |
 | P22 | A decoder that has emptied its stream while its partner is away copies afresh after 30 s |
 
-These admit what was so before, but had not been said: [a subquery can fail for a dropped row](bug-subquery-fails-for-a-row-that-is-dropped.md);
-voters whose disks are all old take writes until a follower reaches them; `SET EXPRESSION` fails on a published table; and [a copy can run a user's function](bug-planning-a-copy-runs-a-users-function.md).
+These admit what was so before, but had not been said: [a subquery can fail for a dropped row](bugs/subquery-fails-for-a-row-that-is-dropped.md);
+voters whose disks are all old take writes until a follower reaches them; `SET EXPRESSION` fails on a published table; and [a copy can run a user's function](bugs/planning-a-copy-runs-a-users-function.md).
 
 ## Again, at `75e6f485`
 
@@ -89,12 +89,12 @@ The same 26 runs on an optimised build, with the seeds 7401 to 7426, four at a t
 | Seeds | Verdict |
 |---|---|
 | 7401 to 7404, 7406, 7407, 7412 to 7419, 7421, 7422, 7426 | kept |
-| 7405 | **G9, G19**: [a session panicked as its leader stepped down](bug-session-panics-as-its-leader-steps-down.md). Fixed since |
-| 7408, 7409, 7420 | **P5**, by the strict judge: [before a decoder had connected](bug-documented-lost-commits-after-restore.md), and up to 0.15 s after |
+| 7405 | **G9, G19**: [a session panicked as its leader stepped down](bugs/session-panics-as-its-leader-steps-down.md). Fixed since |
+| 7408, 7409, 7420 | **P5**, by the strict judge: [before a decoder had connected](bugs/documented-lost-commits-after-restore.md), and up to 0.15 s after |
 | 7410 | **P5**, by the strict judge: the same, and once 1.10 s after, with no other fault beside it |
 | 7411 | **P17**, as documented: PostgreSQL 15's sender failed three times with "unexpected duplicate for tablespace 0, relfilenode 19076", and all tables were copied |
 | 7423, 7425 | **P9**: beside rows of 15 MB a decoder held 122 and 108 MB of 64, which is a known open bug |
-| 7424 | **P6**: [a reconnect beside 1.5 million savepoints stalled the stream](bug-reconnect-beside-many-savepoints-stalls-the-stream.md) |
+| 7424 | **P6**: [a reconnect beside 1.5 million savepoints stalled the stream](bugs/reconnect-beside-many-savepoints-stalls-the-stream.md) |
 
 In 7410 the active decoder found the loss within 0.1 s. The late replica seems to have followed the standby decoder, which had just been refused and followed again only 0.7 s later.
 That is a guess from the logs. Neither it nor what made the sender fail in 7411 has been reproduced, and neither has a test.
@@ -109,18 +109,18 @@ The same 26 runs on an optimised build, with the seeds 7501 to 7526, seven at a 
 | Seeds | Verdict |
 |---|---|
 | 7501 to 7506, 7509, 7511 to 7517, 7521, 7522, 7526 | kept |
-| 7508, 7518, 7519 | **P5**, by the strict judge: [before a decoder had connected](bug-documented-lost-commits-after-restore.md), and up to 0.15 s after |
+| 7508, 7518, 7519 | **P5**, by the strict judge: [before a decoder had connected](bugs/documented-lost-commits-after-restore.md), and up to 0.15 s after |
 | 7507 | **P5**, by both judges: the same, and once 1.20 s after. The decoder that had connected had lost its stream, and the other was paused |
 | 7510 | **P5**, by both judges: the same, and once 0.29 s after, which was not traced. One read came 3.26 s after, as a paused replica went on |
 | 7520 | **P18**: the source failed one `VACUUM FULL` with "missing chunk number 0 for toast value" |
-| 7523, 7525 | **P9**: beside [rows of 15 MB](bug-wide-rows-exceed-postgres-decoder-memory.md) a decoder held 131 and 108 MB of 64. In 7525 **a replica held 163 MB of 160** |
-| 7524 | **P6**: the decoder was killed [beside 1.5 million savepoints](bug-reconnect-beside-many-savepoints-stalls-the-stream.md), and the stream stalled |
+| 7523, 7525 | **P9**: beside [rows of 15 MB](bugs/wide-rows-exceed-postgres-decoder-memory.md) a decoder held 131 and 108 MB of 64. In 7525 **a replica held 163 MB of 160** |
+| 7524 | **P6**: the decoder was killed [beside 1.5 million savepoints](bugs/reconnect-beside-many-savepoints-stalls-the-stream.md), and the stream stalled |
 
 Of the two stories, the paused reading was kept, and that of first cursors broke **G8** again. These three had no open bug and no test when they were seen:
 
-- **[Open cursors on a join](bug-cursors-on-a-join-exceed-memory.md)** of 20,000 rows of 1 kB took a replica to 167 MB of 160. With more sessions it passed 160 at the fourth and stayed at 174 from the thirteenth; from the eighteenth they got `53200`.
+- **[Open cursors on a join](bugs/cursors-on-a-join-exceed-memory.md)** of 20,000 rows of 1 kB took a replica to 167 MB of 160. With more sessions it passed 160 at the fourth and stayed at 174 from the thirteenth; from the eighteenth they got `53200`.
   Sixty that each closed before the next began reached 154. So the excess comes with the cursors that stay open. What it is that goes uncounted was not traced.
-- **[The replica of 7525](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md)** reached its peak as it caught up after a pause, before any wide row was asked for. In 7423, 7425 and 7523 a replica held 158, 160 and 156 MB,
-  so [the fix for wide rows](bug-wide-rows-exceed-follower-memory.md) leaves no slack under this load.
+- **[The replica of 7525](bugs/replica-that-catches-up-with-wide-rows-exceeds-memory.md)** reached its peak as it caught up after a pause, before any wide row was asked for. In 7423, 7425 and 7523 a replica held 158, 160 and 156 MB,
+  so [the fix for wide rows](bugs/wide-rows-exceed-follower-memory.md) leaves no slack under this load.
 - **The failure in 7520** was [seen before](203-judging-the-wal.md), and has the symptom of PostgreSQL's bug 18351. It came with `--read wal`, eleven seconds after the last fault and amid copies of tables.
   Whether the decoder's snapshots had a part in it is [still not known](214-suspicions.md).

@@ -15,14 +15,14 @@ So the run was not clean. All but the last came from the rough schedule:
 
 | Seeds | What | Bug |
 |---|---|---|
-| 960124, 960125 | An equal interval, in the other table's spelling | [`USING` and a hidden precision](bug-join-using-ignores-a-hidden-precision.md) |
-| 960051, 960115, 960157 | No answer in two minutes | [Peers computed their frame again](bug-peers-compute-their-frame-again.md) |
-| 960110 | `XX000` | [A window partitioned by a constant](bug-window-over-a-constant-fails.md) |
+| 960124, 960125 | An equal interval, in the other table's spelling | [`USING` and a hidden precision](bugs/join-using-ignores-a-hidden-precision.md) |
+| 960051, 960115, 960157 | No answer in two minutes | [Peers computed their frame again](bugs/peers-compute-their-frame-again.md) |
+| 960110 | `XX000` | [A window partitioned by a constant](bugs/window-over-a-constant-fails.md) |
 
 Each of these seeds but 960125 was run again with the fixes, and passed. The million has not been.
 
 ## What it does not ask
 
 Its queries are short, and seldom have a series under a `LIMIT`. Three small generators, which are not kept, asked for chains of up to 13 subqueries, for limits over rows that have
-an order of their own, and for keys that fail. With reading, they found [a wrong answer](bug-series-loses-its-order-beside-a-subquery.md), [a refusal](bug-lateral-with-only-inner-references-is-refused.md)
-and [a lost guard](bug-fourth-lateral-loses-its-guard.md) that the million did not.
+an order of their own, and for keys that fail. With reading, they found [a wrong answer](bugs/series-loses-its-order-beside-a-subquery.md), [a refusal](bugs/lateral-with-only-inner-references-is-refused.md)
+and [a lost guard](bugs/fourth-lateral-loses-its-guard.md) that the million did not.

@@ -14,7 +14,7 @@ mostly between 200 and 350. So an hour holds fewer commits than it would on a qu
 
 No answer was wrong, no statement on the source failed, and `verify` agreed, in the run that failed too. In its 56th minute the sender failed three times with "unexpected
 duplicate for tablespace 0", twice without streaming, and all tables were copied. That is the message of
-[a bug in 15.18 that we have not got round](bug-migration-done-again-costs-a-copy-of-all.md), and the writers do roll migrations back to savepoints. The WAL had been recycled by
+[a bug in 15.18 that we have not got round](bugs/migration-done-again-costs-a-copy-of-all.md), and the writers do roll migrations back to savepoints. The WAL had been recycled by
 the end, so the transaction itself was not seen. The test is as it was, and behind 15.18 a long run can fail in this way again.
 
 The other 170 failures of the sender cost no whole copy: 106 of "unexpected table_index_fetch_tuple call", 40 of "could not map filenode", 20 of "pg_attribute catalog is missing",
@@ -41,7 +41,7 @@ those answers was wrong either.
 | `segment` | 291,796 | `pgoutput` | 192,405 | `copy` | 84,065 |
 | `control` | 190,852 | `pgwal` | 194,112 | `sql` | 418,056 |
 
-**`spool` failed** within three minutes, at [a chunk that belied its entry](bug-spool-chunk-that-belies-its-entry-panics.md). With the fix, and that input in its corpus, it passed 498,938 executions
+**`spool` failed** within three minutes, at [a chunk that belied its entry](bugs/spool-chunk-that-belies-its-entry-panics.md). With the fix, and that input in its corpus, it passed 498,938 executions
 in ten minutes. So did `pgoutput` 492,779, after its conversion of text had changed.
 
 **An hour of `make upheaval` through `pgoutput` behind 18.7,** seed 21706, with the fixes that `53186e81` ends, passed with one decoder and with two. They had 66,819 and 64,836 commits,
@@ -55,7 +55,7 @@ decoders were killed, and each was started five seconds later. The job took 650 
 budgets, the decoders' peaks were 43 MiB at most, the replicas' 335 and the primary's 1,347. The worst lag of the replica that stayed up was 210 ms.
 
 **The tests on a disk in memory.** With `TMPDIR=/dev/shm` three tests of the store failed now and then, which they never had on a slower disk. One showed
-[a bug](bug-garbage-deleted-by-name-keeps-its-room.md). The other two were wrong, and were changed:
+[a bug](bugs/garbage-deleted-by-name-keeps-its-room.md). The other two were wrong, and were changed:
 
 - `parts_cover_their_range_and_are_of_like_size_however_the_keys_cluster` filled the memtable whose rows it wanted split, and raced with the flush. It now asks at 2,000 rows, and goes on as before.
 - `a_wide_value_that_is_garbage_deleted_or_replaced_gives_its_room_back` wanted of one compaction what the engine promises of a compaction and a sweep. It now sweeps, and

@@ -5,18 +5,18 @@ The seeds were 7601 to 7626, and none was run twice. Five at a time shared 32 co
 
 **No acknowledged commit was lost, and no snapshot was wrong but for commits that the source had lost. The runs broke P5 and P9, and stories beside them G8, P5, P7, P11, P16, P17, P18 and P23.**
 The judges also failed runs for G9, G10, P6 and P15, for [reasons that seem to lie outside Freshet](#verdicts-that-seem-not-to-be-freshets).
-"Kept" means in these runs: **a promise with an [open bug](bugs.md) is still broken.** The same promises as before were not checked. Each bug's own file says whether it has been fixed since.
+"Kept" means in these runs: **a promise with an [open bug](bugs/README.md) is still broken.** The same promises as before were not checked. Each bug's own file says whether it has been fixed since.
 
 | Seeds | Verdict |
 |---|---|
 | 7601, 7602, 7604, 7605, 7607, 7612 to 7617, 7619, 7621, 7622, 7624, 7626 | kept |
-| 7608, 7609, 7610, 7618, 7620 | **P5**, by the strict judge: 20 reads [before a decoder had connected](bug-documented-lost-commits-after-restore.md), and 49 up to 0.13 s after |
-| 7623, 7625 | **P9**: beside [rows of 15 MB](bug-wide-rows-exceed-postgres-decoder-memory.md) a decoder held 131 and 108 MB of 64. In 7625 [a replica](bug-replica-that-catches-up-with-wide-rows-exceeds-memory.md) held 162 MB of 160 |
+| 7608, 7609, 7610, 7618, 7620 | **P5**, by the strict judge: 20 reads [before a decoder had connected](bugs/documented-lost-commits-after-restore.md), and 49 up to 0.13 s after |
+| 7623, 7625 | **P9**: beside [rows of 15 MB](bugs/wide-rows-exceed-postgres-decoder-memory.md) a decoder held 131 and 108 MB of 64. In 7625 [a replica](bugs/replica-that-catches-up-with-wide-rows-exceeds-memory.md) held 162 MB of 160 |
 | 7603, 7606 | **G10**, by the judge: a client had not ended 120 s after the load |
 | 7611 | **P15**, by the judge: 13 connections were refused |
 
 The worst lag with no fault was 5.0 s, and 9.1 s behind PostgreSQL. The slowest recoveries took 45 and 25 s. No statement on the source was seen to wait over 0.26 s for Freshet.
-Of the two stories, the paused reading was kept. [Cursors on a join](bug-cursors-on-a-join-exceed-memory.md) took a replica to 161 MB of 160, which breaks **G8**.
+Of the two stories, the paused reading was kept. [Cursors on a join](bugs/cursors-on-a-join-exceed-memory.md) took a replica to 161 MB of 160, which breaks **G8**.
 
 Five more runs followed, on the same build:
 
@@ -42,14 +42,14 @@ Each was a bug. All six are new, and each has a test.
 
 | What was seen | What it was |
 |---|---|
-| Lost commits 1.10 s after a decoder had connected in 7410, and 0.29 s in 7510 | Only a frame told replicas, in both probably by way of the standby decoder. [One that is behind](bug-lagging-replica-shows-lost-commits.md) showed them for 36 s. **P5** |
-| The same for 1.20 s in 7507 | [An emptied decoder waits for its partner](bug-emptied-decoder-leaves-lost-commits-shown.md), for up to 31 s. **P5** |
-| "Unexpected duplicate for tablespace" in 7411 | [A bug of PostgreSQL 15.18](bug-migration-done-again-costs-a-copy-of-all.md), which costs a copy of all tables. **P17** |
-| "Missing chunk" in 7520 | A bug of PostgreSQL that needs no Freshet, but that [a copy's snapshot can set off](bug-copy-can-fail-a-vacuum-full.md). **P18** |
-| [Suspected](214-suspicions.md): a needless copy after a failover | [A standby with half of a record](bug-failover-inside-a-record-costs-a-copy.md). **P11, P17, P23** |
-| Suspected: a job waits behind a copy | [It does](bug-job-waits-behind-another-tables-copy.md). **P7, P16** |
+| Lost commits 1.10 s after a decoder had connected in 7410, and 0.29 s in 7510 | Only a frame told replicas, in both probably by way of the standby decoder. [One that is behind](bugs/lagging-replica-shows-lost-commits.md) showed them for 36 s. **P5** |
+| The same for 1.20 s in 7507 | [An emptied decoder waits for its partner](bugs/emptied-decoder-leaves-lost-commits-shown.md), for up to 31 s. **P5** |
+| "Unexpected duplicate for tablespace" in 7411 | [A bug of PostgreSQL 15.18](bugs/migration-done-again-costs-a-copy-of-all.md), which costs a copy of all tables. **P17** |
+| "Missing chunk" in 7520 | A bug of PostgreSQL that needs no Freshet, but that [a copy's snapshot can set off](bugs/copy-can-fail-a-vacuum-full.md). **P18** |
+| [Suspected](214-suspicions.md): a needless copy after a failover | [A standby with half of a record](bugs/failover-inside-a-record-costs-a-copy.md). **P11, P17, P23** |
+| Suspected: a job waits behind a copy | [It does](bugs/job-waits-behind-another-tables-copy.md). **P7, P16** |
 
-The 3.26 s of 7510 was one read on a replica that had been paused until then. It answered before it had heard from anybody, which is [the bug with no fix](bug-documented-lost-commits-after-restore.md).
+The 3.26 s of 7510 was one read on a replica that had been paused until then. It answered before it had heard from anybody, which is [the bug with no fix](bugs/documented-lost-commits-after-restore.md).
 The usual 0.1 s after a connection is the time to log in, to examine the source and to tell the replicas.
 
 ## Again at `78aee748`
@@ -71,11 +71,11 @@ All belong to open bugs, but P18 broke in a way that had not been known. In all 
 | 7721, 7722, 7724, 7726 | Memory | 80 | | kept |
 | 7723, 7725 | Memory, wide rows behind PostgreSQL | 16 | | **P9** |
 
-- **P5** is [the bug with no fix](bug-documented-lost-commits-after-restore.md): 284 reads before a decoder had connected, and 134 up to 0.26 s after. That longest came just after one decoder had been emptied and the other paused. The next was 0.17 s.
+- **P5** is [the bug with no fix](bugs/documented-lost-commits-after-restore.md): 284 reads before a decoder had connected, and 134 up to 0.26 s after. That longest came just after one decoder had been emptied and the other paused. The next was 0.17 s.
 - **In 7720 the strict judge counted 32 more reads, up to 1.26 s late, as mixing two histories.** The verdict stands as it was given, but the record shows that they were right. The judge dates a commit by when it was first sent.
   This was a `COMMIT PREPARED`, sent 31 ms after the source had been told to stop for its backup. The source came back with the transaction still prepared, and the client committed it then. The source showed it too, and lost it only in the restore, five seconds after those reads.
-- **P9** is [the decoder with wide rows](bug-wide-rows-exceed-postgres-decoder-memory.md), at 116 and 107 MB of 64. No replica passed 155 MB of 160.
-- **P18.** Two `VACUUM FULL`s failed, with "missing chunk" and "unexpected chunk number". That is [the defect of PostgreSQL](bug-copy-can-fail-a-vacuum-full.md), but no copy was ending: both times the decoder was making its slot, and waiting for open transactions.
+- **P9** is [the decoder with wide rows](bugs/wide-rows-exceed-postgres-decoder-memory.md), at 116 and 107 MB of 64. No replica passed 155 MB of 160.
+- **P18.** Two `VACUUM FULL`s failed, with "missing chunk" and "unexpected chunk number". That is [the defect of PostgreSQL](bugs/copy-can-fail-a-vacuum-full.md), but no copy was ending: both times the decoder was making its slot, and waiting for open transactions.
   **The horizon that such a slot holds is enough.** A story took that bug's case with no Freshet, and ended its open transaction once the slot was being made. The vacuum failed with either reader, and not without a decoder, in one try of each.
 
 Behind PostgreSQL the worst lag with no fault was 0.90 s, and the slowest recovery took 16.6 s. In the runs no statement on the source was seen to wait over 0.22 s for Freshet.
@@ -89,7 +89,7 @@ Behind PostgreSQL the worst lag with no fault was 0.90 s, and the slowest recove
 | A decoder is paused as it reads the catalog; both readers | kept, at the limit: a wait of 1.0 s |
 | Many cursors | kept: a replica held up to 143 MB of 160 |
 | A copy ends beside a `VACUUM FULL`; both readers | **P18**, as before |
-| 20 migrations that were rolled back and followed by another | No wrong row. **P17**: three [cost a copy of all tables](bug-migration-done-again-costs-a-copy-of-all.md) |
+| 20 migrations that were rolled back and followed by another | No wrong row. **P17**: three [cost a copy of all tables](bugs/migration-done-again-costs-a-copy-of-all.md) |
 | 560 conditions of joins; 24,001 keys that look alike | No wrong answer |
 
 The failover inside a record, and the job behind a copy, have only their tests, which were not run here.

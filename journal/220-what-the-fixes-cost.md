@@ -69,7 +69,7 @@ Flat out for 8 s, on 64 connections with one transaction in flight on each, so t
 | p99 latency, ms | 2.6, 3.1, 3.6 | 4.5, 3.7, 3.9 | 3.1 (2.6 to 3.6); 3.9 (3.7 to 4.5) | **+26%** |
 | Worst lag, ms | 9, 11, 10 | 10, 7, 7 | 10 (9 to 11); 7 (7 to 10) | −30% |
 
-The likely cause is that a lone voter now [syncs twice](bug-lone-voter-drops-a-damaged-tail.md) for each group of commits, so that it can tell a damaged
+The likely cause is that a lone voter now [syncs twice](bugs/lone-voter-drops-a-damaged-tail.md) for each group of commits, so that it can tell a damaged
 end of its WAL from a torn write. It took less processor time than before, 71 to 72 s against 85 to 86, so it waits; and three voters, who make
 the second sync in the background, do not show it. We did not measure that fix alone.
 

@@ -53,6 +53,6 @@ the source's defaults now leaves those settings out of `options`.
 A pooler in transaction mode that happens to give the same idle session twice passes the reading back. Nothing that the client
 sees tells it from one in session mode.
 
-Bugs: [keywords](bug-keyword-string-loses-its-sslmode.md), [safeguards](bug-libpqs-safeguards-are-ignored.md),
-[the port](bug-port-parameter-leads-to-another-server.md), [certificates](bug-certificates-of-the-manual-are-refused.md),
-[logins](bug-usual-ways-to-log-in-are-refused.md), [poolers](bug-pooler-drops-a-setting-and-floats-lose-digits.md).
+Bugs: [keywords](bugs/keyword-string-loses-its-sslmode.md), [safeguards](bugs/libpqs-safeguards-are-ignored.md),
+[the port](bugs/port-parameter-leads-to-another-server.md), [certificates](bugs/certificates-of-the-manual-are-refused.md),
+[logins](bugs/usual-ways-to-log-in-are-refused.md), [poolers](bugs/pooler-drops-a-setting-and-floats-lose-digits.md).

@@ -14,7 +14,7 @@ column of the row type of `users`, and so showed every password that was written
 A row type also stands for the tables beneath it, and a composite type for the tables that are made `OF` it.
 
 A table that is only left out of `--tables` does not make its row type private. That was the first plan. But following `history` alone, with a
-column of the row type of `users`, is [supported and tested](bug-row-type-of-unfollowed-table.md), and whoever names `history` has chosen it.
+column of the row type of `users`, is [supported and tested](bugs/row-type-of-unfollowed-table.md), and whoever names `history` has chosen it.
 One that is left out of `--publication` does, since a table can join that through its schema, unnamed.
 
 `pgoutput` streams an open job's rows before the catalog shows its new column, or the domain that it has just made. So while any protection is in

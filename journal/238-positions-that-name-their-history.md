@@ -1,6 +1,6 @@
 # Positions that name their history
 
-**The problem.** Two histories can give out one LSN, so [a wait can pass on the wrong one](bug-two-restores-meet-by-chance.md).
+**The problem.** Two histories can give out one LSN, so [a wait can pass on the wrong one](bugs/two-restores-meet-by-chance.md).
 
 **Chosen.** `freshet_position()` gives `LSN@id`, with the random id of the term that the LSN lies in. Every node has those ids
 already. The LSN is of Freshet's own log even behind PostgreSQL, where it carries a session from one replica to another.
@@ -18,4 +18,4 @@ history. A position at or before the latest withdrawal is therefore refused too.
 
 At first none was built. Instead a wait obeyed `max_source_silence`. A replica of the lost history has had no vouch since before the restore,
 so a session whose bound is shorter than a restore cannot be misled, and pays nothing for each wait.
-That left the default wrong, so [the last option has since been built](bug-wait-passes-on-a-lost-history.md).
+That left the default wrong, so [the last option has since been built](bugs/wait-passes-on-a-lost-history.md).

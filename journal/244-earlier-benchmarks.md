@@ -60,7 +60,7 @@ The slowest commit took 84 ms, and the worst lag on its one replica was 111 ms.
 
 `e46423e` and `1b80b66` took turns, three times each, with every node and an outside load generator on one idle machine of 32 cores.
 A small transaction changes three rows in one round trip, on 256 connections. The job has 1.5M rows, and runs beside 20,000 a second.
-One voter has since come to [sync twice](bug-lone-voter-drops-a-damaged-tail.md) for each group of commits.
+One voter has since come to [sync twice](bugs/lone-voter-drops-a-damaged-tail.md) for each group of commits.
 
 | | Two copies, then | Three voters | One copy, then | One voter |
 |---|---|---|---|---|
@@ -159,7 +159,7 @@ transactions, and each far region took 42 GB. The cap bit: in it, each capped re
 
 A replica that joins a flat-out job has the job's backlog to stage: in three runs it lagged by 5, 29 and 34 s at the commit.
 One more start of each night, with 1GB, 256 connections and a million order keys, was given up within five minutes, at about 30,000
-a second. [The journal](84-the-whole-night.md) has the rest.
+a second. [The journal](084-the-whole-night.md) has the rest.
 
 ```sh
 size=(--job-rows 60000000 --burst-jobs 300 --burst-rows 20000)
@@ -243,14 +243,14 @@ for system in freshet freshet-tls; do scripts/night.sh $system 3 --rate 40000 --
 | The same in three regions | 1.56 s in [the hour](#the-whole-night); 0.98 s flat out; 27 and 50 s when a job outran a replica's cores | **missed** |
 | 100,000 a second, with p99 lag under 50 ms | 99.4 to 100% of it, at 14 to 15 ms: four times PostgreSQL's primary | met, barely, and only with pipelining |
 | p99 lag under 20 ms at 40,000 a second | 8 to 10 ms before a job, and 12 to 16 during it; 19 on a slower day | met |
-| Small transactions' p99 during a job within twice the usual | 2.7 to 3.5 times, [in the disk's queue](92-what-commits-wait-for.md). With admission control and a machine to itself, [mostly under 20 ms](#small-transactions-beside-jobs) | **missed** |
+| Small transactions' p99 during a job within twice the usual | 2.7 to 3.5 times, [in the disk's queue](092-what-commits-wait-for.md). With admission control and a machine to itself, [mostly under 20 ms](#small-transactions-beside-jobs) | **missed** |
 | A backlog applied twice as fast as it is made | [3.5 times for small transactions, and 2.5 for bulk](#a-replicas-speed) | met |
 | 40,000 a second on one core of a replica, and half of a decoder's | At most 92% and 49% | met, with no room for reports |
 | A job twice as fast as PostgreSQL's | 18 to 20 s against 40 to 49. [Not always](#small-transactions-beside-jobs) on 8 cores beside 40,000 a second | met at 10,000 a second |
 | A job at most 1.1 times slower with replicas elsewhere | [Twelve were no slower than one](#one-replica-or-twelve-one-copy-or-two); the second copy costs 15%. None at all was not run there | not shown |
 | A full-table aggregate faster than a standby's | [Up to 25 times faster when repeated, and up to 1.9 times slower at first](#a-replicas-speed) | **missed** for changed rows |
 | Behind PostgreSQL, flat out, a tenth of a subscription's lag | [A fifth to a quarter on 32 cores, and a hundredth on 8](#behind-postgresql) | **missed** on 32 cores |
-| 40,000 a second on 64 connections without pipelining | 30,000, and 21,000 on a slower day: [two syncs in series](81-the-commits-round-trip.md) | **missed** |
+| 40,000 a second on 64 connections without pipelining | 30,000, and 21,000 on a slower day: [two syncs in series](081-the-commits-round-trip.md) | **missed** |
 
 ### The distance to the physical limit
 
@@ -259,8 +259,8 @@ for system in freshet freshet-tls; do scripts/night.sh $system 3 --rate 40000 --
 | Lag on one machine | The meter asks every 2 ms, so about 1 ms | A median of 2 ms, and 3 during a job |
 | Lag 80 ms away | The round trip, which the meter's figure includes | A p99 of 121 to 128 ms through the hour |
 | A commit with two copies | Two syncs, of 0.14 ms each when the disk is idle | About 2 ms under load: each sync then takes 0.33 ms, and waits for the one before |
-| A long link | 125 MB/s | About [100 MB/s](39-filling-a-long-link.md) across 140 ms |
-| Bytes written to a store for a job's row | 182, its size there | [700 to 1,700](69-what-a-job-writes.md), for compaction |
+| A long link | 125 MB/s | About [100 MB/s](039-filling-a-long-link.md) across 140 ms |
+| Bytes written to a store for a job's row | 182, its size there | [700 to 1,700](069-what-a-job-writes.md), for compaction |
 | The disk, shared by a primary and three replicas | 1.2 to 1.4 GB/s in one sequential stream | About 1 GB/s during an incompressible job |
 
 ## The primary alone
@@ -333,7 +333,7 @@ had new data, and held the rate. No primary passed 437 MiB, no replica 373 and n
 An independent meter, with one transaction in flight on each of 256 connections and no reports, agreed at 3M rows in key
 order: worst lag 26, 22 and 17 ms, p99 11 ms, and the job visible within 13 ms. Its orders' p99 was 171, 289 and 322 ms, and
 the last run, which compilers joined for its final seconds, gave only 39,619 a second. With 64 such connections the rate is
-[not held](81-the-commits-round-trip.md): two copies give about 30,000 a second, and 22,000 beside a job.
+[not held](081-the-commits-round-trip.md): two copies give about 30,000 a second, and 22,000 beside a job.
 
 Earlier, at `2202332`, single runs had a worst lag of 36 ms (3M, key), 77 ms (3M, random) and 227 ms (12M, key).
 
@@ -343,7 +343,7 @@ scripts/night.sh freshet 3 --rate 40000 --connections 256 --job-rows 12000000 --
 
 **The full size**, with one decoder and one replica, which is all that the disk of 80 GiB holds. Order keys are recycled, and each
 run held the rate. The three nights of 60M rows followed one another on the same tables, and each job was slower than the last;
-one cause is that [the last night's garbage was still being vacuumed](92-what-commits-wait-for.md). The 40M rows of digests, which a store cannot compress, are about the most that fit: they took 67 GiB at the peak.
+one cause is that [the last night's garbage was still being vacuumed](092-what-commits-wait-for.md). The 40M rows of digests, which a store cannot compress, are about the most that fit: they took 67 GiB at the peak.
 
 | Commit | Rows, in key order | Worst lag | p99 | Job visible after | Job time | COMMIT | Slowest ROLLBACK TO | Orders' p99 |
 |---|---|--:|--:|--:|--:|--:|--:|--:|
@@ -514,7 +514,7 @@ More runs at `24cb64b` showed that the 5 MB transactions were not the cause ther
 268 ms, 2.1 s and 382 ms, and the second run's median was 1.5 s. At `299fb0c`, with none of them and a job of 500,000 rows over 8 s, the median was
 7 ms, the p99 71, 67 and 53, and the worst 81; run flat out at `de20324`, that job gave a p99 of 131 and 122 ms. At `24cb64b`, six runs made two at a time, which slowed the job
 to a third, had a p99 of 133 to 387 ms. **Two more had not ended after 200 s**, where the others took 125, and were stopped; we do not
-know why. [The journal](05-two-lanes.md) has runs at 10,000 a second.
+know why. [The journal](005-two-lanes.md) has runs at 10,000 a second.
 
 ```sh
 scripts/thin-link.sh 120 --rate 40000 --connections 256 --job-rows 3000000 --text random
@@ -565,7 +565,7 @@ minute, which takes each heartbeat on its slowest replica. At `ac481be` the prim
 no node used more than 372 MiB.
 
 The other six ran in pairs, each pair on other machines. The job's time and the orders' latency follow the primary's machine, which
-loaded the tables in 13 s for the first pair and 28 s for the last; [the last check](85-the-last-check-apart.md) compares them.
+loaded the tables in 13 s for the first pair and 28 s for the last; [the last check](085-the-last-check-apart.md) compares them.
 
 ### Beside PostgreSQL
 
@@ -606,7 +606,7 @@ rate and 15% of the job's speed.
 
 At 40,000/s, during a job of 4.5M rows. Each node was away for 8 s. A machine that lost power was also cut off, so that it
 sent no resets. The target is 2 s on all other replicas; the first run is from before [a
-fix](39-filling-a-long-link.md).
+fix](039-filling-a-long-link.md).
 
 | The others' worst lag, in ms | Paused, about `6177708` | Paused, `ac481be` | Power lost, about `6177708` | Power lost, `ac481be` |
 |---|--:|--:|--:|--:|
@@ -642,7 +642,7 @@ ran on twelve of the deepest, and `freshet verify` found all 200 equal. At `b943
 | The first report on the job's rows | 0.3 s | 16 s |
 
 The replicas' machines were 61 to 96% busy, which is most likely why they lagged. An earlier run, at about `6177708`, had
-a worst lag of 0.99 s. [What would limit 1,000](40-what-three-regions-taught.md#a-thousand-replicas) is the
+a worst lag of 0.99 s. [What would limit 1,000](040-what-three-regions-taught.md#a-thousand-replicas) is the
 replicas' own cost.
 
 ## A small replica
@@ -756,7 +756,7 @@ At `299fb0c`, on 32 cores, three runs each.
 These backlogs are short enough for a replica to put off its compactions. A far longer one would drain at their pace.
 
 **Without segments, full-table aggregates win only over rows that a report has read before,** whose columns
-[are kept](94-zones.md), and on long text. The rest is a miss, by up to 1.9 times. Times are in ms, for 1.5M rows on four cores. Each cell has Freshet's replica and
+[are kept](094-zones.md), and on long text. The rest is a miss, by up to 1.9 times. Times are in ms, for 1.5M rows on four cores. Each cell has Freshet's replica and
 then a PostgreSQL 19 standby, as the range of three runs.
 
 | | Count and sum | GROUP BY | Sum of text lengths | Narrow rows: count and sum | Narrow rows: GROUP BY |
@@ -767,7 +767,7 @@ then a PostgreSQL 19 standby, as the range of three runs.
 | Just rewritten by a job, first run | **409–536**; 304–337 | **431–680**; 353–373 | 550–634; 772–803 | 200–212; 267–274 | 207–214; 256–280 |
 | The same, again | 13–16; 307–334 | 36–47; 353–378 | 525–537; 776–802 | 7; 264–269 | 13–15; 254–275 |
 
-A first read merges the store's levels and unpacks its blocks, where PostgreSQL reads pages in place ([76](76-full-scans.md)).
+A first read merges the store's levels and unpacks its blocks, where PostgreSQL reads pages in place ([76](076-full-scans.md)).
 
 ```sh
 scripts/backlog.sh drain 6
@@ -816,7 +816,7 @@ an 89th of the subscriptions' best. Three earlier paced nights, during which a t
 | | flat out, one run | `on`, 4 MB | 36.8 s | held | 40 | 57 |
 
 **The aim of a tenth of the subscription's lag is missed.** PostgreSQL's sender is the limit, as below, and half of its time is the
-kernel's. `de20324` [spared it much of that](89-a-cheaper-sender.md) over loopback, but could stop the stream for a minute, so that was taken
+kernel's. `de20324` [spared it much of that](089-a-cheaper-sender.md) over loopback, but could stop the stream for a minute, so that was taken
 out. We do not know how much of the difference from `dc945ae` is the machine's, whose speed varies, and how much is ours.
 
 **Twelve replicas** cost the source no more than one. The job here is 750,000 rows in 44 s, and no reports run. Processor time
@@ -1033,7 +1033,7 @@ we took its steps by hand and gave `freshet bench --replica` the second machine'
 
 ## Sizing
 
-The figures are for [our load](01-the-job.md), in which a small transaction changes three rows and a job's row has
+The figures are for [our load](001-the-job.md), in which a small transaction changes three rows and a job's row has
 330 bytes. Most are from single runs on virtual machines, so leave slack, and try your own machines with `freshet bench`.
 A layout of three regions [held 40,000 a second](244-earlier-benchmarks.md#three-regions) and a job with 8 cores for the primary, 4 for each other
 node, default budgets and no TLS. That was before there were voters, when a decoder held each commit's second copy. The figures
@@ -1041,12 +1041,12 @@ below are all from before `f6fbb40`, and so from before [the fixes](245-changes-
 
 | | Measured | So |
 |---|---|---|
-| Connections | With a second copy of each commit, 64 gave about 30,000 transactions a second, with one in flight on each ([81](81-the-commits-round-trip.md)). | For 40,000, use 128, or 256 beside a job, or pipeline. In general, the rate times a commit's round trip: 160 at 4 ms. |
-| The primary's cores | 130 µs for a small transaction (81). 14 µs for a job's row in key order, and 42 in random order ([69](69-what-a-job-writes.md)). | 40,000 a second take five or six cores. A job of 200,000 rows a second takes three more, or eight. |
+| Connections | With a second copy of each commit, 64 gave about 30,000 transactions a second, with one in flight on each ([81](081-the-commits-round-trip.md)). | For 40,000, use 128, or 256 beside a job, or pipeline. In general, the rate times a commit's round trip: 160 at 4 ms. |
+| The primary's cores | 130 µs for a small transaction (81). 14 µs for a job's row in key order, and 42 in random order ([69](069-what-a-job-writes.md)). | 40,000 a second take five or six cores. A job of 200,000 rows a second takes three more, or eight. |
 | A replica's cores | Applying 38,000 small transactions a second took 61% of one. A job's row takes 2.5 µs as it arrives, and 1.3 more afterwards, or 6 in random order ([181](181-trimming.md)). | Two [held](244-earlier-benchmarks.md#a-small-replica) 40,000 a second beside jobs of 185,000 rows a second. Allow four, and then what reports need. |
 | Memory | Through [the whole night](244-earlier-benchmarks.md#the-whole-night), a replica peaked under 480 MiB, and a decoder at 73. A primary with 8 cores and a store of 15 GB held the rate with 4GB, and not with 1GB. | The defaults do for a job of any size: 512MB for a replica, 256MB for a decoder, and for a primary a quarter of the machine, from 1GB to 4GB. A replica's reports may add a quarter of the machine: lower `--query-memory` if it shares that with other nodes. Leave the rest of the machine to the page cache. |
-| Disk | Just after a job, a store was up to 2.7 times its settled size ([49](49-night-after-night.md)). | Three times the tables that a job rewrites, the other tables, `--retain`, and the open jobs' spools, compressed. A decoder has only the last two. |
-| Links | 40,000 small transactions a second are 9 MB/s. A link of 1 Gbit/s carried about 100 MB/s across 140 ms ([39](39-filling-a-long-link.md)). | 9 MB/s and the job's compressed rate, once for each far region. Let `net.core.rmem_max` be at least 4 MB, or a change of upstream takes some seconds longer. |
+| Disk | Just after a job, a store was up to 2.7 times its settled size ([49](049-night-after-night.md)). | Three times the tables that a job rewrites, the other tables, `--retain`, and the open jobs' spools, compressed. A decoder has only the last two. |
+| Links | 40,000 small transactions a second are 9 MB/s. A link of 1 Gbit/s carried about 100 MB/s across 140 ms ([39](039-filling-a-long-link.md)). | 9 MB/s and the job's compressed rate, once for each far region. Let `net.core.rmem_max` be at least 4 MB, or a change of upstream takes some seconds longer. |
 
 ## Losing a decoder or the source, behind PostgreSQL
 

@@ -6,7 +6,7 @@ The first version. Disk format 7, wire protocol 7. Directories and nodes of vers
 a later build may refuse version 7 in the same way.
 
 The first five sections are for those who run an earlier build, and say what differs from `f6fbb40`, which had formats 4: [how to upgrade](#upgrading), what is [now refused](#now-refused),
-what has [changed](#changed), what [the fixes cost](#what-the-fixes-cost), and what is [fixed](#fixed). Each bug has its story in [the journal](bugs.md), and those that are open are
+what has [changed](#changed), what [the fixes cost](#what-the-fixes-cost), and what is [fixed](#fixed). Each bug has its story in [the journal](bugs/README.md), and those that are open are
 among [the known issues](../docs/known-issues.md). From [Replication](#replication) on, it says what the first version has.
 
 ### Upgrading
@@ -42,7 +42,7 @@ No rolling restart will do, and no directory can be kept.
 - In `EUC_JP`, `EUC_TW` or `EUC_JIS_2004`, a table with [a code that would look like another](../docs/recover.md#a-table-is-set-aside) on a replica. Two keys used to become one.
 - A table whose index has a function that needs the search path. It used to be copied again and again.
 - A table that an event trigger keeps out of the publication, or whose owner has given up the right to read it.
-- A table that cannot be read as its owner, if its index or statistics would have [another role's function run](bug-planning-a-copy-runs-a-users-function.md) as the decoder's user. `source check` names it.
+- A table that cannot be read as its owner, if its index or statistics would have [another role's function run](bugs/planning-a-copy-runs-a-users-function.md) as the decoder's user. `source check` names it.
 
 **Nodes and commands**
 

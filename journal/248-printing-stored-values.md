@@ -32,7 +32,7 @@ many paths is described once.
   no key may have one. `regdatabase`, new in 19, was missing from that list.
 - **An altered composite type or a renamed label costs a copy,** as it did with `pgoutput`, since older rows were printed otherwise.
   A value with more fields than the catalog knows, or an unknown label, is an error, and so a copy too. Reading that proof found
-  [a hole in it](bug-first-fields-of-a-composite-type-are-missed.md).
+  [a hole in it](bugs/first-fields-of-a-composite-type-are-missed.md).
 - **Nothing recurses on stored data alone.** `tsquery`, `jsonpath` and PostGIS are walked with a list or a count, and no item may be
   met more often than a tree allows. The text, and all that is decompressed for it, each stop at a row's 16 MB.
 

@@ -1,7 +1,7 @@
 # Outside checks of the first fixes after 0.1.0
 
 **Problem.** Connections, roles, exclusions, the proof of history and the disk format all changed after the release. So someone who had
-written none of it repeated [the check from outside](83-checking-every-promise.md) on `67308b91`, with new seeds.
+written none of it repeated [the check from outside](083-checking-every-promise.md) on `67308b91`, with new seeds.
 
 **No node gave a wrong answer or lost an acknowledged commit.** The checks found one regression, one older bug, and a limit on kept copies that was too low.
 They shared 32 cores at a load of 100 to 400, so times are rough. Each run had only 90 s of rounds, which is one or two behind PostgreSQL.
@@ -48,7 +48,7 @@ Runs marked * also check the new promises. The load average is at the start and 
 | 18, `wal` * | Gentle | 26514 | 162, 130 | 23 | 9,647 | Held |
 | 15, `wal` * | All, two decoders | 26515 | 157, 147 | 33 | 11,340 | Held |
 | 18, `pgoutput` * | The same | 26516 | 130, 184 | 26 | 12,426 | Held |
-| 15, `pgoutput` * | Restores, lossy failovers | 26517 | 270, 190 | 19 | 8,166 | **A kept copy went.** 3 reads met [a known issue](bug-documented-lost-commits-after-restore.md) |
+| 15, `pgoutput` * | Restores, lossy failovers | 26517 | 270, 190 | 19 | 8,166 | **A kept copy went.** 3 reads met [a known issue](bugs/documented-lost-commits-after-restore.md) |
 | 18, `wal` * | The same, and decoders' disks | 26518 | 270, 190 | 17 | 8,097 | **Kept copies went** |
 | 18, `pgoutput` * | Failovers, killed sessions | 26519 | 270, 197 | 21 | 8,717 | Held |
 | Three voters | Full disks, cut-off voters | 26520 | 197, 129 | 24 | 17,118 | Held |

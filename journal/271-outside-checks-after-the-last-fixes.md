@@ -19,7 +19,7 @@ Each had 90 s of faults. Of 20 runs, 18 held every promise that they checked.
 | 18, `wal` | The same, and decoders' disks | 731518 | Held |
 | 18, `pgoutput` | Failovers, killed sessions | 731519 | Held |
 
-The known issue is that replicas [show lost commits until a decoder tells them](bug-documented-lost-commits-after-restore.md).
+The known issue is that replicas [show lost commits until a decoder tells them](bugs/documented-lost-commits-after-restore.md).
 Kept copies, which failed last time, held in all 839 checks of seeds 731517 and 731518.
 
 **The late takeover was probably starvation.** The standby had the slot about 4 s after the active decoder was paused. It then reported that its threads waited

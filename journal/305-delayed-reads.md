@@ -1,7 +1,7 @@
 # Delayed reads
 
 **Problem.** With `pgoutput`, one process on the source sends every row with a `send` of its own, and while our window is open each becomes a
-packet. [An earlier remedy](89-a-cheaper-sender.md) gained a quarter, worked only over loopback without TLS, and then stalled the stream.
+packet. [An earlier remedy](089-a-cheaper-sender.md) gained a quarter, worked only over loopback without TLS, and then stalled the stream.
 
 **Choice.** [While the sender is behind](../crates/postgres/src/walsender/pacing.rs), a message is read only once it is some milliseconds old. The
 receive buffer is fixed at 384 kB, so the window stays shut and the source's kernel gathers rows. `ss` showed 200 to 490 kB unsent there, in a

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Six reports after a hundred jobs [passed the least budget](bug-reports-over-many-jobs-can-pass-the-least-budget.md), 160 MB, in one run of four.
+Six reports after a hundred jobs [passed the least budget](bugs/reports-over-many-jobs-can-pass-the-least-budget.md), 160 MB, in one run of four.
 Sampling `/proc/PID/status` every 10 ms under the same load showed that it was no rare event: runs came within 1 to 8 MB of the budget.
 
 | MB | Before the reports | At the peak | 3 s after them |

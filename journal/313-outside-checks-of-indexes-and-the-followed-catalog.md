@@ -1,7 +1,7 @@
 # 313. Outside checks of indexes, and of the catalog from the WAL
 
 Someone who had written none of the code extended [the outside checks](271-outside-checks-after-the-last-fixes.md), and ran them with new seeds.
-**No acknowledged commit was lost, and no wrong row was shown, beyond [the known issue](bug-documented-lost-commits-after-restore.md) after a restore or a lossy failover.**
+**No acknowledged commit was lost, and no wrong row was shown, beyond [the known issue](bugs/documented-lost-commits-after-restore.md) after a restore or a lossy failover.**
 Once, a standby decoder did not refill itself. That is not mended, and has no test.
 
 ## What is new in the checks
@@ -49,7 +49,7 @@ Four assume `pgoutput`. In the fifth, PostgreSQL's own standby did not start in 
 
 ## What reading the code found
 
-- **Rows that row security guards reached the spools**, in three new ways, once the catalog was followed. That was mended before it landed. [One form remains](bug-job-that-enables-row-security-spools-its-rows.md).
+- **Rows that row security guards reached the spools**, in three new ways, once the catalog was followed. That was mended before it landed. [One form remains](bugs/job-that-enables-row-security-spools-its-rows.md).
 - A `TRUNCATE` that was a savepoint's first write, of a table that was locked already, cost a copy. Failures of the sender that reads the catalog's pages counted toward a whole copy. Both got fixes.
 - Open: each rollback of DDL scans the transaction's whole overlay. 10,000 blocks that each altered a table took 20 s of the decoder's time, against 5 s with no blocks, on a partly optimised build.
 - Open: a function with a body of 32 MB took a decoder from 63 MB to 74 MB, where it had 64 MB.

@@ -12,10 +12,10 @@ The aim is a better replica than PostgreSQL's physical standby, behind a real ap
 - A login is the source's role, with its grants and settings, and stays refused once the role has gone. Other databases are refused (229 to 232).
 - PostgreSQL's order of evaluation, version and encoding in the seven cases and their kin (233 to 235).
 - A bound of five minutes on answering with no word of the source; landmarks for commits with an origin; `freshet_position()`; kept copies of lost commits (236 to 239).
-- Found on the way, and mended: [an excluded column's name meant another column](bug-excluded-name-means-another-column.md), which 0.1.0 has too.
+- Found on the way, and mended: [an excluded column's name meant another column](bugs/excluded-name-means-another-column.md), which 0.1.0 has too.
 
 **Missing.**
-- **A leak to disk is open:** [a job that widens a composite type](bug-job-that-widens-a-composite-spools-private-rows.md) spools protected rows. No query shows them.
+- **A leak to disk is open:** [a job that widens a composite type](bugs/job-that-widens-a-composite-spools-private-rows.md) spools protected rows. No query shows them.
 - Two restores can still meet for a client that waits for a bare LSN. That is now a stated limit, and only `freshet_position()` is tested.
 - A dropped role cannot be recognised once every data directory and `roles.txt` are lost. The packaged unit cannot write that file under `/etc`.
 - A table that is only left out of `--tables` does not make its row type private.
@@ -126,5 +126,5 @@ A third run of the old build ended in a deadlock on the source. The load's own m
   the other was undecided, since adding labels to an enum is about a sixth slower than in 0.1.0. Of 20 recorded runs under faults, 18 held. Two met the known issue after a restore, and in one of those a takeover took
   24 s of 20, probably by starvation. Those loads have few joins, so they say little of the row executor.
 - **Installs, on `0754499f`:** the README's quick start ran behind PostgreSQL 19 from `cargo install --git`, and from the Debian package of that binary. `cargo deny` passed.
-- **Found by the first full runs, and mended:** [a quadratic reading of large catalogs](bug-analyzed-catalog-makes-reading-it-quadratic.md), and [a decoder over its least budget](bug-decoder-outgrew-its-least-budget.md).
+- **Found by the first full runs, and mended:** [a quadratic reading of large catalogs](bugs/analyzed-catalog-makes-reading-it-quadratic.md), and [a decoder over its least budget](bugs/decoder-outgrew-its-least-budget.md).
   The fix of four mutual imports has had no second reader; [the other last fixes have](310-full-joins-and-a-second-reading.md).

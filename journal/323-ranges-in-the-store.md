@@ -25,7 +25,7 @@ Merges, scans and probes needed no change: they already take the highest positio
   dropped the row beneath it. The old code had that race too; it was found by reading.
 - **A snapshot lists 64 tables that are being copied, and looks up the rest.** Each range's commit has the list read again, which would be quadratic in a first copy.
 - **A base backup checks its own checkpoint for overdue commits.** The check before it left a moment open, and with ranges nearly every commit is overdue for a moment.
-- **Copies go last,** in feeds and among stagers, so [no job waits for one](bug-job-waits-behind-another-tables-copy.md). A replica has one more stager for copies
+- **Copies go last,** in feeds and among stagers, so [no job waits for one](bugs/job-waits-behind-another-tables-copy.md). A replica has one more stager for copies
   for each gibibyte of memory, up to six. What those gain was not measured.
 
 The store's model test now copies a table in four ranges that repeat keys, one of which aborts with other values.

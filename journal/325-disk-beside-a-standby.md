@@ -17,7 +17,7 @@ Now a column whose values are the keys shares their pages. The format is as it w
 
 That should have saved 16 bytes, and saved 2, so **that table is still over: 230 against 223.** The likely cause is that copying [in ranges](323-ranges-in-the-store.md)
 had landed meanwhile. With random keys, each row's neighbours come from other ranges, with other positions and commits. `6d5be2f0` had a fold make those alike,
-which [lost rows in probes](bug-fold-that-renumbers-copied-rows-hides-them-from-probes.md). A dictionary of them in each segment would change no version, and is untried.
+which [lost rows in probes](bugs/fold-that-renumbers-copied-rows-hides-them-from-probes.md). A dictionary of them in each segment would change no version, and is untried.
 
 Not done: leaving random columns to the row pages alone. Joins by UUID would then read whole rows. So a table of many
 random columns and no index can still take more disk than on a standby.

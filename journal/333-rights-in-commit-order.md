@@ -30,7 +30,7 @@ as changing until its end, and only statements that rest on those wait.
 - `CREATE POLICY` writes no row of `pg_class`.
 
 One gap is left, with a polled catalog. `pg_roles` shows no `xmin`, so `SUPERUSER` or `BYPASSRLS` that is taken and given back between two readings goes unseen.
-That has [since been closed](bug-role-altered-and-restored-between-readings.md).
+That has [since been closed](bugs/role-altered-and-restored-between-readings.md).
 
 **Open snapshots.** PostgreSQL checks the latest grants, even under `REPEATABLE READ`. A replica does too, by a second view that lasts for the check. A role that was
 set, and may be set no longer, refuses its session's queries. PostgreSQL lets it go on.

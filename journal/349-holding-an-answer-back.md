@@ -1,7 +1,7 @@
 # Holding an answer back until its first plan cannot fail
 
 **Problem.** A report that fails on its data gets a second plan, in which a failure counts only where it is read. That could happen only
-until a row had been sent, which was after about a thousand. So the same query [was answered or failed](bug-subquery-fails-for-a-row-that-is-dropped.md)
+until a row had been sent, which was after about a thousand. So the same query [was answered or failed](bugs/subquery-fails-for-a-row-that-is-dropped.md)
 by the length of its answer.
 
 **The rule now** (`query/src/engine/held_rows.rs`). No row of a first plan with a join or a union is sent while the second plan might still be needed.

@@ -40,13 +40,13 @@ Each had 90 s of faults, beside the test suite.
 | | The same in memory, to test that cause | Two held. 210316 had the unreadable kept copy |
 | | 210502, 210504 | Failed: the late fresh copy |
 | | 210301 | Failed: `42P01` |
-| | 210317 | Met [the known issue after a restore](bug-documented-lost-commits-after-restore.md) |
+| | 210317 | Met [the known issue after a restore](bugs/documented-lost-commits-after-restore.md) |
 | | 210503 | The same, and then undecided: PostgreSQL's own standby did not start |
 | `16d802e9` | 214501, 214502 | Held |
 | | 210502 | Failed: `42P01` |
 | | 210504, 214503 | Failed: "missing chunk" in a `VACUUM FULL` and a `CLUSTER` on the source |
 
-["Missing chunk"](bug-copy-can-fail-a-vacuum-full.md) is a known bug of PostgreSQL's. But it came in three of 24 runs, and in none of journal 313's.
+["Missing chunk"](bugs/copy-can-fail-a-vacuum-full.md) is a known bug of PostgreSQL's. But it came in three of 24 runs, and in none of journal 313's.
 One came while a slot was made, and two during or just after a copy. Each range ends a snapshot, so ranges may have made it likelier, and tiny ones most. That was not measured.
 
 A few more runs were stopped to free the machine. The ledger's storm held with the WAL. With `pgoutput` it found the first bug, and held on the last build.

@@ -17,12 +17,12 @@ Both were found at the very end. Neither has a known cause, a test of its own or
 
 ## 1. Wrong answers, leaks and unsafe defaults
 
-**Mended.** [The composite type's leak](bug-job-that-widens-a-composite-spools-private-rows.md); [the replica that waited for a lagging decoder](bug-restarted-replica-waits-for-a-decoder-without-lag.md);
+**Mended.** [The composite type's leak](bugs/job-that-widens-a-composite-spools-private-rows.md); [the replica that waited for a lagging decoder](bugs/restarted-replica-waits-for-a-decoder-without-lag.md);
 the replica over its least budget (309), whose test has its first limit again; `USING` by an interval; the overrun `statement_timeout`; the false `42P18`; and a wrong `json_agg` of an outer row, which 0.1.0 has too and which is now refused.
 The four `FULL JOIN` differences were PostgreSQL's own bug (310). Indexes and catalog work began beside the first fix; row pages and delayed reads waited for it.
 
 **Missing.**
-- **Another leak to disk is open,** and is in 0.1.0 too: [a job that enables row security](bug-job-that-enables-row-security-spools-its-rows.md) spools its own rows. No query shows them. One form is new: a load after `TRUNCATE`, with the WAL, while the catalog is still polled.
+- **Another leak to disk is open,** and is in 0.1.0 too: [a job that enables row security](bugs/job-that-enables-row-security-spools-its-rows.md) spools its own rows. No query shows them. One form is new: a load after `TRUNCATE`, with the WAL, while the catalog is still polled.
 - A subquery can still fail for a dropped row, in reports.
 - Seen, with no test: an unnamed statement that was parsed before a new table took its name reads the new one, where PostgreSQL reads the old. PostgreSQL moves `iv::text = '1 day'` beneath `PARTITION BY iv`, and we do not.
   `BETWEEN SYMMETRIC` and a few other forms are refused with another code than `0A000`. The limits in 317 on a bare LSN and on dropped roles stay.

@@ -20,7 +20,7 @@ None of these has an expected failure or a line in the known issues yet.
 
 ## 1. Wrong answers, leaks and unsafe defaults
 
-**Mended.** Both failures under faults that the last stage left. [The replica's halt](bug-job-that-changes-a-key-halts-replicas.md) also explains its extra base backups: a halted replica stayed down until the stream had been trimmed.
+**Mended.** Both failures under faults that the last stage left. [The replica's halt](bugs/job-that-changes-a-key-halts-replicas.md) also explains its extra base backups: a halted replica stayed down until the stream had been trimmed.
 The standby decoder's refill gets past a trimmed spool. Neither gave a wrong answer, so speed work ran beside those fixes.
 
 **Closed by withdrawing a promise, and not by a fix:** a job that enables row security still spools its rows. Such tables are now replicated, and only `--exclude` keeps rows off the disks. An upgraded decoder goes on setting them aside until it is told otherwise.

@@ -4,7 +4,7 @@
 
 ## They failed `VACUUM FULL` on the source
 
-[PostgreSQL's bug](bug-copy-can-fail-a-vacuum-full.md) needs a snapshot that is older than a rewrite's own, and that ends during it. With one snapshot, only a
+[PostgreSQL's bug](bugs/copy-can-fail-a-vacuum-full.md) needs a snapshot that is older than a rewrite's own, and that ends during it. With one snapshot, only a
 rewrite that spanned the copy's end was at risk. With ranges, every rewrite beside a copy was. A test now holds a vacuum at a lock while a copy goes from 20% to 60%,
 and it failed with "missing chunk".
 

@@ -4,7 +4,7 @@
 
 **The problem.** A lone voter makes [31% fewer commits](220-what-the-fixes-cost.md#one-voter) than at `f6fbb40`. Beside four flat-out jobs, its
 orders' p99 went from between 35 and 75 ms to between 91 and 142, and the worst lag from between 34 and 65 ms to between 82 and 151.
-The [witness's sync](bug-lone-voter-drops-a-damaged-tail.md) was suspected, but had never been measured alone.
+The [witness's sync](bugs/lone-voter-drops-a-damaged-tail.md) was suspected, but had never been measured alone.
 
 **The outcome.** That sync is two fifths of the time that the WAL spends syncing. We found no safe way to hide it, so nothing was won back.
 

@@ -2,7 +2,7 @@
 
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
-**The question.** Does [the first job](01-the-job.md) still meet its target, flat out and at full size: a worst lag under 1 s on twelve
+**The question.** Does [the first job](001-the-job.md) still meet its target, flat out and at full size: a worst lag under 1 s on twelve
 replicas in three regions, in three runs of three? It [last did](244-earlier-benchmarks.md#the-whole-night) before admission control, the
 fixes and row pages. Only separate machines can say, since fifteen copies of 20 GB fit neither one machine's disk nor its cores.
 
@@ -40,7 +40,7 @@ So the night needs replicas of four cores, and 8 connections if the job is to go
 
 Each had 18 machines of its own: a leader of 8 cores, two followers of 5, two decoders of 3, twelve replicas of 4, and 8 cores for the load. Four replicas were at home, four 60 ms
 away and four 80 ms away, and lag includes that round trip. A machine could send 1 Gbit/s to another region, and the three nights together 3. The network's tunnels use
-the machines' own processors, whose speeds differ up to twofold. Order keys were recycled and the replaced rows repetitive, [as before](84-the-whole-night.md).
+the machines' own processors, whose speeds differ up to twofold. Order keys were recycled and the replaced rows repetitive, [as before](084-the-whole-night.md).
 Unlike before, there were 8 connections, and no replica was restarted, added or capped.
 
 | | 1 | 2 | 3 |

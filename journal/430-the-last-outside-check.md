@@ -26,7 +26,7 @@ lost a commit or leaked a row. The scripts are not in the repository.
 | `eb0381fa` | WAL | 224001 to 224005, 224007 | Held |
 | | `pgoutput` | 224006 | **Failed:** a kept copy could not be read |
 | `7006b639` | WAL | 233001 | Held |
-| | | 233002 | Met [the known issue after a restore](bug-documented-lost-commits-after-restore.md), in 111 of 19,684 reads |
+| | | 233002 | Met [the known issue after a restore](bugs/documented-lost-commits-after-restore.md), in 111 of 19,684 reads |
 | | `pgoutput` | 210301, 210502 | Held |
 | A draft of the converters | WAL | 240601 | Held |
 | `14376162` | WAL, `pgoutput`, built in | 243001, 243002, 243003 | Held |

@@ -18,7 +18,7 @@ Each was seen on real processes. The causes are by reading.
 
 ## Seen by tests of the last fixes
 
-- A switchover to a server whose clock is 5 s behind costs a copy of all tables, behind a followed standby. [A fix](bug-restored-primary-overwrites-its-standbys-wal.md) caused this: `is_in_order` compares two machines' commit times.
+- A switchover to a server whose clock is 5 s behind costs a copy of all tables, behind a followed standby. [A fix](bugs/restored-primary-overwrites-its-standbys-wal.md) caused this: `is_in_order` compares two machines' commit times.
 - When another host of the URL goes silent, waits stall once for 3 s (`rule_out` in `promotions.rs`). A fix caused this.
 - With `pgoutput` and only a standby in the URL, a restart of that standby after `ALTER PUBLICATION … ADD TABLE` cost a copy.
 - A prepared `= ANY('{payed}')` is `22P02` once that label is renamed.

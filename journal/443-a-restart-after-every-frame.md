@@ -13,7 +13,7 @@ of random kills had missed them: a frame fills at 1 MB, bookmarks come every 32 
 
 ## What it does
 
-[The test](../crates/freshet/tests/e2e/postgres_source/wal/replay/mod.rs) plays a story on PostgreSQL. After each step it keeps
+[The test](../tools/e2e/tests/e2e/postgres_source/wal/replay/mod.rs) plays a story on PostgreSQL. After each step it keeps
 the catalog's rows, the snapshot, the locks, the aborted ids and every table's rows. The real `WalReader`, `Translator`, `Judge`
 and `Follower` then read that WAL, with [sizes](../crates/translate/src/budget.rs) so small that each record is a frame.
 

@@ -31,15 +31,15 @@ The last two counts include opaque types that were described as `text`, which th
 
 ## What it found that nobody knew
 
-[Guards in `VALUES`, unions and windows](bug-guard-in-values-or-a-limited-union-is-not-called.md), [returned names](bug-returned-name-sorts-as-text.md), and
-[four false errors](bug-array-in-a-cube-is-called-a-mistake.md).
+[Guards in `VALUES`, unions and windows](bugs/guard-in-values-or-a-limited-union-is-not-called.md), [returned names](bugs/returned-name-sorts-as-text.md), and
+[four false errors](bugs/array-in-a-cube-is-called-a-mistake.md).
 
 ## What it still forgives
 
 A replica gives `42P22` for a conflict of collations when it binds a query, and PostgreSQL when it first compares two such strings. So the source answers if no row gets
 that far. That counts as an error which depends on the plan.
 
-Under random rights it meets [an open bug](bug-dropped-subquery-needs-a-grant.md), in 2 queries of the first seed. A `42501` is counted apart as that bug only if the
+Under random rights it meets [an open bug](bugs/dropped-subquery-needs-a-grant.md), in 2 queries of the first seed. A `42501` is counted apart as that bug only if the
 source's own plan does not read the table. Any other fails the run.
 
 Parameters are not drawn.

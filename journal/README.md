@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options with their measurem
 how things stood when it was written; [the tour](../docs/architecture.md) tells how they stand now. Numbers are only names,
 and some are unused. Start with 01, 03 and 07.
 
-Each bug has a short entry of its own. [The list of bugs](bugs.md) has them by kind, as fixed or open.
+Each bug has a short entry of its own. [The list of bugs](bugs/README.md) has them by kind, as fixed or open.
 
 [The status](status.md) says what is built, measured and missing.
 
@@ -38,10 +38,10 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## The job, and the idea
 
-- [01](01-the-job.md) The load, the number that counts, and the arithmetic
-- [02](02-how-others-stream.md) How other databases stream open transactions
-- [07](07-eager-against-at-commit.md) Staging as changes arrive, measured against applying at commit
-- [27](27-measuring-lag.md) How lag is measured, and answers checked
+- [01](001-the-job.md) The load, the number that counts, and the arithmetic
+- [02](002-how-others-stream.md) How other databases stream open transactions
+- [07](007-eager-against-at-commit.md) Staging as changes arrive, measured against applying at commit
+- [27](027-measuring-lag.md) How lag is measured, and answers checked
 - [100](100-the-layout.md) The layout, and the words
 - [244](244-earlier-benchmarks.md) Benchmarks of the builds before 0.1.0
 - [245](245-changes-before-the-release.md) Changes before the release
@@ -49,27 +49,27 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## Logs and the stream
 
-- [03](03-positions.md) One number for every change, and one format for every log
-- [04](04-spools.md) Spools, and what a rollback costs
-- [05](05-two-lanes.md) Keeping commits out of the bulk's queue
+- [03](003-positions.md) One number for every change, and one format for every log
+- [04](004-spools.md) Spools, and what a rollback costs
+- [05](005-two-lanes.md) Keeping commits out of the bulk's queue
 - [191](191-a-thin-link-again.md) A thin link again: pauses, interruptions and urgent chunks
-- [06](06-chunks-and-eviction.md) Chunk size and age, and what the reorder buffer evicts
-- [10](10-torn-tails.md) Telling a torn tail from damage
-- [11](11-segments.md) Growing, zero-filled or recycled segments
-- [82](82-format-versions.md) Format versions, and samples that hold them
+- [06](006-chunks-and-eviction.md) Chunk size and age, and what the reorder buffer evicts
+- [10](010-torn-tails.md) Telling a torn tail from damage
+- [11](011-segments.md) Growing, zero-filled or recycled segments
+- [82](082-format-versions.md) Format versions, and samples that hold them
 - [240](240-values-that-can-grow.md) Stored values that can grow, and reading format 7
 - [241](241-what-the-stream-says-of-a-commit.md) What the stream says of a commit, and where later needs fit
 
 ## The store
 
-- [13](13-the-store.md) The choice of store
-- [14](14-garbage.md) Garbage collection
-- [15](15-store-tuning.md) The store's memory, and reading hot rows
-- [49](49-night-after-night.md) Does the disk grow from night to night?
-- [59](59-scattered-reads-and-writes.md) The store under a job in random order
-- [68](68-files-against-the-memtable.md) Ingesting sorted files, tried against the memtable
-- [69](69-what-a-job-writes.md) What a job writes, and what that does to commits
-- [92](92-what-commits-wait-for.md) What small transactions wait for during a job
+- [13](013-the-store.md) The choice of store
+- [14](014-garbage.md) Garbage collection
+- [15](015-store-tuning.md) The store's memory, and reading hot rows
+- [49](049-night-after-night.md) Does the disk grow from night to night?
+- [59](059-scattered-reads-and-writes.md) The store under a job in random order
+- [68](068-files-against-the-memtable.md) Ingesting sorted files, tried against the memtable
+- [69](069-what-a-job-writes.md) What a job writes, and what that does to commits
+- [92](092-what-commits-wait-for.md) What small transactions wait for during a job
 - [130](130-versions-that-are-not-whole-rows.md) Versions that are not whole rows
 - [131](131-a-copy-that-commits-late.md) A copy that commits late
 - [171](171-what-the-long-runs-found.md) What the long runs found
@@ -85,26 +85,26 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## The primary
 
-- [17](17-row-locks.md) Row locks for transactions of any size
-- [18](18-group-commit.md) Group commit: the sync was not the slow part
-- [19](19-large-transactions.md) A large transaction's way to the store
-- [21](21-holding-replies.md) Holding replies until their commits are durable
-- [57](57-locking-without-a-second-read.md) Locking without a second read
-- [58](58-borrowed-threads.md) One statement on several cores
-- [91](91-working-ahead.md) Helpers that nobody waits for, and a view of one table
+- [17](017-row-locks.md) Row locks for transactions of any size
+- [18](018-group-commit.md) Group commit: the sync was not the slow part
+- [19](019-large-transactions.md) A large transaction's way to the store
+- [21](021-holding-replies.md) Holding replies until their commits are durable
+- [57](057-locking-without-a-second-read.md) Locking without a second read
+- [58](058-borrowed-threads.md) One statement on several cores
+- [91](091-working-ahead.md) Helpers that nobody waits for, and a view of one table
 - [184](184-admission-control.md) Large transactions get what small ones leave
 - [185](185-two-pools-of-sessions.md) Two pools of threads for sessions
 
 ## Small transactions' speed
 
-- [54](54-small-transactions.md) What a small transaction costs
-- [72](72-shared-plans.md) One plan for all sessions, and for all literals
-- [73](73-cold-cores.md) A small transaction is slow because its core is cold
-- [81](81-the-commits-round-trip.md) A commit's round trip, and warm threads
+- [54](054-small-transactions.md) What a small transaction costs
+- [72](072-shared-plans.md) One plan for all sessions, and for all literals
+- [73](073-cold-cores.md) A small transaction is slow because its core is cold
+- [81](081-the-commits-round-trip.md) A commit's round trip, and warm threads
 - [189](189-three-voters-latency.md) What three voters added to a commit
 - [190](190-gaps-between-keys.md) Gaps between keys, and what else a small transaction costs
-- [75](75-sharing-a-backlog.md) Sharing a replica's backlog among threads
-- [95](95-what-following-costs.md) What following costs, thread by thread
+- [75](075-sharing-a-backlog.md) Sharing a replica's backlog among threads
+- [95](095-what-following-costs.md) What following costs, thread by thread
 - [220](220-what-the-fixes-cost.md) What the fixes since `f6fbb40` cost: commits, a job, lag, TPC-H and a failover
 - [390](390-a-lone-voters-second-sync.md) What a lone voter's second sync costs, and why it stays
 
@@ -119,13 +119,13 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 - [233](233-arms-in-turn.md) The arms of `UNION ALL` in turn, only where that can show
 - [234](234-fences.md) Fences that only conditions which cannot fail pass
 - [235](235-versions-and-encodings.md) What differs among PostgreSQL's versions and encodings
-- [22](22-between-client-and-parser.md) Between the client and the libraries that parse for us
-- [23](23-an-evaluator-for-writes.md) Why writes have an evaluator of their own
-- [25](25-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does
-- [47](47-schemas-and-system-tables.md) Schemas, and tables for psql
-- [76](76-full-scans.md) Full scans, beside PostgreSQL
+- [22](022-between-client-and-parser.md) Between the client and the libraries that parse for us
+- [23](023-an-evaluator-for-writes.md) Why writes have an evaluator of their own
+- [25](025-reports-as-postgresql.md) Making DataFusion answer as PostgreSQL does
+- [47](047-schemas-and-system-tables.md) Schemas, and tables for psql
+- [76](076-full-scans.md) Full scans, beside PostgreSQL
 - [120](120-repeated-values-and-heavy-neighbours.md) Values that repeat, and heavy reports beside light ones
-- [94](94-zones.md) Not reading a row twice: zones, and a cache of their columns
+- [94](094-zones.md) Not reading a row twice: zones, and a cache of their columns
 - [174](174-scans-by-column.md) Scans by column, with no cache of columns
 - [175](175-sieves-and-join-keys.md) Filters and the keys of joins, inside the scan
 - [177](177-kernels.md) Kernels that may give up, on numerics that stay bytes
@@ -138,20 +138,20 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 ## Memory
 
-- [28](28-the-allocator.md) Setting up the allocator
-- [55](55-thousands-of-jobs.md) The primary under thousands of jobs
-- [56](56-what-sessions-hold.md) What sessions hold
-- [74](74-wide-rows.md) Waiting for wide rows, and not waiting behind reports
+- [28](028-the-allocator.md) Setting up the allocator
+- [55](055-thousands-of-jobs.md) The primary under thousands of jobs
+- [56](056-what-sessions-hold.md) What sessions hold
+- [74](074-wide-rows.md) Waiting for wide rows, and not waiting behind reports
 - [215](215-peaks.md) Peak memory at a size, and at four times that
 
 ## Regions
 
-- [36](36-choosing-an-upstream.md) When to leave an upstream, and when to return
-- [37](37-the-tree.md) One copy into each region, and 200 replicas
-- [38](38-staleness.md) A bound on staleness that no clock can break
-- [39](39-filling-a-long-link.md) Filling a long link
-- [40](40-what-three-regions-taught.md) What three regions on separate machines taught
-- [84](84-the-whole-night.md) The whole night
+- [36](036-choosing-an-upstream.md) When to leave an upstream, and when to return
+- [37](037-the-tree.md) One copy into each region, and 200 replicas
+- [38](038-staleness.md) A bound on staleness that no clock can break
+- [39](039-filling-a-long-link.md) Filling a long link
+- [40](040-what-three-regions-taught.md) What three regions on separate machines taught
+- [84](084-the-whole-night.md) The whole night
 - [391](391-the-whole-night-again.md) The whole night again, three times
 - [395](395-many-replicas.md) 100 replicas on one machine, and 48 in three regions behind PostgreSQL
 
@@ -167,22 +167,22 @@ Entries up to 98 keep the words of their time. The code and the documents now us
 
 The protocol that Raft replaced, whose code is gone:
 
-- [65](65-two-copies.md) Two copies of each commit
-- [66](66-epochs.md) Epochs are ranges of positions
-- [67](67-promotion.md) One procedure for a start, a return and a promotion
-- [09](09-more-than-one-lost-disk.md) When more than one disk is lost
-- [78](78-attacking-failover.md) Five holes in failover
-- [96](96-custody.md) A log is a second copy only with a replica
+- [65](065-two-copies.md) Two copies of each commit
+- [66](066-epochs.md) Epochs are ranges of positions
+- [67](067-promotion.md) One procedure for a start, a return and a promotion
+- [09](009-more-than-one-lost-disk.md) When more than one disk is lost
+- [78](078-attacking-failover.md) Five holes in failover
+- [96](096-custody.md) A log is a second copy only with a replica
 
 ## Behind PostgreSQL
 
-- [30](30-positions-behind-postgresql.md) Positions that never repeat
-- [31](31-lost-rollbacks.md) The source's word on rollbacks is only a hint
-- [32](32-an-insert-before-a-delete.md) An insert that is logged before the delete that makes room for it
-- [33](33-the-copy.md) The first copy is a large transaction
-- [34](34-schema-changes.md) Noticing a change of schema
-- [79](79-a-source-that-was-put-back.md) A source that was restored from a backup
-- [80](80-a-sentry-for-the-catalog.md) A sentry for the catalog
+- [30](030-positions-behind-postgresql.md) Positions that never repeat
+- [31](031-lost-rollbacks.md) The source's word on rollbacks is only a hint
+- [32](032-an-insert-before-a-delete.md) An insert that is logged before the delete that makes room for it
+- [33](033-the-copy.md) The first copy is a large transaction
+- [34](034-schema-changes.md) Noticing a change of schema
+- [79](079-a-source-that-was-put-back.md) A source that was restored from a backup
+- [80](080-a-sentry-for-the-catalog.md) A sentry for the catalog
 - [125](125-a-state-for-each-table.md) A state for each table, and where DDL lies in the stream
 - [126](126-columns-by-number.md) Columns by number: a guess, and its proof
 - [127](127-copying-one-table.md) Copying one table, and never holding its lock
@@ -193,9 +193,9 @@ The protocol that Raft replaced, whose code is gone:
 - [128](128-partitions.md) Publishing partitions, and tomorrow's from its first row
 - [132](132-generated-columns-and-bad-bytes.md) Generated columns, excluded columns and bad bytes
 - [133](133-random-migrations.md) Random migrations, checked from recorded reads
-- [35](35-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
-- [89](89-a-cheaper-sender.md) A cheaper sender
-- [90](90-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
+- [35](035-the-senders-limit.md) Where PostgreSQL's sender becomes the limit
+- [89](089-a-cheaper-sender.md) A cheaper sender
+- [90](090-two-delays-explained.md) Two delays explained; NaN, verifying, and planted bugs
 - [135](135-a-second-decoder.md) A second decoder that stands by
 - [136](136-the-sources-failover.md) The source's failover, and a standby as the source
 - [150](150-a-hostile-administrator.md) A hostile administrator
@@ -233,9 +233,9 @@ The protocol that Raft replaced, whose code is gone:
 
 - [221](221-connecting-as-libpq-does.md) One connection layer, with libpq's rules
 - [225](225-what-is-kept-off-stays-off.md) What is kept off stays off, in row types and in new tables
-- [43](43-credentials.md) One folder of credentials, and what TLS costs
-- [44](44-floods.md) A flood displaces only itself
-- [77](77-a-lobby.md) A lobby for those who have not logged in
+- [43](043-credentials.md) One folder of credentials, and what TLS costs
+- [44](044-floods.md) A flood displaces only itself
+- [77](077-a-lobby.md) A lobby for those who have not logged in
 - [229](229-a-login-is-a-role.md) A login is the source's role of its name
 - [333](333-rights-in-commit-order.md) Rights travel in the stream
 - [334](334-row-security.md) Row security
@@ -245,14 +245,14 @@ The protocol that Raft replaced, whose code is gone:
 ## Operation
 
 - [242](242-the-order-of-an-upgrade.md) The order of an upgrade
-- [29](29-finding-a-nodes-process.md) Finding a node's process
-- [45](45-naming-the-cause.md) Naming the cause of lag
+- [29](029-finding-a-nodes-process.md) Finding a node's process
+- [45](045-naming-the-cause.md) Naming the cause of lag
 - [188](188-where-a-slow-commit-spent-its-time.md) Where a slow commit spent its time
-- [46](46-one-node-shows-all.md) How one node shows the whole cluster
-- [48](48-when-a-decoder-is-healthy.md) When a decoder is healthy
-- [62](62-a-full-disk.md) A full disk
-- [63](63-a-damaged-store.md) A damaged store
-- [64](64-verify.md) Verifying replicas at one commit
+- [46](046-one-node-shows-all.md) How one node shows the whole cluster
+- [48](048-when-a-decoder-is-healthy.md) When a decoder is healthy
+- [62](062-a-full-disk.md) A full disk
+- [63](063-a-damaged-store.md) A damaged store
+- [64](064-verify.md) Verifying replicas at one commit
 
 ## Testing
 
@@ -267,38 +267,38 @@ The protocol that Raft replaced, whose code is gone:
 - [141](141-an-operator-who-is-not-careful.md) An operator who is not careful, and what the simulator found in Raft
 - [166](166-checks-that-had-been-loosened.md) Five checks that had been loosened
 - [167](167-the-bugs-that-were-missed.md) The planted bugs that were missed, and runs that hang
-- [12](12-the-simulated-world.md) One set of seams, two worlds
-- [50](50-the-simulator.md) A simulator for the whole cluster
-- [51](51-what-the-simulator-found.md) What the simulator found
-- [52](52-planted-bugs.md) Planted bugs: can the simulator fail?
-- [53](53-postgres-as-oracle.md) PostgreSQL as the oracle for concurrent sessions
-- [60](60-judging-from-outside.md) Judging real processes from outside
+- [12](012-the-simulated-world.md) One set of seams, two worlds
+- [50](050-the-simulator.md) A simulator for the whole cluster
+- [51](051-what-the-simulator-found.md) What the simulator found
+- [52](052-planted-bugs.md) Planted bugs: can the simulator fail?
+- [53](053-postgres-as-oracle.md) PostgreSQL as the oracle for concurrent sessions
+- [60](060-judging-from-outside.md) Judging real processes from outside
 - [147](147-three-voters-under-real-faults.md) Three voters under real faults, and a deadlock
-- [83](83-checking-every-promise.md) Checking every promise from outside
-- [97](97-the-last-check.md) The last check
-- [85](85-the-last-check-apart.md) The last check, on separate machines
+- [83](083-checking-every-promise.md) Checking every promise from outside
+- [97](097-the-last-check.md) The last check
+- [85](085-the-last-check-apart.md) The last check, on separate machines
 - [153](153-drivers-look-up-types.md) Drivers look up the types that they do not know
 - [192](192-a-mirror-of-the-catalog.md) A mirror of the source's catalog
 - [193](193-views.md) Views in commit order, without locks
 - [154](154-right-or-refused-by-hand.md) Right or refused, tried by hand
 - [160](160-overrides.md) The source's own casts, overloads and names, from the commit that makes them
 - [161](161-three-last-corners.md) A restored source with a lost decoder, DDL that is slow to show, and `regclass` in subqueries
-- [87](87-reading-the-sql-front.md) Reading the SQL front with fresh eyes
+- [87](087-reading-the-sql-front.md) Reading the SQL front with fresh eyes
 - [121](121-random-queries.md) Random queries on a source and its replica, and what DataFusion wrongly believes
 - [216](216-a-million-queries.md) A million more of them, and the six that went wrong
 - [196](196-everyday-reports.md) Everyday reports: 200 that were written blind, and what they needed
 - [197](197-regular-expressions.md) Regular expressions that give text
 - [163](163-the-order-of-rows.md) Answers that depend on the order of rows
-- [98](98-computing-shared-rows-once.md) Computing shared rows once
-- [88](88-reading-the-core.md) Reading the core, and following the README as a stranger
+- [98](098-computing-shared-rows-once.md) Computing shared rows once
+- [88](088-reading-the-core.md) Reading the core, and following the README as a stranger
 - [247](247-siblings-of-the-fixes.md) Trying the siblings of the fixes after 0.1.0
 - [265](265-outside-checks-after-0-1-0.md) Outside checks of the first fixes after 0.1.0
 - [269](269-reading-the-first-speed-work.md) Reading the first work on speed after 0.1.0
-- [08](08-what-separate-machines-found.md) What separate machines found
-- [61](61-fuzzing.md) Fuzzing without a second build
+- [08](008-what-separate-machines-found.md) What separate machines found
+- [61](061-fuzzing.md) Fuzzing without a second build
 - [309](309-what-fills-a-small-replica.md) What fills a replica with the least budgets
 - [310](310-full-joins-and-a-second-reading.md) Full joins that differ from the servers, and a second reading of the last fixes
-- [86](86-tests-that-failed-by-chance.md) Tests that failed by chance
+- [86](086-tests-that-failed-by-chance.md) Tests that failed by chance
 - [252](252-a-package-and-a-backup.md) A package, a build that needs no configuration, and a backup
 - [248](248-printing-stored-values.md) Printing stored values of every type
 - [249](249-jsonb-timestamps-and-floats.md) Three slow conversions: `jsonb`, timestamps and floats

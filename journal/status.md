@@ -2,7 +2,7 @@
 
 Since `154e4b65` the only work is on bugs. [440](440-the-fourth-stage.md) has the state before, with the measurements of speed.
 
-**100 bugs are open with [an expected failure](bugs.md),** and [some more](442-open-bugs-with-no-test.md) have none. The finds are not dying out.
+**100 bugs are open with [an expected failure](bugs/README.md),** and [some more](442-open-bugs-with-no-test.md) have none. The finds are not dying out.
 
 | | Found | Fixed | Open |
 |---|--:|--:|--:|
@@ -17,24 +17,24 @@ Since `154e4b65` the only work is on bugs. [440](440-the-fourth-stage.md) has th
 
 **"Fixed" means that the bug's own test passes.** Several fixes leave a rest under a new name, and some rare forms are mended by `0A000`.
 Most tests were seen to fail without their fix. Those of most repairs of regressions were not, nor those of `COPY`'s line endings, `ALTER TABLE` of a view, a view across an upgrade,
-and three bugs of indexes that a tester's scripts had shown. The tests of [the overwritten WAL](bug-restored-primary-overwrites-its-standbys-wal.md) show a stuck replica on the old code, and never the skipped commits that were reported.
+and three bugs of indexes that a tester's scripts had shown. The tests of [the overwritten WAL](bugs/restored-primary-overwrites-its-standbys-wal.md) show a stuck replica on the old code, and never the skipped commits that were reported.
 
 **An earlier set of fixes on top of `432e4565` failed CI, and is gone.** It had mended 46 of the 97, and its searches had found 65 bugs, 26 of them its own. Only a few names of those were kept.
 Four were found again and three of them mended, and 442 lists the rest. So `main` probably has bugs that were once seen, and are now recorded nowhere.
 
 ## The worst open bugs
 
-- **Rows are lost if a key's index is switched off by hand** in `pg_index` between two readings of the catalog: [with no trace](bug-index-switched-off-and-replaced-unseen-loses-rows.md),
-  [before upkeep](bug-upkeep-of-an-index-is-taken-for-a-reindex.md), [of an identity](bug-switch-of-an-identity-index-is-taken-for-ddl.md), or [with a `REINDEX`](bug-reindex-while-not-unique-loses-rows.md).
+- **Rows are lost if a key's index is switched off by hand** in `pg_index` between two readings of the catalog: [with no trace](bugs/index-switched-off-and-replaced-unseen-loses-rows.md),
+  [before upkeep](bugs/upkeep-of-an-index-is-taken-for-a-reindex.md), [of an identity](bugs/switch-of-an-identity-index-is-taken-for-ddl.md), or [with a `REINDEX`](bugs/reindex-while-not-unique-loses-rows.md).
   Each fix of this has left another form. A copy that refuses repeated keys would end several at once, and has not been built.
-- **A fix lost data:** [the last copy of a table that was set aside and replaced](bug-held-copy-loses-a-replaced-table.md) goes when an exclusion changes. The fix stays, since it ended a leak that needs fewer steps.
-- A backup can silently narrow a view of whole rows, [with a `*`](bug-backup-narrows-a-whole-row-beside-a-star.md) or [without](bug-backup-narrows-a-whole-row-with-no-star.md).
-- Plain reads show lost commits [after a restore](bug-documented-lost-commits-after-restore.md) until a decoder tells of it, and [behind a standby](bug-lost-commits-show-without-end-behind-a-standby.md) without end.
-- [Two](bug-old-members-elect-a-second-leader.md) [bugs](bug-voters-on-old-disks-lead-until-a-follower-calls.md) of old voters, and [`pg_surgery` under `pgoutput`](bug-pgoutput-misses-changes-by-pg-surgery.md), are argued to have no fix.
+- **A fix lost data:** [the last copy of a table that was set aside and replaced](bugs/held-copy-loses-a-replaced-table.md) goes when an exclusion changes. The fix stays, since it ended a leak that needs fewer steps.
+- A backup can silently narrow a view of whole rows, [with a `*`](bugs/backup-narrows-a-whole-row-beside-a-star.md) or [without](bugs/backup-narrows-a-whole-row-with-no-star.md).
+- Plain reads show lost commits [after a restore](bugs/documented-lost-commits-after-restore.md) until a decoder tells of it, and [behind a standby](bugs/lost-commits-show-without-end-behind-a-standby.md) without end.
+- [Two](bugs/old-members-elect-a-second-leader.md) [bugs](bugs/voters-on-old-disks-lead-until-a-follower-calls.md) of old voters, and [`pg_surgery` under `pgoutput`](bugs/pgoutput-misses-changes-by-pg-surgery.md), are argued to have no fix.
 
 **Twelve of the new open bugs came from fixes,** wholly or in part, and so did two that have no test. Most are needless refusals or copies. Two are wrong answers where there was a refusal:
-[a domain after `SET ROLE`](bug-variable-changes-its-domain-at-set-role.md), and [a revoked cast in an assignment](bug-assignment-runs-a-revoked-cast.md). Their fix mended only a refusal, so it should have been undone, and was not.
-The fix of [guards with a subquery](bug-guard-with-a-subquery-is-asked-last.md) was undone, since it stalled joins.
+[a domain after `SET ROLE`](bugs/variable-changes-its-domain-at-set-role.md), and [a revoked cast in an assignment](bugs/assignment-runs-a-revoked-cast.md). Their fix mended only a refusal, so it should have been undone, and was not.
+The fix of [guards with a subquery](bugs/guard-with-a-subquery-is-asked-last.md) was undone, since it stalled joins.
 
 ## The searches
 
@@ -71,7 +71,7 @@ All were model-run, by readers who had not written the code.
 | The last fixes of exclusions, keys and clients | 3 | | 1 | | | 2 |
 | `48f35cc8`: the promises again, with a new seed | | | | | | |
 
-The searches of a whole commit took 45 to 60 minutes, and the others 12 to 30. The repair of [throttled logins](bug-logins-stay-throttled-after-a-failover-behind-a-proxy.md) has had none, and is the only change of the product since `48f35cc8`.
+The searches of a whole commit took 45 to 60 minutes, and the others 12 to 30. The repair of [throttled logins](bugs/logins-stay-throttled-after-a-failover-behind-a-proxy.md) has had none, and is the only change of the product since `48f35cc8`.
 
 On `48f35cc8`:
 

@@ -2,7 +2,7 @@
 //!
 //! Rust 1.95.0 can store a value that is aligned to 16 bytes, with `movaps`, in a stack slot that
 //! is aligned to 8. Whether it does depends on inlining, so any change can bring it about anywhere,
-//! and only the built program can be checked. `journal/bug-percentiles-end-the-node.md` has the case.
+//! and only the built program can be checked. `journal/bugs/percentiles-end-the-node.md` has the case.
 
 mod frames;
 

@@ -60,7 +60,7 @@ pub enum Outcome {
     },
     /// A function or a constraint raised the same error on both sides.
     Raised,
-    /// The replica denied a table in a subquery that the source drops: `journal/bug-dropped-subquery-needs-a-grant.md`.
+    /// The replica denied a table in a subquery that the source drops: `journal/bugs/dropped-subquery-needs-a-grant.md`.
     DeniedUnread,
     /// The source took too long or gave too many rows, so the replica was not asked.
     TooLarge,

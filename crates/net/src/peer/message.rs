@@ -1,5 +1,5 @@
 //! Everything that one node can say to another. Variants are only ever added at the end, each with a
-//! sample in `crates/freshet/tests/samples`.
+//! sample in `tools/e2e/tests/samples`.
 
 use std::time::Duration;
 

@@ -73,10 +73,10 @@ proptest! {
 #[test]
 fn a_query_is_stored_as_text_that_reads_as_the_same_query() {
     let reports = [
-        include_str!("../../../freshet/tests/reports/sales.sql"),
-        include_str!("../../../freshet/tests/reports/customers.sql"),
-        include_str!("../../../freshet/tests/reports/finance.sql"),
-        include_str!("../../../freshet/tests/reports/operations.sql"),
+        include_str!("../../../../tools/e2e/tests/reports/sales.sql"),
+        include_str!("../../../../tools/e2e/tests/reports/customers.sql"),
+        include_str!("../../../../tools/e2e/tests/reports/finance.sql"),
+        include_str!("../../../../tools/e2e/tests/reports/operations.sql"),
     ];
     let odd = r#"SELECT 'a\''b', '''''', "a\""b", "a""""b", - -1, E'\'\\', $a$'$a$, U&'\00e9''' FROM ONLY t LIMIT ALL"#;
     for text in reports.into_iter().chain([odd]).flat_map(statements) {

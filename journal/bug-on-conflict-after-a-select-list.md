@@ -1,9 +1,0 @@
-# `ON CONFLICT` straight after a select list was a syntax error
-
-**Fixed.**
-
-- **How it showed:** `INSERT INTO t SELECT generate_series(1, 9) ON CONFLICT DO NOTHING` was `42601` on our own primary.
-- **Cause:** The parser took `ON` for the last item's alias.
-- **Fix:** `sql/src/syntax/dialect.rs` ends such a list with `WHERE true`.
-- **Test:** the end of `crates/freshet/tests/sql/writes.slt`.
-- **Cost:** none known.

@@ -1,0 +1,126 @@
+//! Starts nodes, breaks them, and waits for what should follow.
+//!
+//! Each [`Node`] has its own directory and ports, so any number of tests can run at once, even from
+//! several checkouts. It is killed when dropped, and shows its log if the test is failing.
+
+mod budget;
+mod chain;
+mod front_end;
+mod group;
+pub mod link;
+pub mod lockstep;
+mod machine;
+mod node;
+mod open_bugs;
+mod pair;
+mod ports;
+mod postgres;
+pub mod proxy;
+mod relay;
+mod tap;
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+pub use chain::{Budgets, Chain};
+pub use front_end::{only_pgoutput, reads_wal};
+pub use group::{FINDING_THE_LEADER, Group, write_url};
+pub use machine::{Machine, Setting};
+pub use node::Node;
+pub use open_bugs::{Shows, expect_failure, within};
+pub use pair::{LEAST_REPLICA, Pair, assert_right_or_refused, rows_or_refusal};
+pub use ports::Ports;
+pub use postgres::Postgres;
+pub use relay::Relay;
+pub use tap::Tap;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+
+/// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
+pub const DEADLINE: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(20);
+
+/// A test that needs gigabytes, or several cores for long, holds this while it runs. Only a few do at a time.
+pub async fn take_turn() -> SemaphorePermit<'static> {
+    static TURNS: Semaphore = Semaphore::const_new(3);
+    TURNS.acquire().await.unwrap()
+}
+
+/// The path of the binary under test. Cargo builds it beside the directory of test programs.
+pub fn binary() -> std::path::PathBuf {
+    std::env::current_exe().unwrap().ancestors().nth(2).unwrap().join("freshet")
+}
+
+/// The binary under test, with none of the caller's settings.
+pub fn freshet() -> Command {
+    freshet_at(&binary())
+}
+
+/// As [`freshet`], for the binary of any release.
+pub fn freshet_at(program: &std::path::Path) -> Command {
+    let mut command = Command::new(program);
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
+        command.env_remove(name);
+    }
+    if !reads_wal() {
+        command.env("FRESHET_READ", "pgoutput");
+    }
+    command.stdin(Stdio::null());
+    command
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+#[track_caller]
+pub fn output_of(command: &mut Command) -> String {
+    let output = command.output().expect("the command starts");
+    let (stdout, stderr) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
+    stdout.into_owned()
+}
+
+/// Runs a command that must fail, and returns its complaint.
+#[track_caller]
+pub fn error_of(command: &mut Command) -> String {
+    let output = command.output().expect("the command starts");
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(matches!(output.status.code(), Some(1..)), "{command:?} should fail: {}\n{stderr}", output.status);
+    stderr.into_owned()
+}
+
+#[track_caller]
+pub fn assert_mentions(text: &str, phrases: &[&str]) {
+    for phrase in phrases {
+        assert!(text.contains(phrase), "expected {phrase:?} in:\n{text}");
+    }
+}
+
+/// Asks `probe` until it has an answer. `what` completes "waiting for ...".
+pub async fn wait_for<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + DEADLINE;
+    loop {
+        if let Ok(Some(answer)) = tokio::time::timeout_at(deadline.into(), probe()).await {
+            return answer;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting for {what}");
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// Runs statements that must succeed. Returns their rows as `psql -At` prints them: `1|a|`.
+pub async fn sql(client: &Client, statements: &str) -> Vec<String> {
+    let reply = tokio::time::timeout(DEADLINE, client.simple_query(statements)).await;
+    let messages = reply.unwrap_or_else(|_| panic!("{statements}: no reply"));
+    let line = |message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some((0..row.len()).map(|column| row.get(column).unwrap_or("")).collect::<Vec<_>>().join("|"))
+        }
+        _ => None,
+    };
+    messages.unwrap_or_else(|error| panic!("{statements}: {error:?}")).into_iter().filter_map(line).collect()
+}
