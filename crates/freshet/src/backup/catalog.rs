@@ -15,6 +15,7 @@ pub struct Catalog {
 }
 
 /// A table or a view. It prints as its quoted name, with its schema.
+#[derive(Default)]
 pub struct Relation {
     pub schema: String,
     pub name: String,
@@ -23,8 +24,11 @@ pub struct Relation {
     pub primary_key: Option<String>,
     /// A view's query, as it was written. `None` for a table.
     pub query: Option<String>,
-    /// A query that has the view's meaning in any session. Releases up to 0.1.0 cannot give one.
+    /// A query that has the view's meaning in any session, given `widths`. Releases up to 0.1.0 cannot give one.
     pub exact_query: Option<String>,
+    /// How many columns the relations that a view reads had when it was made, by their index. Servers of formats 8
+    /// and 9 give none, since their exact queries hide the later columns themselves.
+    pub widths: BTreeMap<usize, usize>,
 }
 
 pub struct Column {
@@ -53,10 +57,7 @@ impl Catalog {
         for row in rows(client, &query).await? {
             has_views |= row.get(3) == Some("v");
             let (schema, name) = (text(&row, 1)?, text(&row, 2)?);
-            relations.insert(
-                oid(&row)?,
-                Relation { schema, name, columns: Vec::new(), primary_key: None, query: None, exact_query: None },
-            );
+            relations.insert(oid(&row)?, Relation { schema, name, ..Relation::default() });
         }
 
         let query = "SELECT attrelid, attname, format_type(atttypid, atttypmod), attnotnull, adbin \
@@ -85,9 +86,17 @@ impl Catalog {
                 view.query = Some(text(&row, 1)?.trim().trim_end_matches(';').to_owned());
             }
         }
-        if !rows(client, "SELECT 1 FROM pg_class WHERE relname = 'freshet_view_queries'").await?.is_empty() {
+        if has_system_table(client, "freshet_view_queries").await? {
             for row in rows(client, "SELECT oid, query FROM pg_catalog.freshet_view_queries").await? {
                 relations.get_mut(&oid(&row)?).context("a query has no view")?.exact_query = Some(text(&row, 1)?);
+            }
+        }
+        if has_system_table(client, "freshet_view_reads").await? {
+            let oids = Vec::from_iter(relations.keys().copied());
+            for row in rows(client, "SELECT oid, relation, width FROM pg_catalog.freshet_view_reads").await? {
+                let read = oids.binary_search(&text(&row, 1)?.parse()?).ok().context("a view reads no relation")?;
+                let view = relations.get_mut(&oid(&row)?).context("a read has no view")?;
+                view.widths.insert(read, text(&row, 2)?.parse()?);
             }
         }
         Ok(Catalog { schemas, relations: relations.into_values().collect() })
@@ -103,6 +112,13 @@ impl Column {
     }
 }
 
+impl Relation {
+    /// As in `"id", "name"`.
+    pub fn column_list(&self) -> String {
+        Vec::from_iter(self.columns.iter().map(|column| quoted(&column.name))).join(", ")
+    }
+}
+
 impl fmt::Display for Relation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", quoted(&self.schema), quoted(&self.name))
@@ -112,6 +128,13 @@ impl fmt::Display for Relation {
 /// Every name is quoted, since a later release may reserve more words than this one.
 pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+async fn has_system_table(client: &Client, name: &str) -> Result<bool> {
+    let query = format!(
+        "SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'pg_catalog' AND relname = '{name}'"
+    );
+    Ok(!rows(client, &query).await?.is_empty())
 }
 
 /// The simple protocol gives text, whatever types a release has given its system tables' columns.

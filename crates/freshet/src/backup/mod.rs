@@ -6,6 +6,8 @@
 //! loading server refuses costs only itself, and psql's exit status.
 
 mod catalog;
+mod definitions;
+mod history;
 mod long_rows;
 mod views;
 
@@ -13,7 +15,6 @@ use std::io::Write;
 use std::pin::pin;
 
 use anyhow::{Context, Result};
-use freshet_sql::syntax::lexemes;
 use futures::TryStreamExt;
 use tokio_postgres::Client;
 
@@ -28,15 +29,8 @@ const PROLOGUE: &str = "\
 BEGIN;
 ";
 
-/// psql then puts a savepoint before each statement.
-const BEFORE_VIEWS: &str = "
-\\set ON_ERROR_STOP off
-\\set ON_ERROR_ROLLBACK on
-";
-
 /// The last statement fails, since psql has no other way to set its exit status.
 const EPILOGUE: &str = "
-\\set ON_ERROR_STOP on
 COMMIT;
 SELECT :'LAST_ERROR_SQLSTATE' <> '00000' AS lacks_views \\gset
 \\if :lacks_views
@@ -71,24 +65,10 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
     for schema in &catalog.schemas {
         writeln!(out, "CREATE SCHEMA IF NOT EXISTS {};", quoted(schema))?;
     }
+    definitions::save(&catalog.relations, &views::readings(client, &catalog).await?, &mut summary, out)?;
     for table in catalog.relations.iter().filter(|relation| relation.query.is_none()) {
-        summary.rows += save_table(client, table, out).await.with_context(|| format!("cannot save {table}"))?;
+        summary.rows += save_rows(client, table, out).await.with_context(|| format!("cannot save {table}"))?;
         summary.tables += 1;
-    }
-    out.write_all(BEFORE_VIEWS.as_bytes())?;
-    for views::Saved { view, statements } in views::in_order(client, &catalog).await? {
-        match statements {
-            Some(statements) => {
-                writeln!(out, "\n{}", without_variables(&statements))?;
-                summary.views += 1;
-                summary.guessed_views.extend(view.exact_query.is_none().then(|| view.to_string()));
-            }
-            None => {
-                let statement = format!("CREATE VIEW {view} AS {}", view.query.as_deref().unwrap_or_default());
-                writeln!(out, "\n-- {}", statement.replace(['\n', '\r'], "\n-- "))?;
-                summary.unsaved_views.push(view.to_string());
-            }
-        }
     }
     client.batch_execute("COMMIT").await?;
     out.write_all(EPILOGUE.as_bytes())?;
@@ -96,31 +76,15 @@ pub async fn save(client: &Client, out: &mut impl Write) -> Result<Summary> {
     Ok(summary)
 }
 
-/// Puts a space after each lone colon, as in a slice. psql would take `a[1:"PORT"]` to name its variable.
-fn without_variables(sql: &str) -> String {
-    let (mut spaced, mut colons) = (String::new(), 0);
-    for lexeme in lexemes(sql) {
-        if colons % 2 == 1 && !matches!(lexeme, ":" | "=" | " ") {
-            spaced.push(' ');
-        }
-        colons = if lexeme == ":" { colons + 1 } else { 0 };
-        spaced += lexeme;
-    }
-    spaced
-}
-
 /// Returns the number of rows.
-async fn save_table(client: &Client, table: &Relation, out: &mut impl Write) -> Result<u64> {
+async fn save_rows(client: &Client, table: &Relation, out: &mut impl Write) -> Result<u64> {
     // Earlier releases cannot COPY such a table.
     if table.columns.is_empty() {
         let rows: i64 = client.query_one(&format!("SELECT count(*) FROM {table}"), &[]).await?.try_get(0)?;
-        writeln!(out, "\nCREATE TABLE {table} ();")?;
         (0..rows).try_for_each(|_| writeln!(out, "INSERT INTO {table} DEFAULT VALUES;"))?;
         return Ok(rows.try_into()?);
     }
-    let columns = table.columns.iter().map(|column| without_variables(&column.definition()));
-    let parts: Vec<_> = columns.chain(table.primary_key.clone()).collect();
-    writeln!(out, "\nCREATE TABLE {table} (\n    {}\n);\nCOPY {table} FROM STDIN;", parts.join(",\n    "))?;
+    writeln!(out, "\nCOPY {table} FROM STDIN;")?;
 
     let mut chunks = pin!(client.copy_out(&format!("COPY {table} TO STDOUT")).await?);
     let mut rows = 0;

@@ -1,8 +1,8 @@
-//! Finds statements that make each view again, and an order in which they can run.
+//! Finds a query that makes each view again.
 //!
 //! A view's text means what it did under the search path and with the columns of its day: after
 //! `ALTER TABLE t ADD COLUMN b`, a view of `SELECT * FROM t` still has no `b`. The server gives a
-//! query that depends on neither. Releases up to 0.1.0 give only the text, so there we try its
+//! query that needs no path, and its relations' widths then. Releases up to 0.1.0 give only the text, so there we try its
 //! readings in turn, at the backup's snapshot, and keep the first that has the view's column types
 //! and rows. That is a guess wherever another reading would differ only on other rows.
 
@@ -23,54 +23,31 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::{Catalog, Relation, quoted};
 
-pub struct Saved<'a> {
-    pub view: &'a Relation,
-    /// `None` if no statement was found that gives its rows, or if it reads such a view.
-    pub statements: Option<String>,
-}
-
-/// One way to make a view.
-struct Reading {
-    statements: String,
-    /// The tables and views that it names, as indexes into [`Catalog::relations`].
-    reads: Vec<usize>,
-    /// The views whose names it has in strings. Those may be mere text, so a circle of them does not keep it from being saved.
-    mentions: Vec<usize>,
+/// One way to make a view. Relations are named by their index in [`Catalog::relations`].
+pub struct Reading {
+    pub query: String,
+    /// What the query must be bound under, unless its names have their schemas.
+    pub search_path: Option<String>,
+    /// The tables and views that it names, each with the width that it must have meanwhile.
+    pub reads: BTreeMap<usize, usize>,
+    /// The views whose names it has in strings. Those may be mere text, so it is saved even if they are not.
+    pub mentions: Vec<usize>,
 }
 
 /// The index of each relation, by its schema and name.
 type Names<'a> = BTreeMap<(&'a str, &'a str), usize>;
 
-/// Every view, after those that it reads.
-pub async fn in_order<'a>(client: &Client, catalog: &'a Catalog) -> Result<Vec<Saved<'a>>> {
+/// By the view's index. A view is left out if no query was found that gives its rows.
+pub async fn readings(client: &Client, catalog: &Catalog) -> Result<BTreeMap<usize, Reading>> {
     let relations = &catalog.relations;
     let names: Names = relations.iter().enumerate().map(|(index, it)| ((&*it.schema, &*it.name), index)).collect();
-    let mut waiting = Vec::new();
+    let mut readings = BTreeMap::new();
     for (index, view) in relations.iter().enumerate() {
         let Some(query) = &view.query else { continue };
         let reading = find_reading(client, catalog, &names, view, query).await;
-        waiting.push((index, reading.with_context(|| format!("cannot save {view}"))?));
+        readings.extend(reading.with_context(|| format!("cannot save {view}"))?.map(|it| (index, it)));
     }
-
-    // Views mostly read older ones, so this seldom takes more than two rounds.
-    let mut exists: Vec<_> = relations.iter().map(|relation| relation.query.is_none()).collect();
-    let (mut saved, mut is_stuck) = (Vec::new(), false);
-    loop {
-        let saved_before = saved.len();
-        waiting.retain(|(index, reading)| {
-            let is_due =
-                |it: &&Reading| it.reads.iter().chain(it.mentions.iter().filter(|_| !is_stuck)).all(|&it| exists[it]);
-            let Some(reading) = reading.as_ref().filter(is_due) else { return true };
-            (exists[*index], is_stuck) = (true, false);
-            saved.push(Saved { view: &relations[*index], statements: Some(reading.statements.clone()) });
-            false
-        });
-        if saved.len() == saved_before && std::mem::replace(&mut is_stuck, true) {
-            break;
-        }
-    }
-    saved.extend(waiting.into_iter().map(|(index, _)| Saved { view: &relations[index], statements: None }));
-    Ok(saved)
+    Ok(readings)
 }
 
 async fn find_reading(
@@ -86,7 +63,7 @@ async fn find_reading(
     let named = relations_named_in(&tree);
     let references = named.iter().map(Reference::of).collect::<Result<Vec<_>, _>>()?;
 
-    let columns = view.columns.iter().map(|column| quoted(&column.name)).collect::<Vec<_>>().join(", ");
+    let with_width = |read| (read, view.widths.get(&read).copied().unwrap_or(catalog.relations[read].columns.len()));
     if let Some(query) = &view.exact_query {
         let find = |it: &Reference<'_>| names.get(&(it.schema.as_deref()?, &*it.table)).copied();
         // The server has spelled each `regclass` literal with its schema. Tables are made before any view.
@@ -95,12 +72,14 @@ async fn find_reading(
             other.query.is_some() && query.contains(&format!("'{}'", name.replace('\'', "''")))
         };
         let mentions = (0..catalog.relations.len()).filter(|&it| is_named_by_literal(&catalog.relations[it])).collect();
-        let reads = references.iter().filter_map(find).collect();
-        let reading = Reading { statements: format!("CREATE VIEW {view} ({columns}) AS {query};"), reads, mentions };
-        let is_sound = types.is_some() && column_types(client, query).await? == types;
-        return Ok((is_sound && !names_a_dropped_table(client, query).await?).then_some(reading));
+        let reads = references.iter().filter_map(find).map(with_width).collect();
+        let reading = Reading { query: query.clone(), search_path: None, reads, mentions };
+        // A query that comes with widths may not bind against today's.
+        let is_sound = types.is_some() && (!view.widths.is_empty() || column_types(client, query).await? == types);
+        return Ok((is_sound && !names_a_dropped_table(client, view, query).await?).then_some(reading));
     }
 
+    let columns = view.column_list();
     let rows = digest(client, &whole_view).await?;
     // The second and third leave out columns that a `*` has gained: by name, and by place.
     let forms = [
@@ -110,14 +89,13 @@ async fn find_reading(
     ];
     let mut with_same_types = None;
     for (reads, search_path) in search_paths(catalog, names, view, &references) {
-        let set_path = format!("SET LOCAL search_path = {search_path}");
-        client.batch_execute(&set_path).await?;
+        client.batch_execute(&format!("SET LOCAL search_path = {search_path}")).await?;
         for form in &forms {
             if types.is_none() || column_types(client, form).await? != types {
                 continue;
             }
-            let statements = format!("{set_path};\nCREATE VIEW {view} ({columns}) AS {form};");
-            let reading = Reading { statements, reads: reads.clone(), mentions: Vec::new() };
+            let (search_path, reads) = (Some(search_path.clone()), reads.iter().copied().map(with_width).collect());
+            let reading = Reading { query: form.clone(), search_path, reads, mentions: Vec::new() };
             if digest(client, form).await? == rows {
                 return Ok(Some(reading));
             }
@@ -163,14 +141,14 @@ fn search_paths(
 }
 
 /// A `regclass` literal does not keep its table from being dropped, and is looked up only when the query runs.
-async fn names_a_dropped_table(client: &Client, query: &str) -> Result<bool> {
+async fn names_a_dropped_table(client: &Client, view: &Relation, query: &str) -> Result<bool> {
     let may_be_name = |text: &str| {
         text.contains('.') && text.starts_with(|first: char| first.is_alphabetic() || "_\"".contains(first))
     };
     if !query.split('\'').skip(1).step_by(2).any(may_be_name) {
         return Ok(false);
     }
-    let first_row = format!("SELECT * FROM ({query}) AS query LIMIT 1");
+    let first_row = format!("SELECT * FROM {view} LIMIT 1");
     let is_missing = |error: tokio_postgres::Error| error.code() == Some(&SqlState::UNDEFINED_TABLE);
     let outcome = attempt(client, async { Ok(client.batch_execute(&first_row).await.is_err_and(is_missing)) }).await?;
     Ok(outcome == Some(true))

@@ -38,7 +38,6 @@ mod reading;
 mod relations;
 mod roles;
 mod sessions;
-mod sure_columns;
 mod vacant;
 mod verifiers;
 mod view_queries;

@@ -7,8 +7,7 @@ use freshet_net::status::Role;
 use tempfile::tempdir;
 
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, connect, error_of, expect_failure, freshet, output_of, rows_or_refusal,
-    sql, wait_for,
+    Node, Postgres, assert_mentions, connect, error_of, freshet, output_of, rows_or_refusal, sql, wait_for,
 };
 
 /// Every release has had all that is in here.
@@ -169,8 +168,8 @@ async fn a_backup_beside_transfers_is_of_one_snapshot() {
 async fn a_view_that_cannot_be_made_again_is_named_and_the_rest_is_saved() {
     let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
     let statements = "CREATE TABLE t (kind int); INSERT INTO t VALUES (1), (1);
-        CREATE VIEW kinds AS SELECT public.t.kind FROM public.t;
-        CREATE VIEW reader AS SELECT * FROM kinds;
+        CREATE TABLE gone (); CREATE VIEW kinds AS SELECT kind, pg_total_relation_size('gone') FROM t;
+        CREATE VIEW reader AS SELECT * FROM kinds; DROP TABLE gone;
         ALTER TABLE t ADD COLUMN id int; INSERT INTO t VALUES (1, 5)";
     sql(&primary.connect().await, statements).await;
     let directory = tempdir().unwrap();
@@ -235,8 +234,7 @@ async fn a_column_that_is_named_as_a_table_is_no_whole_row() {
     let by_place = "CREATE VIEW renamed AS SELECT orders, c FROM (orders JOIN customer ON true) AS j (orders, c);
         ALTER TABLE orders ADD COLUMN total int";
     sql(&client, by_place).await;
-    let directory = tempdir().unwrap();
-    assert_mentions(&error_of(&mut backup(&primary, &directory.path().join("backup.sql"))), &["renamed"]);
+    assert_round_trip(&primary, &["TABLE report", "TABLE renamed"]).await;
 }
 
 #[tokio::test]
@@ -274,8 +272,7 @@ async fn a_column_that_is_named_as_a_table_may_come_through_a_with_query() {
         ALTER TABLE customer ADD COLUMN age int DEFAULT 7";
     sql(&primary.connect().await, statements).await;
     assert_round_trip(&primary, &["TABLE v"]).await;
-    let round_trip = assert_round_trip(&primary, &["TABLE export"]);
-    expect_failure("backup-narrows-a-whole-row-beside-a-star", Shows::Saying("TABLE export"), round_trip).await;
+    assert_round_trip(&primary, &["TABLE export"]).await;
 }
 
 #[tokio::test]
@@ -287,8 +284,44 @@ async fn a_whole_row_keeps_a_later_column_whose_name_the_view_uses_elsewhere() {
             WHERE id IN (SELECT customer FROM orders WHERE note = 'rush');
         ALTER TABLE customer ADD COLUMN note text DEFAULT 'later'";
     sql(&primary.connect().await, statements).await;
-    let round_trip = assert_round_trip(&primary, &["TABLE rushed"]);
-    expect_failure("backup-narrows-a-whole-row-with-no-star", Shows::Saying("TABLE rushed"), round_trip).await;
+    assert_round_trip(&primary, &["TABLE rushed"]).await;
+}
+
+#[tokio::test]
+async fn views_of_many_ages_keep_their_columns_through_two_backups() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    let statements = "CREATE TABLE t (a int); INSERT INTO t VALUES (1);
+        CREATE VIEW base AS SELECT a, 'x'::varchar(3) AS tag, 1.5::numeric(4, 1) AS n FROM t;
+        CREATE VIEW early AS SELECT *, to_jsonb(t) FROM base NATURAL JOIN t;
+        CREATE VIEW qualified AS SELECT public.t.a FROM public.t;
+        ALTER TABLE t ADD COLUMN tag text NOT NULL DEFAULT 'y';
+        CREATE OR REPLACE VIEW base AS SELECT a, 'z'::varchar(3) AS tag, 2.5::numeric(4, 1) AS n, tag AS later FROM t;
+        CREATE VIEW late AS SELECT * FROM base, t AS u (p, q);
+        ALTER TABLE t ADD COLUMN id uuid DEFAULT gen_random_uuid(), ADD PRIMARY KEY (id)";
+    sql(&primary.connect().await, statements).await;
+    let shown =
+        [&["TABLE t", "TABLE base", "TABLE early", "TABLE qualified", "TABLE late"], &TABLES_SHOWN[..3]].concat();
+    assert_round_trip(&primary, &shown).await;
+
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    output_of(&mut backup(&primary, &file));
+    output_of(&mut load(&copy, &file));
+    assert_round_trip(&copy, &shown).await;
+}
+
+#[tokio::test]
+async fn no_stub_answers_for_a_view_that_the_loading_server_refuses() {
+    let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
+    let statements = "CREATE VIEW base AS SELECT 1 AS a; CREATE VIEW reader AS SELECT * FROM base;
+        CREATE OR REPLACE VIEW base AS SELECT 1 AS a, abs(2) AS b; CREATE VIEW kept AS SELECT 3";
+    sql(&primary.connect().await, statements).await;
+    let script = output_of(freshet().args(["backup", "--from-url", &primary.url()]));
+    let directory = tempdir().unwrap();
+    let file = directory.path().join("backup.sql");
+    std::fs::write(&file, script.replace("abs(", "lacking(")).unwrap();
+    assert_mentions(&error_of(&mut load(&copy, &file)), &["lacking", "Every table was loaded"]);
+    assert_eq!(sql(&copy.connect().await, "SELECT viewname FROM pg_views WHERE schemaname = 'public'").await, ["kept"]);
 }
 
 #[tokio::test]
@@ -339,7 +372,7 @@ async fn a_table_with_no_columns_keeps_its_rows() {
 }
 
 #[tokio::test]
-async fn a_view_that_is_broken_or_has_no_exact_query_is_named_and_costs_no_table() {
+async fn a_view_that_is_broken_is_named_and_costs_no_table() {
     let (primary, copy) = tokio::join!(Node::primary(&[]), Node::primary(&[]));
     let statements = "CREATE TABLE t (id int); INSERT INTO t VALUES (1); CREATE TABLE staging (id int);
         CREATE VIEW sizes AS SELECT pg_total_relation_size('staging'); DROP TABLE staging;
@@ -347,9 +380,9 @@ async fn a_view_that_is_broken_or_has_no_exact_query_is_named_and_costs_no_table
     sql(&primary.connect().await, statements).await;
     let directory = tempdir().unwrap();
     let file = directory.path().join("backup.sql");
-    assert_mentions(&error_of(&mut backup(&primary, &file)), &[r#""public"."sizes""#, r#""public"."mixed""#]);
+    assert_mentions(&error_of(&mut backup(&primary, &file)), &[r#""public"."sizes""#]);
     output_of(&mut load(&copy, &file));
-    assert_eq!(sql(&copy.connect().await, "SELECT id FROM t").await, ["1"]);
+    assert_eq!(sql(&copy.connect().await, "TABLE mixed").await, [r#"1|{"id": 1, "total": null}"#]);
 }
 
 /// As a later release might refuse one.
