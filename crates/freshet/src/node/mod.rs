@@ -54,6 +54,9 @@ impl<R: Send + Sync + 'static> Node<R> {
         status: fn(&R) -> NodeStatus,
     ) -> anyhow::Result<Node<R>> {
         process::abort_on_panic();
+        if role == Role::Decoder {
+            process::forbid_core_dumps()?;
+        }
         fatal_signals::log_faults()?;
         let (running, (ask_to_stop, asked_to_stop)) = (Arc::new(RwLock::new(None)), oneshot::channel());
         tokio::spawn(obey(StopSignals::catch()?, running.clone(), ask_to_stop));

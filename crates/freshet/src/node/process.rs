@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::{env, fs, hint, io, panic, process, thread};
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::SIGPIPE;
 use tikv_jemalloc_ctl::background_thread;
 
@@ -82,6 +83,13 @@ pub fn abort_on_panic() {
             process::abort();
         }
     }));
+}
+
+/// A decoder's memory has other databases' rows and password verifiers. The limit is one byte, since Linux ignores any
+/// other when it pipes dumps to a program (`do_coredump`). Only the soft limit is set, so `prlimit` can raise it again.
+pub fn forbid_core_dumps() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Core).maximum;
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(maximum.unwrap_or(1).min(1)), maximum })?)
 }
 
 /// Ends the process without running exit handlers, which would tear RocksDB down under its threads.

@@ -1,6 +1,9 @@
 //! Tells with each reading of the catalog whether the source may have a large object. The stream says nothing of them,
 //! and a replica must not show a row that refers to one while it denies that there are any.
 //!
+//! An object can come and go between two readings, and only the WAL tells of that. So a polled catalog also asks whether
+//! there has ever been one: the list's index gets its second page at the first insert, and keeps it until a `REINDEX`.
+//!
 //! No commit waits for a lock on their list. If we cannot read that, there may be one.
 
 use std::time::Duration;
@@ -12,6 +15,9 @@ use crate::Result;
 use crate::connection::Connection;
 
 const LOOK: &str = "SET LOCAL lock_timeout = '1ms'; SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata))";
+const LOOK_FOR_TRACE: &str =
+    "SET LOCAL lock_timeout = '1ms'; SELECT to_json(EXISTS (SELECT FROM pg_largeobject_metadata)
+    OR pg_relation_size('pg_largeobject_metadata_oid_index') > current_setting('block_size')::int)";
 /// A look that fails leaves an error in the server's log, so after one that has met a lock we ask only for that.
 const IS_LOCKED: &str = "SELECT to_json(EXISTS (
     SELECT FROM pg_locks JOIN pg_database ON oid = database
@@ -22,14 +28,22 @@ const PAUSE_IF_FORBIDDEN: Duration = Duration::from_secs(60);
 const LOCK_NOT_AVAILABLE: &str = "55P03";
 const INSUFFICIENT_PRIVILEGE: &str = "42501";
 
-#[derive(Default)]
 pub(crate) struct LargeObjects {
+    look: &'static str,
     /// `None` while there is none.
     next_look: Option<Instant>,
     is_locked: bool,
 }
 
 impl LargeObjects {
+    pub fn polled() -> LargeObjects {
+        LargeObjects { look: LOOK_FOR_TRACE, next_look: None, is_locked: false }
+    }
+
+    pub fn beside_the_wal() -> LargeObjects {
+        LargeObjects { look: LOOK, ..LargeObjects::polled() }
+    }
+
     pub fn may_exist(&self) -> bool {
         self.next_look.is_some()
     }
@@ -39,7 +53,7 @@ impl LargeObjects {
         if self.next_look.is_some_and(|at| Instant::now() < at) {
             return sql.ask_each(queries).await;
         }
-        let (answers, look) = sql.ask_each_and_try(queries, if self.is_locked { IS_LOCKED } else { LOOK }).await?;
+        let (answers, look) = sql.ask_each_and_try(queries, if self.is_locked { IS_LOCKED } else { self.look }).await?;
         let was_locked = self.is_locked;
         self.is_locked = look.as_ref().map_or_else(|it| it.code == LOCK_NOT_AVAILABLE, |&is_so| was_locked && is_so);
         let pause = match look {

@@ -53,7 +53,7 @@ impl SideReadings<'_> {
             Err(why) => reopener.after(why).await?,
         };
         let (moment, has_strays) = (mailbox.readings.lock().latest_whole.clone(), &Notify::new());
-        let large_objects = LargeObjects::default();
+        let large_objects = LargeObjects::beside_the_wal();
         let mut watch = SideReadings { source, mailbox, has_strays, sql, overrides: None, moment, large_objects };
         let answering = async {
             loop {

@@ -205,7 +205,7 @@ impl<'a> CatalogPoller<'a> {
             has_loosened: false,
             parents,
             stirrings,
-            large_objects: LargeObjects::default(),
+            large_objects: LargeObjects::polled(),
             timeline,
             moment: Moment::default(),
             due_at: None,

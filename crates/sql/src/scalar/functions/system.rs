@@ -22,7 +22,7 @@ pub(super) static FUNCTIONS: &[Function] = &[
     stable("current_user", Text, |a| text(a.context.user.current_name())),
     stable("session_user", Text, |a| text(&*a.context.user.name)),
     stable("user", Text, |a| text(a.context.user.current_name())),
-    stable("pg_is_in_recovery", Bool, |a| Ok(Value::Bool(a.context.database.is_replica()))),
+    stable("pg_is_in_recovery", Bool, is_in_recovery),
     stable("current_role", Text, |a| text(a.context.user.current_name())),
     stable("pg_backend_pid", Int4, |a| Ok(Value::Int(a.context.activity.pid.into()))),
     Function { arguments: &[Int4], ..volatile("pg_cancel_backend", Bool, |a| signal(a, |it| it.interrupt.raise())) },
@@ -39,6 +39,12 @@ pub(super) static FUNCTIONS: &[Function] = &[
     immutable("pg_lsn", &[Text], Text, |a| text(position(a, 0)?.to_string())),
     immutable("pg_wal_lsn_diff", &[Text, Text], NUMERIC, distance),
 ];
+
+/// `pg_dump` leaves out a standby's unlogged tables in silence. Of any other server it asks for their rows, and so fails.
+fn is_in_recovery(a: Arguments<'_>) -> SqlResult<Value> {
+    let is_dump = matches!(&*a.context.activity.doing.lock().application, "pg_dump" | "pg_dumpall");
+    Ok(Value::Bool(a.context.database.is_replica() && !is_dump))
+}
 
 /// Raises a [denial that was put off](crate::scalar::Denial). It takes the message, and whether the source would deny too.
 fn deny(a: Arguments<'_>) -> SqlResult<Value> {

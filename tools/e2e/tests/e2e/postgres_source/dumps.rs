@@ -60,6 +60,20 @@ async fn the_documented_dump_has_the_rows_of_a_table_that_is_named_like_a_sequen
 }
 
 #[tokio::test]
+async fn a_dump_fails_for_unlogged_rows_unless_it_is_told_to_leave_them_out() {
+    let trio = Trio::start("CREATE UNLOGGED TABLE carts (id int); INSERT INTO carts VALUES (1)").await;
+    trio.catch_up(&trio.replica).await;
+    assert_mentions(&error_of(&mut documented_dump(&trio)), &["carts", "unlogged"]);
+    for option in ["--no-unlogged-table-data", "--schema-only"] {
+        let (mut dump, url) =
+            (Command::new("pg_dump"), format!("postgres://freshet@{}/postgres", trio.replica.sql_address));
+        dump.args([&url, "--no-subscriptions", "--no-publications", option]);
+        assert_mentions(&output_of(&mut dump), &["CREATE UNLOGGED TABLE public.carts"]);
+    }
+    assert_eq!(trio.read("SELECT pg_is_in_recovery()").await, ["t"]);
+}
+
+#[tokio::test]
 async fn a_dump_fails_while_the_source_has_a_large_object() {
     let trio = Trio::start("CREATE TABLE documents (id int PRIMARY KEY, body oid)").await;
     let (replica, count) = (trio.catch_up(&trio.replica).await, "SELECT count(*) FROM pg_largeobject_metadata");
@@ -71,6 +85,10 @@ async fn a_dump_fails_while_the_source_has_a_large_object() {
         assert_mentions(&error_of(&mut documented_dump(&trio)), &["pg_largeobject_metadata"]);
 
         trio.run("SELECT lo_unlink(body) FROM documents; DELETE FROM documents").await;
+        if !crate::harness::reads_wal() {
+            assert_mentions(&error_of(&mut documented_dump(&trio)), &["pg_largeobject_metadata"]);
+            trio.run("REINDEX TABLE pg_largeobject_metadata").await;
+        }
         wait_for("there to be none", async || replica.simple_query(count).await.ok()).await;
     }
 }

@@ -41,15 +41,12 @@ async fn a_replica_does_not_deny_a_large_object_that_has_lived_between_two_readi
          BEGIN; SELECT lo_unlink(body) FROM documents; DELETE FROM documents; {FILL}; COMMIT"
     );
     let dangling = "SELECT 1 FROM documents WHERE NOT EXISTS (SELECT FROM pg_largeobject_metadata)";
-    expect_failure("dump-misses-a-short-lived-large-object", Shows::SometimesSaying("denies the object"), async {
-        for _ in 0..10 {
-            assert!(
-                !ever_shows(&trio, trio.run(&life), dangling).await,
-                "the replica shows the row, and denies the object"
-            );
-        }
-    })
-    .await;
+    for _ in 0..10 {
+        assert!(
+            !ever_shows(&trio, trio.run(&life), dangling).await,
+            "the replica shows the row, and denies the object"
+        );
+    }
 }
 
 /// A savepoint leaves a dead index entry, which a scan clears just as the type makes its own.

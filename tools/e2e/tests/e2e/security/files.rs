@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use freshet_net::status::Role;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use super::{Secrets, refusal};
@@ -32,6 +33,17 @@ async fn data_and_keys_are_private() {
     fs::set_permissions(&primary.data, Permissions::from_mode(0o755)).unwrap();
     primary.restart().await;
     assert_private(&primary.data);
+}
+
+#[tokio::test]
+async fn a_decoder_dumps_no_core() {
+    let maximum = getrlimit(Resource::Core).maximum;
+    let primary = Node::primary(&[]).await;
+    setrlimit(Resource::Core, Rlimit { current: maximum, maximum }).unwrap();
+    let decoder = Node::decoder(&primary, &[]).await;
+    let limits = fs::read_to_string(format!("/proc/{}/limits", decoder.pid().as_raw_nonzero())).unwrap();
+    let soft = limits.split_once("Max core file size").unwrap().1.split_whitespace().next();
+    assert_eq!(soft, Some(if maximum == Some(0) { "0" } else { "1" }));
 }
 
 #[tokio::test]
