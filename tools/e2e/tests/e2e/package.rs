@@ -39,7 +39,7 @@ fn the_package_and_the_archive_have_a_program_that_runs_and_all_that_goes_with_i
 
 #[test]
 fn the_program_has_no_instruction_that_must_fault() {
-    freshet_alignment::check(crate::harness::binary()).unwrap();
+    freshet_alignment::check(crate::harness::binary().to_str().unwrap()).unwrap();
 }
 
 #[test]
