@@ -32,16 +32,17 @@ test:
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
-	cargo build $(CARGO_FLAGS)
+	cargo build $(CARGO_FLAGS) --bins --tests
 	cargo test $(CARGO_FLAGS) --no-fail-fast
 	READ=pgoutput cargo test $(CARGO_FLAGS) --test e2e -- postgres_source:: --skip postgres_source::wal::
 
 ## The tests whose names contain a word of T, after a quick build: make one T='psql backup'
 ## IN names other test programs: IN=--lib for the unit tests, IN='--test sim' for the simulator's.
+## Tests turn on more features of some dependencies, so a build of the binary alone would compile those again.
 QUICK_FLAGS := --config .cargo/quick.toml $(CARGO_FLAGS)
 IN ?= --test e2e
 one:
-	cargo build $(QUICK_FLAGS)
+	cargo build $(QUICK_FLAGS) --bins --test e2e
 	cargo test $(QUICK_FLAGS) $(IN) -- $(T)
 
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
