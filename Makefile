@@ -44,6 +44,16 @@ one:
 	cargo build $(QUICK_FLAGS)
 	cargo test $(QUICK_FLAGS) $(IN) -- $(T)
 
+## The checks of the documents and of the tree's layout alone. They build nothing of the product.
+.PHONY: documents journal
+LAYOUT_FLAGS := --quiet --locked --package freshet-layout --lib --config profile.dev.opt-level=1 --config profile.dev.debug=false
+documents:
+	cargo test $(LAYOUT_FLAGS)
+
+## Writes the journal's indexes and the known issues anew, from the journal's files. This also ends a merge conflict in them.
+journal:
+	RECORD=1 cargo test $(LAYOUT_FLAGS) indexes::
+
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
 deny:
 	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny@0.22.3

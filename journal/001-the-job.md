@@ -1,5 +1,7 @@
 # The job and the target
 
+- **Topic:** The job, and the idea
+
 Tidewater Freight's order database commits 40,000 small transactions a second. Each night one
 billing transaction rewrites 60 million rows, about 20 GB, opens 5,000 savepoints and rolls some of
 them back. Twelve replicas in three regions answer reports, and must not stop being fresh for that.

@@ -1,5 +1,7 @@
 # How other databases stream open transactions, and what we took
 
+- **Topic:** The job, and the idea
+
 Read in the sources and manuals linked below. Where a behaviour was reproduced, it says so.
 
 ## PostgreSQL

@@ -1,5 +1,7 @@
 # One number for every change, and one format for every log
 
+- **Topic:** Logs and the stream
+
 ## The problem
 
 A follower must be able to resume from any upstream, in the middle of a transaction, although two

@@ -1,5 +1,7 @@
 # Spools, and what a rollback costs
 
+- **Topic:** Logs and the stream
+
 ## The problem
 
 A rollback 10 GB deep in a 40 GB transaction must take milliseconds, write next to nothing, give the

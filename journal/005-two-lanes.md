@@ -1,5 +1,7 @@
 # Keeping commits out of the bulk's queue
 
+- **Topic:** Logs and the stream
+
 ## The problem
 
 Separate connections are not enough. When the link into a replica is slower than the job, both lanes wait in the same

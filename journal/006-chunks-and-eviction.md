@@ -1,5 +1,7 @@
 # Chunk size, chunk age, and what the reorder buffer evicts
 
+- **Topic:** Logs and the stream
+
 ## The problem
 
 What the reorder buffer holds at a commit must still be spooled, sent and staged before that commit can show, so it should

@@ -1,5 +1,7 @@
 # Staging eagerly, against applying at commit
 
+- **Topic:** The job, and the idea
+
 ## The problem
 
 The baseline spools an open transaction on the replica and writes it to the store when it commits. That is some ten times

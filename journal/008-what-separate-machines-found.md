@@ -1,5 +1,7 @@
 # What separate machines found
 
+- **Topic:** Testing
+
 The simulator has no RocksDB and no real page cache, and the fault suite cannot cut the power. So the cluster was also run
 on virtual machines that can lose their unsynced writes, by someone who had not written it, with `freshet-audit` recording.
 

@@ -1,5 +1,8 @@
 # When more than one disk is lost
 
+- **Topic:** Losing the primary
+- **Superseded:** By [Raft](101-raft-over-the-wal.md). This protocol's code is gone.
+
 **Problem.** Two copies survive the loss of one. But a review of failover found three ways in which a second loss made
 Freshet drop commits *that some disk still held*, or acknowledge one that had a single copy. The simulator had met none of
 them, because its operator allows one loss at a time. Each now has a story in `sim/tests/sim/copies.rs` or

@@ -1,5 +1,7 @@
 # Telling a torn tail from damage
 
+- **Topic:** Logs and the stream
+
 **Problem.** After a crash the end of a log is ragged, and must be cut off. A bad frame anywhere else means
 that acknowledged commits are gone, and must stop the node. Both are a checksum that does not match.
 

@@ -1,5 +1,7 @@
 # Growing, zero-filled or recycled segments
 
+- **Topic:** Logs and the stream
+
 **Problem.** A commit waits for one append and one `fdatasync`. If the file grows, that sync must also commit
 the file system's journal, which the store's compactions share.
 

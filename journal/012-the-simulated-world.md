@@ -1,5 +1,7 @@
 # One set of seams, two worlds
 
+- **Topic:** Testing
+
 **Problem.** The faults that matter (a power cut between two writes, a failed sync, a link that stalls one way)
 are rare and cannot be repeated on real machines. The real roles must run under them, from a seed.
 

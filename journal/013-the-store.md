@@ -1,5 +1,7 @@
 # The choice of store
 
+- **Topic:** The store
+
 ## The problem
 
 A replica must take 120,000 small rows a second without a pause, take a 20 GB transaction beside them,

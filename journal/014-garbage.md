@@ -1,5 +1,7 @@
 # Garbage collection
 
+- **Topic:** The store
+
 ## The problem
 
 Each night doubles the orders table, and each second leaves thousands of dead versions of a hot row.

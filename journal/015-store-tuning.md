@@ -1,5 +1,7 @@
 # The store's memory, and reading hot rows
 
+- **Topic:** The store
+
 All figures are from `crates/store/examples/measure.rs`, on a 32-core machine that was shared and often
 overloaded. Sizes can be trusted; speeds are rough, and only those within one comparison mean much.
 

@@ -1,5 +1,7 @@
 # Row locks for transactions of any size
 
+- **Topic:** The primary
+
 **The problem.** A billing job locks 60M rows. An overlay entry is 64 bytes, so a lock table would take at least 3.8 GB,
 and freeing it at COMMIT or ROLLBACK would take time in proportion. Meanwhile a hot customer row cannot stay locked across
 a sync: at 1 ms a sync, that is 1,000 updates a second.

@@ -1,5 +1,7 @@
 # Group commit: the sync was not the slow part
 
+- **Topic:** The primary
+
 All figures are from a shared 32-core machine with a load of 16 to 30, without SQL: one thread for each session, and in each
 transaction one insert and two updates of random rows among a million. They are rough.
 

@@ -1,5 +1,7 @@
 # A large transaction's way to the store
 
+- **Topic:** The primary
+
 **The problem.** Packing and staging a batch take about as much processor time as making it, and a sync lies between them. They
 must overlap with the session's work, in bounded memory, and COMMIT must have almost nothing left to wait for.
 

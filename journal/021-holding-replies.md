@@ -1,5 +1,7 @@
 # Holding replies, and when to send them
 
+- **Topic:** The primary
+
 **Problem.** The primary frees a transaction's locks before its commit is durable, so the SQL front must hold back
 every reply that rests on it. Doing that at each Sync would give a pipelining client one transaction for each
 sync of the log, and five writes to the socket for a transaction of five statements.

@@ -1,5 +1,7 @@
 # Between the client and the libraries
 
+- **Topic:** SQL
+
 **Problem.** `pgwire` decodes messages and `sqlparser` reads SQL, but neither can be handed a client's bytes as they
 come. Reading their sources, and comparing answers with PostgreSQL 15, showed where.
 

@@ -1,4 +1,6 @@
-# 23. Writes have an evaluator of their own
+# Writes have an evaluator of their own
+
+- **Topic:** SQL
 
 DataFusion is in the binary for reports, and it has expressions. Using them for `UPDATE ... SET` would have saved most of
 2,900 lines. We wrote `crates/sql/src/scalar` instead, and reports ended up binding with it too.

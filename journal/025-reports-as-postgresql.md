@@ -1,4 +1,6 @@
-# 25. Making DataFusion answer as PostgreSQL does
+# Making DataFusion answer as PostgreSQL does
+
+- **Topic:** SQL
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 27. How lag is measured and answers are checked
+# How lag is measured and answers are checked
+
+- **Topic:** The job, and the idea
 
 Freshet's claim is a number, commit-to-visible lag, and the number counts only if every answer was right. `freshet bench`
 has to produce both from outside, in the same way for Freshet and for PostgreSQL, without becoming the load itself.

@@ -1,5 +1,7 @@
 # Setting up the allocator
 
+- **Topic:** Memory
+
 **Problem.** `--memory` bounds the process's resident memory, which counts whatever the allocator has been
 given back and has not yet returned. Freshet has a thread for each connection, and RocksDB frees on one thread
 what it allocated on another. jemalloc's defaults suit speed: four arenas for each core, thread caches for

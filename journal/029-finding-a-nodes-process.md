@@ -1,5 +1,7 @@
 # Finding a node's process
 
+- **Topic:** Operation
+
 **Problem.** `freshet cluster down` must stop the cluster's nodes and nothing else. The ids in `cluster.json` go
 stale in two ways: a node dies and its id is given to a stranger, or a script kills a node and starts it again
 from its `argv`, under an id that the file does not have. Every fault test does the second.

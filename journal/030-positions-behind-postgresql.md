@@ -1,5 +1,7 @@
 # Positions behind PostgreSQL
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Every change needs a position of its own that never repeats, over reconnects, restarts, and a decoder whose disk
 is lost or old. And a client wants to compare a replica with the source's `pg_current_wal_lsn()`.
 

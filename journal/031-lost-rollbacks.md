@@ -1,5 +1,7 @@
 # The source's word on rollbacks is only a hint
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** After a reconnect, PostgreSQL may never say that a spilled savepoint was rolled back. Its own subscriber then
 keeps the rows ([02](002-how-others-stream.md)).
 

@@ -1,5 +1,7 @@
 # An insert that is logged before the delete that makes room for it
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** PostgreSQL logs a new row, and only then checks that its key is free. If it must wait, the holder can delete the old
 row and commit. Streamed as it comes, the insert gets the lower position but the later commit. The store shows the highest
 visible position, so the row is lost. A test makes this happen, and loses the row without what follows.

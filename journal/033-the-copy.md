@@ -1,5 +1,8 @@
 # The copy is a large transaction
 
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [318](318-one-way-to-copy.md), which copies every table in ranges.
+
 **Problem.** A decoder has no store, and PostgreSQL has none that a replica could use.
 
 | Option | Why not |

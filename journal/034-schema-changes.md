@@ -1,5 +1,8 @@
 # Noticing a change of schema
 
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [125](125-a-state-for-each-table.md), which gives each table a state of its own.
+
 **Problem.** `pgoutput` describes a table's columns before its rows. That cannot tell `ADD COLUMN` from `ADD COLUMN ... DEFAULT 5`,
 nor show `ALTER TYPE ... USING`, nor a column dropped and added again. Event triggers would, but they need a superuser and leave
 objects in the database.

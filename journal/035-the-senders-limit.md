@@ -1,5 +1,7 @@
 # Where PostgreSQL's sender becomes the limit
 
+- **Topic:** Behind PostgreSQL
+
 All of this is PostgreSQL 19 over loopback, on 32 cores that were shared at a load of 40 to 90. Each figure is one run, and rough.
 The source did not hold 10,000 small transactions a second there with any kind of replica. [Later runs](244-earlier-benchmarks.md#behind-postgresql) have 3M rows.
 

@@ -1,5 +1,7 @@
 # When to leave an upstream, and when to return
 
+- **Topic:** Regions
+
 **Problem.** The other replicas' lag must stay under 2 s when a node loses power. A replica used to leave after 1.5 s
 without a heartbeat. At a round trip of 140 ms a new connection with TLS takes 0.42 s more, and TCP must then reach its
 speed: over 2 s by arithmetic. It also never returned, and while the primary was down every replica went round its list.

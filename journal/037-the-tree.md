@@ -1,5 +1,7 @@
 # One copy into each region
 
+- **Topic:** Regions
+
 **Problem.** Four replicas that each follow a decoder put four copies on the long link. With one lead they put one, but
 when the lead is lost all three of its followers want a decoder at once.
 

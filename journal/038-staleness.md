@@ -1,5 +1,7 @@
 # A bound on staleness that no clock can break
 
+- **Topic:** Regions
+
 **Problem.** A session wants no answer that is more than, say, 5 s stale. `freshet status` takes lag from the primary's
 heartbeat and the replica's clock. If that clock is a minute slow, a replica that is a minute behind looks fresh.
 

@@ -1,4 +1,6 @@
-# 39. Filling a long link
+# Filling a long link
+
+- **Topic:** Regions
 
 Figures are single short runs between virtual machines, on links capped at 1 Gbit/s (125 MB/s). The machines had Linux's
 default buffers, and BBR as their congestion control. Lag is read from the primary's side, so it includes a round trip.

@@ -1,4 +1,6 @@
-# 40. What three regions taught
+# What three regions taught
+
+- **Topic:** Regions
 
 The figures are in [the benchmarks](244-earlier-benchmarks.md#three-regions). No run lost a commit or gave a wrong answer.
 

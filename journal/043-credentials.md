@@ -1,5 +1,7 @@
 # One folder of credentials
 
+- **Topic:** Security
+
 **Problem.** A node off loopback let anyone read, write and promote. Every node needs to know the same users, also a
 replica whose source is PostgreSQL, where nobody can run our DDL.
 

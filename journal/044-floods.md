@@ -1,5 +1,7 @@
 # A flood displaces only itself
 
+- **Topic:** Security
+
 **Problem.** Each port had a limit on connections, and that was the weakness: 512 silent connections to a decoder's peer
 port would have kept out every follower that came to reconnect, and the primary's fencing too.
 

@@ -1,5 +1,7 @@
 # Naming the cause of lag
 
+- **Topic:** Operation
+
 **The problem.** A replica that was behind said "the processor or the disk is the limit", and never mentioned its memory
 budget. Each of the three has a different cure, so that was no help.
 

@@ -1,5 +1,7 @@
 # How one node shows the whole cluster
 
+- **Topic:** Operation
+
 **The problem.** A node knew its upstream's peer address, and nothing else. But a dashboard that needs a list of nodes is
 out of date on the day that it matters, and the diagnosis needs the upstream's status to tell it from a thin link.
 

@@ -1,5 +1,7 @@
 # Schemas, and tables for psql
 
+- **Topic:** SQL
+
 **Problem.** A replica of PostgreSQL holds tables of any schema and any name, and the first thing that anyone types at
 it is `\d`. Our catalog was keyed by a bare name, and had nothing that SQL could read.
 

@@ -1,5 +1,7 @@
 # When a decoder is healthy
 
+- **Topic:** Operation
+
 **Problem.** A rolling restart waits for each node's `/health` before it stops the next. A decoder said 200 as soon as
 its files were open. But the primary counts a restarted decoder as a copy only after two rounds of fencing that *every*
 decoder answers ([65](065-two-copies.md)). Stop the other decoder in that gap and no round can end, so commits wait until

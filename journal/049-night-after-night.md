@@ -1,5 +1,7 @@
 # Does the disk grow from night to night?
 
+- **Topic:** The store
+
 **Problem.** Every night rewrites every invoice, and a replica's folder had been seen to grow by 0.2 to 0.8 GB a night. That
 could be logs filling towards `--retain`, or shadowed versions that nothing collects.
 

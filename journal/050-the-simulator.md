@@ -1,5 +1,7 @@
 # A simulator for the whole cluster
 
+- **Topic:** Testing
+
 **Problem.** The primary, the decoder and the replica each had tests of their own, and had never met a fault
 together. Real processes give a few runs a minute, and a failure among them cannot be repeated.
 

@@ -1,5 +1,7 @@
 # What the simulator found
 
+- **Topic:** Testing
+
 Its first 8,000 seeds had 66 failures, and the next 34,000, after the first fixes, had 9. None was a wrong row on a
 replica. Nearly all were a node that never came back, or came back the expensive way. The tests are in
 `tools/sim/tests/sim`, but for one in `stream`. Failures were counted by their symptoms; not each was traced.

@@ -1,5 +1,7 @@
 # Planted bugs
 
+- **Topic:** Testing
+
 **Problem.** A simulator that passes proves nothing until it is seen to fail. So 29 bugs were planted, one at a time,
 each a line or two, and seeds were run from 0 up. "Seeds" counts up to the first that failed. The runs were made over
 a quarter of an hour in which the simulator grew, so another commit will give other counts.

@@ -1,5 +1,7 @@
 # PostgreSQL as the oracle for concurrent sessions
 
+- **Topic:** Testing
+
 ## The problem
 
 Scripts of one session cannot show whether locks behave as PostgreSQL's do. That takes several sessions, and the

@@ -1,5 +1,7 @@
 # What a small transaction costs
 
+- **Topic:** Small transactions' speed
+
 **Problem.** On a quiet 32-core machine, sessions took 3 to 10 cores for 40,000 transactions a second.
 
 The transaction here is an insert, an update of a recent order and an update of one of a million customers (Zipf 0.9),

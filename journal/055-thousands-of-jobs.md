@@ -1,5 +1,7 @@
 # The primary's memory under thousands of jobs
 
+- **Topic:** Memory
+
 **Problem.** With 3,000 connections each in a transaction of 2 MB, the primary peaked at 3.6 GB against `--memory 1GB`.
 The changes themselves were within their share. What was not counted was everything else that a busy session holds.
 

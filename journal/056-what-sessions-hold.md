@@ -1,5 +1,7 @@
 # What sessions hold
 
+- **Topic:** Memory
+
 **Problem.** Only changes and reports had budgets. A connection cost about 80 kB of stack, 40 kB of runtime and future, and its
 thread's cache, before it did anything. A list of 2,000 keys became about 2 MB of tokens, tree and plan. Each grew with the
 number of clients: see [the profile](055-thousands-of-jobs.md).

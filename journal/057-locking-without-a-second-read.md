@@ -1,5 +1,7 @@
 # Locking without a second read
 
+- **Topic:** The primary
+
 ## The problem
 
 On a quiet 32-core machine a job of 3M rows ran at 139,000 rows a second in key order, and in random order did

@@ -1,5 +1,7 @@
 # One statement on several cores
 
+- **Topic:** The primary
+
 With the second read gone ([57](057-locking-without-a-second-read.md)), a row in random order still costs a cold
 lookup, over 20 µs, and a few µs of everything else. The lookup's profile is flat: decompression is a tenth of it and
 nothing else is half that. No tuning makes one thread do 200,000 of them a second.

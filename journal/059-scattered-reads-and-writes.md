@@ -1,5 +1,7 @@
 # The store under a job in random order
 
+- **Topic:** The store
+
 The setting is that of [58](058-borrowed-threads.md): 10M rows, `--memory 300MB`, an overloaded machine. Each figure is
 from one run.
 

@@ -1,5 +1,7 @@
 # Judging real processes from outside
 
+- **Topic:** Testing
+
 **Problem.** The simulator has no RocksDB, no SQL and no real threads. To judge those we have only what SQL clients
 see, and a client is not told the order of commits.
 

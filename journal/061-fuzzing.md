@@ -1,5 +1,7 @@
 # Fuzzing without a second build
 
+- **Topic:** Testing
+
 **Problem.** cargo-fuzz puts its coverage flags in `RUSTFLAGS`, so it would compile RocksDB and DataFusion again, and
 nearly every parser sits in a crate that depends on one of them.
 

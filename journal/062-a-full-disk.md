@@ -1,5 +1,7 @@
 # A full disk
 
+- **Topic:** Operation
+
 **Problem.** Every role halted at the first write that failed. Nothing was lost, but reads stopped too, and a person
 had to start the node again. The simulator filled disks from the start, and excused the halt.
 

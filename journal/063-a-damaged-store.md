@@ -1,5 +1,7 @@
 # A damaged store
 
+- **Topic:** Operation
+
 **Problem.** RocksDB checks every block, so no damaged row was served. But its error was just an error: a report got
 `58030` every time, a compaction or a start halted the replica, and a seed copied the damage to the next node.
 

@@ -1,5 +1,7 @@
 # Verifying at one commit
 
+- **Topic:** Operation
+
 **Problem.** Checksums can be compared only at exactly the same commit, and no two nodes are ever at the same one. A
 snapshot can be taken only at the newest, and keeps only the versions that it sees itself: holding an early snapshot
 does not make a later commit readable.

@@ -1,5 +1,8 @@
 # Two copies of each commit
 
+- **Topic:** Losing the primary
+- **Superseded:** By [Raft](101-raft-over-the-wal.md). This protocol's code is gone.
+
 **Problem.** A commit on one disk is lost with that disk, and replicas, which sync in the background, are no help.
 
 **Choice.** The second copy is a decoder's commit log, which the decoder syncs anyway before it forwards anything. The

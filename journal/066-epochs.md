@@ -1,5 +1,8 @@
 # Epochs are ranges of positions
 
+- **Topic:** Losing the primary
+- **Superseded:** By [Raft](101-raft-over-the-wal.md). This protocol's code is gone.
+
 **Problem.** After a promotion, followers hold chunks, and sometimes commits, that the new primary has never seen. It must
 not give their positions to other records, and a follower that holds such a commit must find out.
 

@@ -1,5 +1,8 @@
 # One procedure for a start, a return and a promotion
 
+- **Topic:** Losing the primary
+- **Superseded:** By [Raft](101-raft-over-the-wal.md). This protocol's code is gone.
+
 **Problem.** A primary with an empty disk must act as a replica, a replica must become a primary, and a deposed primary a
 replica; yet neither crate should know of the other, and the simulator must run whatever does.
 

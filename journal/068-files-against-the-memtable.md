@@ -1,5 +1,7 @@
 # Sorted files against the memtable
 
+- **Topic:** The store
+
 ## The question
 
 In the spike ([13](013-the-store.md)), a job that was sorted into files and ingested staged 2.5 times as fast as one that

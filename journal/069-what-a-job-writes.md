@@ -1,5 +1,7 @@
 # What a job writes, and what that does to commits
 
+- **Topic:** The store
+
 ## Where the cost is
 
 With three replicas and 40,000 small transactions a second, a job slowed those and filled the disk's queue. By thread, in

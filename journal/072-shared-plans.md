@@ -1,5 +1,7 @@
 # One plan for all sessions, and for all literals
 
+- **Topic:** Small transactions' speed
+
 **Problem.** A statement with literals was parsed and planned every time, and so was one that its driver prepares anew for
 each execution. In a profile of the order transaction sent as text, the parser had 19% of a session's samples, and the
 allocator 22% where it otherwise has 12%. And hundreds of sessions each had a copy of the same prepared plan, cold at each use.

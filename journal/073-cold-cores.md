@@ -1,5 +1,7 @@
 # A small transaction is slow because its core is cold
 
+- **Topic:** Small transactions' speed
+
 **Problem.** A prepared order costs a session about 100 µs of user time, and the profile is flat: no function has 4%.
 
 All figures are from a shared 32-core virtual machine at a load of 50 to 80, with 128 connections, in microseconds of a session's

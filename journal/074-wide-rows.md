@@ -1,5 +1,7 @@
 # Waiting for wide rows, and not waiting behind reports
 
+- **Topic:** Memory
+
 **Problem.** [Entry 56](056-what-sessions-hold.md) left the memory bound broken: a stored row's size is known only once its block
 is unpacked, and fifty readers of 15 MB rows took a replica to 2,375 MiB.
 

@@ -1,5 +1,7 @@
 # Sharing a backlog
 
+- **Topic:** Small transactions' speed
+
 **Problem.** A replica should apply a backlog twice as fast as the primary can make it, and the primary can make 120,000 small
 transactions a second. One applier thread spends nearly half its time finding places in the memtable's skip list.
 

@@ -1,5 +1,7 @@
 # Full scans, beside PostgreSQL
 
+- **Topic:** SQL
+
 **Problem.** A full-table aggregate should be faster on a replica than on a PostgreSQL standby with the same cores. **It is for the
 sum of text lengths, and is not for a plain count and sum.**
 

@@ -1,5 +1,7 @@
 # A lobby for those who have not logged in
 
+- **Topic:** Security
+
 **Problem.** The flood of [44](044-floods.md) sent a few bytes on each connection. One that sends all it may costs far more:
 63 kB of a TLS greeting, or a whole handshake and then a startup packet of 1,500 parameters. It needs no credentials, and
 none of it is counted in `--memory`. Resident memory of idle nodes with default budgets, one run each:

@@ -1,5 +1,8 @@
 # Five holes in failover
 
+- **Topic:** Losing the primary
+- **Superseded:** By [Raft](101-raft-over-the-wal.md). This protocol's code is gone.
+
 The simulator's operator never empties every decoder after a promotion, never loses a primary while logs are being trimmed,
 and sets no `max_staleness`. Four of these were found by reading, and the last by letting the operator do more. Each was
 first a story in `sim/tests/sim/succession.rs` that failed.

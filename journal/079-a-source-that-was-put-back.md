@@ -1,5 +1,7 @@
 # A source that was put back
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Restore PostgreSQL from a snapshot of its disk, and it has the same identity, the same timeline and our slot. The
 decoder only checked that its WAL reached our bookmark. If it had written that much again before the decoder came back, the
 stream went on. In a test the replica kept a row that the source had lost, and never got the row written in its place. A

@@ -1,5 +1,8 @@
 # A sentry for the catalog
 
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [125](125-a-state-for-each-table.md) and [294](294-a-cheap-poller.md).
+
 **Problem.** [Looking at the catalog](034-schema-changes.md) twice a second left a gap. One transaction drops `prices`,
 renames `tomorrow` in its place and writes a line in a diary. The replica showed the line beside yesterday's prices, which the
 source never did, and told a client that waited for that commit's LSN that it had arrived. With `--publication`, a job that held

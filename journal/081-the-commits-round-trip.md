@@ -1,5 +1,7 @@
 # A commit's round trip
 
+- **Topic:** Small transactions' speed
+
 **Problem.** A client with 64 connections and one transaction in flight on each needs a round trip under 1.6 ms to make
 40,000 a second. With one copy we just did. With two, the default, a quiet 32-core machine gave 27,000 to 31,000, and 22,000
 beside a job. All nodes shared one virtual disk, on which a sync takes 141 µs alone and 265 µs when three sync at once.

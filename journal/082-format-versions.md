@@ -1,5 +1,8 @@
 # Versions, and samples that hold them
 
+- **Topic:** Logs and the stream
+- **Superseded:** In part, by [240](240-values-that-can-grow.md), whose stored values can gain fields.
+
 **Problem.** Every file and message carried a version, and it had never been raised. We started the newest build on the
 folders of two older ones, all of "version 1":
 

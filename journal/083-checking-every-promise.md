@@ -1,5 +1,7 @@
 # Checking every promise from outside
 
+- **Topic:** Testing
+
 **Problem.** Those who write a feature test what they thought of. So someone who had written none of it listed what the
 documents promise, recorded what clients sent and got back while nodes failed under load, and held the record to each promise.
 That was done twice: on `442430c` and `0f1cb3d`, and again on `dc945ae`, after the last fixes. The machine's 32 cores were shared,

@@ -1,5 +1,7 @@
 # The whole night
 
+- **Topic:** Regions
+
 **Problem.** Each part of [the job](001-the-job.md) had been measured, but never all at once, at full size, for the full hour, on
 separate machines. [The benchmarks](244-earlier-benchmarks.md#the-whole-night) have the figures. This is what the runs taught.
 

@@ -1,5 +1,7 @@
 # The last check, on separate machines
 
+- **Topic:** Testing
+
 **Problem.** [The checks on one machine](083-checking-every-promise.md) cannot cut a disk's power, and TLS had never crossed a long
 link. So someone who had written none of the code listed what the README and [the guarantees](../docs/guarantees.md) promise, recorded
 what clients sent and got back on the machines of [three regions](244-earlier-benchmarks.md#three-regions), and held the record to each

@@ -1,5 +1,7 @@
 # Tests that failed by chance
 
+- **Topic:** Testing
+
 **Problem.** One end-to-end test failed once, on a build that had passed before. It took the WAL for one segment, but the first
 is closed as soon as a spare is ready. No commit was missing: by hand we got 9 commits in one file and 12 in the next, and every
 row after a restart. We did not know how many more such tests there were.

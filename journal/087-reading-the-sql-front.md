@@ -1,5 +1,7 @@
 # Reading the SQL front with fresh eyes
 
+- **Topic:** SQL
+
 Someone who had written none of it read all of `sql`, `bench`, `connect` and `credentials`, and tried what looked weak.
 The machine was shared, so times are rough.
 

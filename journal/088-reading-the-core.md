@@ -1,5 +1,7 @@
 # Reading the core, and following the README as a stranger
 
+- **Topic:** Testing
+
 **Problem.** Everything below SQL, some 31,000 lines, had been read only by those who wrote it, and the README followed only
 by root, with RocksDB built already.
 

@@ -1,5 +1,7 @@
 # A cheaper sender
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** With a job flat out on 32 cores, the worst lag behind PostgreSQL was 0.96, 4.47 and 3.47 s. All changes pass
 [one process](035-the-senders-limit.md) there. In a profile of it, half the time was the kernel's: 28% in `send` and 22% in `recv`.
 None of PostgreSQL's own functions took over 7%, and rebuilding snapshots and caches for each block did not show.

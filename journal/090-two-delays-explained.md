@@ -1,5 +1,7 @@
 # Two delays explained, and three gaps closed
 
+- **Topic:** Behind PostgreSQL
+
 ## The delays
 
 [The outside check](083-checking-every-promise.md) twice saw a small commit wait over 2 s, on a machine at a load near 200.

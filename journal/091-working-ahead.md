@@ -1,5 +1,7 @@
 # Helpers that nobody waits for
 
+- **Topic:** The primary
+
 ## The problem
 
 Beside 40,000 small transactions a second, a job in random order ran at 52,000 rows a second at 60M rows, where the

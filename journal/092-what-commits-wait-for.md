@@ -1,5 +1,7 @@
 # What small transactions wait for during a job
 
+- **Topic:** The store
+
 Their p99 during a job was three to four times what it is without one, and the aim is twice. We suspected the cores, the
 store's write group, the applier and the disk. **It is the disk, when several stores share it.** Nothing that we tried mends that.
 

@@ -1,5 +1,8 @@
 # Not reading a row twice
 
+- **Topic:** SQL
+- **Superseded:** By [174](174-scans-by-column.md), which scans segments with no cache of columns.
+
 **Problem.** A count and sum cost 1.4 times the processor time of a PostgreSQL standby ([entry 76](076-full-scans.md)).
 
 All figures are from 32 shared cores at a load average of 30 to 280. The same query's processor time moved by up to a factor of two,

@@ -1,5 +1,7 @@
 # What following costs, thread by thread
 
+- **Topic:** Small transactions' speed
+
 **Problem.** A replica should follow 40,000 small transactions a second on one core, and a decoder on half of one.
 
 **Measured** from the scheduler's own counts, in percent of a core, with two decoders and three replicas. The machine's load average

@@ -1,5 +1,8 @@
 # A log is a second copy only with a replica
 
+- **Topic:** Losing the primary
+- **Superseded:** By [Raft](101-raft-over-the-wal.md). This protocol's code is gone.
+
 **Problem.** A decoder has no store, and trimmed its log to `--retain` whoever had what went. So if every replica was a
 minute behind, at 40,000 commits a second and the default cap, the primary's disk was the only copy of what lay between.
 One lost disk then lost acknowledged commits, with no other fault than slow replicas. When the simulator was allowed to lose a

@@ -1,5 +1,7 @@
 # The last check
 
+- **Topic:** Testing
+
 **Problem.** Much changed after [the check from outside](083-checking-every-promise.md): a cache of columns, custody, helpers
 that work ahead, and writes that skip a wait. So someone who had written none of it did that check again, with new seeds, on
 `299fb0c`. It found one bug, fixed in `658df72`, and **two failures in the simulator that are still open**. No node gave a wrong

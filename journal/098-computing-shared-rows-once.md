@@ -1,5 +1,7 @@
 # Computing shared rows once
 
+- **Topic:** SQL
+
 ## The problem
 
 A report may use the same rows twice: a `WITH` query, or the rows around a correlated subquery. We copied the plan, and

@@ -1,4 +1,6 @@
-# 100. The layout, and the field's own words
+# The layout, and the field's own words
+
+- **Topic:** The job, and the idea
 
 **The problem.** Consensus, a columnar store and a second way to read PostgreSQL had nowhere to go. `sql` was a third of the
 code, `log` held the simulated world, and `postgres` linked DataFusion for two functions. A maintainer who read the tree found

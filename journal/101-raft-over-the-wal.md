@@ -1,4 +1,6 @@
-# 101. Raft over the WAL
+# Raft over the WAL
+
+- **Topic:** Losing the primary
 
 **The problem.** In our own failover, last at `e46423e`, a commit was durable on the primary and any one decoder, and an
 election needed every decoder. A check on separate machines lost 2,490 acknowledged commits to one emptied disk, with no

@@ -1,4 +1,6 @@
-# 102. Keeping an old group from coming back
+# Keeping an old group from coming back
+
+- **Topic:** Losing the primary
 
 **The problem.** A voter's log says who the voters are, so an old disk names old members. If enough of those still run, they can
 elect a leader among themselves, and acknowledge commits that the present group never sees. Seeds 4703227 and 7060294 did so

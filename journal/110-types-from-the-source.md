@@ -1,4 +1,6 @@
-# 110. A column has the source's type, or none that we would compute with
+# A column has the source's type, or none that we would compute with
+
+- **Topic:** SQL
 
 **The problem.** Every type that we did not know was carried as `text`, and so compared as text. `max()` of a numeric domain gave 9.50
 for 100.00, and pagila's `rating <= 'PG-13'` counted 805 films for 595. Nothing failed, and `source check` was content.

@@ -1,4 +1,6 @@
-# 111. Numerics of any size
+# Numerics of any size
+
+- **Topic:** SQL
 
 **The problem.** A numeric was 38 digits in 128 bits. `UPDATE x SET v = (v / 3) * (v / 7)` on the source makes 40, and that one value
 stopped replication. A key with no declared scale was carried as text, so `max(id)` of 9 and 10 was 9.

@@ -1,5 +1,7 @@
 # Ordering text as the source does
 
+- **Topic:** SQL
+
 ## The problem
 
 Behind a database in `en_US.UTF-8`, Chinook's `name BETWEEN 'a' AND 'c'` counted 0 artists for 48, and Northwind's

@@ -1,5 +1,7 @@
 # Time zones have the source's rules
 
+- **Topic:** SQL
+
 ## The problem
 
 A database in New York got other days and months on a replica, and JDBC could not log in from London. Sessions were always in UTC.

@@ -1,5 +1,7 @@
 # Values that repeat, and heavy reports beside light ones
 
+- **Topic:** SQL
+
 ## The problem
 
 On 100,000 rows with five values of `k`, `k IN (SELECT k …)` took 12 s where PostgreSQL takes 0.04, and `EXCEPT` took 31. DataFusion's

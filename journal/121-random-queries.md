@@ -1,5 +1,7 @@
 # Random queries on a source and its replica
 
+- **Topic:** Testing
+
 ## The problem
 
 A report must give the source's answer or an error. Our scripts held the cases that we had thought of, and an earlier trial of 11,095 random

@@ -1,5 +1,7 @@
 # A state for each table, and where DDL lies in the stream
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Nearly every change of schema ended the session and copied the whole database: 77 of Wagtail's and Django's 188
 migrations did. One odd value stopped every table. Of 54 ordinary cases 13 flowed.
 

@@ -1,5 +1,7 @@
 # Columns by number: a guess, and its proof
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** To drop or rename a column without a copy, a stored row must not depend on names. And the migration that people
 fear most, one transaction that adds a column and fills it, must stream. But the sender describes columns only by name and
 type, and the catalog hides what an open transaction has done.

@@ -1,5 +1,8 @@
 # Copying one table, and never holding its lock
 
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [318](318-one-way-to-copy.md), which copies every table in ranges.
+
 **Problem.** A copy kept its lock on every table until the end, so an `ALTER` waited 17 s and the application's updates queued
 behind it. `CREATE PUBLICATION` of many tables deadlocked with migrations. And a copy needed a new slot, which waits for every
 open transaction on the server.

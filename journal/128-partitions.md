@@ -1,5 +1,7 @@
 # Publishing partitions, and tomorrow's from its first row
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** A partitioned table was published through its root, as one table. So any partition that came, went or was truncated
 copied everything, and one that was detached, changed and attached again kept its old rows for good.
 

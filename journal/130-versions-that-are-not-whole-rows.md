@@ -1,5 +1,7 @@
 # Versions that are not whole rows
 
+- **Topic:** The store
+
 **Problem.** PostgreSQL logs an update without the TOASTed values that it left alone, and a table with no key has nothing to
 key its versions by. The first stopped all replication until the table had `REPLICA IDENTITY FULL`, which for a counter in
 1,000 rows of 32 kB means 32 MB of WAL in place of 0.23 MB. The second was refused. Both seem to need a read before the write,

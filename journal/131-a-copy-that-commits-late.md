@@ -1,5 +1,7 @@
 # A copy that commits late
 
+- **Topic:** The store
+
 **Problem.** A table's copy runs beside the stream, as one large transaction. A replica applies commits in order, and waits at
 a large one until it is staged. A copy is read as fast as the source allows, so a slower replica would show every table stale
 for the sake of one that it cannot answer for anyway.

@@ -1,5 +1,7 @@
 # Generated columns, excluded columns and bad bytes
 
+- **Topic:** Behind PostgreSQL
+
 Three things that the sender does not give us as we need them.
 
 ## Generated columns

@@ -1,5 +1,7 @@
 # Random migrations, checked from recorded reads
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Behind PostgreSQL, a wrong row may show for a moment and then be mended by a copy. Comparing tables at the end
 would miss it. Every answer must be checked against the source as it was at that commit.
 

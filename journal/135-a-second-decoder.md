@@ -1,5 +1,7 @@
 # A second decoder behind PostgreSQL
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** A slot has one reader, and lets go of whatever that confirms. So the decoder's disk was the only copy of those
 commits, and losing its machine cost a copy of the whole source, with every replica starting from nothing.
 

@@ -1,5 +1,7 @@
 # The source's failover, and a standby as the source
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Any change of the source's timeline cost a copy of everything, even on a server that had kept our slot. A URL
 could name only one host, and that had to be a primary.
 

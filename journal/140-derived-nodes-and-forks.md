@@ -1,5 +1,7 @@
 # Decoders and replicas that count for nothing, and how they tell a fork
 
+- **Topic:** Losing the primary
+
 **Problem.** With Raft among the voters, decoders and replicas no longer hold a copy that counts. Custody, fences, admission,
 confirmations, vouching, witnesses and salvage could go. Three questions were left: which voter a decoder reads, how a
 follower tells that the log has forked, and when a replica may delete its store. The old answers to the last two were known to

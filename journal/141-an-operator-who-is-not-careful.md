@@ -1,5 +1,7 @@
 # An operator who is not careful, and what the simulator found in Raft
 
+- **Topic:** Testing
+
 **Problem.** The old simulator passed because its operator did only what the old protocol survived, and its logs were kilobytes
 long. It could find none of the ways in which that protocol lost commits.
 

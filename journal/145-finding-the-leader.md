@@ -1,4 +1,6 @@
-# 145. Finding the leader
+# Finding the leader
+
+- **Topic:** Losing the primary
 
 **The problem.** With the old guide's URL, psql took 134 s to reach the new primary once the old one's machine was gone, since
 the URL had no timeout. And libpq gave up at a node that was starting, though it passes over a PostgreSQL standby that is.

@@ -1,4 +1,6 @@
-# 146. Restoring from a voter or a replica
+# Restoring from a voter or a replica
+
+- **Topic:** Losing the primary
 
 **The problem.** When most voters are gone for good, something must become the primary. The old `promote --lost` took a replica's
 store as it stood. But a store's files may hold commits that it has not published: a crash or a stop can come in mid-batch. The new

@@ -1,4 +1,6 @@
-# 147. Three voters under real faults
+# Three voters under real faults
+
+- **Topic:** Testing
 
 The simulator runs every task on one thread, so it cannot see a race between threads. The fault suite now runs three real voters,
 and strikes whichever leads: kills, pauses, cuts, old, empty and damaged disks, hand-overs and replacements. The audit writes through

@@ -1,4 +1,6 @@
-# 150. A hostile administrator
+# A hostile administrator
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** The way in which Freshet follows PostgreSQL had been rebuilt, and tested only by those who built it. This is a check
 from outside, with real servers of 15 and 19, on a machine so busy that no time here means much.

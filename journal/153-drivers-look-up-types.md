@@ -1,4 +1,6 @@
-# 153. Drivers look up the types that they do not know
+# Drivers look up the types that they do not know
+
+- **Topic:** SQL
 
 Once columns had the source's types, they reported the source's OIDs. JDBC's `getObject` then failed on 7 of 13 ordinary columns (enums,
 `citext`, their arrays, `interval`, `inet`) and on 9 of 19 opaque ones, all of which it had read as text before. Its sixth run of a statement failed

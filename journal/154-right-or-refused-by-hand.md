@@ -1,4 +1,6 @@
-# 154. Right or refused, tried by hand
+# Right or refused, tried by hand
+
+- **Topic:** SQL
 
 Some 170 queries and 30 prepared statements, written for places that the random generator does not reach, were put to PostgreSQL 15 and its replica. Reads by key
 of a dozen types of key, shared plans across zones, and 20 binary parameters gave no wrong answer. These did not hold:

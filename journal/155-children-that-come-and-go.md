@@ -1,4 +1,6 @@
-# 155. Children that come and go unseen
+# Children that come and go unseen
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** [150](150-a-hostile-administrator.md) left a wrong answer: a partition that is attached and dropped between two readings
 of the catalog leaves no trace there, so a replica showed the parent without its rows beside other commits of that time. Three tests

@@ -1,4 +1,6 @@
-# 156. Describing each type once
+# Describing each type once
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** In [150](150-a-hostile-administrator.md), a new column on 1,500 partitions with an enum of 400 labels held all tables for
 17 s. No commit passes until the catalog has been read after it, and every reading describes anew each table that has a type of the

@@ -1,4 +1,6 @@
-# 158. Generated columns that differ, or cannot be published
+# Generated columns that differ, or cannot be published
+
+- **Topic:** Behind PostgreSQL
 
 ## A stored column that has been retyped
 

@@ -1,4 +1,6 @@
-# 159. Four more wrong labels
+# Four more wrong labels
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** The proof that an enum's value was read under the right name ([150](150-a-hostile-administrator.md)) had been read only by its author.
 A second reading listed what it assumes, and tried to break each assumption on a server of 15. All four attempts gave a wrong row, for good.

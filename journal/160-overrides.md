@@ -1,4 +1,6 @@
-# 160. The source's own casts, overloads and names
+# The source's own casts, overloads and names
+
+- **Topic:** SQL
 
 **Problem.** A replica refused a call that its source overloads, and a name that a view hides there. But it learned of them from a task that
 looked once a second, and a session took them up a second later, between transactions. A migration that made `lower(varchar)` and wrote a row showed

@@ -1,5 +1,7 @@
 # Three last corners behind PostgreSQL
 
+- **Topic:** Behind PostgreSQL
+
 The docs admitted three wrong answers. Only the chosen options were built; the others failed on paper.
 
 ## A restored source, and a decoder that has lost its disk

@@ -1,4 +1,6 @@
-# 163. Answers that depend on the order of rows
+# Answers that depend on the order of rows
+
+- **Topic:** SQL
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Five checks that had been loosened
 
+- **Topic:** Testing
+
 **Problem.** While the simulator was taught Raft ([141](141-an-operator-who-is-not-careful.md)), several failures were put down to
 the checks. Most had a true excuse, but the excuse that was written was far wider than the case. A review found five.
 

@@ -1,5 +1,7 @@
 # The planted bugs that were missed, and runs that hang
 
+- **Topic:** Testing
+
 **Problem.** Of the bugs planted in [141](141-an-operator-who-is-not-careful.md), four were missed and one gave no verdict. The four
 need several faults within milliseconds, and other rules cover for them most of the time. More seeds would not help, so each has a test
 that arranges its moment. Each was planted again, one at a time, and its test failed.

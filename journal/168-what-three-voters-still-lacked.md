@@ -1,4 +1,6 @@
-# 168. A killed replica's spools, a full leader, and a removal that waits
+# A killed replica's spools, a full leader, and a removal that waits
+
+- **Topic:** Losing the primary
 
 **A restore could end before a commit that the replica had shown.** A spool's index is written at a checkpoint, every 500 ms. After a
 kill the chunks were in their files, but nothing said where each began. A test met that in one run of four ([147](147-three-voters-under-real-faults.md)).

@@ -1,4 +1,6 @@
-# 169. One URL for four drivers, and a night that outlasts its leader
+# One URL for four drivers, and a night that outlasts its leader
+
+- **Topic:** Losing the primary
 
 **One URL.** JDBC ignores `target_session_attrs`, and libpq and tokio-postgres refuse a URL with JDBC's `targetServerType`. So no name that a
 driver acts on is common to all. But all four pass `options` to the server, and all try their next host when a login is refused. With

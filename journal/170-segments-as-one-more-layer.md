@@ -1,4 +1,6 @@
-# 170. Segments as one more layer of the store
+# Segments as one more layer of the store
+
+- **Topic:** The store
 
 **The problem.** A replica spent 8 to 17 µs and wrote 1,100 to 1,800 bytes for each row of a job, nearly all of it in RocksDB's
 memtable and compactions. Four jobs at full speed left a replica of two cores 19 s behind. The last commit in which that was the only

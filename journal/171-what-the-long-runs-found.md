@@ -1,4 +1,6 @@
-# 171. What the long runs found
+# What the long runs found
+
+- **Topic:** The store
 
 Short runs of all three judges had passed. These are the long ones, on separate machines, before replicas had segments.
 

@@ -1,4 +1,6 @@
-# 173. Parquet as a container, with an index of our own
+# Parquet as a container, with an index of our own
+
+- **Topic:** The store
 
 **The problem.** A segment must be cheap to write, since a job's every row passes through it; cheap to read by key, since a replica
 serves those too; and fast to scan. It must give back any bytes, because the store does not know its tables' columns, and it must notice damage.

@@ -1,4 +1,6 @@
-# 174. Scans by column, with no cache of columns
+# Scans by column, with no cache of columns
+
+- **Topic:** SQL
 
 **The problem.** Reports were fast only on data that stood still. [Zones](094-zones.md) keep decoded columns until a commit writes there, so 100
 scattered updates a second emptied the cache, and TPC-H took 2.7 times PostgreSQL's time. With segments, a table is mostly immutable files, and a

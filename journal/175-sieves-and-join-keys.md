@@ -1,4 +1,6 @@
-# 175. Filters and the keys of joins, inside the scan
+# Filters and the keys of joins, inside the scan
+
+- **Topic:** SQL
 
 **The problem.** A scan decoded every column that the query named, of every row, and only then did a filter or a join throw most of them away.
 One customer's order lines took 3 s, against PostgreSQL's 0.5 ms.

@@ -1,4 +1,6 @@
-# 177. Kernels that may give up, on numerics that stay bytes
+# Kernels that may give up, on numerics that stay bytes
+
+- **Topic:** SQL
 
 **The problem.** With every column cached, TPC-H at scale 1 took 3.2 times DuckDB's time. Q1 took 773 ms against 45, and Q13 792 against 132.
 Every expression went through the row evaluator: a `Value` for each operand, a new `String` for each row's copy of a `LIKE` pattern, and a

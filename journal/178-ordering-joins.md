@@ -1,4 +1,6 @@
-# 178. Ordering joins from samples
+# Ordering joins from samples
+
+- **Topic:** SQL
 
 **The problem.** Joins ran in the order written, and DataFusion chose their sides from a guess of twelve bytes a column and a fifth of the rows for any
 filter. One customer's order lines took 2.8 s, since all lines were held. DataFusion has no search for an order, so that had to be ours.

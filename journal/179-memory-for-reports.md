@@ -1,4 +1,6 @@
-# 179. How much memory and disk reports get
+# How much memory and disk reports get
+
+- **Topic:** SQL
 
 **The problem.** `--query-memory` was 256MB on any machine. With it TPC-H took 18 times DuckDB's time, and with 4GB three times. Nobody who tries
 a database first reads about its flags.

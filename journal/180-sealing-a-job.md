@@ -1,4 +1,6 @@
-# 180. When a stager seals
+# When a stager seals
+
+- **Topic:** The store
 
 **The problem.** Stagers wrote each chunk to the memtable as it came. [Segments](170-segments-as-one-more-layer.md) want 16 MB at a time.
 But whatever has not been sealed when its transaction commits holds up every later commit, and that is the number we care about most.

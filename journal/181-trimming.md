@@ -1,4 +1,6 @@
-# 181. Not folding what a job has just written
+# Not folding what a job has just written
+
+- **Topic:** The store
 
 **The problem.** With sealing in place, a row of a job in key order cost a replica 5.3 µs, against a target of 3. The stagers took 2.1, and
 the fold 2.5: it decoded every row that the job had just sealed, and encoded it again, in order to drop the old rows and to fill in the

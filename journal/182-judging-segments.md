@@ -1,4 +1,6 @@
-# 182. Judging sealing and folding
+# Judging sealing and folding
+
+- **Topic:** The store
 
 The store's random histories, the simulator and the fault suite were extended to segments before the store had them, and apart from it.
 

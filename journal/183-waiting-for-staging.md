@@ -1,4 +1,6 @@
-# 183. An optional wait at a large COMMIT
+# An optional wait at a large COMMIT
+
+- **Topic:** The store
 
 **The problem.** However cheap staging is, a link or a machine can be too slow for a job. The replica then stands at the job's commit, and so
 does every commit behind it. If the COMMIT itself waited, the job would show no later, and the others would stay fresh. A trial outside the

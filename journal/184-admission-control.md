@@ -1,5 +1,7 @@
 # Large transactions get what small ones leave
 
+- **Topic:** The primary
+
 ## The problem
 
 A primary had 8 cores to itself, and took 40,000 small transactions a second from another machine. Four flat-out jobs took their

@@ -1,5 +1,7 @@
 # Two pools of threads for sessions
 
+- **Topic:** The primary
+
 **The question.** Sessions had three kinds of thread, and moved between them by a credit of short polls. Beside that there are
 [permits](055-thousands-of-jobs.md) and [helpers](091-working-ahead.md). Could [admission control](184-admission-control.md) replace them all? Each simpler
 design was built, and was to be kept unless it lost by over a tenth.

@@ -1,4 +1,6 @@
-# 188. Where a slow commit spent its time
+# Where a slow commit spent its time
+
+- **Topic:** Operation
 
 **The problem.** Two spikes in [the whole night](084-the-whole-night.md), of 1.6 and 2 s on one replica each, were never explained.
 A node [names a cause](045-naming-the-cause.md) from samples five times a second, and logs it only after ten seconds. A spike is over by then.

@@ -1,4 +1,6 @@
-# 189. What three voters added to a commit
+# What three voters added to a commit
+
+- **Topic:** Small transactions' speed
 
 **The problem.** With every node on one machine, three voters' median latency was 5% above that of [two copies](101-raft-over-the-wal.md), and 29%
 above during a job. Nobody had profiled it.

@@ -1,4 +1,6 @@
-# 190. Gaps between keys, and what else a small transaction costs
+# Gaps between keys, and what else a small transaction costs
+
+- **Topic:** Small transactions' speed
 
 **The problem.** 32 cores made 108,000 small transactions a second with three replicas, and we wanted 150,000. Pipelined, each cost
 about 65 µs on the primary, 6.5 on each of two decoders and 17 on each replica: 130 in all, or 20 busy threads at the rate we wanted.

@@ -1,4 +1,6 @@
-# 191. A thin link again: pauses, interruptions and urgent chunks
+# A thin link again: pauses, interruptions and urgent chunks
+
+- **Topic:** Logs and the stream
 
 **The problem.** On a link that a job fills, small commits' p99 lag was 92 to 175 ms [after the window was mended](005-two-lanes.md), and we
 wanted 30. [Traces](188-where-a-slow-commit-spent-its-time.md) showed two causes.

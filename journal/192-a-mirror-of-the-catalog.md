@@ -1,4 +1,7 @@
-# 192. A mirror of the source's catalog
+# A mirror of the source's catalog
+
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [295](295-the-mirror-in-shards.md), which reads the mirror in shards.
 
 **The problem.** Most tools could not list their tables. We computed some twenty system tables from the replicas' own definitions, which know no foreign key, index,
 default, domain or comment. pg_dump alone sends 90 statements for a schema of eight tables, and wants the source's answer to each.

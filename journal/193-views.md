@@ -1,4 +1,6 @@
-# 193. Views in commit order, without locks
+# Views in commit order, without locks
+
+- **Topic:** Behind PostgreSQL
 
 **The problem.** No view was replicated. A view's text can be had only from `pg_get_viewdef`, which locks every table beneath the view. The poller, which every commit waits for, must never wait for a lock.
 The text also changes when the view does not: a table, a column or an enum's label is renamed.

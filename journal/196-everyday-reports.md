@@ -1,5 +1,7 @@
 # Everyday reports
 
+- **Topic:** SQL
+
 A report that was written for PostgreSQL should run unchanged. To learn how far off that was, we wrote
 [200 reports](../tools/e2e/tests/reports) over a web shop before looking at what was supported. **76 ran**, and none differed.
 The rest wanted some sixty functions, and three things that no expression could do: give several rows, hold a group's values, or be a row.

@@ -1,5 +1,7 @@
 # Regular expressions that give text
 
+- **Topic:** SQL
+
 `~` only asks whether there is a match, on which PostgreSQL and the regex crate agree. `regexp_replace` and its kin ask *which* match, and there they
 do not. The crate takes the first alternative that works. PostgreSQL takes the longest match, or the shortest if the first quantifier is lazy, and
 then gives the earlier groups the most. So `substring('abcd' FROM 'a|ab|abc')` is `a` in one and `abc` in the other.

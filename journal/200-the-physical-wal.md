@@ -1,5 +1,7 @@
 # A second front end, which reads the physical WAL
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Behind PostgreSQL every change passes [one sending process](035-the-senders-limit.md). Four flat-out jobs outrun it, and
 then every commit lags by as much as the jobs are ahead: the very thing that Freshet is meant to end.
 

@@ -1,5 +1,8 @@
 # Files, columns and keys, with no catalog of the time
 
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [288](288-the-catalog-from-the-wal.md), which follows the catalog's rows in the WAL.
+
 **Problem.** A record names a file, and has a row's bytes. Which table that is, what its columns are and which of them are its key, only
 the catalog says, and we can read that only as it is now.
 

@@ -1,5 +1,8 @@
 # After a restart, a job is read again beside new commits
 
+- **Topic:** Behind PostgreSQL
+- **Superseded:** In part, by [330](330-jobs-that-resume.md): a job that has a bookmark resumes from it.
+
 **Problem.** A decoder that restarts must read its open transactions from their first change. With one pass over the WAL, every commit waits
 for that, for as long as it takes to read most of an hour's job.
 

@@ -1,5 +1,7 @@
 # Judging the second front end
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** A decoder of our own can be wrong in ways that PostgreSQL's is not, and a copy of a table hides the mistake.
 
 **Three judges.** Stories in `postgres_source/wal` each set one trap, and most assert that no copy was taken. `make front-ends` follows one

@@ -1,5 +1,7 @@
 # The promises, as they stood at `f6fbb40`
 
+- **Topic:** Testing
+
 Someone who had written none of the code listed what Freshet's aims and its documents promised at that commit. **The lists do not
 change when the documents do,** so that a weaker sentence cannot pass for a fix. [Journal 211](211-promises-checked.md) holds the code against them.
 

@@ -1,5 +1,7 @@
 # The promises, checked at `0d78d5d`
 
+- **Topic:** Testing
+
 Someone who had written none of the code held an optimised build of `0d78d5d` against [the promises](210-the-promises.md), with outside
 scripts and new seeds. Every node was its own process. The scripts broke nodes under load, recorded what clients sent and got back, and judged only that record.
 **No acknowledged commit was lost. Three promises were seen broken: G8, G19 and P5.** The runs shared 32 cores at a load of 13 to 260.

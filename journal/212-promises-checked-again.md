@@ -1,5 +1,7 @@
 # The promises, checked again at `1230cd0a`
 
+- **Topic:** Testing
+
 Someone who had written none of the code held `1230cd0a` against [the promises](210-the-promises.md), as in [journal 211](211-promises-checked.md): outside
 scripts, new seeds, every node its own process, and only the clients' record judged. Some runs were then made on a *later build*, `3c8eeca1` with the change that became `03171220`.
 

@@ -1,5 +1,7 @@
 # The promises, checked at `87b896bf`
 
+- **Topic:** Testing
+
 Someone who had written none of the code held an optimised build of `87b896bf` against [the promises](210-the-promises.md), as in [journal 212](212-promises-checked-again.md): outside
 scripts, new seeds, every node its own process, and only the clients' record judged. A stricter judge of P5 and the requests behind the known memory bugs were added beside the old ones.
 

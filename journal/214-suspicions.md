@@ -1,4 +1,6 @@
-# 214. What had only been suspected
+# What had only been suspected
+
+- **Topic:** Testing
 
 The search at `f6fbb40` left things that were seen once, or only read in the code. This is what came of each.
 

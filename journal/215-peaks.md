@@ -1,4 +1,6 @@
-# 215. Peak memory at a size, and at four times that
+# Peak memory at a size, and at four times that
+
+- **Topic:** Memory
 
 Whatever grows with the input should be counted, so four times the input should take no more memory. These are the peaks of resident memory, in MiB, that the bugs' own files record.
 

@@ -1,5 +1,7 @@
 # A million random queries
 
+- **Topic:** Testing
+
 `make differential` at `9e84e1cc`, fully optimised, behind PostgreSQL 15: seeds 960000 to 960179, in slices of five, with two sessions. Each seed asks 2,000 queries
 in each of [the three databases](121-random-queries.md). It took an hour, on a machine with about eight times more work than cores.
 

@@ -1,4 +1,6 @@
-# 217. The long runs at the end
+# The long runs at the end
+
+- **Topic:** Testing
 
 They ran side by side at `9e84e1cc`, fully optimised, behind PostgreSQL 15.18 unless another is named. The machine has 32 cores, and its load average was
 mostly between 200 and 350. So an hour holds fewer commits than it would on a quiet one.

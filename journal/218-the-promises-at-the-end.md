@@ -1,5 +1,7 @@
 # The promises, checked at `9e84e1cc`
 
+- **Topic:** Testing
+
 Someone who had written none of the code held an optimised build of `9e84e1cc` against [the promises](210-the-promises.md), with the 26 runs and the unchanged judges of [journal 213](213-promises-checked-a-third-time.md).
 The seeds were 7601 to 7626, and none was run twice. Five at a time shared 32 cores with other work, at a load of 250 to 520.
 

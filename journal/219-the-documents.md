@@ -1,5 +1,7 @@
 # The documents, held against the binary and against `f6fbb40`
 
+- **Topic:** Testing
+
 Someone who had written none of them ran the documents' commands on an optimised build of `9e84e1cc`, and read each line that had changed since `f6fbb40`.
 A weaker sentence mends nothing, so each had to be the recorded price of a fix, or be taken back. The ids are those of [the promises](210-the-promises.md).
 

@@ -1,4 +1,6 @@
-# 220. What the fixes cost
+# What the fixes cost
+
+- **Topic:** Accounts
 
 `f6fbb40`, before the fixes, and `9e84e1cc` took turns, the older first, three times each. Nothing was tuned, and every run is here.
 Commits after `9e84e1cc` were not measured.

@@ -1,5 +1,7 @@
 # One connection layer, with libpq's rules
 
+- **Topic:** Security
+
 **The problem.** The client was `tokio-postgres`'s parser and rustls, with three settings picked out of the URL by hand. Six
 bugs came of that, listed below. They have one cause: people bring the strings, files and certificates that work with psql, and
 we followed another set of rules. There were also two logins, the library's and the decoder's, with different checks.

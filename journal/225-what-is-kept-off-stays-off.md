@@ -1,5 +1,7 @@
 # What is kept off stays off, wherever the source copies it
 
+- **Topic:** Security
+
 **The problem.** `--exclude-columns users.password` kept the column off `users` and its children, and nothing else. pg_repack's log has a
 column of the row type of `users`, and so showed every password that was written. A migration's `users_new` showed all of them.
 

@@ -1,5 +1,7 @@
 # Side connections stay alive, and are opened again
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** A session has a sender and about seven other connections, and an error on any of them ended it. Beside an idle job of 3M rows,
 ending only the settings' connection kept a small commit waiting for 7.0 s with `pgoutput`, since the next sender read the whole job again.
 A proxy that closes silent connections did that at every new table, and restarted a long first copy for ever.

@@ -1,5 +1,7 @@
 # A login is the source's role of its name
 
+- **Topic:** Security
+
 **The problem.** A role that the source refused a table read it on a replica, and `pg_has_role` ignored its arguments. The
 mirror already had every grant. But it is seconds late, may be missing, and costs too much to read for each statement.
 

@@ -1,5 +1,7 @@
 # Every default of the source is followed, harmless or refused
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** Thirteen listed settings were carried, and any other was dropped. `default_transaction_isolation` was one,
 so a report that had one snapshot on the source had several on a replica. Adding it to the list would leave the next one.
 

@@ -1,5 +1,7 @@
 # Remembering a dropped role wherever anything survives
 
+- **Topic:** Security
+
 **The problem.** A login that is no role reads everything, so a dropped role's name must be remembered, and the source keeps no
 trace of it. [The names](229-a-login-is-a-role.md) travelled only downwards. A decoder that had lost its disk never got them
 back, so the next empty replica let the login read every table. A standby decoder never had them at all.

@@ -1,5 +1,7 @@
 # Defaults that the decoder's own user hides
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** `ALTER ROLE app SET search_path` is common, and `app` is often the decoder's user. A session keeps only the
 winning value of a setting, so the server's own is then in no row of `pg_settings`. 0.1.0 gave every login the decoder's path,
 which can name the wrong table. [The first mend](230-the-sources-defaults.md) refused every query, even of `public.t`.

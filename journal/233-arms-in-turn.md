@@ -1,4 +1,6 @@
-# 233. The arms of `UNION ALL` in turn
+# The arms of `UNION ALL` in turn
+
+- **Topic:** SQL
 
 **Problem.** [A default came before the row that it stood in for](bugs/union-all-gives-its-default-first.md). SQL promises no order there, but every serial plan of
 PostgreSQL's has one, and people rely on it. Keeping it must not make aggregates, sorts or joins over a union serial.

@@ -1,4 +1,6 @@
-# 234. Fences
+# Fences
+
+- **Topic:** SQL
 
 **Problem.** People keep a cast from bad rows with `MATERIALIZED`, `OFFSET 0` or `EXCEPT`, because PostgreSQL moves no condition past those. [We did](bugs/condition-passes-a-fence.md).
 

@@ -1,4 +1,6 @@
-# 235. Versions and encodings
+# Versions and encodings
+
+- **Topic:** SQL
 
 **Problem.** Functions were written after PostgreSQL 15 and UTF-8. Three answers were found to differ elsewhere, so there would be more.
 

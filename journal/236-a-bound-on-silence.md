@@ -1,5 +1,7 @@
 # A bound on how long a replica answers with no word of its source
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** A source that is restored while the decoder is down loses commits that replicas go on showing, with no end.
 [No protocol closes that window](bugs/documented-lost-commits-after-restore.md), but a lease can bound it.
 

@@ -1,5 +1,7 @@
 # Proving a commit that has a replication origin
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** `pgoutput` gives such a commit the origin's time. After a restart, a commit in the same place that seemed old
 enough passed for ours, and [a clock could fool that](bugs/two-restarts-and-a-clock-hide-a-restore.md). If it never passes, each restart
 of a busy subscriber stops replicas for a whole copy.

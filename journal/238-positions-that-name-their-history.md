@@ -1,5 +1,7 @@
 # Positions that name their history
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** Two histories can give out one LSN, so [a wait can pass on the wrong one](bugs/two-restores-meet-by-chance.md).
 
 **Chosen.** `freshet_position()` gives `LSN@id`, with the random id of the term that the LSN lies in. Every node has those ids

@@ -1,5 +1,7 @@
 # Keeping what may be the last copy of lost commits
 
+- **Topic:** Behind PostgreSQL
+
 **The problem.** After a lossy failover or a restore of PostgreSQL, replicas filled themselves again within seconds, and so deleted
 the only copy of commits that had been acknowledged.
 

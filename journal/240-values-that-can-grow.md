@@ -1,5 +1,7 @@
 # Stored values that can grow, and reading format 7
 
+- **Topic:** Logs and the stream
+
 ## The problem
 
 Format 7 is released, so its directories must open whole from now on. It stored every struct with `postcard`, by position,

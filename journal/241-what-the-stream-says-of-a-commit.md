@@ -1,5 +1,7 @@
 # What the stream says of a commit, and where later needs fit
 
+- **Topic:** Logs and the stream
+
 The stream told a replica how to apply a commit, and nothing more. To act as a publisher, or to resume an open job, a node
 needs facts that cannot be added to old commits afterwards. So format 8 has them from the start.
 

@@ -1,5 +1,7 @@
 # The order of an upgrade
 
+- **Topic:** Operation
+
 Some replica must answer throughout an upgrade, though nodes of wire versions 7 and 8 refuse each other.
 
 One way is to let new nodes speak the old protocol until all have been replaced. Then the decoder must also *write* format 7

@@ -1,5 +1,7 @@
 # Benchmarks of the builds before 0.1.0
 
+- **Topic:** Accounts
+
 This was the manual's page of benchmarks until the release. [Performance](../docs/performance.md) has the current figures.
 
 Every run that was made of a scenario at the named commit is listed, the worse ones too. "32 cores" and "8 cores" are

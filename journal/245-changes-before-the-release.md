@@ -1,5 +1,7 @@
 # Changes before the release
 
+- **Topic:** Accounts
+
 This was the changelog until 0.1.0 was released, as `1c593c10`.
 
 The first version. Disk format 7, wire protocol 7. Directories and nodes of versions 1 to 6 are refused, and until the release

@@ -1,5 +1,7 @@
 # A shorter manual
 
+- **Topic:** The job, and the idea
+
 **The problem.** At `1c593c10` the README, the changelog and `docs/` had 53,000 words. The README compared builds that no
 longer existed, behind a primary that no reader has, and 47% of it was known issues. Each mended bug had left a sentence in
 a guide, so the guides listed defences and not tasks. One sentence was stale: a join to a few keys no longer scans.

@@ -1,5 +1,7 @@
 # Trying the siblings of the fixes after 0.1.0
 
+- **Topic:** Testing
+
 **The problem.** Each bug report shows one form of a fault, and a fix tends to mend that form. So each fix was read
 by someone who had not written it, and other forms were tried on real processes. Most of those forms were written from
 the reports alone, before the fixes. PostgreSQL, or psql 18, was the oracle. The scripts are not in the repository; a finding that

@@ -1,5 +1,7 @@
 # Printing stored values of every type
 
+- **Topic:** SQL
+
 ## The problem
 
 Replicas hold a value of an opaque type as the text that the source prints. A copy and `pgoutput` get that text from the source.

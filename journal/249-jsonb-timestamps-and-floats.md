@@ -1,5 +1,7 @@
 # Three slow conversions: `jsonb`, timestamps and floats
 
+- **Topic:** SQL
+
 ## The problem
 
 A backlog of 10 kB `jsonb` documents drained from the physical WAL at 8,000 rows a second, where a standby replayed 58,000. Of the one

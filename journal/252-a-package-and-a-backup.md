@@ -1,4 +1,6 @@
-# 252. A package, a build that needs no configuration, and a backup
+# A package, a build that needs no configuration, and a backup
+
+- **Topic:** Operation
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # PostgreSQL's own grammar: tried, and not taken
 
+- **Topic:** SQL
+
 ## The problem
 
 We parse with `sqlparser`, which knows many dialects and none exactly. About 1,260 lines of `sql/src/syntax` correct or

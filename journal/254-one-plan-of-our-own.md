@@ -1,5 +1,7 @@
 # One plan of our own, and the order in which the old binders go
 
+- **Topic:** SQL
+
 ## The problem
 
 There were two relational binders, and neither made a plan to build on. One took a single table by its key. The other bound

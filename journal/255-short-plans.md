@@ -1,5 +1,7 @@
 # Short plans, run by row
 
+- **Topic:** SQL
+
 ## The problem
 
 Whatever was more than one table by its key was planned by DataFusion at each execution. Three tables joined by key cost 4,500 µs of

@@ -1,5 +1,7 @@
 # A tree of segments
 
+- **Topic:** The store
+
 ## The problem
 
 A table's segments were a sorted list. Every lookup walked it, and every edit copied and sorted it, along with the map of

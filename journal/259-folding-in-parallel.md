@@ -1,5 +1,7 @@
 # Folding in parallel
 
+- **Topic:** The store
+
 ## The problem
 
 One thread rewrote every segment of every table. After a first copy of 6 GB with UUID keys, all segments overlapped, and

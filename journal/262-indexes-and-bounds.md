@@ -1,5 +1,7 @@
 # Replicas learn the source's indexes and partition bounds
 
+- **Topic:** Indexes
+
 ## The problem
 
 A replica that is to keep the source's indexes, or to prune partitions, must know them at each commit. With 10,000

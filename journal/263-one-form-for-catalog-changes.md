@@ -1,5 +1,7 @@
 # One form for changes of the catalog
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 The tables' state machine read the poller's queue itself, and mixed two jobs: what a change does to a table, and what must

@@ -1,5 +1,7 @@
 # Outside checks of the first fixes after 0.1.0
 
+- **Topic:** Testing
+
 **Problem.** Connections, roles, exclusions, the proof of history and the disk format all changed after the release. So someone who had
 written none of it repeated [the check from outside](083-checking-every-promise.md) on `67308b91`, with new seeds.
 

@@ -1,4 +1,6 @@
-# 266. A cache of pages and rows, and what Parquet still costs
+# A cache of pages and rows, and what Parquet still costs
+
+- **Topic:** The store
 
 **The problem.** A row from a segment cost 90 to 120 µs, however often it was asked for: one read, one checksum and one whole
 decode for each column. The aim was 10 µs. The format was to stay as it is ([173](173-the-segment-format.md)).

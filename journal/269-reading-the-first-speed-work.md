@@ -1,5 +1,7 @@
 # Reading the first work on speed after 0.1.0
 
+- **Topic:** Testing
+
 **The problem.** Six pieces were written at once: short plans, the tree of segments, parallel folds, the cache of pages,
 indexes in the stream, and the keeping of roles' names. Each was read by someone who had not written it, mostly before
 it was merged, and then tried on real processes with PostgreSQL as the oracle. The scripts are not in the repository.

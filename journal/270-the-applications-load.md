@@ -1,4 +1,6 @@
-# 270. A load that looks like an application
+# A load that looks like an application
+
+- **Topic:** Testing
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Outside checks after the last fixes
 
+- **Topic:** Testing
+
 Someone who had written none of the code repeated [the outside checks](265-outside-checks-after-0-1-0.md) on `73be0780`, with new seeds.
 **No acknowledged commit was lost, and no wrong row was shown, beyond the known issue after a restore or a lossy failover.**
 One takeover was late, and a growing enum is slower than in the release. The checks shared 32 cores at a load of about 100 to 290, so times are rough.

@@ -1,4 +1,6 @@
-# 272. Index runs beside segments
+# Index runs beside segments
+
+- **Topic:** Indexes
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 273. Indexing the rows that are in RocksDB
+# Indexing the rows that are in RocksDB
+
+- **Topic:** Indexes
 
 ## The problem
 

@@ -1,4 +1,6 @@
-# 274. What probes spent their time on
+# What probes spent their time on
+
+- **Topic:** Indexes
 
 Each profile is of one small run, in a build partly at `opt-level` 1, on a machine with two to eight times more work than cores.
 No change here was timed by itself, so the shares say only what each could gain at most.

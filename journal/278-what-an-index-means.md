@@ -1,5 +1,7 @@
 # What an index means on a replica
 
+- **Topic:** Indexes
+
 ## The problem
 
 The store keeps runs of byte strings, and knows nothing of types. A replica [knows the source's definitions](262-indexes-and-bounds.md).

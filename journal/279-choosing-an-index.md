@@ -1,5 +1,7 @@
 # Choosing an index at each execution
 
+- **Topic:** Indexes
+
 ## The problem
 
 [Short plans](255-short-plans.md) are kept and shared, and literals are lifted out of them. So a plan never sees its values. PostgreSQL

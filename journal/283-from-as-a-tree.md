@@ -1,5 +1,7 @@
 # FROM as a tree
 
+- **Topic:** SQL
+
 ## The problem
 
 A [short plan](255-short-plans.md) took only stored tables with inner and left joins. Applications also send views, subqueries in FROM, unions,

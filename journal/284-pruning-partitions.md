@@ -1,5 +1,7 @@
 # Pruning partitions
 
+- **Topic:** SQL
+
 ## The problem
 
 Replicas [knew the bounds](262-indexes-and-bounds.md), and read every partition all the same. One key among 1,000 took 40 ms.

@@ -1,5 +1,7 @@
 # What each short query costs beside its rows
 
+- **Topic:** SQL
+
 ## The problem
 
 A read by key ran at 0.6 of a standby's rate. And an application's own queries had not been tried at all.

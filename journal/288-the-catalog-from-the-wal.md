@@ -1,5 +1,7 @@
 # The catalog's rows, from the WAL
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 With `--read wal` every commit waited for a query of the source, and one with DDL for a reading of the catalog. Beside 5,000

@@ -1,5 +1,7 @@
 # Commits that wait for nothing
 
+- **Topic:** Behind PostgreSQL
+
 Once [the catalog comes from the WAL](288-the-catalog-from-the-wal.md), the poller stops. It did more than read tables, and
 each of its other duties needed a new home.
 

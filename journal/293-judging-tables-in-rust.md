@@ -1,5 +1,7 @@
 # Tables are judged in Rust, over the catalog's rows
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 The rules that choose a table, exclude a column or set a table aside were 560 lines of SQL, over the catalog as it is now.

@@ -1,5 +1,7 @@
 # A poller that costs the same in any catalog
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 With `pgoutput` every commit waits for a reading of the catalog, and a reading scanned all of it. The median lag was 0.26 s at

@@ -1,5 +1,7 @@
 # The mirror is read in shards
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 Each change had the whole catalog read and printed again, at about 1.5 ms for a table. At 10,000 tables most queries of the catalog

@@ -1,5 +1,7 @@
 # Rows are known by their file
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 The physical WAL names files. `TRUNCATE`, `CREATE TABLE` and an `ALTER` that rewrites each make a new one, which no committed

@@ -1,5 +1,7 @@
 # A change of the catalog costs what it touches
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 [263](263-one-form-for-catalog-changes.md) left passes over all tables at each change. The decoder encoded the whole catalog for

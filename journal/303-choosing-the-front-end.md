@@ -1,5 +1,7 @@
 # Choosing the front end
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** With no flag, the worst lag beside four jobs was over a minute, and with `--read wal` a tenth of a second. But the WAL cannot
 always be had, carries every database's rows, and cannot show some extensions' types. A wrong choice costs a copy of all tables to undo.
 

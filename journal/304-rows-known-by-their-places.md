@@ -1,5 +1,7 @@
 # Rows that are known by their places
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** Four of eleven real schemas have tables with no replica identity, 51 in all. They were set aside until somebody ran DDL on production.
 
 **Options.**

@@ -1,5 +1,7 @@
 # Delayed reads
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** With `pgoutput`, one process on the source sends every row with a `send` of its own, and while our window is open each becomes a
 packet. [An earlier remedy](089-a-cheaper-sender.md) gained a quarter, worked only over loopback without TLS, and then stalled the stream.
 

@@ -1,5 +1,7 @@
 # The WAL of a standby, and its own lag
 
+- **Topic:** Behind PostgreSQL
+
 **Problem.** `--read wal` refused a standby. With `pgoutput`, lag and `max_staleness` were measured against the standby, so one whose replay
 was paused looked perfectly fresh.
 

@@ -1,5 +1,7 @@
 # What fills a replica with the least budgets
 
+- **Topic:** Memory
+
 ## The problem
 
 Six reports after a hundred jobs [passed the least budget](bugs/reports-over-many-jobs-can-pass-the-least-budget.md), 160 MB, in one run of four.

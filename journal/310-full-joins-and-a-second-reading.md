@@ -1,5 +1,7 @@
 # Full joins that differ from the servers, and a second reading of the last fixes
 
+- **Topic:** SQL
+
 ## Full joins
 
 Four statements of PostgreSQL's `join.sql` gave other rows on a replica than on its source, behind 15 to 19 ([247](247-siblings-of-the-fixes.md)).

@@ -1,4 +1,6 @@
-# 312. Row pages beside a segment's columns
+# Row pages beside a segment's columns
+
+- **Topic:** The store
 
 **The problem.** [The cache](266-a-cache-of-pages-and-rows.md) left a cold row at 90 to 370 µs: one read and one decode for each column. An index multiplies that by the rows that it finds,
 and applications ask for every column.

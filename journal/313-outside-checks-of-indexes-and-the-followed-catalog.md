@@ -1,4 +1,6 @@
-# 313. Outside checks of indexes, and of the catalog from the WAL
+# Outside checks of indexes, and of the catalog from the WAL
+
+- **Topic:** Testing
 
 Someone who had written none of the code extended [the outside checks](271-outside-checks-after-the-last-fixes.md), and ran them with new seeds.
 **No acknowledged commit was lost, and no wrong row was shown, beyond [the known issue](bugs/documented-lost-commits-after-restore.md) after a restore or a lossy failover.**

@@ -1,5 +1,7 @@
 # A model of copying in ranges
 
+- **Topic:** Behind PostgreSQL
+
 This entry gives a model of the design, the rules that it showed to be needed, and a plan. It was written while every copy
 still had one snapshot, which is its "today". [Entry 318](318-one-way-to-copy.md) says what was built.
 

@@ -1,4 +1,6 @@
-# 317. The account at the end of the first stage (`173a94d3`)
+# The account at the end of the first stage (`173a94d3`)
+
+- **Topic:** Accounts
 
 The aim is a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is not met yet:** the default is still
 `pgoutput`, and replicas have no secondary indexes. This page says, for each area, what is built, what was measured and what is missing.

@@ -1,5 +1,7 @@
 # One way to copy
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 The copy of all tables was one transaction under the slot's snapshot. Cut at 90%, it began again: 64 s for 32. It could not begin

@@ -1,5 +1,7 @@
 # A copy's ranges in the store
 
+- **Topic:** The store
+
 **The problem.** [The model](315-a-model-of-copying-in-ranges.md) gave the replica three rules: answer only after every range, drop no
 delete until then, and never let a staged copy of a key replace a kept one. The store broke the last, since all copied rows had position 1.
 

@@ -1,5 +1,7 @@
 # Marking replaced rows by position
 
+- **Topic:** The store
+
 **The problem.** With random keys, every segment of a load overlaps every other, and updates fall in every page of keys. A scan by column merged
 them all by key, each time. Updating 1 to 3% of a table made reports 2.5 to 6 times slower, and a report just after a 6 GB copy took 17.5 s against 0.22.
 

@@ -1,5 +1,7 @@
 # A replica's disk beside a standby's
 
+- **Topic:** The store
+
 **The problem.** [Row pages](312-row-pages.md) made segments 2.2 to 2.9 times as large, and only arithmetic said that a replica still took less disk than a standby.
 
 Four tables of 1.5 million rows were copied from PostgreSQL 18, and left until they were folded and indexed. The source's files were

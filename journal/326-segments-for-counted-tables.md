@@ -1,5 +1,7 @@
 # Segments for tables with no key
 
+- **Topic:** The store
+
 **The problem.** A counted table stayed in RocksDB, so its first report took 2.4 s for ten million rows, against 0.1 for a table with a key.
 
 | Option | |

@@ -1,4 +1,6 @@
-# 328. Retention by the free disk, and an old store that outlasts a session
+# Retention by the free disk, and an old store that outlasts a session
+
+- **Topic:** Operation
 
 **Problem.** `--retain` was 1 GB, half of it for small commits. A replica that was away for a minute or two at peak needed a base backup. If it was the only one, the source was copied again, and it refused every query for 85 s.
 

@@ -1,4 +1,6 @@
-# 329. An emptied decoder goes on from a replica
+# An emptied decoder goes on from a replica
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** Losing the only decoder's disk cost a copy of all tables. Beside an open job of a million rows, 0.1.0's replica refused every query for 60 s, until the job had ended and the copy was whole.
 Yet the replica held the same stream, and a decoder on an *old* disk could already fetch the rest from it. Two things were missing: the decoder's catalog, and a slot that is not beyond the replica.

@@ -1,4 +1,6 @@
-# 330. Open jobs resume from bookmarks
+# Open jobs resume from bookmarks
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** With the WAL, each new session aborted the open jobs, and read them again from their start. Their commits waited for that, and so did all later ones: 2 s for a million rows, and 12 s for ten million.
 

@@ -1,4 +1,6 @@
-# 331. The proof of history as a state machine
+# The proof of history as a state machine
+
+- **Topic:** Behind PostgreSQL
 
 **Problem.** The rules for trusting a server's history were written twice, for a session and for a mere login, each amid its queries. Only real servers could test them, at seconds for each case.
 

@@ -1,5 +1,7 @@
 # 333: Rights travel in the stream
 
+- **Topic:** Security
+
 **The problem.** Grants came from the mirror, which is read beside the stream and is a second or more late. A replica could show the commit after a `REVOKE`
 to the role that had lost the table. With row security that would be worse: `ENABLE ROW LEVEL SECURITY` and the first private rows often commit together.
 

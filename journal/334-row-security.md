@@ -1,5 +1,7 @@
 # 334: Row security
 
+- **Topic:** Security
+
 **The problem.** Tables with row security were set aside: 34 of 45 in a Supabase schema. The only way out showed every row to everybody.
 
 **The text of a policy** can be printed only by the server, which locks the table for it, so no commit may wait for that. Views have the same trouble. A table's

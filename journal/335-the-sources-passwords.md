@@ -1,5 +1,7 @@
 # 335: The source's passwords
 
+- **Topic:** Security
+
 **The problem.** Each user needed a second password, in `users.toml` on every node, and PgBouncer's `auth_query` failed.
 
 **Options.** Only the last was built.

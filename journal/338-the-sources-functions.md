@@ -1,5 +1,7 @@
 # The source's functions
 
+- **Topic:** SQL
+
 ## The problem
 
 No function of the source's ran on a replica, not even one line of SQL. In a trial of 511 queries from real projects that was 19 of the 59

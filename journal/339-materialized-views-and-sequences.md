@@ -1,5 +1,7 @@
 # Materialized views and sequences
 
+- **Topic:** Behind PostgreSQL
+
 ## The problem
 
 A replica said that both "do not exist". `pg_dump` needed a recipe that left every sequence at its start.

@@ -1,5 +1,7 @@
 # Types that could only be shown
 
+- **Topic:** SQL
+
 ## The problem
 
 Ranges, JSON paths, text search, `hstore`, `ltree` and trigrams were refused. One such column also broke `DISTINCT`, `UNION` and

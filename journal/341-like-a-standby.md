@@ -1,5 +1,7 @@
 # Advisory locks, and the time of the last commit
 
+- **Topic:** SQL
+
 One read in twenty of MediaWiki's log tries or releases an advisory lock. A standby grants those locally, so a replica does too. They are kept
 with the session's activity, and so end with it. Those that wait, or last for a transaction, are still refused.
 

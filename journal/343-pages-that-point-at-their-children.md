@@ -1,4 +1,6 @@
-# 343. Pages that point at their children
+# Pages that point at their children
+
+- **Topic:** Indexes
 
 **The problem.** A count of 200 cached rows spent 22% of its time in the cache's hash tables, and a tenth more searching inner pages, whose links were decoded at each step. A read by key that missed the cache
 allocated, cleared and evicted 4 kB of cold memory. By estimate a cached row cost about 30 misses of the processor's caches, where the data itself needs about 10.

@@ -1,4 +1,6 @@
-# 344. Reading the index alone
+# Reading the index alone
+
+- **Topic:** Indexes
 
 **The problem.** A count by an index ran at 0.07 of a standby's rate. An entry names a version by its number, and only its key could say that nothing had replaced it. So each entry cost a row's page and every sheet's filter: 3 µs, against PostgreSQL's 0.15.
 

@@ -1,4 +1,6 @@
-# 345. What a short query costs
+# What a short query costs
+
+- **Topic:** Indexes
 
 ## The roofline
 

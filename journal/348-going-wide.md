@@ -1,5 +1,7 @@
 # Going wide: every operation beside PostgreSQL and DuckDB
 
+- **Topic:** SQL
+
 **Problem.** Reports were tuned to TPC-H. Others took four to six times DuckDB's time, some a hundred times, and three failed.
 
 **Method.** `scripts/reports.sh` has three suites: 256 single operations across eleven types, 37 queries like ClickBench's, and 25 like

@@ -1,5 +1,7 @@
 # Holding an answer back until its first plan cannot fail
 
+- **Topic:** SQL
+
 **Problem.** A report that fails on its data gets a second plan, in which a failure counts only where it is read. That could happen only
 until a row had been sent, which was after about a thousand. So the same query [was answered or failed](bugs/subquery-fails-for-a-row-that-is-dropped.md)
 by the length of its answer.

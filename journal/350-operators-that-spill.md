@@ -1,5 +1,7 @@
 # Operators that spill, and one hash table for all partitions
 
+- **Topic:** SQL
+
 **Problem.** `count(DISTINCT)` beside another aggregate, `sum(x) OVER ()` and a percentile could not spill. One join that did not fit began the whole query
 again with sorts, on two threads. And over half of a large `GROUP BY` was one function that waited for cache misses, one at a time.
 

@@ -1,5 +1,7 @@
 # Outside checks of ranges, recovery, rights and functions
 
+- **Topic:** Testing
+
 Copies in ranges, resumed jobs, marks, row security, the source's functions and the reports' new operators were checked apart from
 their writing. Their riskiest code was read, and each was tried on real processes with PostgreSQL as the oracle. The scripts are
 not in the repository. They ran on builds of each piece and on partly merged ones, for minutes and not hours.

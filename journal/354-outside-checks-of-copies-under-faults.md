@@ -1,5 +1,7 @@
 # Outside checks of copies under faults
 
+- **Topic:** Testing
+
 [The outside checks](313-outside-checks-of-indexes-and-the-followed-catalog.md) were repeated with new seeds, apart from the writing of the code. Most runs had ranges of 20 to 64 kB, so that
 faults met copies. **They found three new bugs and one slowdown. Two of the bugs are mended.**
 

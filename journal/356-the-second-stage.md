@@ -1,5 +1,7 @@
 # The second stage
 
+- **Topic:** Accounts
+
 The aim is a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is not met yet:** the default is still
 `pgoutput`, and short queries run at 0.57 of a standby's rate. This page said, for each area, what is built, what was measured and what is missing,
 at `2305d931`. [317](317-the-first-stage.md) has the first. `1c593c10` is the release, 0.1.0. Unless a figure is under [Timings](#timings), it is from one run on a

@@ -1,5 +1,7 @@
 # PostgreSQL's regression scripts, with their tables
 
+- **Topic:** Testing
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 **The question.** [235](235-versions-and-encodings.md) ran only those queries of the scripts that name no table. Do the others get the source's answers, and does the default front end follow the scripts' DDL?

@@ -1,5 +1,7 @@
 # The account at the end of the third stage
 
+- **Topic:** Accounts
+
 The aim is a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is partly met:** see [Timings](#timings). This page says, for each of the
 eleven steps, what is built, what was measured and what is missing, after the third of four stages. [317](317-the-first-stage.md) and [356](356-the-second-stage.md) have the first two.
 `1c593c10` is the release, 0.1.0, and this stage began at `2305d931`. Unless a figure is under Timings, it is from one run on a crowded machine.

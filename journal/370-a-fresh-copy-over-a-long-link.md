@@ -1,5 +1,7 @@
 # A fresh copy over a long link
 
+- **Topic:** Behind PostgreSQL
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 **The problem.** After a failover to a server 200 ms away, a copy of two rows took 63 s, where 0.1.0 took 41.5 ([354](354-outside-checks-of-copies-under-faults.md)).

@@ -1,5 +1,7 @@
 # What copies in ranges had left open
 
+- **Topic:** Behind PostgreSQL
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 ## They failed `VACUUM FULL` on the source

@@ -1,5 +1,7 @@
 # Work beside the translator's thread
 
+- **Topic:** Behind PostgreSQL
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 With the physical WAL, one thread of the decoder read the socket, checked records, converted rows and compressed runs. It was

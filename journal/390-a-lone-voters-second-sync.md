@@ -1,4 +1,6 @@
-# 390. A lone voter's second sync
+# A lone voter's second sync
+
+- **Topic:** Small transactions' speed
 
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 

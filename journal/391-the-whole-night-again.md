@@ -1,4 +1,6 @@
-# 391. The whole night again
+# The whole night again
+
+- **Topic:** Regions
 
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 

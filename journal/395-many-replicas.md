@@ -1,5 +1,7 @@
 # Many replicas behind PostgreSQL
 
+- **Topic:** Regions
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 **The question that only separate machines can answer.** Do 48 replicas in three regions, 80 ms and 1 Gbit/s apart, all stay within 1 s of a real

@@ -1,5 +1,7 @@
 # Running the manual as a new user
 
+- **Topic:** Testing
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 The physical WAL had become the default, and copies, rights and functions had changed, each with a few lines added to the manual.

@@ -1,5 +1,7 @@
 # A third plan, and three differences that stay
 
+- **Topic:** SQL
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md). Its fixes are back since.*
 
 **Problem.** A key of a sort, a group or a join within a correlated subquery [failed for outer rows that the query drops](bugs/subquery-fails-for-a-row-that-is-dropped.md), in the second plan too.

@@ -1,5 +1,7 @@
 # The last outside check before 0.2.0
 
+- **Topic:** Testing
+
 *Changes to code or to the manual that this entry describes are at `706dbbda`, and [were taken back](440-the-fourth-stage.md).*
 
 [The outside checks](354-outside-checks-of-copies-under-faults.md) were repeated, apart from the writing of the code. Each run records what clients

@@ -1,5 +1,7 @@
 # The fourth stage, which was taken back
 
+- **Topic:** Accounts
+
 The aim was a better replica than PostgreSQL's physical standby, behind a real application, with no flag. **It is met in part, and 0.2.0 is not released.**
 The last stage's code failed the whole test run too late to be mended, so **the code is again that of `eb0381fa`,** the last commit that passed. The stage's work is in history, at `706dbbda`.
 [317](317-the-first-stage.md), [356](356-the-second-stage.md) and [358](358-the-third-stage.md) have the earlier stages. All that 358 lists as open or missing still is.

@@ -1,5 +1,7 @@
 # What the first fixes cost
 
+- **Topic:** Accounts
+
 `154e4b65` and `d3674bf6` were timed in turn, three times each, on an otherwise idle machine of 32 cores, behind PostgreSQL 19 with the default front end.
 The data was new, with uneven keys, and every answer was checked and right. `d3674bf6` has the fixes to the WAL, copies and functions, but not the later ones to rights.
 

@@ -1,5 +1,7 @@
 # Open bugs that have no test yet
 
+- **Topic:** Accounts
+
 Each was seen on real processes. The causes are by reading.
 
 ## What some fixes have left

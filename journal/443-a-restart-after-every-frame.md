@@ -1,5 +1,7 @@
 # A restart after every frame
 
+- **Topic:** Testing
+
 The worst bugs of the physical WAL lost or repeated rows when a session ended at one particular frame, or at two. Thousands
 of random kills had missed them: a frame fills at 1 MB, bookmarks come every 32 MB, and the simulator has no PostgreSQL source.
 

@@ -1,5 +1,7 @@
 # What the second fixes cost
 
+- **Topic:** Accounts
+
 `154e4b65` and `dbc61b08` were timed in turn, three times each with no warm-up, on an otherwise idle machine of 32 cores, behind PostgreSQL 19 with the default front end.
 The loads are those of [441](441-what-the-first-fixes-cost.md), 3 to 4% larger, and the new build has the first fixes too. The data was made anew for each run, from the same seeds as before.
 The small commits choose customers unevenly, the short queries choose keys evenly beside bursts of writes, and the copy has random keys.

@@ -1,5 +1,7 @@
 # A stricter oracle
 
+- **Topic:** Testing
+
 ## The problem
 
 Millions of random queries had passed on `154e4b65`, and yet independent model-run tests found dozens of wrong answers in it. `tools/differential` took nearly any error

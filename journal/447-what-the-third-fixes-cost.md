@@ -1,5 +1,7 @@
 # What the third fixes cost
 
+- **Topic:** Accounts
+
 `154e4b65` and `9259e04f` were timed in turn, three times each with no warm-up, on an otherwise idle machine of 32 cores (AMD EPYC), behind PostgreSQL 19 with the default front end.
 The loads are those of [444](444-what-the-second-fixes-cost.md), 3 to 4% larger, and the new build has the first and second fixes too. The data was made anew for each run.
 The small commits choose customers unevenly, the short queries choose keys evenly beside bursts of writes, and the copy has random keys.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** With 256MB for reports, 100 sessions each opened one cursor on a report over rows of 1 kB, and 84 got `53200`; on a small table of two integers, 31 did. At `f6fbb40` all had
   their rows, in 1,350 MB.
 - **Cause:** [Counting every cursor](first-cursors-exceed-memory.md) left nothing to do with one that did not fit but to refuse it.

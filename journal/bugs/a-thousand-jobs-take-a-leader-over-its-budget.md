@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In the one check from outside that had four times the jobs of [the bug before](many-jobs-take-a-leader-over-its-budget.md), with readers and no fault. Another seed, with one voter, reached 380 MB.
 - **Cause:** Heap profiles of that voter showed what each job held, uncounted, while it waited to be admitted: [an INSERT's batch](many-waiting-inserts-pass-the-budget.md) (67 MB in all), and the tree of a statement too short to
   be counted (38 MB). With those gone, they showed wide rows that INSERTs had made (60 MB), and scans' pages (10 MB). A job that inserts a report's rows also held [that report's batches](writes-keep-their-queries-batches.md).

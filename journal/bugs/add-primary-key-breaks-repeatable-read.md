@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** a transaction read a balance of 100, and another added 50. The first added a key, now read 150, stored 90 and
   committed.
 - **Cause:** a new key copies the newest rows to a new table. The copies are the transaction's own writes, so it sees them all,

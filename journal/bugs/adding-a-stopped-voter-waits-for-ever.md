@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** By reading. A removed voter that has been [shown to be behind](voters-on-one-snapshot-take-writes.md) takes no part again.
   It was made a learner all the same, and the command waited for it to catch up.
 - **Cause:** Such a voter reports no log, and so passed the check of newcomers as an empty one does.

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Memory and delay
+- **Workaround:** Raise `--query-memory`.
 - **Found by:** [tests of operators that spill](../350-operators-that-spill.md).
 - **How it showed:** with `--query-memory 32MB`, the mode of 77 MB of distinct text is `53200`.
 - **Cause:** the state of one group is held whole.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** With 30,000 short rows before 500 of 1 MB, `SELECT 'a' FROM generate_series(1, 5000) UNION ALL SELECT max(md5(body)) FROM t WHERE body <> ''` took a replica to 908 MB under `--query-memory 64MB`.
   Its second arm alone took 160. A sort, a shared `WITH` query and a recursive step did the same.
 - **Cause:** [Filters gather by weight](filter-gathers-long-rows-that-follow-short-ones.md), but not beneath a step that reads all its input first, where the query could still begin again. It cannot once another arm has given rows.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 40 clients asked for a report over rows of 1 kB, and did not read it. A primary and a replica, each with 256 MB, held 658 and 693.
   Four cursors on a join of rows of 6 kB took that primary to 424 MB.
 - **Cause:** A report has several batches between its operators and its client, some 16 MB for such rows, and a scan has a page and a batch. No pool counted

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `email = ANY (ARRAY['ann@x.com'])` found `Ann@X.com`, which the source does not. `'Eve@SPAM.com'
   LIKE pattern` missed a `citext` pattern that the source matches.
 - **Cause:** The array was bound as an `IN` list, whose members take their type from the value. `LIKE` looked only at

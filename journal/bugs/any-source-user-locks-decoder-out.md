@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A user with no rights read the decoder's advisory lock in `pg_locks`, and queued for it. After its
   restart the decoder said "a decoder is using the slot", and no commit arrived.
 - **Cause:** `Slot::claim` believed whoever held the lock.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `'{abc}'::"char"[]` gave `{abc}` for `{a}`, and `ARRAY[true]::name[]` gave `{true}` for `{t}`.
 - **Cause:** Both types are held as text, and only a cast of a single value cut it.
 - **Fix:** `sql/src/scalar/bind/oids.rs` refuses an element that would be cut, or is no string.

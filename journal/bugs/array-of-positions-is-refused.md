@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
+- **Workaround:** Cast each position to `text` first.
 - **Found by:** an independent model-run test of `55f74018`, which brought it.
 - **How it showed:** `array_agg` of positions, `ARRAY[…]` and `= ANY` are `0A000`.
 - **Cause:** [Positions are no longer text](stale-replica-says-it-has-passed-a-position.md), and no opaque type has arrays.

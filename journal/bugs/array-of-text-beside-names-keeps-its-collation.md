@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In a database in English, `ORDER BY (ARRAY[word::name] || ARRAY[word])[1]` put `a` before `B`. PostgreSQL compares bytes there. So it was with
   `coalesce`, `CASE`, `greatest` and `array_prepend`.
 - **Cause:** A single text that becomes a `name` [keeps its collation](cast-to-name-takes-the-c-collation.md), but an array that is cast whole gets `C`. That was known only

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A table was said to be "being copied" until its slow vacuum had ended.
 - **Cause:** The decoder waits 20 ms for the lock, and PostgreSQL cancels an autovacuum only for a process that has waited `deadlock_timeout`.
 - **Fix:** After 0.3 s the decoder asks who holds the lock, and the table's state says so. If only autovacuum does, another connection waits that long for the lock and lets go at once (`publication/lock_holders.rs`).

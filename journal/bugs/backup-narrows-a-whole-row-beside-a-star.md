@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Give the table an alias in the view that no column has as its name.
 - **Found by:** undoing a part of [an earlier fix](backup-changes-views-silently.md), which refused ordinary views.
 - **How it showed:** `jsonb_agg(customer)` lacks a later column after the load, if the view has a `*` and reads another table with a column called `customer`. Both programs exit with 0.
 - **Cause:** The name is taken for that column, since the columns of subqueries and WITH queries are not known where the view is rewritten.

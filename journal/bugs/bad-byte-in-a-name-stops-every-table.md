@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The documents said so. A column was given a name with a Latin-1 accent, and no later commit to any table showed until it was renamed.
   So it was in `WIN1252` and `EUC_JP` with a name that has no equivalent in UTF-8.
 - **Cause:** The decoder's connections ask for UTF-8, and the server fails any reading of the catalog that has such a name in its answer.

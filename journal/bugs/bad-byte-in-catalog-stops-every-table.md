@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A new column's default had a Latin-1 accent. The decoder dropped its slot, and followed no table
   until that was undone.
 - **Cause:** `source/schemas.sql` fetches the value as text, which the server cannot convert.

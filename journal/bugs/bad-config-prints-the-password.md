@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A missing quote, no quotes, a repeated key, and libpq's keywords in place of a URL each put the
   password on stderr, which under a service manager is the log.
 - **Cause:** TOML's error quotes the line, and the parser of flags quotes a value that it refuses.

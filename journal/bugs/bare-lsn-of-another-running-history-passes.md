@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
+- **Workaround:** Stop the copy that you give up before clients write to the other.
 - **Found by:** a model-run review of the limits that the manual states.
 - **How it showed:** Two voters were restored from one copy, under a stopped clock, and both ran. A replica of the first said `success` for the LSN of a write to the second. Behind PostgreSQL the same was seen for a tenth of a second after a promotion beside a running primary, and behind a standby that ran on after its primary, which the URL did not name, was restored. The first could be mended, by asking every host of the URL for each wait.
 - **Cause:** The replica's own primary confirms its history, truly. Nothing in a bare LSN says that it came from another.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** While it copied a base backup, a replica of 128MB took in 10,657 large transactions and no more, with 65 MB resident of its 160. Its decoder need keep the rest only for
   a minute, and only so many. So [the copy could start again for ever](replica-copies-its-store-for-ever.md).
 - **Cause:** [Another fix](lagging-replica-lists-every-spool.md) gave the spools that wait an eighth of `--memory`, at all times.

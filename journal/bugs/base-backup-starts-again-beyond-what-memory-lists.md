@@ -2,6 +2,7 @@
 
 **Fixed.** It is what [the first fix](base-backup-starts-again-beside-large-transactions.md) had left as a limit.
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A replica of 128MB copied a store over a slow link for four minutes, while 64,000 large transactions committed. Then its decoder no longer went back far enough, and it copied again.
   Under a lasting load no copy would do.
 - **Cause:** Two. The lanes stopped once the spools that wait had half of `--memory`, at about 40,000. And from about 18,000 the bulk lane fell behind, at 70 chunks a second on a busy machine,

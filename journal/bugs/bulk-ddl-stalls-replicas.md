@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Memory and delay
+- **Workaround:** Make such changes in few transactions.
 - **Found by:** an independent model-run test of the operator's tools, with large catalogs.
 - **How it showed:** The next small commit took 22 to over 45 s to show after each of these: 3,000 commits of `CREATE TABLE …
   INHERITS`, 100 of `GRANT … ON ALL TABLES` over 2,000 tables, and 60 of `ADD COLUMN` on 1,000 partitions. The source took

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Harm to the source
+- **Workaround:** Copy such a table while its long rows are not updated.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** If rows with TOASTed values are updated during a copy, a last scan holds one snapshot throughout. If one of them changes its key, the whole table is read again under one. `VACUUM` and `CREATE INDEX CONCURRENTLY` wait for that.
 - **Cause:** Such an update comes without its long value, and the row may move from a range that is unread to one that has been read.

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
+- **Workaround:** Write the cast with `::`.
 - **Found by:** the test of variables that are declared by a domain's name, whose functions at first had their domains' names.
 - **How it showed:** With a domain `code` and a function `code(text)`, `code('long')` is a cast on the source. A replica calls the function.
 - **Cause:** PostgreSQL's `func_get_detail` tries a type of the function's name before any function that is no exact match. A replica looks only for functions.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** On two processors, a slow window over a million rows timed out twice. Another session's plain aggregate then
   got no answer.
 - **Cause:** Windows did not look at the cancellation. Their runtime counted as idle once the query was dropped, so the next

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `JOIN bands ON CASE WHEN items > 0 THEN total / items >= low END` divided by zero.
 - **Cause:** DataFusion 56.1's `ProjectionPushdown` computes each part of a nested loop's condition that uses one side alone for all of that side's rows.
 - **Fix:** A plan in which such a condition calls a function under `CASE` or `OR` does without that step (`query/src/engine/projections.rs`). Other plans keep it, since it spares a call for each pair.

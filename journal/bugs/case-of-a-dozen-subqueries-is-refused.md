@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Over a join of three tables, twelve branches of `WHEN EXISTS (…) THEN (SELECT …)` were `54001`, and so was a `coalesce` of 19 subqueries over one.
   Before [guards](guarded-expressions-fail.md) there could be 31 and 124.
 - **Cause:** A subquery that another guards has a copy of that one's plan, and all copies count towards the 500 tables.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** On a loaded machine, `a_cast_whose_transaction_was_open_during_a_reading_is_not_passed_by` once gave a row that the source never had.
 - **Cause:** The only [trace of a cast](documented-short-lived-objects.md) was that a count of index entries differed from the last reading's second count. Besides
   [an entry that came between the two counts](cast-made-between-two-scans.md), one could take the place of a dead one that some other scan had just cleared,

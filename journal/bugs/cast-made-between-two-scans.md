@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Once, on a machine at a load of 250, `a_cast_whose_transaction_was_open_during_a_reading_is_not_passed_by` saw a row that the source never had.
 - **Cause:** Found by reading, and [later shown on a server](cast-hides-in-the-count-of-entries.md). [The trace of such an object](documented-short-lived-objects.md) is a count of index entries, which
   each reading takes twice. The first was held against the last reading's second. An entry that came between a reading's own two counts was thus never new.

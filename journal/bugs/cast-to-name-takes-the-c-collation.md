@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The rough schedule of random queries, at seeds 930006 and 930011, sorted `x::name::text` otherwise than a source in English.
 - **Cause:** Every `name` was given the collation `C`. In PostgreSQL a cast from a type that has a collation keeps that, even the default.
   The other way round, a cast to `name[]` gives `C`, and here did not.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** With the decoder down, one commit renamed a label, added another and logged that. During the catch-up one statement saw the new
   labels, and no row in the log.
 - **Cause:** A cast takes its enum from any table that has it (`sql/src/system/relations.rs`). A table that is altering has its newest definition

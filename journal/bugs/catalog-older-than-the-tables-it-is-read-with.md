@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Each commit made a table and logged it, ten times a second. One statement that joined the log with `pg_class` found logged tables
   that did not exist.
 - **Cause:** A statement waits for a mirror that covers the mark that it first saw (`sql/src/system/reading.rs`), but then runs on a new snapshot with

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** One of version 1, one that was its own authority and one with only a common name all failed.
 - **Cause:** rustls applies the web's rules.
 - **Fix:** TLS to PostgreSQL is by OpenSSL, and names are matched as in libpq. See

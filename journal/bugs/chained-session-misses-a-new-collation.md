@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A session on a replica went on by `COMMIT AND CHAIN`. It got `0A000` for a new collation long after other sessions could use it.
 - **Cause:** A session looks for the source's collations only when it is in no transaction.
 - **Fix:** It looks between the two halves of a chain too.

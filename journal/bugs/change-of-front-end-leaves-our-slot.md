@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** with `--publication`, the decoder was emptied and started with `--read wal`. Its old slot stayed, and kept WAL.
 - **Cause:** it came with [a fix](decoder-drops-a-subscribers-slot.md): the name `freshet` is no longer proof, and with `--read wal` no replica was asked.
 - **Fix:** a decoder with no stream that finds such a slot waits for a replica, and takes [its word](change-of-front-end-takes-a-subscribers-slot.md).

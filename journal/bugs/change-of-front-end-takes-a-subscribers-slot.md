@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** a decoder ran with `--read wal --slot reports` beside a subscription of that name. It was emptied, and started with `pgoutput`
   while the subscriber was down. The subscriber skipped a commit for good. With the decoder's disk kept, the slot is taken too.
 - **Cause:** a replica's stream counted as [proof](decoder-drops-a-subscribers-slot.md) though it came through the physical slot. And a session

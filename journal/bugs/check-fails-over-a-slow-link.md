@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A source had 30,000 columns, and the link stalled as it sent their schemas. `source check` failed at each try. `verify` reads them in the same way, for a table with an opaque type of the source's own.
 - **Cause:** Only a process that has lost such an answer [asks for it in parts](slow-link-never-reads-a-large-catalog.md), and a command ended there.
 - **Fix:** Both connect again and ask in parts (`source/catalog.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The check passed, and the decoder reported a syntax error for ever.
 - **Cause:** The check logged in for replication, and sent no command.
 - **Fix:** It runs `IDENTIFY_SYSTEM`. If that is taken for SQL, both it and the decoder ask for the server's own address.

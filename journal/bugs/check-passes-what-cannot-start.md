@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** It said that nothing needs to change, and no row came: with a publication of the user's called `freshet`, with another cluster on
   the same slot name, and with a `CONNECTION LIMIT` of 4.
 - **Cause:** `publication-problems.sql` and `server-problems.sql` asked about none of the three.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With `pg_logical_emit_message`, `pg_control_system` or the advisory locks closed to the public, the check passed and the decoder never started.
 - **Cause:** The check looked at roles, settings and tables only.
 - **Fix:** It tests each function and catalog that the decoder needs, and prints the `GRANT`. It also tries the decoder's DDL, and rolls that back. A decoder does not ask, since it may go on without what it seldom needs.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** It was suspected with [the fix for such commits](commit-with-an-origin-hides-a-restore.md). The source was restored with its clock an hour back, and another commit with an origin
   fell where the last one had been. The replica kept the lost row, never got the new one, and went on.
 - **Cause:** `pgoutput` does not give the server's own time of such a commit. Any in its place that was made before ours was sent passed for it.

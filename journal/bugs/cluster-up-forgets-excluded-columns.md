@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** on a used directory, the README's command exited 0, and the replicas then gave the passwords, or let anyone in.
 - **Cause:** it overwrote `source.toml` and `cluster.json` with whatever it was given. A single node that was restarted without
   its flags did the same.

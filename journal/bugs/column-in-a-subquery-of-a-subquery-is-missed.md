@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT (SELECT sum((SELECT (SELECT a.x))) FROM b) FROM a` gave a row for each of `a`. In PostgreSQL that `sum` belongs to the outer
   query, and gives one row. Such a subquery in an outer join's `ON` was refused, at times in DataFusion's words.
 - **Cause:** DataFusion's list of a subquery's outer columns leaves out those of the subqueries within it.

@@ -2,6 +2,7 @@
 
 **Fixed.** What is left belongs to [an open bug](subquery-fails-for-a-row-that-is-dropped.md): above all, an answer whose first thousand rows have been sent.
 
+- **Kind:** Wrong answers
 - **How it showed:** With `100 / units AS part` in a view, `SELECT part FROM parts JOIN wanted ON …` was `22012` for a row that is not wanted. So were
   `id IN (SELECT …)`, and `sum(part) FILTER (WHERE units <> 0)`. PostgreSQL answers them.
 - **Cause:** It puts a view's expression where the column is used. We compute it where it is written, below the join.

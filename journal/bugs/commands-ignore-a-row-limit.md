@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** An Execute message with a limit of one row, of `FETCH 5 FROM c`, gave five rows and a tag. PostgreSQL gives one, and
   suspends the portal. Found by sending both the same random messages.
 - **Cause:** The limit was passed on only to planned statements.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** By reading, and then in a test. If the node stopped taking transactions between the commit and the next begin, the client got
   `57P01` or `57P03` in place of `COMMIT`, and might have repeated its work.
 - **Cause:** The error of the second half was returned for the whole command.

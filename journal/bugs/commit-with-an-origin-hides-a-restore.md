@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** An application marked its writes with `pg_replication_origin_session_setup`. The source was restored, and another such commit
   fell where the last one had been. The replica kept the lost row, never got the new one, and went on.
 - **Cause:** The last commit is known again by its place and its time. But for a commit with an origin `pgoutput` gives the origin's time, which is zero

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Harm to the source
+- **Workaround:** Read the physical WAL.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** Commits that have a replication origin are each followed by a landmark of 21 ids, five times a second at most. That brings the vacuum against wraparound on every three weeks.
 - **Cause:** `pgoutput` gives such a commit the origin's time, so only a landmark [tells it from a restored server's](two-restarts-and-a-clock-hide-a-restore.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 600 jobs that each set one row to `repeat(..)` of 1 MB took a primary with 256 MB to 1,265 MiB, and 600 that inserted one by `VALUES` to 1,276. 400 that also waited for a new key took it to 496.
 - **Cause:** [Only a row that was made of a series](a-thousand-jobs-take-a-leader-over-its-budget.md) needed room. These were held, uncounted, while their jobs waited to be admitted.
 - **Fix:** A row of which over 32 kB is computed needs a permit, or else room as a stored wide row does. One that gets another key always needs room, since a wait costs the permit.

@@ -3,6 +3,7 @@
 **Fixed.** Such a condition no longer narrows the other table before the join, which may then read more rows. That includes any that only might fail, as most functions might.
 Planning moves the conditions past such a join twice. Neither cost has been measured.
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT … FROM shares a JOIN shares b ON b.units = a.id WHERE 100 / a.id > 20` was `22012` if some `b.units` is 0, though no `a.id` is. PostgreSQL answers.
   So it was with a `LEFT JOIN`, and at `f6fbb40`. No wrong row has been seen. With the equality in `WHERE` (`FROM a, b WHERE …`), the query was answered.
 - **Cause:** DataFusion copies a condition on one key of a join to the other key, whether or not it can fail. PostgreSQL copies only equalities.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** An outer `answer::int > 5` gave `22P02` for a row that the subquery drops. PostgreSQL answers.
 - **Cause:** The binder ignored `MATERIALIZED`, `OFFSET 0` became a limit that DataFusion removes, and `EXCEPT` a join that it moves conditions into.
 - **Fix:** A fence wherever PostgreSQL has one, which only conditions that cannot fail pass. See [234](../234-fences.md).

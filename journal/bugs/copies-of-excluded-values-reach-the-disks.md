@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Security
+- **Workaround:** Exclude the tables and columns that triggers write such values to as well.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** A trigger writes `NEW::text` to another table, which is replicated. So are values that a job writes before it gives their column an excluded name. An excluded column's default is in replicas' catalogs.
 - **Cause:** The catalog does not say what a function's body copies, or what a job will do later.

@@ -2,6 +2,7 @@
 
 **Fixed.** It was what was left of [the same bug in DDL](ddl-blames-the-table-for-a-missing-schema.md). It was so at `f6fbb40` too.
 
+- **Kind:** Wrong answers
 - **How it showed:** `COPY nowhere.t FROM STDIN`, or `TO STDOUT`, got `42P01`. PostgreSQL gives `3F000`. The statement fails on both.
 - **Cause:** `COPY` shared the error of queries, for which `42P01` is right.
 - **Fix:** Once the table is not found, its schema is looked for. `COPY … FROM` asks the writers' catalog, as DDL does. `COPY … TO` also runs on replicas, and asks `pg_namespace`.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Harm to the source
+- **Workaround:** Run it again. No row is harmed.
 - **How it showed:** In [journal 203](../203-judging-the-wal.md) and [run 7520](../213-promises-checked-a-third-time.md) the source failed one with "missing chunk number 0 for toast value". It harms no row, and can be run again.
 - **Cause:** PostgreSQL's, in 15.18 and 18.7. `VACUUM FULL` keeps a deleted row for an old snapshot. That ends meanwhile, and the row's TOAST is pruned before it is read.
   Any session's snapshot will do, and so does a copy's. With no other old snapshot, and a decoder that was killed in mid-copy, the vacuum failed in three tries of three, and not in one without the copy. [P18](../210-the-promises.md) forbids that.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** The copy waited for a migration's lock, the migration for `CREATE INDEX CONCURRENTLY`, and that for the
   copy's snapshot. Either the migration got `40P01`, or PostgreSQL saw no cycle and the table stayed locked.
 - **Cause:** A reader waited without limit because it held no other lock. But a snapshot is in effect one, and the session

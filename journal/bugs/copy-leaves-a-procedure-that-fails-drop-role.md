@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Harm to the source
+- **Workaround:** Run `REASSIGN OWNED` or `DROP OWNED` first.
 - **Found by:** An independent model-run test of the promises.
 - **How it showed:** During a copy, `ALTER TABLE … OWNER TO new; DROP ROLE old` fails with `2BP01`, for a function `pg_temp_N.freshet_reads_as_…`. If the source crashes amid the copy, it goes on failing, unless the decoder's user is a superuser and so [can drop it](crash-amid-a-copy-leaves-a-procedure.md). `REASSIGN OWNED` or `DROP OWNED` gets past it.
 - **Cause:** A table is read with its owner's rights through a temporary procedure, which that role must own. After a crash PostgreSQL removes it only when its temporary schema is used again.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After `ALTER … TYPE bigint`, beside three loaders whose transactions lasted 2 s, the table was
   refused with `55006` until they stopped.
 - **Cause:** `Translator::begin_copy` gives up any snapshot that misses a streamed transaction whose rows were skipped,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** The first copy of four tables with rows of 900 kB took it to 81 MiB under `--memory 64MB`, which is 61. So did, to 67 MB, sixty
   jobs with such rows that committed at once.
 - **Cause:** What a reader keeps of an answer, and the size from which [rows take turns](wide-rows-overrun-decoder-memory.md), were constants. And each of the

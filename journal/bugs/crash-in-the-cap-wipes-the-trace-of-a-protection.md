@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A decoder on a new disk, with a flag forgotten, dropped its `--read wal` slot at the cap, and was killed while it waited for another host.
   At its next start it copied the excluded table.
 - **Cause:** [The slot that stands in for the traces](wal-cap-wipes-the-trace-of-a-protection.md) was made last, seconds after the drop.

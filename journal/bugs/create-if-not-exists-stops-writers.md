@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** with a job open on a table, the statement did not return, and an insert of another key waited behind it until
   its timeout. On PostgreSQL both return at once.
 - **Cause:** it queued for the name's exclusive lock before it looked whether the table existed, and new writers give way to DDL

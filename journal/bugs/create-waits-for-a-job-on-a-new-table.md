@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** By reading. The table's commit had its place in the log but was not durable, and a job had begun on it. A second
   `CREATE` then queued behind the job, and the table's other writers behind that.
 - **Cause:** It looked for the table in a snapshot, which has only durable commits. Writers find it in a catalog that runs ahead.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** `FETCH 3` from a recursion that doubles a number, and has a join, was `22003`. `FETCH 1` from a union whose second arm takes hours did not return.
   PostgreSQL answers both, and so did we.
 - **Cause:** For the sake of [the second plan](column-of-a-view-fails-for-a-row-that-is-dropped.md), a join or a union held back 1,024 rows, however few were wanted.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** Sessions each kept a cursor open on a join of 20,000 rows of 1 kB. A replica with 160 MB in all passed that at the fourth, and stayed at 174 MB from the thirteenth
   ([the check](../213-promises-checked-a-third-time.md)).
 - **Cause:** The join did not fit, and so sorted and spilled. [A stopped query is counted](first-cursors-exceed-memory.md) by its rows ahead, and these had small batches, so five of them stayed in memory.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After one flipped bit a decoder exited with "belongs to a fecoder; start `freshet fecoder` on it". A follower
   that lacked an open transaction's spool file halted too.
 - **Cause:** Any text in `role` was taken for another role. A spool's missing file counted as a fault of the disk, and not as

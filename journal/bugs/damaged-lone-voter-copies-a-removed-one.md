@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Reckless seed 4 of the simulator. A group shrank to one voter, which took commits, and was then damaged. A removed voter was running, and
   on its list. It copied that one's store, and deleted its own directory, with the only WAL of those commits.
 - **Cause:** A damaged voter with a list of several took itself for one of several, whatever the others' logs said.

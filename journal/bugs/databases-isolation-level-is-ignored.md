@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** under a default of `repeatable read`, two statements of one report saw different commits.
 - **Cause:** thirteen listed settings were carried, and every other was dropped in silence.
 - **Fix:** [every default is followed, known to be harmless, or refused](../230-the-sources-defaults.md).

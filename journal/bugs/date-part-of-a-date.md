@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In Berlin `date_part('epoch', date '2024-03-10')` was an hour off, in a generated column too.
   Seconds and milliseconds of a timestamp differed in their last digit.
 - **Cause:** There was no `date_part` of a date, so that of a `timestamptz` stood in. Fields were divided once, where

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** a view whose `WITH` query was named `recent` went with the table `recent`. After `ALTER TABLE
   a_view ADD COLUMN`, the catalog listed a column that the view did not give.
 - **Cause:** every relation's name in a view was taken for a table's, and `ALTER TABLE` did not check the kind.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** With `--publication reports --slot reports` beside a subscription of that name, `source check` passed. The
   decoder dropped the slot when the subscriber restarted, and made a new one, from which that later went on.
 - **Cause:** Any `pgoutput` slot of our name was taken for ours, by every copy of all tables, by the cap on WAL, and with `--read

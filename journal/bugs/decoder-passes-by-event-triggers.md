@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** One trigger named a table without its schema, in a `public` that others can write. The decoder then made, changed and dropped its publication
   with no trigger at all. A second one, which forbade `ALTER PUBLICATION`, was never asked, and the source had no record of that.
 - **Cause:** It was [a fix's](event-trigger-blocks-the-publication.md) last resort, for every statement.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** A cluster followed the owner's publication `freshet`, and was started again with `--tables orders`. The
   decoder took `invoices` out of it, and an ordinary subscription never got the next invoice.
 - **Cause:** It took any publication of the slot's name for its own. Only dropping looked at the comment that marks ours.

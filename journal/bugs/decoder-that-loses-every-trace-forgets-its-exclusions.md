@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Security
+- **Workaround:** Keep every exclusion in the decoder's flags.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** With flags that lack an earlier exclusion, it copies that table. So can one on an old disk whose slot has been dropped at its cap.
 - **Cause:** Nothing is left to tell this start from a first one.

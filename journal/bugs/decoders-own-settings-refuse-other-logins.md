@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** After `ALTER ROLE … SET search_path` for the decoder's user, replicas answered `0A000`. 0.1.0 had given
   that user's path to every login.
 - **Cause:** The decoder could not see the server's own value, and a hidden default refused all queries.

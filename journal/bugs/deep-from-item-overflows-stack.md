@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** One statement of 122 kB, with 4,900 of them in a subquery, ended a primary or a replica. It needed
   no right to any table.
 - **Cause:** `check_tree` measured only expressions. The tree of FROM items was then cloned, by recursion.

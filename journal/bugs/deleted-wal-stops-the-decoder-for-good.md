@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** The source crashed, and was started again after `pg_resetwal`. The decoder repeated "requested WAL segment has already been removed", with
   either front end. The replica went on showing a commit that the source had lost, and got no new one. So it was after a file of the WAL was deleted by
   hand. And with `pgoutput` all tables stopped for good at a row on which a row filter divided by zero, or whose enum's label had been deleted from `pg_enum`.

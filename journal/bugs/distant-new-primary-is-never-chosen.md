@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** A minute after the promotion, replicas lacked the new primary's commits, showed the old one's, and passed
   `max_staleness`.
 - **Cause:** Once one primary had answered, the others had 300 ms, which is less than a distant login. The watch saw the

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** pg_dump exited 0, and its dump lacked the rows of `protein_seq`.
 - **Cause:** `--exclude-table-data='*.*_seq'` was meant for sequences, and matches by name. The error for a sequence
   advised it too.

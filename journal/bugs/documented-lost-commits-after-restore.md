@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Wrong answers
+- **Workaround:** Lower `--max-source-silence` from five minutes, or keep the restored source closed to clients for as long.
 - **How it showed:** The source was put back to a backup while the decoder was down. The replica went on showing a row that the source had lost.
 - **Cause:** A replica that hears nothing cannot tell a restore from a pause.
 - **What a fix needs:** There is none while replicas answer without their decoder, as guarantee 6 promises. Take two runs in which the decoder dies

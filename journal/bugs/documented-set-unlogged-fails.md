@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Harm to the source
+- **Workaround:** Install `etc/withdraw-at-once.sql`, or read the physical WAL.
 - **How it showed:** `ALTER TABLE … SET UNLOGGED` failed on the source. From PostgreSQL 18, so does `SET EXPRESSION` on a virtual column. Both succeed
   without Freshet.
 - **Cause:** PostgreSQL refuses them on a table that a publication names.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** While the decoder was away, `staging.rates` was made, used and dropped. At the commits in between the source read it for `rates`,
   and the replica read `public.rates`. So it goes with views, casts and overloads.
 - **Cause:** The decoder sees the catalog only when it reads it. It knows that it has been away (`source/poller.rs`), but that makes only unknown

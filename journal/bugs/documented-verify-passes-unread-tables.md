@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The only table was set aside. `freshet verify` printed an empty list and that the replica agrees, and exited 0.
 - **Cause:** `freshet/src/verify/mod.rs` left out tables that are not streaming, and said nothing of them.
 - **Fix:** Each table is compared or named as skipped, with its state and the reason, in the JSON too. The command then fails, unless it is given

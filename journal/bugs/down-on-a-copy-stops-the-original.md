@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A stopped cluster's directory was copied, and the original started again. `cluster down` on the
   copy stopped it.
 - **Cause:** `cluster.json` holds absolute paths, which the commands trust.

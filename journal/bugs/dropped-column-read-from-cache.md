@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Behind PostgreSQL, `sum(amount)` gave the sum of the column before it, until each part of the table
   was written again.
 - **Cause:** The cache of columns knew them by their index in the table. Dropping a column shifts the indexes and writes

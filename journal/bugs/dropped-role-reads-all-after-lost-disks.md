@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** The source dropped a role, the decoder lost its disk, and later a replica started empty. That replica let the
   role's login read every table. No release had it.
 - **Cause:** The names of former roles travelled only from the active decoder to replicas.

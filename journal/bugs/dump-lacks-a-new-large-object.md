@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** A replica showed the row that refers to the object, and counted no rows in `pg_largeobject_metadata`.
   That count is all that makes pg_dump fail.
 - **Cause:** The mirror notices the object [by its fingerprint](dump-lacks-large-objects.md), beside the stream. No

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** For up to ten minutes after the source's first large object, `pg_largeobject_metadata` was empty on
   a replica, and pg_dump exited 0.
 - **Cause:** The mirror records whether that catalog is empty, but its fingerprint left the catalog out.

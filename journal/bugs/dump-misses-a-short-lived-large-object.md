@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Dump the source, if it uses large objects.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** For a moment a replica shows the row that refers to the source's only large object, and counts none. A dump that begins just then succeeds without it.
 - **Cause:** `pgoutput` says nothing of large objects, and [each reading](dump-lacks-a-new-large-object.md) sees only those that exist.

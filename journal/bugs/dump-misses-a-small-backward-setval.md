@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Do not set a sequence back during a dump.
 - **Found by:** an independent model-run test of clients.
 - **How it showed:** A snapshot has ids up to 10, the source deletes that row and sets the sequence to 9, and the snapshot then reads 9. Its dump loads, and gives out 10 again.
 - **Cause:** [The check](dump-has-old-rows-and-a-restarted-sequence.md) compares with the snapshot's own reading, which may be a second older than its rows. `pg_dump` of the source has the same race, since none of its locks holds `setval` off.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** It was found by reading, beside [a like bug](emptied-decoder-leaves-lost-commits-shown.md). The source was restored and allowed no slot, and the decoder's disk was empty.
   The replica showed the lost commit for as long as that lasted.
 - **Cause:** Such a decoder asked the replicas only once it had the slot. And with no stream it did not even welcome them.

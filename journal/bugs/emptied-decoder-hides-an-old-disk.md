@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** The only voter came back on a backup, and its decoder on an empty disk. The replica had a later commit. The voter
   acknowledged writes before the replica's word [stopped it](lone-voter-on-an-old-disk-answers.md). A decoder whose disk was as old did the same.
 - **Cause:** A lone voter leads once a decoder has shown its tip. A replica reached the voter only through a decoder that held some of the log,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The source was restored, one of two decoders was down, and the other came back with an empty disk. Replicas showed the lost commit for 31 s after it had connected, with either front end.
   [P5](../210-the-promises.md) promises a few seconds, and a lone decoder takes 1.8. [Run 7507](../213-promises-checked-a-third-time.md) had 1.2 s of it, until the partner went on.
 - **Cause:** It waits 30 s for the partner's stream before it begins another (`node/takeover.rs`). Meanwhile it had nothing to hold against the source, and turned replicas away.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** `make upheaval SCHEDULE=histories SEED=1799154293` gave up "waiting for the replicas to follow". The slot had been dropped. One
   decoder emptied its stream to fetch it again, just as the other was restarted. The first began a new stream, the second gave up its own for that,
   and both replicas lost their stores. They refused queries until the copy, which waited for the schedule's open job, which waited for them.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Of two voters, the leader had proposed the other's removal when its disk was lost. Started empty, it copied the
   other's store, and then said that its disk was behind, and to empty it. The group had no leader.
 - **Cause:** It came with [the rule that a lone voter stops](lone-voter-on-an-old-disk-answers.md). A voter took itself for alone by

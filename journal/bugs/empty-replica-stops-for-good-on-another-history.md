@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** It had its base backup and no frame yet. It said "stopping, and keeping all data", and never
   answered.
 - **Cause:** A replica knows that it is behind PostgreSQL only by a source position in its store (`track_readiness` in

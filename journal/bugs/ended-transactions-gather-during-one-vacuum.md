@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In the code, as what was left of [another bug](ended-transactions-pile-up-between-vacuums.md). A writer that was faster than the vacuum had, of 50 and 200 transactions, 40 and 190
   entries of 400 kB in memory at once.
 - **Cause:** Entries are retired at the start and the end of a vacuum, and a fold needs that none is in between.

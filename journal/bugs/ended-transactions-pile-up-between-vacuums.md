@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** One client wrote a row with a key of 2 kB to each of 200 tables, in 20 transactions a second. With no snapshot
   open, the replica reached 380 MiB of 160.
 - **Cause:** An entry has two keys for each table. It is retired by a vacuum that follows a flush, and both came only by the clock,

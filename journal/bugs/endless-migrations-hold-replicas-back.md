@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** One session ran `ALTER TABLE` in a loop, beside a steady mix of synchronous and asynchronous commits. Replicas went on answering, rightly, at one
   old commit. So it went with `TRUNCATE` in a loop, and with `track_counts = off`.
 - **Cause:** It came with [passing over commits](documented-short-lived-objects.md) whose catalog is not proved. While every reading found a change, replicas

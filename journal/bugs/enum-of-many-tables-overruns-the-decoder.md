@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Memory and delay
+- **Workaround:** Leave the decoder's machine memory beyond `--memory`.
 - **Found by:** an independent model-run test of the operator's tools, with large catalogs.
 - **How it showed:** 500 tables used one enum, which then got 3,000 labels, each in its own commit. The decoder's peak was 443
   to 499 MiB, with a budget of 256 MB.

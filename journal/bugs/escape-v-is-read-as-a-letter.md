@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `btrim(name, E' \t\v')` made `ictor` of `victor`.
 - **Cause:** The tokenizer does not know the source's version.
 - **Fix:** A client's text is rewritten for that version before it is parsed (`sql/src/syntax/source_reading.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** By reading the code, as the form that was left of [a bad byte in a default](bad-byte-in-catalog-stops-every-table.md).
 - **Cause:** `source/schemas.sql` fetches the value as text. `sendable_pattern` knows what the server can convert only where a
   character takes one byte.

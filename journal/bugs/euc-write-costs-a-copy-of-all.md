@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** It is what was left of [a bad byte in a name](bad-byte-in-a-name-stops-every-table.md). In `EUC_JP`, one transaction added a column with such a name, and wrote a row.
   All tables were copied again before that one was set aside. Such a character in a value does the same. No answer was wrong.
 - **Cause:** In these encodings the sender converted names and values to UTF-8, and failed with `22P05`. It would have failed there again after a reconnect, so the decoder copied afresh (`source/wire/mod.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** The trigger logged DDL in a table that it named without a schema. A new table was never published,
   and one that lost its key was never withdrawn, so its updates failed.
 - **Cause:** The decoder's sessions have `search_path = pg_catalog`, so the trigger failed each `ALTER PUBLICATION`. The database's own path is no

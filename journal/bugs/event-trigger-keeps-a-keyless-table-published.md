@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Harm to the source
+- **Workaround:** Have event triggers name tables with their schemas, and allow `ALTER PUBLICATION`.
 - **How it showed:** The decoder's user was no superuser, others could write `public`, and a trigger named a table there without its schema. A table lost its
   key, and its updates failed until the trigger was mended. A trigger that forbids `ALTER PUBLICATION` does the same to any decoder.
 - **Cause:** It is what [an earlier fix](event-trigger-blocks-the-publication.md) left. Every way to withdraw a table is DDL, and fires the trigger.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** An enum of 3,000 labels gained more, one at a time. Each cost the replica and the decoder about 300
   kB, and both passed their budgets.
 - **Cause:** An `EnumType` held all its labels, and `crates/types/src/intern.rs` keeps every version that a node has

@@ -2,6 +2,7 @@
 
 **Fixed.** It is in `1c593c10` too.
 
+- **Kind:** Wrong answers
 - **How it showed:** With `--exclude-columns i.email`, `SELECT id FROM o WHERE id IN (SELECT id FROM i WHERE email = 'a')` read `o.email`, and gave other rows than the source.
   `o NATURAL JOIN i` joined on fewer columns, and `GROUP BY email` fell through to an output's name.
 - **Cause:** A replica's table had no trace of its excluded columns, and SQL looks further for a name that it does not find.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** with `--exclude-columns password`, one transaction added that column and filled it. The values lay in the
   decoder's and the replicas' files.
 - **Cause:** a streamed row's columns were excluded only by the schemas read so far, and those do not show an open job's DDL.

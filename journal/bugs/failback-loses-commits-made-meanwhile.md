@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Behind 15, the standby had the default `wal_level`. After the switch back, its inserts and deletes never
   reached the replicas, and one update made the sender die of a segmentation fault at every reconnect.
 - **Cause:** Before 16 a standby neither guards a logical slot nor gives it up. The decoder went on from any slot that was not

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** By reading each way out of a session that comes before the proof. After a restore, replicas showed a lost commit for as long as:
   - others had all the senders, on a primary or on a standby;
   - the standby that is the source did not stream from its primary;

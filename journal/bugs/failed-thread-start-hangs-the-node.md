@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** No thread could start while a replica's decoder restarted. The replica logged that its lanes could
   not start, and then stayed up and followed nobody. A voter that is elected just then commits nothing.
 - **Cause:** `Env::spawn` only logs the failure. A replica takes the dropped lane for an order to stop, and a leader

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The slot was lost, and the fresh copy waited for a job. A standby that lacked a commit was promoted. While the next copy waited,
   the replica answered with that commit.
 - **Cause:** A copy clears the catalog's timeline as it begins (`session/copying.rs`), though replicas still answer from the old rows. A connection

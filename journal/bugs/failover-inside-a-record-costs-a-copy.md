@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** [It had been suspected](../214-suspicions.md). Under `synchronized_standby_slots`, a standby that had part of a record was promoted. The decoder said that the source had lost commits,
   though it had lost none that was sent, and replicas refused every table until all were copied. [P17 and P23](../210-the-promises.md) forbid that. With `pgoutput` the same story cost no copy.
   Until the decoder had found that, `pg_last_wal_replay_lsn()` was past the new primary's first commit, which the replica lacked. That is a wrong answer under P11.

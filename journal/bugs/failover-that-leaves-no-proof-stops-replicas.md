@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Crashes and hangs
+- **Workaround:** Name every server in the URL, and set `wal_keep_size` on each.
 - **How it shows:** The source fails over, or switches over, before a landmark has followed the last commit. When the decoder connects, the new primary has no copy of the slot, and has
   recycled that commit's WAL. No standby in the URL has that WAL either, and the decoder did not see it there before the promotion, as it cannot behind one address that moves.
   All tables must be copied in any case, but replicas refuse meanwhile, where they used to grow stale.

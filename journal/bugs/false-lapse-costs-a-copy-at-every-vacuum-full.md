@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Memory and delay
+- **Workaround:** `REINDEX` the table.
 - **Found by:** an independent model-run test of the fixes of indexes that were switched off.
 - **How it showed:** With the physical WAL and the decoder down, a table had `CLUSTER USING` and `SET WITHOUT CLUSTER`. Each
   later `VACUUM FULL` had it copied.

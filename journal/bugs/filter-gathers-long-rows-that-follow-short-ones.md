@@ -2,6 +2,7 @@
 
 **Fixed.** [A join did the same](joins-gather-long-rows-that-follow-short-ones.md).
 
+- **Kind:** Memory and delay
 - **How it showed:** `wide_rows_come_a_few_at_a_time` failed once in some 730 runs. With 30,000 short rows before 500 of 1 MB, a report with `WHERE body <> ''`
   took a replica to 1,111 MB under `--query-memory 64MB`.
 - **Cause:** A filter gathers 4,096 rows into a batch. A scan that meets long rows has the query begin again with smaller batches, but only until it has given a row.

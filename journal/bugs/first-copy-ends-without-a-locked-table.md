@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Crashes and hangs
+- **Workaround:** Release the lock. The table is then copied.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** Nodes then call themselves ready, and refuse that table until it has been copied.
 - **Cause:** Disks fill with the stream while a copy of all tables lasts, so it does not wait without end.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Four loaders' transactions overlapped, and each rolled back 600 savepoints. For as long as they ran, the source answered every attempt to make
   the slot with "initial slot snapshot too large". So it went with both front ends, and with any later copy of all tables.
 - **Cause:** A slot's snapshot lists each recent transaction and savepoint that has not committed, and has room for only as many as the server has processes. The

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 94 sessions each fetched one row of a report over rows of 1 kB. A replica with 160 MB then held 1,580, and so did a primary with 256 MB.
   400 cursors on a plain table took each to about 550. Nothing was refused. A driver with a fetch size does the same. It was so at `f6fbb40` too.
 - **Cause:** [Stopped queries are counted](one-session-exceeds-memory.md), but for each session's first, which was taken to be part of its connection's cost.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** After `CREATE TYPE nothing AS ()`, a row with such a value, and `ALTER TYPE nothing ADD ATTRIBUTE` twice, the
   source printed `(,)` and a replica `()`. It was found by reading the proof, and seen on the first release.
 - **Cause:** A table is copied when one of its types' parts has gone or changed. Each field is a part, whose name has the count of

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 60 updates each set one column to 250 kB. Then 40 clients read the row at once, and the replica reached
   1,161 MiB of 160.
 - **Cause:** No version was wide, so the row was noted as wide only by its first reader. All who had begun by then had reserved nothing.

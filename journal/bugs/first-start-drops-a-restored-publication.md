@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** A dump of a followed database was being restored into another, and had made the publication and its comment. Then a decoder with the same `--slot`
   started there for the first time. The restore's `ALTER PUBLICATION … ADD TABLE` failed, since that no longer existed. No row was wrong.
 - **Cause:** A decoder with no stream dropped every publication that had one of its slot's names and our comment (`drop_ours` in `source/publication.rs`). It could not tell a

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** `first_value` over a whole partition of 100,000 short rows, of which the first had 10 kB, took a replica to 1,083 MB under
   `--query-memory 256MB`. Only then did it get `53200`.
 - **Cause:** [A window's long results were charged](one-session-exceeds-memory.md) only if an aggregate made them. `first_value`, `last_value` and

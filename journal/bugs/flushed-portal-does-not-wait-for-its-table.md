@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The transaction's first query was bound, flushed and then executed while its table was being copied. Without the
   Flush it would have waited for the copy.
 - **Cause:** The Flush took the transaction's snapshot for the portal. The Execute found the table missing there, too late to take another.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** [The fix for old snapshots](long-report-pins-primary-memory.md) brought it, and it was never released. A write waited while a large transaction gave one of its rows another key,
   and a later one moved or deleted that row. If the mover had been retired early and its version collected, the write failed. PostgreSQL follows the row.
 - **Cause:** A large transaction could log the delete at the old key, and only then wait for the new key to be freed. So a later delete at the new key was either the one that made way, or the row's own,

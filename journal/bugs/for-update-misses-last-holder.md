@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** four sessions each locked one row, read a counter in another table and wrote it back one higher. 1,000
   acknowledged increments gave 524.
 - **Cause:** a commit frees its locks before it is durable. A row that it wrote tells the next holder of the commit, but one that

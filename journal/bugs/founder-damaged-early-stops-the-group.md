@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The founder's control file was damaged before the others had copied the new database. All three had
   `--init`, and waited for good with "no voter has a sound copy".
 - **Cause:** It looked like the last copy of a database, though nothing was ever committed.

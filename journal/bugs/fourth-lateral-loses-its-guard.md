@@ -2,6 +2,7 @@
 
 **Fixed.** It came with the first mend of [long chains](long-chains-of-subqueries-are-refused.md).
 
+- **Kind:** Wrong answers
 - **How it showed:** `… LEFT JOIN LATERAL (SELECT … WHERE id = a.note::int) … WHERE a.note ~ '^[0-9]+$'` was `22P02` after three other `LATERAL` joins, or after seventeen tables. With fewer it was answered.
   A subquery of a view's `100 / units` was `22012` if only the last of eighteen joins dropped the row.
 - **Cause:** `WHERE` finds a subquery's copy of the tables before it by comparing the two. Beyond 16 tables, copies included, that copy had been shortened, and so was not found. And a shorter copy could leave out the inner join that drops a failing row.

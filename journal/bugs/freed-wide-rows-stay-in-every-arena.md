@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** `a_replica_fits_beside_a_row_that_grows_a_column_at_a_time` came within 15 MB of its limit. Three runs of its
   story on a busy machine peaked at 105, 107 and 121 MiB of 160, and at 73 and 78 with an allocator that keeps nothing.
 - **Cause:** Each of eight arenas keeps what it has freed for half a second, and a row of 3 MB passes through threads of all of them.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** A migration had dropped one table when the decoder began afresh. Its next `DROP TABLE` failed with
   `40P01`.
 - **Cause:** The decoder's `DROP PUBLICATION`, in `source/slot.rs`, has no `lock_timeout`, and locks the publication's

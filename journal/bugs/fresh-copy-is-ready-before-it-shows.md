@@ -2,6 +2,7 @@
 
 **Fixed.** It was never released.
 
+- **Kind:** Wrong answers
 - **How it showed:** in [two outside runs](../354-outside-checks-of-copies-under-faults.md), a replica that had begun from an empty base backup gave `42P01` for about 0.1 s.
 - **Cause:** a fresh copy holds readers where it began. If it ends amid DDL, they move on only with a later mark, since the marks made during the copy are withheld.
   The decoder took a withheld mark for one that readers had followed, and gave out positions. The replica then asked only whether it had applied that far.

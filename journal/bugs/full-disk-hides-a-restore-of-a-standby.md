@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** By reading [the fix for a primary](full-disk-hides-a-restore.md). A standby was restored with its primary, and replicas went on showing the lost commits.
   They did so too if the disk had room, and the standby had come back without `hot_standby_feedback`.
 - **Cause:** Where no session could begin, no standby was judged, since one that is unfit may merely be behind.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In checking [what can be known of a restore](documented-lost-commits-after-restore.md). A decoder with a full disk had connected to the restored source,
   and replicas went on showing the lost commits. A replica with a full disk did so though its decoder had withdrawn them, or disowned them in a frame.
 - **Cause:** Such a decoder runs no session, and only measures the slot. Such a replica follows nobody, and heard no progress reports.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** With `users.ban` excluded, a policy whose function did `SELECT * INTO i, b FROM users` and asked `b IS NULL` let a banned user's rows through.
   So did `%ROWTYPE`, `FROM users u (a, b)`, and a row that was passed to another function: 12 of 14 forms. The list of aliases gave a client the wrong column too.
 - **Cause:** A replica's table lacks the column, so later ones stand in other places, and its rows print otherwise. Only names and some whole rows were guarded.

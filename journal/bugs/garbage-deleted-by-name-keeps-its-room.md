@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** `wide_rows_that_are_rolled_back_leave_nothing_on_the_disk` failed now and then, with 15 to 32 MB left: in 2 of 50 runs on a disk in memory, and in
   none of 200 on a slower one.
 - **Cause:** A compaction that began before the rollback keeps the rows, and the vacuum's own passes over the files that it writes meanwhile. The vacuum then deletes the

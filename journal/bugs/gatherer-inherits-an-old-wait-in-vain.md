@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In a test written from the code. One statement waited for room in vain, the next found room at once and ran for 100 s, and the third then failed
   at its first shortage, which lasted a second.
 - **Cause:** [Time in the queue counts](gatherers-wait-one-after-another.md) if the one before has waited in vain. A statement that never had to wait left that note as it had found it.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** On a primary with 256 MB, 60 `UPDATE`s with subqueries of 26,000 values wanted rows that one transaction had locked. Those that had found room waited with their values.
   The lock's holder then ran a statement with a subquery of its own, which ended after 117 s. Meanwhile 43 of the others got `53200`: 26 after one minute, and the rest later. No row was wrong.
 - **Cause:** [Time in the queue](gatherers-wait-one-after-another.md) counted only directly behind a statement that had waited in vain, and only for one shortage.

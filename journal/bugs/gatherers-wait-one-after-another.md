@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** One session's savepoints had filled their share. Seven `DELETE`s with large subqueries then failed after 10, 20, ... 71 s,
   keeping their transactions' locks meanwhile. The documents promise 10 s. With more than one every 10 s, the queue only grew.
 - **Cause:** Only one statement at a time may wait for room, and the next began its wait when it got the turn.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Stored columns of `f::text` and `b::text` were written under other `extra_float_digits` and `bytea_output`. The replica showed
   other values than the source had stored.
 - **Cause:** Before PostgreSQL 18 a replica computes such a column. PostgreSQL calls these casts immutable, and the stream does not tell the writer's settings.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A writer had `timezone_abbreviations = 'Australia'`. The source stored `at AT TIME ZONE 'EST'` ten hours east of UTC, and the replica gave five west.
 - **Cause:** [As with other settings](generated-column-depends-on-writers-settings.md), before PostgreSQL 18 and with `pgoutput`. Of the abbreviations that
   replicas know, PostgreSQL's own sets differ in `CST`, `EST` and `SAST`. `IST` was refused already.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Once such a table was made, each reading of the catalog failed with "cache lookup failed for
   attribute -6", and no commit arrived.
 - **Cause:** `source/expression.sql` does not expect a negative `varattno`.

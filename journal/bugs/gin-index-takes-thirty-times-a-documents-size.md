@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Memory and delay
+- **Workaround:** Name the index in `--skip-indexes`.
 - **Found by:** An independent model-run test of the store and its indexes.
 - **How it showed:** One `jsonb` of 9 MB took a replica from 68 to 300 MiB.
 - **Cause:** `Tokenizer::value` makes an entry for each scalar, and `Inputs::write` lists them again before it drops repeats.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** With `a = E'a\t'` and `b = 'a'`, both `char(5)`, `a > b` was true and `greatest(a, b)` was `b`, in queries and in writes.
 - **Cause:** `extreme` in `sql/src/scalar/expr.rs` compares the padded texts, and a space is greater than a tab.
 - **Fix:** The binder has them compared as text, and pads the result again.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT date_trunc('month', placed) AS placed, count(*) FROM orders GROUP BY (placed)` grouped by the month, and PostgreSQL by
   the column.
 - **Cause:** `query/src/bind/keys.rs` looks through parentheses for an output's name, and not for a column's.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `CASE WHEN jsonb_typeof(tags) = 'array' THEN (SELECT count(*) FROM jsonb_array_elements(tags)) END` failed for the rows that it
   leaves out. So did a `FILTER` with `OVER` or `DISTINCT`, a later argument of `coalesce`, and a `LATERAL` subquery for rows that `WHERE` removes.
 - **Cause:** In `query/src/bind`, a subquery was computed for all outer rows, and an aggregate's argument before its filter. Only some of the functions

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Two sessions each sent only the header of a message of 30 MB. Another's INSERT of 100 kB got no
   answer, and `statement_timeout` does not end it.
 - **Cause:** A message's memory is claimed at its header, no timeout covers the rest, and the queue is strictly in turn.

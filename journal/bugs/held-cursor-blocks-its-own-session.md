@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After one FETCH, the same session's SELECT by key got no answer.
 - **Cause:** A suspended cursor keeps its claim for wide rows. Only a statement that is in a transaction, or writes, may
   borrow or time out.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** By reading. No row was seen lost.
 - **Cause:** The last keys that a job has inserted are kept, to notice [a delete that overtakes one](../032-an-insert-before-a-delete.md). Its ordinary rows and
   those that are [held for a copy](copy-starves-beside-overlapping-loaders.md) shared one window, but are not placed in the order in which they came.

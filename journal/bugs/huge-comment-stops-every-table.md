@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A user with no rights gave a temporary table a comment of 70 MB. All tables were copied afresh
   every two seconds while it existed.
 - **Cause:** `source/wire/mod.rs` makes any oversized message a reason to copy afresh. A copy's reader catches that, and

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** `SELECT DISTINCT a FROM t ORDER BY a LIMIT 9223372036854775807` aborted a primary or a replica, on
   ten rows. So did a `security_barrier` view, or a `WITH` query with `random()`, over such rows: we fence both with a
   limit of 2^48.

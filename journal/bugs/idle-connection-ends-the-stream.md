@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Behind a proxy that closed connections after 20 s of silence, the first new table cost a new sender. A first copy that took 30 s never ended.
 - **Cause:** Connections for rare work were silent, and so was the one that had exported the copy's snapshot. An error on any of them ended the session.
 - **Fix:** [A resting connection sends `Sync`, and a lost one is opened again](../226-side-connections.md).

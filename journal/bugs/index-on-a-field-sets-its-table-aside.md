@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** In an attack on [the look at what planning would run](planning-a-copy-runs-a-users-function.md), with which it came. For a decoder that may only read a table, an index on
   `day_of(data ->> 'created')` or `fold(first || last)` had that table set aside, though the planner calls no such PL/pgSQL function.
 - **Cause:** Only a column, or a built-in function of that alone, was known never to become a constant.

@@ -3,6 +3,7 @@
 **Open.** It takes a decoder that polls the catalog, or an edit before the first copy.
 
 - **Kind:** Lost data
+- **Workaround:** Drop the index for the load and create it again, and do not edit `pg_index`.
 - **Found by:** reading the fix of `index-switched-off-between-readings-loses-rows`.
 - **How it showed:** While the decoder was down, a superuser cleared `indisready`, repeated a key, deleted the older row,
   set the flag again and ran `REINDEX CONCURRENTLY`. The replica lacked the row.

@@ -2,6 +2,7 @@
 
 **Fixed.** By a refusal with its remedy.
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With an index on `f(v)`, where `f` is `SELECT unaccent($1)` in SQL, the table was never readable. Replicas said that it had changed during the last copy, and to try
   again shortly. The decoder began one copy after another. `f6fbb40` does the same.
 - **Cause:** The planner inlines `f` for any query of the table, under the `search_path` that the decoder has pinned, and does not find `unaccent`. Every missing object was taken for a migration.

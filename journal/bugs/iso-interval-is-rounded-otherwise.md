@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `PT1.0000005S` was one second, and in PostgreSQL a microsecond more.
 - **Cause:** In this form PostgreSQL reads the whole number as one float, and in the others only its fraction.
 - **Fix:** So do we.

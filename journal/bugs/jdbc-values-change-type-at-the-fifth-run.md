@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Clients and tools
+- **Workaround:** Leave `ApplicationName` at its default.
 - **Found by:** an independent model-run test of clients and connectors.
 - **How it showed:** `hstore`, `bit(1)` and `macaddr[]` gave a `Map`, a `Boolean` and an `Array` four times, and then strings.
 - **Cause:** A described statement calls such columns `text`, since a driver may yet ask for them in binary. JDBC never does, so a

@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Memory and delay
+- **Workaround:** Read the physical WAL.
 - **How it showed:** With `pgoutput`, a job inserted rows of 4 kB, each in a PL/pgSQL block with an `EXCEPTION` clause. After 90 MB, PostgreSQL 18 had spilled 19,773 savepoints and streamed nothing.
   PostgreSQL 15 does the same. The rows arrive after the commit, and are right. With rows of 2 to 8 kB, the job is streamed.
 - **Cause:** The sender does not stream a transaction in the middle of a value that is stored out of line. If its room is full just then, it spills the largest subtransaction, which frees one row. With rows

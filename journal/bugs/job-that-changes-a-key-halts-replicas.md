@@ -2,6 +2,7 @@
 
 **Fixed.** It was never released: it came with [rows by their file](../298-rows-by-their-file.md), and needs the physical WAL. `upheaval` found it with seed 1802.
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A replica halted with "a table with no key has a version with one", some seconds after the job had ended, even by a rollback. No answer was wrong.
   Six runs met it four times in eight minutes, though none failed for it, since the test starts nodes again at random.
 - **Cause:** Each row is encoded under the schema of its moment, but its table id depended only on its file. So a job that dropped the key sent counted rows under an id

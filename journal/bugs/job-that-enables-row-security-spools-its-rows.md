@@ -2,6 +2,7 @@
 
 **Closed,** by withdrawing the promise. Release 0.1.0 has it.
 
+- **Kind:** Security
 - **How it shows:** One transaction runs `ALTER TABLE users ENABLE ROW LEVEL SECURITY`, and writes enough to be streamed. Its rows reach the spools of the decoder
   and the replicas, and may reach a replica's store. `freshet inspect --rows` shows them after the commit. That commit sets the table aside, so no query does.
 - **Cause:** An open job's rows are sent under the table's definition of the moment. With `pgoutput` that is the committed one, so even rows after the `ALTER` go.

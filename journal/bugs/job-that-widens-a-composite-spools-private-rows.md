@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** `users` is protected, and a followed table has a column of the composite type `entry`. One transaction runs
   `ALTER TYPE entry ADD ATTRIBUTE who users`, and fills that field. Its rows reached the spools of the decoder and the replicas. The commit set the table aside, so no query showed them.
 - **Cause:** `pgoutput` describes a column by its type's oid, which has not changed, and the catalog does not show an open transaction's DDL. So `Layout::new` vouched for the column.

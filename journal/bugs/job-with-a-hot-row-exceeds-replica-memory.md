@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** One open transaction updated a row of 20 kB 70,000 times. With no report, the replica reached 1.1
   GB of 544 MB.
 - **Cause:** The vacuum merges up to 64 of the job's segments, and a step can end only between two rows. So it gathers

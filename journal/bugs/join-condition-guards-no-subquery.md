@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `JOIN LATERAL (SELECT 100 / units) a ON units <> 0` failed with `22012`. So did `LEFT JOIN b ON … AND b.units <> 0 AND (SELECT 100 / b.units) > 20`.
 - **Cause:** The subquery was computed for every row of its side, before the join.
 - **Fix:** In `query/src/bind/join.rs`, the parts of `ON` that use only that side are its guards.

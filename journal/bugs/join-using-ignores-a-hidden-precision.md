@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Twice in [a million random queries](../216-a-million-queries.md), a join of an `interval minute` to an `interval` showed `24:00:00` where PostgreSQL shows `1 day`, or the like.
 - **Cause:** PostgreSQL shows [the side that needs no conversion](join-using-shows-the-wrong-side.md), and to drop a precision is one. A replica's types do not hold that of an interval, or of an array's elements.
 - **Fix:** For intervals, and arrays of intervals, `numeric` or `char`, the merged column is `0A000` in a row whose two values look different (`hides_precision` in `query/src/bind/join.rs`). Either table's own column can still be named.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Values that are equal but look different were shown in the other table's form, such as `ANN@x.com` for `ann@x.com`.
 - **Cause:** `query/src/bind/join.rs` always took the left value. PostgreSQL takes the side that needs no conversion. A domain needs one
   too, and a replica knew only its base type.

@@ -2,6 +2,7 @@
 
 **Fixed.** The smallest replica [can still pass its budget by a little](join-of-long-rows-can-pass-the-least-budget.md).
 
+- **Kind:** Memory and delay
 - **How it showed:** With 30,000 short rows before 500 of 1 MB, a join that gives them all to its client took a replica to 1,106 MB under `--query-memory 64MB`.
 - **Cause:** That of [the filter's bug](filter-gathers-long-rows-that-follow-short-ones.md). A join gathers 4,096 rows, and once the query has given some, nobody can ask for fewer.
 - **Fix:** A join that may run after the first row, and gives text, bytes or numerics, matches 32 rows at a time, or fewer if a table has wide rows. Its inputs keep their batches, and its output is gathered

@@ -2,6 +2,7 @@
 
 **Fixed.** It is in 0.1.0.
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT (SELECT json_agg(a) FROM b WHERE b.k = 2) FROM a` gave a row for each row of `a`. PostgreSQL gives one, since an aggregate of only outer columns belongs to the outer query.
 - **Cause:** Reports refuse such aggregates, but the branch for whole rows returned before that check.
 - **Fix:** It makes the same check.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `FROM events, jsonb_to_record(payload) p (source text)` left out the events whose payload is NULL,
   from counts and sums too.
 - **Cause:** It is computed as an array of one record, and was a NULL array for a NULL document. That unnests to

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Behind `LATIN1`, `jsonb_build_object('größe', 1, 'length', 2)` had `length` first.
 - **Cause:** Keys were measured, and names cut, in the bytes of UTF-8.
 - **Fix:** Keys are put in the source's order before it can show, or the call is refused. Such a name is refused. See [235](../235-versions-and-encodings.md).

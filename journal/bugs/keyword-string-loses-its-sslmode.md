@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** With `host=... sslmode=require`, `source check` logged in without TLS.
 - **Cause:** `sslmode` was looked for only after a `?`, and then overwrote what the library had parsed.
 - **Fix:** The string is parsed once, by libpq's two grammars. See [221](../221-connecting-as-libpq-does.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** A replica that returned after 20,000 large transactions peaked at 72 MiB, and after 80,000 at 115.
 - **Cause:** The lanes stopped only for bytes on disk. A large transaction takes twenty bytes in the commit log, and a kilobyte in the table of spools.
 - **Fix:** Spools that wait to be applied have an eighth of `--memory` (`crates/stream/src/holdings.rs`). Beyond it the commit lane waits, and so does the bulk lane

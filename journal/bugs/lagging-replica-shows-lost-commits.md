@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** [A check of the promises](../218-the-promises-at-the-end.md) had left 1.1 s and 0.29 s unexplained, in which replicas showed lost commits after a decoder had connected.
   A replica with a backlog on a thin link then did so for 36 s, with either front end, and its 61 lost rows grew to 600. It lasted as long as the backlog did.
 - **Cause:** There were two. A session that could send its first frame at once withdrew nothing (`session/mod.rs`), so only that frame told replicas. It comes behind their backlog, and by way of any standby decoder or relay.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With 3,700 partitions of 100 columns it said "one row takes 79289113 bytes", and no commit arrived
   again.
 - **Cause:** `source/catalog.rs` reads all tables' descriptions as one value of JSON, and a message of over 65 MB is

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With 45 tables that each had a column of an enum of 20,000 random labels, the standby said for ever that "a message failed
   its checksum". When the active decoder was killed, all tables were copied afresh. No row was wrong.
 - **Cause:** A standby begins from its partner's whole catalog, which came in one message, of 32 MB at most. Each table has

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A table had 160 columns of an enum with 3,000 labels. The decoder panicked in
   `crates/types/src/run.rs`.
 - **Cause:** A table's definition has the labels once for each column, and nothing checks that it fits in a run.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** By attacking [the fix for names that are not UTF-8](bad-byte-in-a-name-stops-every-table.md), which caused it. A table with such a name was never published, and so
   never copied. The tables of a role with such a name were read with the decoder's own rights, which that role could abuse.
 - **Cause:** Those characters stand for bad bytes in other encodings, and were turned back into bytes in any. The statement then failed within a function of ours, which was taken for an event trigger's refusal.

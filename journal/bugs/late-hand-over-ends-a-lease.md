@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** By reading, and then in a script. The leader's `MsgTimeoutNow` was held up, so it gave the hand-over up and renewed its lease. It was then cut off,
   and the message arrived. Two voters led at once, and the old one could answer reads without the new one's commits.
 - **Cause:** The election of a hand-over waits for no lease, and the message is good for the rest of its term. Since it has

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 1,200 clients each sent a text of under 1 kB: a write that had to wait for a lock, and 85 tiny queries. A primary with 256 MB stopped answering, under a cap of 6 GB.
 - **Cause:** A short text is parsed whole before any of it runs, and under 1 kB it is not counted. But the shortest statement's tree has tens of kB.
 - **Fix:** Every statement is still checked first, but only two trees are kept. The others are made again in their turn (`server/src/session/simple.rs`).

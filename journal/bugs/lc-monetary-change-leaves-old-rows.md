@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** After `ALTER DATABASE SET lc_monetary`, old rows said `$5.00` and new ones `£5.00`, for good. In a table with no key, a delete
   then missed its row.
 - **Cause:** A `money` value is stored as the source printed it, and each of the decoder's connections took the setting of its moment.

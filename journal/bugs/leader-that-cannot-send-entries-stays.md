@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The leader's packets of over 1,200 bytes were dropped, as with a wrong MTU. After one row of 20 kB no write committed, and
   a minute later there had been no election. It came with [another fix](wide-row-deposes-the-leader.md); before that, the next leader took a second.
 - **Cause:** Heartbeats have a connection of their own, and were still answered.

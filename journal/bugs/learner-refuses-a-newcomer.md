@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Reckless seed 1824 of the simulator. The only voter was restarting, and had a learner. Adding a third was refused, with the advice
   to restart the voter with a longer list. The operator did so for ever.
 - **Cause:** With no leader, the command asks any member. The learner judged the newcomer by its own `--voters`.

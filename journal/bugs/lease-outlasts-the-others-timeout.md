@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A leader with 6 s was cut off from voters with 1 s. After they had acknowledged a commit, it still answered
   as read-write, without it.
 - **Cause:** The lease came from the leader's own timeout, and the others wait only for theirs.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** psql refused a server by `PGSSLCRL`, and another by the service in `PGSERVICE`. Freshet logged in
   to both.
 - **Cause:** Only four of libpq's variables were read.

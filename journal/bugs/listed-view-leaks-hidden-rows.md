@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A user who was held to one view ran `SELECT * FROM shown WHERE note::int = 1`. The error quoted a
   row that the view hides.
 - **Cause:** The user's condition was pushed beneath the view's join. Only a view with `security_barrier` was fenced, and

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** With a domain over `numeric(5, 2)`, `costs @> '{4.999}'` was false for true, and `CASE … ELSE '{1}' END` gave `{1}` for `{1.00}`.
 - **Cause:** PostgreSQL reads such a literal as an array of the domain. [The first fix](small-differences.md) saw only functions that return an array.
 - **Fix:** `sql/src/scalar/bind/domains.rs` refuses it in comparisons, `IN`, `CASE` and its kin, `VALUES`, set operations and functions. NULL and `'{}'` pass.

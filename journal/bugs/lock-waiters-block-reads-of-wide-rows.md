@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A few UPDATEs waited for a row of 4 MB that an open transaction had locked. A SELECT of a wide row
   of another table then got no answer.
 - **Cause:** A statement keeps its claim for wide rows while it waits for a lock, and the queue for those is strictly in

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** Under `--memory 256MB`, 200 UPDATEs of a range waited for its first row, which rows of 250 kB followed. The primary
   held 372 MB.
 - **Cause:** A statement that waited for a lock gave back its permit for a full batch, and kept the batch: a megabyte or so.

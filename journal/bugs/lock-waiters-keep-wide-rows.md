@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** Under `--memory 256MB`, 200 UPDATEs waited for a row that two rows of 1 MB followed, and took the primary to 462 MB.
   As many `SELECT … ORDER BY … FOR UPDATE` had taken it to 843 MB when only 24 of them had come to the lock.
 - **Cause:** A waiter [gives up its claim](lock-waiters-block-reads-of-wide-rows.md), but only a row of over 1 MB was kept out of its

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** The database was renamed, with or without another in its place. The decoder refused to go on, and its slot passed `--max-source-wal`.
   After a swap the log even said that it had been dropped.
 - **Cause:** [The fix for `--read wal`](wal-slot-left-by-a-renamed-database.md) left logical slots out, and the cap dropped only a slot of the URL's database.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** One voter grew to three, and its command line stayed as it was. On a backup from before, it took writes while
   the others called it, and they elected nobody. Emptied, it made a second database.
 - **Cause:** Only `--voters` does not go back in time with a disk, and nothing insisted on it. A lone leader merely turned callers

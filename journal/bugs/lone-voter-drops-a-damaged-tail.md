@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** After 200 commits and a kill, with the last 4 kB zeroed it showed about 145, and with the newest segment
   missing none.
 - **Cause:** Only later frames vouched for earlier ones, so nothing vouched for whatever damage reached the end.

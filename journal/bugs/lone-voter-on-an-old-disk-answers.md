@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Twelve seconds after its start it showed one of two acknowledged rows, and acknowledged another write. Only
   its followers had stopped.
 - **Cause:** It found the fork itself, and told only the asker.

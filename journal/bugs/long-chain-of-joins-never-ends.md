@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A chain of 200 `EXCEPT`s over two rows kept a processor busy until it was cancelled. One of 80 took half a
   second.
 - **Cause:** The operator that has a join yield took its share of the task's turn before it asked its input. A turn has 128

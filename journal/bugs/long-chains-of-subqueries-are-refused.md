@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Eight `LATERAL` joins in a row were `54001`, and so were five `WITH` queries on top of each other that each have a correlated subquery.
   Tools that turn nested objects or models into SQL write such queries. No answer was wrong.
 - **Cause:** A correlated subquery has a copy of the outer rows' plan, with all the subqueries before it. So the plan doubled at each step.

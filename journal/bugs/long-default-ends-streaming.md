@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Memory and delay
+- **Workaround:** Read the physical WAL.
 - **How it showed:** A table has a default so long that the catalog toasts it, and another after it. After each `ANALYZE`, a job on it cost two
   reconnects, and no open job was streamed until it ended.
 - **Cause:** The sender of PostgreSQL 15 and 18 fails with "unexpected table_index_fetch_tuple call during logical decoding" when it streams such a

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 100,000 narrow rows gained a column with a default of 100 kB. One count with a `LIKE` on it took a
   replica to 1.9 GB of 768 MB.
 - **Cause:** A scan sizes its batches by the strings that the segment holds, which has none for the new column. The

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In a `SQL_ASCII` database, `length(repeat('é', 70)::name::text)` differed from the source's. `LATIN1` has the same fault.
 - **Cause:** The cast kept the whole characters that fit 63 bytes of UTF-8.
 - **Fix:** `sql/src/scalar/functions/encoded.rs` counts the source's bytes.

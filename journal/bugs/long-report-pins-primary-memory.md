@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** After 1,280 large transactions, each in 50 tables with keys of 2 kB, a primary with one snapshot open
   had reached 402 MiB of 256 MB, and its twin with none 125. With one table and short keys, a transaction takes about 1.3 kB.
 - **Cause:** As [on a replica](long-report-pins-replica-memory.md), an entry stays until the oldest reader has passed its commit.

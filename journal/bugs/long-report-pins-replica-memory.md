@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** After 100,000 large transactions, a replica with one snapshot open held 210 MB of 160, and its twin
   with none held 80.
 - **Cause:** A transaction's entry, summary and estimates stay in memory until the oldest reader has passed its commit.

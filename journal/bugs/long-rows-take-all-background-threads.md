@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** On two cores, 60 sessions each computed for 3 s on a single row. Another session's COMMIT then took 60 s. It had
   taken 12 ms before [the cap on threads](many-jobs-take-a-leader-over-its-budget.md).
 - **Cause:** A session stays in the background pool for a few polls after a statement of many rows. That pool added at most 48 threads, so

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Under `--memory 256MB`, two UPDATEs with 10,000 ids wanted a row of an open job. An INSERT of 200
   rows into another table then got no answer.
 - **Cause:** A statement keeps its tree's memory while it waits for a lock. That memory is handed out strictly in turn,

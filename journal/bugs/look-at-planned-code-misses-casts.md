@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** In an attack on [that look](planning-a-copy-runs-a-users-function.md). With no race, a table's owner had a function run as a decoder's user that may only read the table:
   by an index on `note || 'a'::mood` with a cast of `mood` to text, by `NOT` before an operator whose negator is an SQL function, and by a call within `xmlattributes` in extended statistics.
 - **Cause:** The catalog records no dependency on an operator's negator, nor on the cast that the planner finds as it inlines `||`, `quote_literal` or `quote_nullable`. And the pattern for a

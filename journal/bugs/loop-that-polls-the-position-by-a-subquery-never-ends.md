@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Crashes and hangs
+- **Workaround:** Call the function without the `SELECT`.
 - **Found by:** an independent model-run test of [the fix of loops that poll](function-that-polls-the-replay-position-never-ends.md), which left it.
 - **How it showed:** `EXIT WHEN (SELECT pg_last_wal_replay_lsn() >= lsn)` ends only at `statement_timeout`. Without the `SELECT` the loop ends.
 - **Cause:** Within a function the position is the snapshot's, since [an earlier fix](function-is-told-a-position-beyond-its-snapshot.md). A loop that runs

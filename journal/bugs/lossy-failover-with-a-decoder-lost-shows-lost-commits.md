@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The second decoder logged the loss within a second of the promotion. The replica answered with the lost commit for over 30 s.
 - **Cause:** The connection ends before the gate has released the frame that disowns the rows (`node/active.rs`). That frame puts the source's
   position at zero, so the next connection makes way for the dead partner (`node/takeover.rs`).

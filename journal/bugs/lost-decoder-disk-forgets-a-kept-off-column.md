@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** with `--exclude-columns users.password`, a detached partition's passwords stayed off until the
   decoder was started on an empty disk. Then the replica gave them. A decoder that emptied a damaged stream, or had an old
   disk, forgot in the same way, and then also took flags that excluded less.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The decoder was stopped while commits flowed. The slot was dropped and the source restarted, before the fresh copy or during
   it. Replicas refused every table until the copy was whole, where they should have grown stale.
 - **Cause:** It came with [the proof of the source's history](restored-source-lost-commits-still-shown.md). With no slot and a restart, the only

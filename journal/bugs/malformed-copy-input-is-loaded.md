@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** In text, `a\.b` was stored as `a.b`, which PostgreSQL refuses, and `\N\` at the end of the data as `N\`, where PostgreSQL stores NULL.
   In CSV, all rows after a line `\.` were dropped, and the statement succeeded. PostgreSQL 15 does that too, but 18 takes the line for a value.
 - **Cause:** `\.` was an escape like any other, a lone backslash a letter, and the end marker the same in both formats.

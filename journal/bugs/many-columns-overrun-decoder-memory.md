@@ -2,6 +2,8 @@
 
 **Open.** Hundreds of thousands of columns now fit the least budget, written or not. Thousands of tables do not.
 
+- **Kind:** Memory and delay
+- **Workaround:** Give the decoder more `--memory`.
 - **How it showed:** 2,000 empty partitions of 100 columns took it to 500 MB of its 256, and 3,000 to 985 MB.
 - **Cause:** The catalog was held, cloned and encoded whole, several times.
 - **Mended so far:** It is read [table by table](large-catalog-stops-the-decoder.md). A table's columns are kept, stored and sent

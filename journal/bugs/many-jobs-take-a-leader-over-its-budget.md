@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In [checks from outside](../211-promises-checked.md) with 300 transactions of about 1 MB, readers, kills and old disks, on a machine at a load
   of 200, leaders held up to 299 MB. Seed 6106 showed it again, with 266 MB.
 - **Cause:** That leader's memory map had 95 MB of the program's own pages, and 27 MB of stacks. The shares left about 25 MB for both. The stacks are of threads that are added when

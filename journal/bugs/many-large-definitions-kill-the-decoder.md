@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** One transaction made 45 tables, each with a column of an enum of 20,000 random labels. The decoder
   panicked in `crates/types/src/frame.rs`. It was found as a form of [the large enum](large-enum-kills-the-decoder.md).
 - **Cause:** Each table's definition has the labels, and all that change together must be in one frame, of 32 MB at most.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** Once, in a full run of the tests. 250 INSERTs of a megabyte each met one locked key, and the primary held 271 MB of 256 when the test stopped it.
 - **Cause:** [Their batches were counted while they waited](lock-waiters-keep-their-batches.md) for the lock, and at no other time. An INSERT filled its batch whether it had a permit or not,
   so on a busy machine all could be filling one at once. And the count ended with the wait, though the batch had yet to be admitted.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** With `closed.sales` a materialized view, and earlier in `search_path` than the view `public.sales`, the replica answered `sales`
   from the view.
 - **Cause:** `source/namesakes.sql` reports a name only if one of those that have it is a table.

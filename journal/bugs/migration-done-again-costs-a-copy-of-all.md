@@ -2,6 +2,7 @@
 
 **Open.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In [run 7411](../213-promises-checked-a-third-time.md) PostgreSQL 15's sender failed three times with "unexpected duplicate for tablespace 0, relfilenode 19076", and all tables were copied.
   Two of [the long runs](../217-the-long-runs.md) failed with the same message.
 - **Cause:** PostgreSQL's, and it needs no Freshet. A transaction changes the catalog and rolls that back, a vacuum frees those rows, and the same transaction's later rows take their places.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Where a table has its schema's name, `pg_get_viewdef` printed `city.id = city` for `city.id = shop.city`. New and renamed roles
   had not shown after 25 s, and by the code they take ten minutes.
 - **Cause:** `sql/src/system/names.rs` takes a column's qualifier for a schema. `source/mirror/mod.rs` does not watch the roles.

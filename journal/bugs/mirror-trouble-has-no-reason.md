@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** By reading. A system table, a definition or a view that the mirror left out was refused on replicas, and nothing said why. A mirror that
   failed each time only logged that, or, if the source refused one of its queries, ended the whole session again and again.
 - **Cause:** `source/mirror/mod.rs` kept only a flag for its gaps, and came back by itself only from a lost connection. A definition that was too large

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Replicas got no further commit and passed `max_staleness`. A table that was copied meanwhile came from the
   new primary, so a replica showed half a transaction.
 - **Cause:** Only the other hosts of the URL were watched, and a session's later connections were taken to reach the server that

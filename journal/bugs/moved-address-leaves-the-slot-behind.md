@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** With `--read pgoutput` and one address for the source, the standby was promoted and the address was moved.
   The decoder followed, and its slot stayed on the old primary, where nothing moves it or caps it.
 - **Cause:** [Leftovers](switchover-leaves-the-slot-on-the-old-primary.md) were looked for only on the URL's other hosts. A server

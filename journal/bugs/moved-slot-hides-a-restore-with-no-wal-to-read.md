@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** The source was restored, and somebody advanced our slot to between the lost commit and the end of the stream. No landmark had followed that
   commit, and the server had no second sender for its physical WAL. The replica kept the lost row. A standby that had recycled that WAL was trusted in the same way.
 - **Cause:** There the place of the slot counted as proof, and one that is moved looks like one that we have confirmed.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Our tables were idle beside other work. The source was restored, and its slot was advanced to a place between the lost
   commit and the end of the stream. The replica kept the lost row, never got the one that took its place, and went on.
 - **Cause:** A slot past the last commit counted as proof that the server has that commit, even if the landmark after it was missing

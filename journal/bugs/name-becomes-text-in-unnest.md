@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In a database in English, `x < 'B'` was true of `a` where `x` came from `unnest(ARRAY[word::name])`. PostgreSQL compares bytes there.
   So it was after `mode`, `percentile_disc`, `min` and `max` of arrays, and functions in `FROM` that give names.
 - **Cause:** Since [a cast to `name` keeps its collation](cast-to-name-takes-the-c-collation.md), a value must say that it is a `name`. These calls dropped that.

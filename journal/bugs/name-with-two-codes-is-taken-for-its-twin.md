@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** By attacking [the fix for names that are not UTF-8](bad-byte-in-a-name-stops-every-table.md). `EUC_JP` has two codes for `≒`, `№` and some twenty others, and `EUC_TW` for
   all of its first plane. A table whose name or whose owner's name had the rarer one was "being copied" for ever, and one that was renamed so took the place of its twin on replicas, which answered with the wrong table's rows.
 - **Cause:** Both codes become the same in UTF-8, and that becomes the usual one on its way back.

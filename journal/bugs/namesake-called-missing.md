@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In [a check of the promises](../212-promises-checked-again.md), with `--read wal`. `early.rates` came and went before `public.rates` on the search
   path. Beside other migrations, 97 of 3,295 reads of `rates` were told that it meant a table which the replica does not have.
 - **Cause:** Between two readings of the catalog, replicas have the names of both. A name that was only still listed was taken for a relation that is not replicated.

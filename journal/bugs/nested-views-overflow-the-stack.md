@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Thirty views on the source each read the one before inside 150 nested `CASE`s. A SELECT from the
   last ended the replica.
 - **Cause:** Each limit on an expression's depth started again in each view, and 32 views may be nested.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** With `--exclude-columns users.password`, `users` was renamed, and its passwords stayed off. The replica
   was stopped, and the decoder started on an empty disk. After 10 s it copied them, and the replica later took that copy.
 - **Cause:** Only the replicas could tell [such a decoder](lost-decoder-disk-forgets-a-kept-off-column.md) that anything was kept off.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** With `--exclude-columns password`, the column was renamed, and its table was set aside. A decoder on a new disk, with the same flags and no
   replica to ask, copied it.
 - **Cause:** [The fix for new disks](new-decoder-disk-with-no-replica-forgets-protections.md) took the same flags for enough if they named no table.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** No file could be made, though bytes were free. Writers hung, and the voter ended with "the store
   failed: Operation failed. Try again". It neither refused with `53100` nor handed over.
 - **Cause:** The store and the gauge believe the free bytes, so a flush that keeps failing is taken for a failure of the

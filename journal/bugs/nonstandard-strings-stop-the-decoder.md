@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After that default was set on the database and the source restarted, no commit arrived. The decoder
   did not enforce `--max-source-wal` meanwhile: 200 MB were held with a cap of 64 MB.
 - **Cause:** Its connections take the source's default, which makes a regular expression in `source/server-problems.sql`

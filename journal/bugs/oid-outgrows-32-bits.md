@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A table that was made after `freshet restore` had the oid 130720071529971924. psql's `\d` got "invalid input syntax for
   type oid". asyncpg was sent the low 32 bits, and with those `pg_attribute` gave no rows. Primary and replica were alike.
 - **Cause:** An oid was four times the table's id, which is a position. So it outgrew 32 bits after a gigabyte of log, and at once

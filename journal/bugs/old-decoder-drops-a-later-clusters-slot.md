@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** It came with [the fix for a carried slot](upgrade-carries-a-nameless-slot-past-the-cap.md). A decoder with `--publication` was left running through an upgrade.
   A later cluster made a slot of the same name on the new server. That server crashed while the later decoder was down, and its slot held more than the old decoder's `--max-source-wal`.
   The old decoder dropped it. That cost the later cluster a copy of all tables.

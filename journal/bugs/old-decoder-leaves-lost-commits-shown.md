@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** It is a sibling of [the same with an empty disk](emptied-decoder-leaves-lost-commits-shown.md). One decoder had been down for a while. Then the other died, and the source was restored.
   The first came back, and no replica went back far enough to give it the rest of the stream. Replicas showed the lost commit for 33 s after that.
 - **Cause:** It held only its own stream against the source, and that had lost nothing. Replicas were doubted only by a decoder that had no stream at all.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** `--exclude` was added. Later the decoder was given its disk and flags from before that, the slot was gone, and no replica had
   data. It copied the table.
 - **Cause:** Only a slot that is past the stream showed that a disk is old.

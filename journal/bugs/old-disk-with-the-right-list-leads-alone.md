@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Two voters were removed, emptied and added again. The third came back first, on a backup from in between, led
   alone, and acknowledged writes.
 - **Cause:** Addresses that the log has removed are left out of a list, or a stale list would wait for ever. That is safe while

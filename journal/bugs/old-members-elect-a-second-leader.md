@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Lost data
+- **Workaround:** Retire removed voters for good, and update every `--voters`.
 - **How it showed:** Voters 1, 2 and 3 became 1, 4 and 5. Then 1 came back on a disk from before that, 3 on an empty one, and 2 as it was, all with
   their first `--voters` and cut off from the newcomers. They elected a leader, which took writes beside the true one.
 - **Cause:** Nothing on those three disks or command lines says that the group has changed.

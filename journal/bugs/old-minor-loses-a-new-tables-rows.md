@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Behind 16.8, a table that was being written when it was published had 101 of its 567 rows, and was
   called streaming. Rows after an `ALTER TYPE` had wrong values. Behind 16.9, our sender took gigabytes of the source's
   memory.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** It had just taken a base backup. Added without being emptied, it showed rows that the group lacked, lacked
   the group's own, and could lead.
 - **Cause:** Its store was ahead of its WAL, and only WALs were compared. Replay skipped all that the store seemed to hold.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** The source restarted just after a commit that had an origin. The sender that was to show that commit in the WAL had its query cancelled, and all tables were copied.
 - **Cause:** Any failure after the login counted as a server that sends no physical WAL (`look` in `source/last_commit.rs`).
 - **Fix:** There are three tries, each with a new login. A login that fails ends the session, and the next begins again. A refusal that needs a person counts at once, as before.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** A running `string_agg` over 20,000 short rows took a replica past 1.5 GB of 512 MB. So did very many
   savepoints or cursors, and a huge `array_fill`.
 - **Cause:** A window's results were built for a whole batch with no charge. Savepoints and open portals had no claim,

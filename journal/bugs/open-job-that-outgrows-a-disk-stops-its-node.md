@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Crashes and hangs
+- **Workaround:** Make room, or roll the job back.
 - **Found by:** a model-run reading of the code.
 - **How it showed:** A job of 100 MB filled a replica's disk of 60 MB. A small commit did not show there. It does once the job is rolled back, or there is room.
 - **Cause:** A node keeps all of an open transaction, and one check of the disk's room stops both lanes.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 300 open jobs with rows of 1 MB took it to between 340 and 420 MB of its 256, with either front
   end.
 - **Cause:** A transaction's latest change is never placed, lest a delete [overtake](../032-an-insert-before-a-delete.md) it. So each

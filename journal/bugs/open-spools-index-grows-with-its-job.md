@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** A job of 400,000 chunks, which is 100 to 400 GB with the default sizes, took a decoder to 77 MiB of 61, and to 120 as it started again.
 - **Cause:** Each chunk had an entry of 100 bytes in memory. A start read the whole index file first, and a replica's backlog took in every chunk that was not yet staged.
 - **Fix:** Up to 256 synced chunks that lie back to back in a segment share one entry, [a page](../../crates/stream/src/spool/index.rs). A follower that is that far behind, or a

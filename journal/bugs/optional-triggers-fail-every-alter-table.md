@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** With `etc/withdraw-at-once.sql` installed, `ALTER TABLE … ADD` failed there with "invalid regular expression".
 - **Cause:** It came with [a fix](documented-set-unlogged-fails.md). A function's body is parsed under the caller's settings, and its pattern has backslashes.
 - **Fix:** The function pins that setting.

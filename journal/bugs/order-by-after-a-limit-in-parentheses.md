@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `(SELECT id FROM scores LIMIT 3) ORDER BY id DESC` gave other rows than PostgreSQL's. So with `OFFSET` and `FETCH`.
 - **Cause:** PostgreSQL merges the clauses into the inner query. `query/src/bind/query.rs` stacks them.
 - **Fix:** The `ORDER BY` is handed to the query in the parentheses.

@@ -1,5 +1,9 @@
 # `ORDER BY current_schema` meant an output of that name
 
+**Fixed.**
+
+- **Kind:** Wrong answers
+
 `SELECT id, -id AS current_schema FROM t ORDER BY current_schema, id` sorted by the second output. In PostgreSQL the bare word is
 always the function, so the rows come in the order of `id`.
 

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Of `(zed, 10)` and `(amy, 20)`, both of one day, two `string_agg`s by day gave `amy,zed` and
   `10,20`. Looking for its kin, we found that `lag(a) OVER w` and `lag(b) OVER w` did the same if another window stood
   between them.

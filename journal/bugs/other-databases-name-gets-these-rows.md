@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** on a server with one database for each customer, a client that named `south` got the rows of `north`.
 - **Cause:** the login never looked at the name.
 - **Fix:** behind PostgreSQL, any name but the followed one and `freshet` is `3D000`. The built-in primary still takes any

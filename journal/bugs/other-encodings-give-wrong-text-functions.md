@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In LATIN1 and WIN1252, `md5`, `octet_length` and casts to `bytea` differ for text with an accent. In SQL_ASCII so do `length`,
   `position`, `lpad`, `LIKE` and regular expressions.
 - **Cause:** Replicas are never told the encoding (`source/settings.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** It said "it lacks commits that this replica holds", though the source had lost nothing. As it kept
   asking, the source was copied six times in 75 s.
 - **Cause:** `check_replaces` in `crates/replica/src/upstreams/mod.rs` is a rule for our own primary, and nothing lifts

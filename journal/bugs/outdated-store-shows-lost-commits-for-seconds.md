@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In reading the log of [another bug](emptied-decoder-without-a-slot-begins-anew.md). The source is restored, and no decoder has its
   stream. One connects and begins a new stream. A replica that had heard that it needs a new base backup still answered with the lost commits.
   So did one that had been away until the frame that disowns the rows was trimmed: for 30 s, if another of its upstreams was silent.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 300 jobs with random keys committed. Six plain aggregates then took a replica from 100 MB to about
   1 GB, of 768 MB.
 - **Cause:** Depth is bounded for each open transaction, but not across them. A scan opens every segment in each of its

@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Memory and delay
+- **Workaround:** Read the physical WAL.
 - **How it showed:** Three sessions each replaced a view and wrote a row in every transaction, and waited for a standby. A fourth committed asynchronously. Replicas
   went on answering, rightly, at one old commit until that ended.
 - **Cause:** It is what is left of [a wider bug](endless-migrations-hold-replicas-back.md). At every reading, a commit that may have made an object is in the WAL and does not

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `DEFAULT '01/02/2024'` stored 2024-02-01 for a session with `DateStyle = 'ISO, DMY'`, where
   PostgreSQL stores 2024-01-02. `DEFAULT 'now'` moved.
 - **Cause:** The default is kept as text, and bound in the inserting session's locale. Only literals with a zone were

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A table was set aside since its owner had no `USAGE` on its schema. On a source without PL/pgSQL, the first copy never ended.
 - **Cause:** Every table whose owner lacks our user's rights was [read through a procedure of that owner's](planning-a-copy-runs-a-users-function.md).
 - **Fix:** Such a table is read with our own rights if it has no user's function, operator or type in an index or in statistics, and no role that lacks our rights could add one or open the schema

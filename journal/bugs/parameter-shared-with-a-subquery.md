@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `WHERE id = $1 AND EXISTS (SELECT … WHERE other = $1)` was `42P18` if one column was `int` and the other `bigint`. PostgreSQL takes the type of the first use.
 - **Cause:** A subquery has a scalar binder of its own, which began with the types as they were before the whole expression. The two lists were compared afterwards.
 - **Fix:** The outer binder lends its list to whatever resolves a node, so there is only one. Both relational binders lost their comparison.

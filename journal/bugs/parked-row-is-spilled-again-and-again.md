@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** With `--read wal` and `--memory 64MB`, a decoder had not caught up with 240 open jobs of 1 MB rows after 200 s. With 30 open jobs it wrote each row of 640 kB
   19 times, and 69 times if a hundred savepoints were rolled back after two such rows.
 - **Cause:** A job's latest row waits for its next, and is spilled if it is wide. The job was woken whenever its buffer was emptied, which with many jobs is every 4 kB of a long value,

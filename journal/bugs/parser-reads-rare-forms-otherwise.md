@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `a LIKE ANY (b) || c` gave a boolean, where PostgreSQL joins that to `c`. `ORDER BY - -2` did not
   sort. The alias `global` was dropped. Some twenty others, such as `settings`, `member` and `output`, were syntax errors without `AS`.
 - **Cause:** The parser has its own precedence there, and knows other databases' keywords. PostgreSQL takes a number with a minus for a position.

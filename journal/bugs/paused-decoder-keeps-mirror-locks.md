@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** It was paused while the source printed some long views. An `ALTER TABLE` waited 20 s, and timed
   out.
 - **Cause:** The answer does not fit in the socket, and unlike a copy's connection the mirror's has no

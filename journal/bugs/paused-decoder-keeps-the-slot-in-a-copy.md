@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The active decoder was paused as it waited for its copy's snapshot. The standby was turned away for as long as that lasted.
 - **Cause:** The source lets go of a silent decoder by `wal_sender_timeout`, which counts only while it streams. A paused process's kernel still answers keepalives.
   The connection cannot show life meanwhile, since any command would end the snapshot that it has exported.

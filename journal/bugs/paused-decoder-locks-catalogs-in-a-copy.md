@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** `VACUUM FULL` of a catalog waited for as long as the decoder was paused, and all who need that catalog wait behind it.
 - **Cause:** The poller and the mirror have the server hang up on them. The readings before a copy of all tables did not.
 - **Fix:** Every reading of the schemas now does, after 10 s (`source/catalog.rs`). A copy's readers lock nothing between two queries, and stay.

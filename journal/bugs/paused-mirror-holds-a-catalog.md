@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** `VACUUM FULL pg_attribute` waited 2.0 s for a paused decoder, where one second is promised. It is what was left of [a longer wait](paused-reading-holds-the-catalog.md).
 - **Cause:** The mirror reads a catalog through a cursor, and the server hung up on it only after two seconds.
 - **Fix:** While a cursor is open it hangs up after one. The mirror's other queries free their locks in the same message (`source/mirror/mod.rs`).

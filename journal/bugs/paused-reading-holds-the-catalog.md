@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** `VACUUM FULL pg_attribute` waited 10 s for a paused decoder, and every new query of the source queued behind it.
 - **Cause:** A reading is several queries in one transaction, which kept their locks. [The server hung up](paused-decoder-locks-catalogs-in-a-copy.md) only after 10 s, since we may take long to parse an answer.
 - **Fix:** Each message of such a transaction ends by rolling back to a savepoint, which frees its locks and keeps the snapshot, as a copy's queries do (`source/wire/mod.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Three of [a million random queries](../216-a-million-queries.md) got no answer in two minutes, where PostgreSQL took less than ten seconds.
   Each had a `min` or `max` of intervals, arrays or `numeric` over `GROUPS` or `RANGE BETWEEN …`, with thousands of peers.
 - **Cause:** An aggregate that cannot take a value back out read its whole frame for each row, even if the frame had not moved. So the time grew with the square of a group's rows.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** the documented command failed on `pg_get_sequence_data`, even where there was no sequence.
 - **Cause:** from 18, `pg_dump` lists sequences with that function. The tests had only the `pg_dump` of 15.
 - **Fix:** the function gives NULLs, as PostgreSQL's does for a sequence that it cannot read. `pg_dump` 18.6 then fails only

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Run `freshet source recopy` on the table afterwards.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** A row that `heap_force_kill` has removed stays on replicas.
 - **Cause:** That extension logs only the image of the page, in no transaction, and logical decoding passes over images. PostgreSQL's own subscribers miss it too.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** By reading. It was listed as a limit of the promise about memory.
 - **Cause:** With less than 128MB, a decoder of PostgreSQL [starts again](copying-wide-rows-exceeds-least-memory.md) to set `MALLOC_CONF`. A pipe cannot be read twice, so with one
   it did not, and its allocator kept up to 20 MB of freed blocks.

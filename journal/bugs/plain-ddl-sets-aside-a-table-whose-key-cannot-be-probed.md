@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Clients and tools
+- **Workaround:** `REINDEX` the table.
 - **Found by:** an independent model-run test of the fixes of indexes that were switched off.
 - **How it showed:** A table had the key `(tenant, id)` and an index on `id`. After `CLUSTER ON` and `SET WITHOUT CLUSTER`
   between two readings, it was refused with `55000` until `REINDEX`. So it is with `track_counts = off`, or if the key has

@@ -2,6 +2,8 @@
 
 **Open.** Only a race is left, where a table cannot be read as its owner, and it no longer wins a superuser's rights.
 
+- **Kind:** Security
+- **Workaround:** Give the decoder's user only the rights to replicate and read.
 - **How it showed:** We found it while mending [its siblings](source-user-runs-code-as-decoder.md). With `CREATE INDEX ON
   t ((id + f(1)))`, where `f` is `IMMUTABLE`, the copy's session called `f` as the decoder's user.
 - **Cause:** The planner computes the constant parts of index expressions, predicates and extended statistics, and inlines

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Forty nested scalar subqueries were never answered. After one such query for each processor, the replica ran
   no report for anybody. Nesting sixty other forms showed four more that take exponential time: a guarded division, a subquery's
   column in two conditions, `stddev` of a subquery, and a row in a list.

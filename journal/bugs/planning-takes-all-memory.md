@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** A query of 17 `MATERIALIZED` steps, each of which uses a column three times, took a replica past 2
   GB, also after its timeout. So did nested views. A `UNION ALL` of 990 arms passed a budget too.
 - **Cause:** A filter that moves down took in each step's expression, which trebles it. A chain of `UNION`s was nested,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** It was stored as 05:00 UTC, and means 13:00. `INSERT`, `COPY` and a cast all do it. With a space before the offset it is right.
 - **Cause:** The ISO reader (`value/src/format/time.rs`) takes `pm+02` for a POSIX zone that is named "pm". So the half of the day is dropped, and the
   offset's sign is turned round.

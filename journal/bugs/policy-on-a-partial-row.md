@@ -2,6 +2,7 @@
 
 **Fixed.** No release has it.
 
+- **Kind:** Security
 - **How it showed:** With `--exclude-columns password`, the policy `USING (to_jsonb(users) ->> 'password' IS NULL)` let through rows that the source hides.
 - **Cause:** A replica's whole row has only the columns that it stores. That is what a client's own query should get, but a policy must mean what it does on the source.
 - **Fix:** Beside a table with an excluded column, a whole row is refused in a policy, in a view beneath one, and in any function.

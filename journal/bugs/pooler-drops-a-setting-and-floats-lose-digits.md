@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A pooler left `extra_float_digits` out of the startup packet. Replicas held 0.3 for
   0.30000000000000004.
 - **Cause:** Settings were pinned only in that packet, and a copy's query went back to them by a reset.

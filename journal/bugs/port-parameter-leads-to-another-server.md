@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** With `?port=5433`, `source check` listed the tables of the server on 5432.
 - **Cause:** The library gave 5432 to a host with no port, and added the parameter as a second port.
 - **Fix:** A later value overrules an earlier one, and the lists of hosts, addresses and ports are matched as in libpq.

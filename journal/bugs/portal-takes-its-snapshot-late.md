@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** asyncpg opens a cursor by binding a portal. A program opened one on 100 rows, deleted them and wrote back
   what the cursor gave, and so committed an empty table. Others' commits and a new `search_path` showed in the same way.
 - **Cause:** Bind only stored the parameters.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** With `--memory 64MB` and 300 open jobs of ordinary rows, its peak was about 80 MiB with pgoutput,
   and 100 MiB with `--read wal`.
 - **Cause:** The front ends' buffers were constants. They did not hold either: a job kept what it had gathered when there were fewer, and up to 36 kB of keys.

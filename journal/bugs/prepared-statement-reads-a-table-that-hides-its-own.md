@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
+- **Workaround:** Name the table with its schema.
 - **Found by:** an earlier comparison of prepared statements with PostgreSQL's.
 - **How it showed:** A table of the same name is made in an earlier schema of the search path. The source goes on reading the old
   one until it plans again, as it does after any `ANALYZE`. A replica reads the new one.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** `… WHERE customer = $1 AND stage = $2` survived `ALTER customer TYPE bigint`. After `ALTER TYPE
   stage ADD VALUE` it gave `42883 operator does not exist: stage = stage` each time.
 - **Cause:** To follow labels it is prepared again from its wording (`crates/server/src/session/extended.rs`). `$1` is

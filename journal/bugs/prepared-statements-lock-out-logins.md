@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A session prepared statements until it was refused. The next login got `53300`, so nobody could log
   in to end it.
 - **Cause:** Connections and prepared statements have one limit, of which one session may take all.

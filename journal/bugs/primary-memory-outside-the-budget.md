@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** Four UPDATEs with `IN` of a million ids took a primary to over 500 MB of 256. Large upserts, locks
   on long keys, millions of savepoints and rows of 15 MB passed it too.
 - **Cause:** No budget counted a subquery's set, the keys made from it, an upsert's written keys, a lock's key, or savepoints. With long keys

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Through the URL that `cluster up` prints, psql's COPY met a locked key, and lost its connection
   under a healthy leader.
 - **Cause:** A session that waits stops reading its socket, and Linux applies the URL's `tcp_user_timeout=2000` to a

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** Of a `security_barrier` view with `WHERE tenant = (SELECT …) ORDER BY id`, `SELECT tenant, note::int` failed with the text of
   a hidden row. The same subquery in `FROM` failed where PostgreSQL answers.
 - **Cause:** Once a plan is physical, DataFusion moves a projection below a filter or a limit if it has fewer columns, whatever it computes.

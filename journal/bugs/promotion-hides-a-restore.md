@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** While the decoder was down, the source was restored, wrote more than it had lost, and failed over. The replica showed the
   lost row until the fresh copy was whole.
 - **Cause:** A timeline that began after all that was passed on counted as proof, though it may have begun in another history of the same

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Replicas said for ever that the table was being copied. Other tables went on.
 - **Cause:** `source/expression.sql` exchanges the names in a generated column's expression, and does not expect them
   quoted. So each copy fails.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `avg(CASE WHEN random() < 0.5 THEN 10 END)` was not 10, and `string_agg(DISTINCT …)` repeated values.
 - **Cause:** `query/src/bind/aggregate.rs` uses an argument and a filter in several aggregates, and `sql/src/scalar/bind/sets.rs` copies the value for
   `= ANY`.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `WHERE random() < 0.1` over groups of 40 rows gave groups of 1 to 12. A sample of a join took or
   left all of a row's partners together, and one condition in a subquery and above it was asked once.
 - **Cause:** DataFusion moves a condition below a grouping, a join or an unnest if it names no column that those make,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** 40 clients each read 190 MB from a primary with 256 MB, at about 20 MB/s and with no pause, and 11 got `53200`. At `f6fbb40` all had their rows.
   Beside 40 idle cursors and four long scans, a read of 600 rows had no answer in 8 s, where it had taken 0.06.
 - **Cause:** [A scan that found no room](answers-on-their-way-are-not-counted.md) ran on into its file until its end, and kept one of a few turns for as long. So a few filled all the files,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In checks from outside with [300](many-jobs-take-a-leader-over-its-budget.md) and with 1,200 jobs, on a leader with no fault. One row in 20,000 had 320 kB.
 - **Cause:** A statement whose keys may take in a wide row needs room for it, and that was handed out strictly in turn. The jobs before the reader each kept theirs while they waited for a permit and to be admitted.
   Beside 300 jobs, such a read took 2.6 s, and one of ordinary keys 0.08.

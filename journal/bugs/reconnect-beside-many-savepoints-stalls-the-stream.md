@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** In run 7424 of [the promises](../213-promises-checked-a-third-time.md), with `pgoutput`, the decoder was killed 7 s into a job of 1.5 million subtransactions.
   No commit reached a replica in the 275 s until the run gave up. The same story stalls `87b896bf` too.
 - **Cause:** After a reconnect PostgreSQL's sender streams nothing until it has passed what the slot has confirmed. Until then it spills each subtransaction to a file of its own, ever more slowly:

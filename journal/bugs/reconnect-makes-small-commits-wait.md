@@ -2,6 +2,8 @@
 
 **Open.** With `--read pgoutput` no client can mend it.
 
+- **Kind:** Memory and delay
+- **Workaround:** Read the physical WAL.
 - **How it showed:** Beside an idle open job of five million rows, a commit showed in 0.02 s, and in 19 s after one reconnect. The wait grows with the
   job.
 - **Cause:** A sender keeps an open job's changes in its own memory and files, which end with it. So the next one reads the WAL again from the slot's `restart_lsn`, and

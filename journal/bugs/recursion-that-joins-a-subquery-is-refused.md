@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `WITH RECURSIVE r … FROM r JOIN notes ON …` got `0A000`, in DataFusion's words, if the view `notes` had a correlated subquery in its
   select list. It came in with [the postponing of subqueries](subquery-fails-for-a-row-that-is-dropped.md).
 - **Cause:** The subquery was moved above the join, and so had a copy of it. A recursion's last step cannot be read twice. That is found only

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `VALUES (0,1,NULL), (0,NULL,1), (0,2,2), (0,3,3) UNION …` gave two rows of the four, and a walk of
   2,000 nodes 426 for 1,620.
 - **Cause:** DataFusion takes a row for new only if its group's number is above all before it. Over several columns it

@@ -2,6 +2,7 @@
 
 **Fixed.** Both faults are in `1c593c10`. An outside check met them ([313](../313-outside-checks-of-indexes-and-the-followed-catalog.md)), with `--retain 64MB`.
 
+- **Kind:** Memory and delay
 - **How it showed:** The partner refused each refill with "it does not hold the start of transaction N". No answer was wrong, but there was no second decoder meanwhile.
 - **Cause:** Retention drops whole finished spools, and then trims the front of the next. `Stream::oldest_point` gave a spool's origin only if its transaction began before the point.
   The trimmed one usually began after it, so the new stream asked for its start. That lasted until more large commits pushed that spool out: 0.2 s under load, and for ever without.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A value showed as `public.mine` for `mine`, and kept that after a rename. In a table that is keyed by one, a row that was deleted
   after the rename stayed for good.
 - **Cause:** The list of types whose text hangs on the catalog (`translate/types.rs`) lacked `regconfig` and `regdictionary`.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** It said `GRANT postgres TO app`, after which `app` could act as a superuser. For a publication of
   inserts it said to turn deletes on, and the next purge emptied an archive.
 - **Cause:** The remedies thought only of Freshet.

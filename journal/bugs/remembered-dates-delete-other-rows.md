@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** `issued + CASE WHEN terms = … END` gave wrong due dates where rows lay together by their terms. A
   `DELETE` of overdue invoices left 4,483 rows for 17,003.
 - **Cause:** Results were remembered by day for the whole statement, if the other operands were constant. But a `CASE`

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** a pool that had logged in kept reading after `freshet user remove`.
 - **Cause:** `users.toml` was read only at a login.
 - **Fix:** a task holds each open session against the file four times a second. A new password ends no session, and nor

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After `ALTER SCHEMA staging RENAME TO live`, even `WHERE name = 'b'` gave `0A000` for the collation
   `live.bytes`.
 - **Cause:** A collation is known by its schema's name, but the fingerprint in `source/settings.rs` covers only

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** While pg_repack worked on `users`, a replica showed the excluded password in `repack.log_16400`. So did `users_new`, until a migration swapped it in.
 - **Cause:** Protections went by the names of tables and columns, and passed only to children.
 - **Fix:** [They follow the data](../225-what-is-kept-off-stays-off.md): into row types at any depth, and into later columns of the same name. pg_repack's tables are not followed.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With `--retain 20MB`, 110 MB were committed during the copy. The new store was too old once it was
   whole, and the replica took another. Under a lasting load it never answers.
 - **Cause:** While it copies, a replica takes in at most `--retain` (at least 64 MB) of commits, and its upstream trims

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The standby was promoted while the old primary lived. The replica showed the new primary's commit. When that decoder stopped, it
   filled itself from the other. With the old side first in `--upstream`, it deleted its store again and again.
 - **Cause:** Only decoders know of timelines. A replica takes any active decoder's word as final, forgets what it held, and copies the first upstream

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** simulator seed 8206891, one of 10,000 at `3e74718`, failed `freshness`. After the cluster had healed, a relay found
   a flipped bit in a segment and filled itself again. Its only follower then needed a base backup, and refused queries for 0.4 s.
 - **Cause:** the supervisor closed the old store as soon as no upstream went back far enough, though that store was sound.

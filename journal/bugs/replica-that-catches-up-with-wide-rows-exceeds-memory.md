@@ -2,6 +2,8 @@
 
 **Open.** It is what is left of [wide rows in a replica](wide-rows-exceed-follower-memory.md).
 
+- **Kind:** Memory and delay
+- **Workaround:** Give the replica more than the least `--memory`.
 - **How it shows:** Behind PostgreSQL, a replica with 160 MB in all was paused while several jobs wrote rows of 15 MB. It held 163 MB as it caught up ([the check](../213-promises-checked-a-third-time.md)).
   That takes a query meanwhile: with a client that kept asking for `count(*)` of the table it held 170 to 175 MB, and with none 123.
 - **Cause:** Catching up takes 60 MB beside an idle replica's 24, which is four such rows. By the code those are the bulk lane's, the stager's two and the vacuum's. A report adds 20 MB for the row that its cursor puts together,

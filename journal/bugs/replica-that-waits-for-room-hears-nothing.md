@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A replica with a full disk got no vouch, though its decoder was well. It got no withdrawal either, and so would show lost commits until it had room.
 - **Cause:** `wait_for_room` listened to progress reports beside its look ahead for aborts, in one `select!`. With nothing open the look ahead ends at once, which dropped the listener.
 - **Fix:** The look ahead no longer ends the `select!` (`replica/src/upstreams/mod.rs`).

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Crashes and hangs
+- **Workaround:** List the real standbys by name.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** With `*` or `freshet` there, the decoder hangs up and says why.
 - **Cause:** A sender moves its slot by reporting a flush, and [that report would release commits](sync-standby-star-hangs-the-source.md) which no real standby has.

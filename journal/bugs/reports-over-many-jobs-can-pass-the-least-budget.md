@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** Six reports at once, after a hundred jobs with UUID keys, took a replica to 160,075,776 bytes of its 160,000,000, in one full run of four.
 - **Cause:** About 35 MB of the peak was blocks that had been freed, and that the allocator's eight arenas each kept for half a second. No share of the budget covers those.
   0.1.0 peaked at 138 MB on the same load. Since then resident code has grown by 7 MB and the heap's peak by 13, which used up the slack.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** `SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1`, over rows of 1 kB, from eight clients at once. At `f6fbb40` it was 410 MB.
 - **Cause:** A batch has up to 8,192 rows, and only rows that are read make that fewer. So the select list made batches of 32 MB, and each report had several before [its answer was counted](answers-on-their-way-are-not-counted.md).
 - **Fix:** A report's last projection, if it computes anything of varying length, is given 256 rows at a time (`query/src/engine/last_projection.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A job wrote a table just as it was published, and was the last to commit before the source
   restarted. The decoder said that the source had lost commits. This is probably the failure of journal 171.
 - **Cause:** The proof of a shared history is that the sender repeats our last commit. It sent that job's rows only

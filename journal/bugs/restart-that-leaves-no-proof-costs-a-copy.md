@@ -2,6 +2,8 @@
 
 **Open.** It comes of [trusting a history only on proof](moved-slot-hides-a-restore-with-no-wal-to-read.md). The bugs that this mended lost data, so it stays.
 
+- **Kind:** Crashes and hangs
+- **Workaround:** Name the primary in the URL, and set `wal_keep_size` on every server.
 - **How it shows:** The source restarts, and loses nothing. Replicas refuse until all tables have been copied, where they used to go on. It takes one of these:
   - The source is a standby whose primary is not in the URL. Nobody has committed since the last copy or migration, or in the WAL that it still has.
   - It is a standby, and it restarts just after a copy or a migration, before the decoder has found a later commit or a landmark there.

@@ -2,6 +2,7 @@
 
 **Fixed.** It is in `1c593c10`, with both front ends. An outside check met it on a starved machine.
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The stream reaches the decoder a steady 3 s late. A replica that restarts has every earlier commit 3 s later, but answered `57P03` until the lag had ended.
   A `max_staleness` of any size was refused too. No answer was wrong.
 - **Cause:** The decoder answered `Request::Position` only if it caught up with the moment of that request within `STALE_AFTER`. The replica's next

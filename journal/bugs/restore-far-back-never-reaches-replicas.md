@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The decoder had reconnected once, over 1 GB after the backup. After the restore it said that the source had gone back in time,
   and the replica went on answering with the lost row.
 - **Cause:** The frame that disowns the rows needs a position, and `source/position_limit.rs` gives none for a source that is so far back. So it never

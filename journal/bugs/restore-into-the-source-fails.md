@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** The restore's `CREATE PUBLICATION` failed. With `--exit-on-error` no GRANT was restored. With the
   decoder down it succeeded.
 - **Cause:** An ordinary dump holds our publication. The restore drops it first and makes it last, and the decoder made

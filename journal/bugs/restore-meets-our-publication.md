@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** A dump of one followed database was restored into another, with the same `--slot`. `CREATE PUBLICATION` failed, since it exists.
   A decoder's first start in the middle of a restore did the same.
 - **Cause:** The first publication had the slot's name, and a dump holds it. [The earlier fix](restore-into-the-source-fails.md) needs the restore to drop it first.

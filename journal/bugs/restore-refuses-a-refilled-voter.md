@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The other two voters were lost just then. The survivor's store was whole, and `freshet restore`
   said that its WAL did not hold what the store needs.
 - **Cause:** The store is ahead of the WAL until the leader has sent the rest, and a lone voter refuses that.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `ADD vat int DEFAULT 200` was lost in a restore from a snapshot of the disk, and `DEFAULT 20` was run before the decoder
   returned. The replica streamed on, with 200 in the old rows for good.
 - **Cause:** On one timeline, a history is tested only by the length of the WAL (`source/slot.rs`) and by the last commit that had rows

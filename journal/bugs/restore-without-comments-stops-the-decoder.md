@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The restore brought our publication back without its comment. At its next connection the decoder refused the source for good.
 - **Cause:** Any unmarked publication with the slot's name was refused, though [the next of ours](restore-into-the-source-fails.md) has another name.
 - **Fix:** It is refused only if we would need that name (`source/publication_names.rs`). A decoder on an empty disk keeps the later name that it finds.

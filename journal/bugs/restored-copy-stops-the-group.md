@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A restore was rehearsed on a copy of a voter's disk. A replica of that copy was later pointed at the real decoders, and all three
   voters stopped until a person came. This came with [another fix](voters-on-one-snapshot-take-writes.md); before that, only the replica stopped.
 - **Cause:** Any position that a quorum lacked was taken to prove that its disks are old. A restore's leap makes such positions with no loss at all.

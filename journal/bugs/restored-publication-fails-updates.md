@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** It came with [the fix for a first start](first-start-drops-a-restored-publication.md). A followed database's dump was restored, with our publication, and a decoder
   that makes none followed the new database. A table's primary key was dropped, and PostgreSQL refused to update it from then on. It would with no decoder, too.
 - **Cause:** A restored publication is left, since the restore may still be filling it. `maintain` in `source/publication.rs` empties it, but runs only if the decoder has one of its own.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** A database had been restored from the dump of a followed one, and was followed with `--publication`. While its decoder was down, another cluster's started with the same `--slot`.
   It should have refused. It dropped the slot, and so cost the first a fresh copy. No release had this.
 - **Cause:** Our marked publication proves that a slot is ours, and a restored one [is now left for good](first-start-drops-a-restored-publication.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The source was put back from a base backup, which has no slots, and wrote more WAL than it had lost. The fresh copy waited for an
   open job, and meanwhile the replica answered with the lost row.
 - **Cause:** The WAL is long enough, and the last commit cannot be compared without the slot. So `source/slot.rs` asks for a plain copy, and the rows

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** With `--retain 50GB`, a decoder grew by 21 MB for each 20,000 finished large transactions, and
   passed 256 MB at 200,000.
 - **Cause:** The table of spools holds each with its index, and only the cap on disk bounded their number.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** on the simulated engine. A job rolled back 16,384 savepoints and committed, and the store crashed after the
   first batch of its retirement. A few flushes after the restart, one of two rows was gone.
 - **Cause:** the transaction's rows were deleted in batches, its cuts first and its status last. It came back committed and

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Reckless seed 9002357 of the simulator. A removed voter was started to be added again, with a wrong list, and heard only from a voter that had
   lost its disk. A decoder was ahead of both, so it said that its whole group was behind. It stayed stopped, and `voters add` waited for ever.
 - **Cause:** [The check at a start](voters-on-one-snapshot-take-writes.md) took one round of questions for final.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** After `REVOKE SELECT ON pg_proc FROM PUBLIC`, a function with a secret in its text was made. The
   replica gave the text, until the decoder was restarted.
 - **Cause:** What may be mirrored (`source/mirror/relations.sql`) is asked once for each connection.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** With a polled catalog, a replica showed a commit from between the two `ALTER ROLE`s as though the role had kept the attribute.
 - **Cause:** `pg_roles` has no `xmin`, so the fingerprint was of the attributes' values, and those were as before.
 - **Fix:** The poller's session looks each role up by its oid, and counts whether that took a scan of the index. It does only after the role's cached row has been invalidated.

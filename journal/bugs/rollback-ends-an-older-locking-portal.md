@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The portal was bound, and its first row was fetched inside a savepoint. After `ROLLBACK TO`, the next fetch got
   `34000`. PostgreSQL gives the next row. No row is wrong.
 - **Cause:** Such a portal locks all its rows at its first Execute. The rollback frees those locks, so the portal is ended, lest it

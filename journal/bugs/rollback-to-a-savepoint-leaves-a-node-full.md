@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A job filled the disk of a decoder of PostgreSQL, went back to a savepoint from before its first row, and committed.
   No later commit reached the replica. Replicas, standbys and decoders of voters did the same.
 - **Cause:** A full decoder [asked the source](rolled-back-job-leaves-postgres-decoder-full.md) only about whole transactions, and a full

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** under a quota not even a checkpoint fitted, and the aborted job's spool was never deleted.
 - **Cause:** nothing is deleted until a checkpoint that does without it is durable.
 - **Fix:** If a checkpoint does not fit, an aborted spool's index is renamed to `<xid>.aborted`, which takes no room, and

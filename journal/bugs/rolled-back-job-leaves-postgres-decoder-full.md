@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** An open job filled the decoder's disk to its reserve, and was rolled back. No later commit reached
   the replica until the disk was given room.
 - **Cause:** A full decoder starts no session, and only a new session's epoch ends the open transactions.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** An open job filled a replica's disk to its reserve, and was rolled back. The replica showed no
   later commit. A decoder stops in the same way.
 - **Cause:** Both lanes stop at the same level of free space, and a full follower dials nobody. The abort that would

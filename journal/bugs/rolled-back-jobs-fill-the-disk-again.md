@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With `--read wal`, 100 open jobs with a value of 1.5 MB each filled a disk of 100 MB. They were rolled back, but no later commit
   showed: each session read them again, filled the disk and ended. It came with [the spilling of long values](wal-open-jobs-with-long-values.md).
 - **Cause:** Only a job that had spools was asked about, to be passed over if it had aborted. And long values were spilled even for one that was passed over.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With `--read wal`, 100 jobs each wrote a value of 1.5 MB within a savepoint, and so filled a disk of 100 MB. They rolled back to it and committed, but no
   later commit showed: each session spilled those values again, filled the disk and ended.
 - **Cause:** [The fix for whole jobs](rolled-back-jobs-fill-the-disk-again.md) did not reach savepoints. The source was asked only about one that had written the last

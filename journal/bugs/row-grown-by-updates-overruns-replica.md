@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** A row grew to 450 MB and was not set aside. `SELECT id` took a replica to 1.4 GB of its 768 MB.
 - **Cause:** `translate/codec.rs` measures only the values that one update sends.
 - **Fix:** The decoder cannot know the size, so the replica measures a row of several long values before it copies them. Beyond 16 MB its

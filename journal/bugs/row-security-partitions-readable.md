@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** the parent was set aside, but any user of a replica read every row by a partition's name.
 - **Cause:** the obstacle looked only at a table's own `relrowsecurity`, which is normally set on the parent alone.
 - **Fix:** a table is set aside if any table above it has row security, by partitioning or inheritance and at any depth.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Memory and delay
+- **Workaround:** Read the physical WAL.
 - **How it showed:** `history.was` has the type of `users`. While a migration held `users` exclusively, the sender came to a row of `history`, and no later
   commit showed until the lock had gone. With `--read wal` the same commit showed in 0.4 s.
 - **Cause:** To print the value, PostgreSQL's sender loads the row type, for which it opens the table, unless it has done so since the table last changed. It takes a reader's lock for that.

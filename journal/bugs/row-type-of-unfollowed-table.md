@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `history.was` has the type of `users`, which is not followed. After `ALTER TABLE users DROP card` the replica still showed that
   field, until other DDL came.
 - **Cause:** `source/fingerprint.sql` watched only followed tables, composite types and views.

@@ -2,6 +2,7 @@
 
 **Fixed.** [Values within an expression](values-within-expressions-exceed-memory.md) still do.
 
+- **Kind:** Memory and delay
 - **How it showed:** Eight sessions ran `INSERT INTO u SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1` over 20,000 rows of 1 kB, and a primary with 256 MB (244 MiB) held 381 and 395 MiB. With `s` alone it held 193.
   Eight reports that joined `t` to a subquery with that select list took it to 267 and 285 MiB, and with `repeat(s, 16)` to 440. Sixty writers that computed rows of 48 kB, and then waited for a lock, took it to 321 and 342 MB.
 - **Cause:** A batch has thousands of rows, and only rows that were read made that fewer. Only [a report's last select list](reports-that-lengthen-rows-exceed-memory.md) was given slices of it,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** a large statement failed just as the leader lost its quorum. The client's `ROLLBACK TO` got
   `3B001`, and not `57P01`.
 - **Cause:** if the server's own rollback to the savepoint failed, it dropped that error and all savepoints.

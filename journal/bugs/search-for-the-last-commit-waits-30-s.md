@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** After [another fix](moved-slot-hides-a-restore-with-no-wal-to-read.md) had every session look at the WAL first, a replica showed a commit for 31 s after the failover that lost it.
 - **Cause:** Other bytes had taken the commit's place, and read as the length of a record that went on beyond the end of the WAL. The search waited for the rest (`source/last_commit.rs`).
   After a restore it could always have done so.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The new decoder was refused, and kept trying. When the first was stopped for 3 s it took the name,
   and dropped that one's slot and publication.
 - **Cause:** Only an advisory lock guarded the name, and a decoder with no stream cleared whatever had it (`session/copying.rs`).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A query ended a session with `pg_terminate_backend`, and then failed for a row that it drops. [Its second plan](column-of-a-view-fails-for-a-row-that-is-dropped.md)
   no longer found that session in `pg_stat_activity`, and answered that it had ended none.
 - **Cause:** Any query could have a second plan.

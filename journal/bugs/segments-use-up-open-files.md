@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A scan of a table with more segments than that failed with "Too many open files". The replica then
   halts at its next write.
 - **Cause:** The cache of open segments has a fixed bound of 2,048, whatever the process's limit, and keeps them after

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** A given publication was `FOR ALL TABLES` with `publish_via_partition_root`. While the decoder was away, a table got a row and was then attached as a partition.
   At each reconnect the sender died of a segmentation fault, and the whole server restarted. No release had this.
 - **Cause:** [The search for long defaults](long-default-ends-streaming.md) asked for each table's privileges, and locked some by name, before its guard. That cached their rows of `pg_class` as they are now, and

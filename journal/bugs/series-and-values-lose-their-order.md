@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `(SELECT name FROM (VALUES …) WHERE total < top LIMIT 1)` picked any row that matched, where PostgreSQL takes the first. A
   `DISTINCT` aggregate also shuffled a series for a `string_agg` beside it.
 - **Cause:** These three sources give their rows no sort key, as `unnest` does (`query/src/bind`). They are then sorted by the outer row alone, which

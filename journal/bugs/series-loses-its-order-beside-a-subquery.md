@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT g FROM generate_series(20, 1, -1) g WHERE (SELECT count(*) FROM shares WHERE id = g) >= 0 LIMIT 3` gave 12, 13 and 14, where PostgreSQL gives 20, 19 and 18.
   Within a correlated subquery, so did a limit whose rows were then listed, or that had a subquery beneath or above it. Of 452 random queries of those forms, 24 were wrong.
 - **Cause:** The subquery becomes a join, which shuffles the rows. They were numbered only for a correlated limit, and so late that they might by then be shared, or numbered for an aggregate, and no longer look like a series.

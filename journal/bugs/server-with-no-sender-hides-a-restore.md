@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The source was restored with `max_wal_senders = 0`. The decoder connected, and complained of the setting. The replica went on
   showing the lost row.
 - **Cause:** A server that [fails the check](unfit-new-primary-leaves-lost-commits-shown.md) was held against the record only through a

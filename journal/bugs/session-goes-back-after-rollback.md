@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** beside a session that raised a counter, `BEGIN; SELECT n … FOR UPDATE; ROLLBACK; SELECT n …` in one message
   mostly showed a lower value the second time. A pipelined `SELECT` could miss the row for which an `INSERT` had just got `23505`.
 - **Cause:** a lock or an insert reads commits that are not yet durable, and the transaction rests on them. Only a commit passed

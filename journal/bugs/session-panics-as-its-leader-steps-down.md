@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** In run 7405 of [the promises](../213-promises-checked-a-third-time.md) a leader was removed from its group during a large upsert. That session panicked with
   "a row is locked before it is updated", and its client got `XX000`. Nothing was lost.
 - **Cause:** A lookup of rows asked whether its term still ran, and then read the store. In between the store could pass to replay, which rolls the transaction back, so its

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The rest of its statement was worked out in the old time zone. Where its result was not used, later statements had the old zone
   too.
 - **Cause:** The call only queues the change (`sql/src/scalar/functions/settings.rs`), and the optimiser removes a call whose result is not used.

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
+- **Workaround:** Call it in a statement of its own.
 - **Found by:** an independent model-run test of [the fix of that setting](set-config-misses-quote-all-identifiers.md), which brought it.
 - **How it showed:** `SELECT set_config('quote_all_identifiers', 'off', false), id FROM t` is `0A000`. The source answers.
 - **Cause:** By reading, the setting is taken to bear on every value of the statement, though only a few functions read it.

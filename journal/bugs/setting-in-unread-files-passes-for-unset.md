@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `current_setting('app.region', true)` gave NULL where the source gave a value, and `%` of `pg_trgm` ignored the server's threshold.
 - **Cause:** No catalog lists such a name. A decoder that may not read the files tries those that policies, views and functions spell out, and replicas took all others for unset.
   So they did a name that the decoder's own user overrules, and every name if one try failed. `%` did not ask at all.

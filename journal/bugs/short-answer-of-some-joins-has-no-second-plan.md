@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT 1 UNION ALL SELECT sum(part) FROM parts JOIN wanted ON … AND wanted.id <> parts.id` was `22012` for a row that the join drops. Without the `<>` it was answered.
 - **Cause:** A volatile query held back no rows for [its second plan](column-of-a-view-fails-for-a-row-that-is-dropped.md). But the engine itself marks such a
   condition as volatile, to watch for a cancel.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In an attack on [the passing over of commits](documented-short-lived-objects.md). A cast was made in a transaction that stayed open for a
   tenth of a second, and dropped just after. A replica showed a commit of its life, and cast without it.
 - **Cause:** A new entry in an index makes suspects of all open transactions, and the end of each is a sign. A standby's snapshot does not list them.

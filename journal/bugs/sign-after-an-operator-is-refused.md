@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `>-`, `>=-`, `<>-` and `->-` were unknown operators, `0A000`, in any statement.
 - **Cause:** The tokenizer takes all of a run of such characters. In PostgreSQL an operator ends in a sign only if it has one that standard SQL lacks.
 - **Fix:** Such signs are split off (`sql/src/syntax/dialect.rs`).

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Harm to the source
+- **Workaround:** Set `max_slot_wal_keep_size` on the source.
 - **Found by:** reading the manual and the journal against the promises.
 - **How it showed:** With the decoder down, its slot keeps more WAL than `--max-source-wal`. So does one that a decoder cannot prove its own, after [a change of front end](change-of-front-end-leaves-our-slot.md) or [an upgrade](upgrade-carries-a-nameless-slot-past-the-cap.md).
 - **Cause:** Only a running decoder enforces that flag.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** A script made the slot again on the new primary, or the other decoder read it for a while. Replicas then kept
   a lost commit for good, and lacked the new primary's first.
 - **Cause:** Such a slot was taken for one that we had read across the switch, on a standby, and the history file was ignored.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** The stream had gone some files of the WAL past its last commit, and no landmark was due yet. The source was restored, and its
   slot was advanced into that stretch. The replica kept the lost row, and never got the one that took its place.
 - **Cause:** With that WAL recycled, a slot past the last commit [still counted as proof](moved-slot-hides-a-restore.md), since an ordinary restart

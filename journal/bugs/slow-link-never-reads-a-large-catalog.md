@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A source had 70,000 columns, behind a tunnel that carried 600 kB a second. The server hung up in the middle of their schemas, at each try.
 - **Cause:** The answer is larger than the sockets' buffers. The server [hangs up](paused-reading-holds-the-catalog.md) if it can send nothing for a second, since it holds locks, and a tunnel makes room only in large steps.
   Before that limit, it hung up on the idle transaction while the buffers drained.

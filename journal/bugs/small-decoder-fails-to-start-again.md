@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With `--memory 64MB`, a decoder that was started through the dynamic loader exited with 127. One whose program had just been deleted went on with a warning, and
   then died of its first SIGPIPE.
 - **Cause:** It [starts again](copying-wide-rows-exceeds-least-memory.md) to set `MALLOC_CONF`. It gave the loader the arguments that were meant for the program. And an `exec`

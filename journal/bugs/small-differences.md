@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Among them were `coalesce` of an `oidvector`, `substring(… FOR key + 1)`, `ARRAY` and `lag` of a domain, and `true::name`.
 - **Cause:** Some fourteen, each small. Domains were taken for their base types, casts to `name` went through `text`, the word after any `FOR` was
   blanked, and the regex crate drops a group under `{0}`.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** One job wrote 400 MB to 25 tables in key order, with keys of 2 kB. The replica had 4,663 segments, grew
   by 12 MiB for every 50 MB, and reached 180 MiB of 160.
 - **Cause:** Each batch makes a segment for each table, down to 1/64 of the usual size, and each keeps ten keys in memory. An open

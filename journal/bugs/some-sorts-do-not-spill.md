@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** `ORDER BY s LIMIT 50 OFFSET 300000` failed with `53200` under `--query-memory 64MB`, though sorts are said to spill. So did
   a plain `ORDER BY s` of a million rows, in a database in English.
 - **Cause:** Under a limit DataFusion keeps the best rows in a heap, which cannot spill, however many they are. And it sets no room aside for keys that it

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** `ORDER BY s, id` of 250,000 rows of 128 characters, in a database in English, failed with `53200` under `--query-memory` 32MB and 64MB.
   Under 256MB three of the first six such queries of 700,000 rows did. With `COLLATE "C"` it failed less often. No answer was wrong.
 - **Cause:** DataFusion asks for a sort's merges as if they could not spill. The sort filled its share, and left no room to merge what it was to spill. The merge of one partition's runs took

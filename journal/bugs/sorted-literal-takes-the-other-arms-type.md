@@ -2,6 +2,7 @@
 
 **Fixed.** No release had it.
 
+- **Kind:** Wrong answers
 - **How it showed:** Run by row, an arm such as `(SELECT '01' … ORDER BY 1)`, or one with `GROUP BY 1`, gave its literal the other arm's type. PostgreSQL has made
   it text by then, and refuses to match it with an integer. The random comparison with PostgreSQL found it, once small tables were read by row.
 - **Cause:** The row executor's binder left every literal untyped until the arms were unified.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A server with an unrelated certificate asked for the password in plain. libpq refused, and `source
   check` and the decoder sent it.
 - **Cause:** The setting was parsed and never looked at.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The source's operator `==` was run as `=`, and its function `count(t)` as the aggregate. Its type `date` was passed over with
   `pg_catalog` late in `search_path`.
 - **Cause:** Our parser accepted `==`. `source/overloads.sql` left out functions of rows and of opaque types, and `source/type-namesakes.sql` covered only

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A user's function ran as `postgres`, and read `pg_authid`: through a view that took a table's name
   during its copy, an enum's cast to text, a constant array of a domain, and with `standard_conforming_strings` off. We then
   found three more: a column that takes another's name, `constraint_exclusion = on`, and a partition key, which the mirror

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** One load of 600,000 rows with 300 text columns, mostly NULL, took a replica to 900 MB of 544.
 - **Cause:** A NULL is one byte in a row, and 18 while its batch is split into columns. The budget allows a batch three
   times its size.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The fuzz target `spool` found it in [the long runs](../217-the-long-runs.md). It needs a right checksum on wrong bytes, so it was not likely from a disk.
 - **Cause:** A chunk's positions are in its header and in the index. Its reader chose it by the one, cut it by the other, and never compared them.
 - **Fix:** Such a chunk is damaged (`stream/src/spool/files.rs`).

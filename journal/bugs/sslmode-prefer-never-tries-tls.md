@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** With the same URL and a server that has TLS, psql used it, and none of the decoder's seven
   connections did.
 - **Cause:** `crates/net/src/sql_client.rs` takes `prefer` for `disable`. It does the same with no `sslmode`.

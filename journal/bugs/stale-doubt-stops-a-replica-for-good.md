@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** It came with [the fix for an emptied decoder](emptied-decoder-leaves-lost-commits-shown.md), whose test failed once on a busy machine. The partner returned, and went on from an earlier place than
   the replica had come to. The replica filled itself again, and then answered `57P03` until some later session began.
 - **Cause:** The emptied decoder doubted every term that began before the furthest replica's position, until it had a stream. So it withdrew the partner's new term too, and a replica waits for the one after that.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** With 40 ms of round trip and 1,000 commits a second, a table was refused after a migration until
   its writers stopped.
 - **Cause:** `export_snapshot` reads the positions before and after its snapshot a round trip apart, and any commit to

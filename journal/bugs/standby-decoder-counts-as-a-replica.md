@@ -2,6 +2,7 @@
 
 **Fixed.** It came with [the standby's watch for withdrawals](lagging-replica-shows-lost-commits.md).
 
+- **Kind:** Security
 - **How it showed:** It was found by reading. A decoder that lacks the end of its stream waits for a first replica to call and say what has been kept off it. One that its partner had watched would not have waited.
 - **Cause:** That watch gives an empty address, which was remembered as a replica's.
 - **Fix:** An empty address is not remembered.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** the standby called itself ready, and after a takeover the replicas gave the passwords. So they did after a lone
   decoder was restarted with a flag forgotten.
 - **Cause:** nothing compared a decoder's flags with those that the stream was made with.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** By reading. A standby emptied its stream as soon as its partner no longer went back that far, and threw away a refill that the partner had left unfinished.
   If the partner was then lost, all tables were copied, and every replica started from nothing. No commit was lost, since the source has them all. The record of the source's
   history was, but a new stream [withdraws the old one](outdated-store-shows-lost-commits-for-seconds.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After a restore of the source, one decoder began afresh, and the other returned later on its old
   disk. It was sent nothing, and was called in sync. The next reconnect cost a copy of all tables, and the replica's
   store.

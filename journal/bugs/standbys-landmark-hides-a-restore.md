@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** The source was a standby. One transaction wrote a row and changed the schema, and a restore lost it. The replica kept the row for good.
 - **Cause:** [The slot was to give the proof](moved-slot-hides-a-restore-with-no-wal-to-read.md), by sending the last commit again, if that ended no sooner than the landmark. But it is asked only
   for one that ends later. On a standby a landmark is just a place, and here the two were the same, so nothing was checked at all.

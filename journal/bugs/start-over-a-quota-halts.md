@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A replica that could make no file was killed and started. It ended at once with "the store failed … Disk quota
   exceeded". The quota was a simulated one.
 - **Cause:** The store makes files as it opens. "No space left" there was taken for a full disk, but a quota for a failure of the store.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** `position(position(… 1))`, 40 deep, kept a processor busy past its timeout. So did 30 nested `_pg_truetypid`,
   and `json #>` with a million levels.
 - **Cause:** The parser backtracks at each level of `position`. The expansion of `_pg_truetypid` prints an argument twice. `#>`

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Such a portal with `WHERE random() < 0.5` gave 977 rows of 4,000.
 - **Cause:** [It chooses its keys](rollback-ends-an-older-locking-portal.md) by the condition, and applied that again as it read each row.
 - **Fix:** A row that has been chosen is tested again only if it has changed. A wide one that had to be waited for [came later](waited-for-wide-row-is-tested-twice.md).

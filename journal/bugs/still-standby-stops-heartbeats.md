@@ -2,6 +2,7 @@
 
 **Fixed.** A new test met it in two runs of five, on a starved machine.
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The standby's replay was paused. A replica that restarted answered `57P03` until the WAL moved again. No answer was wrong.
 - **Cause:** A poller that has been away for 100 ms reports a change, which the stream takes in only once it goes *past* the reading before. On a primary
   the poller then pushes the WAL on. On a standby it cannot, and no probe counts while a change is queued.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Under a `statement_timeout` of 100 ms, a range of 2,000 keys with a costly filter succeeded after 7 s. So did 200 rows with a costly output.
 - **Cause:** Timeouts and cancels were looked for only between batches, and a batch may examine 4,096 rows.
 - **Fix:** They are looked for before each row's filter and output, on helpers' threads too. That reads the clock only if a timeout is set.

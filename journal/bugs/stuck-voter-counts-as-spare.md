@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A follower's disk was full. Every `/health` was 200, and `status` said that writes go on if one is lost. The other follower was
   stopped, and no write was acknowledged.
 - **Cause:** The count was of the voters that answer, and not of those that keep up. A voter was ready regardless.

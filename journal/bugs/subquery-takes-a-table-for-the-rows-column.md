@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `UPDATE orders SET receipt = (SELECT jsonb_build_object('region', region) FROM region …)` stored
   the inner table's whole row, where PostgreSQL stores `orders.region`.
 - **Cause:** the subquery was bound without the outer row, and refused only if a name was then not found.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A pause was taken out of the monotonic clock, as Linux does for a suspend. The leader woke, called
   itself read-write, and lacked its successor's commit. A replica passed `max_staleness` likewise.
 - **Cause:** The lease and a replica's proof of freshness went by `Instant` alone.

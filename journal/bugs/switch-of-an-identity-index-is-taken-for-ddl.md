@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Drop the index for the load and create it again, and do not edit `pg_index`.
 - **Found by:** an independent model-run test of the fixes of indexes that were switched off.
 - **How it showed:** One `UPDATE pg_index` switched off both of a table's unique indexes for a load, or a `GRANT` followed the
   load. The table was copied, but the copy folded 110 rows into 100. It takes a decoder that polls the catalog.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** With a cap of 100 MB, the old primary kept 328 MB. `source check` did not name it, `source remove` left the
   slot, and from 17 that server synced no slots.
 - **Cause:** Slots on other hosts were tended and dropped only for `--read wal`.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The decoder was stopped while commits flowed. The source switched over, and the new primary recycled the last commit's WAL.
   Replicas refused during the copy, where they should have grown stale. The schedule `histories` of `make upheaval` had been changed to allow that.
 - **Cause:** It came with [distrust of the timeline](promotion-hides-a-restore.md). Only the new primary was asked for the last commit.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** Set while a decoder ran, it made our sender the synchronous standby, ahead of a real one. A commit
   waited for us to confirm it, and we waited for it to show. Commits in other databases were acknowledged on our word alone.
 - **Cause:** The setting was checked only when a session began.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** With no fault, a table that was published late got none of its later rows, a replaced column read NULL, and a
   new table made the sender fail until all tables were copied again.
 - **Cause:** PostgreSQL makes a slot in two waits, and ignores the commits of the first. A sender that reads from the slot's

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The active decoder was killed with its standby in sync. That said "this decoder lacks the end of
   the stream", and began its copy 32 s later.
 - **Cause:** `catch_up` in `node/takeover.rs` holds the new slot against a source position from before the copy.

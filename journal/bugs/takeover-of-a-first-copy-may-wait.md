@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Once, in a full run of the tests. The standby [ended the paused decoder's claim](paused-decoder-keeps-the-slot-in-a-copy.md) within nine seconds. It then
   said that it lacks the end of the stream, and had made no copy when the test's 15 s were over.
 - **Cause:** The server had finished making the slot. A standby with no stream leaves a slot to a silent partner for 30 s, since that may have the stream (`node/takeover.rs`).

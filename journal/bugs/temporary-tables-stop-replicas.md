@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** In an attack on [the passing over of commits](documented-short-lived-objects.md). Sessions made temporary tables all the time, beside
   a mix of synchronous and asynchronous commits. Replicas stayed at one commit until that ended. So it went with `ANALYZE` and `VACUUM` in a loop.
 - **Cause:** Each reading brought a stretch, so replicas could move only to a place where the commits were exactly those that a reading saw. An asynchronous

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The source was restored, wrote more than it had lost, and failed over. The replica showed the lost row until the fresh copy
   was whole, if the decoder had been paused for under a minute and the WAL was recycled, or if the server had no second sender.
 - **Cause:** [The first fix](promotion-hides-a-restore.md) went on taking the timeline for proof in those two cases, for the sake of clean failovers.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** after `ADD tags text[] DEFAULT '{a,b}'` and those two, the table failed with `XX001`. Replicas halted once they folded
   its rows, and again at each start.
 - **Cause:** the proof took the length of a default's text for its stored size, so it missed that the rewrite could TOAST it. And the

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT top FROM bands` was a syntax error, in a query that was written for another test.
 - **Cause:** The parser knows `SELECT TOP 3` of other databases, whatever the dialect.
 - **Fix:** `sql/src/syntax/dialect.rs` takes the word for a name.

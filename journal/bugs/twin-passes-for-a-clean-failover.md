@@ -2,6 +2,7 @@
 
 **Fixed.** The change that caused it is undone.
 
+- **Kind:** Wrong answers
 - **How it showed:** A snapshot of the source was started while the source ran on, and both were written to. The copy then failed over, and was given the source's address.
   Replicas went on showing commits that it never had, until a fresh copy was whole.
 - **Cause:** To spare [a clean failover](failover-that-leaves-no-proof-stops-replicas.md), the time of the last commit replayed counted as proof, if the decoder still heard the old

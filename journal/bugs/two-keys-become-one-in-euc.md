@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** As a sibling of [the same in a name](name-with-two-codes-is-taken-for-its-twin.md). A table had the keys `\xA2E2` and `\xADF0`, which are both `≒`. A replica had only one of
   its two rows, whether they were copied or streamed. Outside a key, `=` and `DISTINCT` took the two for the same, and so did a view with one in its text. `EUC_TW` has such twins too, and `EUC_JIS_2004` has codes that equal a pair of others.
 - **Cause:** In these encodings the server converted all text to UTF-8, and the decoder never saw which code it had been.

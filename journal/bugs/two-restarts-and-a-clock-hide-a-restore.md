@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it shows:** It is what is left of [a wider bug](clock-set-back-hides-a-restore.md). With `pgoutput`, replicas keep a lost row for good if all of these hold:
   - The last commit has an origin, and the restore loses no landmark. So the backup is from the last ten seconds, or the decoder was down from then until just before the loss.
   - The restore sets the clock back, and a commit with the same time of an origin falls at the very same byte of the WAL, before the clock is back where it was.

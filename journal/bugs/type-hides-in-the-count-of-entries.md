@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** An enum hid its namesake on the search path, and was made and dropped between two readings of the catalog. Just before, another session's scan of
   `pg_depend` had cleared the entry of a type that a savepoint had rolled back. In 4 of 40 rounds a replica showed a commit of that time with the other enum's order.
   Without that scan it did in none of 40.

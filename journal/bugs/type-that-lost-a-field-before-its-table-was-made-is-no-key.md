@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Clients and tools
+- **Workaround:** Give the table `REPLICA IDENTITY FULL`.
 - **Found by:** an independent model-run test of the fixes of unenforced keys and `pg_surgery`.
 - **How it showed:** The field was dropped before the table was made, and `REINDEX` did not help.
 - **Cause:** This is new with the fix of `key-whose-type-loses-a-field-loses-rows`, which does not ask when the field was

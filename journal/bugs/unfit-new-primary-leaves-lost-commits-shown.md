@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A standby with the default `wal_level` was promoted, and lacked a commit. The decoder complained of the setting, and the replica
   went on answering with that commit.
 - **Cause:** The check of the server ends the connection before the history is looked at (`session/mod.rs`).

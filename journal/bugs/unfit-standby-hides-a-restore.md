@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** It is what was left of [a wider bug](full-disk-hides-a-restore-of-a-standby.md). A standby was restored with its primary, and came back without
   `hot_standby_feedback`. The URL named it alone, with no `target_session_attrs=standby`. Replicas showed the lost commit until the standby was fit, whether or not the decoder's disk was full.
 - **Cause:** Such a server was not judged, since it might be an old primary that is catching up, and has lost nothing.

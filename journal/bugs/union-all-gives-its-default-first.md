@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** `SELECT price … WHERE id = 7 UNION ALL SELECT -1 LIMIT 1` gave -1 although the row existed. A total came before its report, and a sorted arm lost its order.
 - **Cause:** DataFusion runs all arms at once, and drops a subquery's sort if it has no limit.
 - **Fix:** The arms run in turn wherever their order can show. See [233](../233-arms-in-turn.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** In reading the code. A transaction's answer has [gone to a file](answers-on-their-way-are-not-counted.md), and there is no memory to read a long row of it back, which is `53200`.
 - **Cause:** The rows before an error are sent first, so the file was read on. But the piece's header had been taken, and the row's bytes were read as the next one's lengths, and that much memory was asked for.
   After other errors, later rows would have followed a gap.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A table with `REPLICA IDENTITY FULL` and NULLs in a unique column was set aside after `ADD NOT NULL email NOT VALID`, with the advice to delete rows.
 - **Cause:** `attnotnull` is true for such a constraint, although old rows may hold NULL.
 - **Fix:** Only a validated constraint counts, for the key and for the remedy that names an index. `VALIDATE CONSTRAINT` writes no row that the poller watches, so the index becomes the key at the table's next change. Until then whole rows serve.

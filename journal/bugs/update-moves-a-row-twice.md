@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** a table had the keys 1 to 600 and 1001, and another transaction deleted 1001. `UPDATE … SET id = id + 1000`
   counted 601 rows and left row 1 at 2001. If the other had moved 1001, a `REPEATABLE READ` statement followed it with no error.
 - **Cause:** the statement told its own write from an earlier statement's by comparing the row's bytes with its view's. If they

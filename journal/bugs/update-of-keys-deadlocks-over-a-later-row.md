@@ -2,6 +2,7 @@
 
 **Fixed.** It was so at `f6fbb40` too. For a while the documents gave it as a difference.
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A table has the keys 1 and 2, and an open transaction has inserted 11. `UPDATE t SET k = k + 10` waits for that key. The first transaction then updates
   row 2, and one of the two got `40P01`. In PostgreSQL the `UPDATE` has not come to row 2, and both go on. No row was wrong. Inserts and upserts of several rows that wait in the same way do not deadlock.
 - **Cause:** A write locked a batch of rows, and then moved them one by one (`sql/src/plan/modify.rs`). So it held the later ones while it waited for a new key.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+- **Kind:** Harm to the source
+- **Workaround:** Install `etc/withdraw-at-once.sql`, read the physical WAL, or give the table `REPLICA IDENTITY FULL` before you drop its key.
 - **How it showed:** A key was dropped, and the next one's index was built concurrently. Updates failed for all that time, with the decoder up. So
   they do within a transaction that swaps a key, while the decoder is down, and from PostgreSQL 18 when a `FULL` table gains a virtual column.
 - **Cause:** PostgreSQL refuses updates of a published table with no identity. To withdraw it, the decoder needs the lock that the build holds.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** The decoder refused the new server, and said so. It left the slot there to grow past `--max-source-wal`.
 - **Cause:** [The fix for our own publication](upgrade-carries-our-slot-past-the-cap.md) reads its comment. Beside a given one, nothing on the source says whose the slot is.
 - **Fix:** An upgrade keeps the database's oid and the fates of transactions, so our landmark proves where the server came from (`source/wal_limit.rs`). The stream is then as good a

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** From PostgreSQL 17 an upgrade makes each logical slot again in the new cluster. The decoder refuses that server, and left the slot to grow.
 - **Cause:** The cap was only for the server that the stream had followed, since on any other the slot may be another cluster's.
 - **Fix:** Our publication's comment names the server on which a decoder last had it. On another server, a comment that still names ours proves that the slot

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Drop the index for the load and create it again, and do not edit `pg_index`.
 - **Found by:** an independent model-run test of the fixes of indexes that were switched off.
 - **How it showed:** Between two readings, an index was switched off for a load that repeated keys, and switched on. Then came
   `ALTER TABLE OWNER TO`, `ALTER INDEX RENAME` or `SET TABLESPACE`. The table was copied, but the copy folded 110 rows into 100.

@@ -2,6 +2,7 @@
 
 **Fixed.** It came with [the fix for hidden precisions](join-using-ignores-a-hidden-precision.md), which stays, since that was a wrong answer.
 
+- **Kind:** Wrong answers
 - **How it shows:** `SELECT span, count(*) FROM plans a JOIN plans b USING (span) GROUP BY a.span` is `42803`, and so is `GROUP BY a.id`. `DISTINCT ON (a.span) … ORDER BY span` is `42P10`.
   PostgreSQL answers them. It takes an inner join by an interval, or by an array of intervals, `numeric` or `char`. No answer is wrong, and the query is answered if it names the column in one way throughout.
 - **Cause:** The merged column is computed from both sides, to see whether they look different. So it is no longer the same column as the left one.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A source that demands a certificate could not be followed, and a new password needed a restart.
 - **Cause:** None of them had been built.
 - **Fix:** All are. Password files and certificates are read at each login. See [221](../221-connecting-as-libpq-does.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** On a database that was being written, it waited 30 s for a session of ours that was idle in its
   transaction. Whoever needed that catalog queued behind it.
 - **Cause:** The mirror waited, with a cursor open, for the stream to take its pages. The stream waited for the poller, and

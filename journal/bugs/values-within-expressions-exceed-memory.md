@@ -2,6 +2,7 @@
 
 **Open.**
 
+- **Kind:** Memory and delay
 - **How it shows:** `SELECT max(length(repeat(s, 34))) FROM t WHERE length(s) > 1`, over 5,000 rows of 900 bytes, takes a replica with 160 MB in all over that.
   Since [the new operators](../350-operators-that-spill.md) it does so only in some runs: one of four, at 170 MB. Which change lowered the peak was not traced.
 - **Cause:** A function is worked out for a whole batch, of up to 4,096 rows. [Only the columns of a select list](rows-computed-in-whole-batches-exceed-memory.md) are weighed: not the argument of another function or of an aggregate,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** two machines' replicas both listened on loopback. One was cut off, with 1 row of 1,000, and `verify` said that it agreed.
 - **Cause:** it dialled the peer address in the node's status, and checked only the database's id. `source recopy` did the same.
 - **Fix:** each process draws an id, which its status shows. Those commands send it ahead of their request, on the same

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** After the rename every replica "differs", and is to be emptied. One that was emptied and filled from its neighbour differed just
   the same.
 - **Cause:** `postgres/src/node/verify.rs` summed the text that the source prints now, though replicas neither follow nor show such a column.

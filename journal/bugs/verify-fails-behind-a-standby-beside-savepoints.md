@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Clients and tools
+- **Workaround:** Run it when that load has ended.
 - **Found by:** a model-run test of [the fix for a primary](verify-fails-beside-many-savepoints.md).
 - **How it showed:** "A standby can give no snapshot beside so many savepoints", for as long as the load runs.
 - **Cause:** A new slot's snapshot has no room for them, and sharing an ordinary one [can damage a standby's tables](copy-corrupts-the-standby-beside-a-savepoint.md).

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Behind PostgreSQL, `freshet verify` ended with "the primary failed", and no report, even with `--allow-skipped`.
 - **Cause:** A row that [grows a column at a time](row-grown-by-updates-overruns-replica.md) does not set its table aside. So the
   decoder was asked to read that table, and hung up when it met the row.

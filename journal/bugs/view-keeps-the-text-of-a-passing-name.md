@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** Two columns swapped their names back and forth. A view that gives 100 at every commit gave the other column's 999, for up to a
   second. Schemas that swap names do the same.
 - **Cause:** The source prints a view with the names of that moment. The decoder keeps the text if a digest of the names is the same before and after

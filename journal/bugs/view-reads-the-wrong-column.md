@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** PostgreSQL prints a view with a list of aliases once a column of a `USING` has been renamed. After `DROP COLUMN, ADD COLUMN` on
   that table, the view gave another column's values for up to two seconds.
 - **Cause:** A view's digest (`source/views.sql`) omits unused columns, but aliases go by position. So the old text is run until the next mirror

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A view with `owner = 'x\'' or true --'` gave every row, and one with `- -1` could never be read.
   `at >= '2020-01-01'` followed the reader's zone, and `date '01/02/2024'` the reader's `DateStyle`. `to_jsonb(t)`
   lacked a column that was added later.

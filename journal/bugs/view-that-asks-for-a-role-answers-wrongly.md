@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** `CASE WHEN pg_has_role('payroll', 'member') THEN pay END` gave the pay to an outsider, and NULL to a member.
 - **Cause:** `pg_has_role` ignored its arguments, and was true for every user with no `--tables`.
 - **Fix:** [a login is bound to the source's role](../229-a-login-is-a-role.md), and these functions read the source's grants.

@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Wrong answers
+- **Workaround:** Poll from the client.
 - **Found by:** a model's reading of the manual.
 - **How it showed:** A loop that waits for a row runs until `statement_timeout`. On the source it ends at the row's commit.
 - **Cause:** All the calls of a statement share its view. Each answer is the source's at that commit.

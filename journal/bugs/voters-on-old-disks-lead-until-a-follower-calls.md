@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Lost data
+- **Workaround:** Keep clients away from restored voters until a decoder has reached them.
 - **Found by:** a model-run review of the limits that the manual states.
 - **How it showed:** Three voters were put back to copies of one moment, with no decoder running. They elected a leader that lacked an acknowledged commit.
 - **Cause:** No disk of theirs says that there was more.

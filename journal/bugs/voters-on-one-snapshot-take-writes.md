@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** Three voters were given their disks of one moment. They elected a leader, which lacked an acknowledged commit and took
   new ones. Only the decoders and replicas stopped.
 - **Cause:** Only a lone voter took a follower's word that it is behind. Three old disks agree with each other.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A voter that began alone was listed by its IP address. `freshet voters remove` of its name exited 0 with a note, and it stayed a member.
 - **Cause:** Addresses are compared as text, and removing one that is no member succeeds, so that the command can be repeated.
 - **Fix:** If the name resolves to a member's address, the command fails and says how that member is listed. It does not remove it, since the address may have

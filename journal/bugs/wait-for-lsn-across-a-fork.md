@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** The primary was restored from a replica that was behind. A replica that was ahead said `success` for a
   position of the new primary, and lacked the write.
 - **Cause:** A restored voter used positions again, and the wait compares positions alone.

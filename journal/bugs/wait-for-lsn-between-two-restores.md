@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A voter was restored, and that was restored twice more within minutes. A replica of the earlier of those two, which had
   heard nothing since, said `success` for a position of the later, and lacked the write. So did any replica of a restored history, for a
   commit that the restore had lost.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Under `--memory 256MB`, two `INSERT … SELECT` of a row of 4 MB waited for a key that an open transaction had. A SELECT
   of that row by key got no answer until it ended. UPDATEs with a subquery on such a row did the same.
 - **Cause:** Such a statement cannot read its row again, so its claim is [parked](long-statements-of-jobs-stop-other-writers.md), at five

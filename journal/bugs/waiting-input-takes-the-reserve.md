@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** On a primary with a little more free than its `--reserve`, a COPY waited for a lock. Within seconds all other
   sessions' writes were refused with `53100`.
 - **Cause:** [The files for such input](printed-url-drops-a-waiting-copy.md) could take a quarter of all that was free, the reserve included.

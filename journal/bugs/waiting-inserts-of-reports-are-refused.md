@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** [The first fix for their batches](writes-keep-their-queries-batches.md) brought it, and it was never released. With `--memory 256MB`, fourteen such writes waited for the lock.
   All the others were refused, and so was one by the lock's holder.
 - **Cause:** Each needed room for its query's batches, and failed if none came or went for 10 s. Those that had the room were waiting for the lock.

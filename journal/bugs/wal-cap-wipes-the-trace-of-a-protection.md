@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Security
 - **How it showed:** A decoder on a new disk, with a flag forgotten, [waited for a replica](new-decoder-disk-with-no-replica-forgets-protections.md). Its slot
   came to `--max-source-wal`, as it must in a long wait. At its next start it copied the excluded table.
 - **Cause:** The cap drops slot and publication, which are the traces. Only the process remembered them.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** 40 transactions of one 1 MB row each committed together: "writers close a frame long before its limit".
 - **Cause:** the cursor translated a whole message of WAL before the frame could be sent. One `COPY` batch of wide rows did it too.
 - **Fix:** the cursor stops when the frame is full, after any commit and after any row, and goes on from there.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** A migrated copy of the database took its name, and the two were then swapped back. The replica kept the abandoned copy's rows for
   good, and added the real one's later changes.
 - **Cause:** The database is known by its name and not its oid (`source/slot.rs`). The first database's slot is still there, and a copy by template

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** After a job with 4.6 million subtransactions, or one with 1.1 million invalidations in another
   database, no commit arrived, even after a restart.
 - **Cause:** `KEPT_BYTES_MAX` in `crates/pgwal/src/pages.rs` cuts the record short, and `Ending::of` then takes it for

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 80 open jobs had each inserted a value of 1 MB, and one committed. The table answered `55006` until
   all had ended. With pgoutput it answered at once.
 - **Cause:** A value's chunks wait for their row, which waits for the job's next change. Past 48 MB in all, or 32 MB in one job, they were

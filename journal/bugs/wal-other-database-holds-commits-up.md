@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** While a `CREATE TABLE` in another database waited for its synchronous standby, an acknowledged
   commit of ours did not show in 30 s.
 - **Cause:** A commit that had changed a catalog of any database had to be visible before the stream went on (`translate/wal/commit.rs`).

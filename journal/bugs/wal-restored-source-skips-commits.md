@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** The source had rows 1, 2 and 3, and the replica 1 and 3. Where no record began at the decoder's place, it
   repeated "a page of the WAL is out of place".
 - **Cause:** On quiet tables the slot is past the last commit, so there was nothing to check, and the session began at its own

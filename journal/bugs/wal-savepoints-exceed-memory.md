@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** A loop with an `EXCEPTION` block for each of 3.5 million rows took it to 312 MB of its 256. With
   pgoutput, 1.5 million took it to 144 MB of 64.
 - **Cause:** Each surviving subtransaction was kept in several lists and maps until the commit, and none was counted.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** The copy ended, and then each attempt said "a page of the WAL is out of place". Replicas went on
   answering from the copy.
 - **Cause:** `end_of_last_record` in `source/wal.rs` rounds offsets up to 40 down to the page's start. An ordinary

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Harm to the source
 - **How it showed:** After two renames the decoder followed the new database with a second slot. The first held 254 MB
   with a cap of 64 MB, and outlasted `freshet source remove`. After a drop and a re-creation, the old slot stays on
   standbys.

@@ -2,6 +2,7 @@
 
 **Fixed.** It came with [the waymark](restart-that-leaves-no-proof-costs-a-copy.md).
 
+- **Kind:** Wrong answers
 - **How it showed:** A standby that was the source was put back to a backup that had every commit of ours, and was started as a primary. A row was written.
   Then its later disk was put back. Replicas kept that row for good, and the decoder said nothing.
 - **Cause:** The first restore had lost the waymark, but the decoder kept it. The new commit lay before its place in the WAL, so the waymark seemed to follow it, and the later disk had the waymark.

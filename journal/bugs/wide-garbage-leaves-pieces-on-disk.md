@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** After a rollback of 20 rows of 15 MB, a primary's store kept 28 MB and a replica's 9 MB, and still did after `DROP TABLE`. Before
   [values were kept in pieces](wide-rows-exceed-follower-memory.md), each kept under 1 MB.
 - **Cause:** A compaction drops pieces along with their head, or if the head has gone already. Where a border between files or between its threads fell within a value,

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** A row of 15 MB took longer than the election timeout to cross the links. The leader stepped down,
   and another client's open transaction was ended.
 - **Cause:** Heartbeats shared one connection with the entries, and an entry is never split.

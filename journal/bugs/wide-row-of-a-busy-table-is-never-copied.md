@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Crashes and hangs
 - **How it showed:** Two clients took turns at `LOCK TABLE`. The table had a row of 3 MB, and its copy, which used to take 2 s, had not ended after 30.
   It came with [the turn for wide rows](wide-rows-overrun-decoder-memory.md).
 - **Cause:** A reader gives up the turn before it queues for a lock. So the query that got the lock dropped the row, and the one that had the turn

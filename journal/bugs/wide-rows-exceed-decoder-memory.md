@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** After one transaction of eight rows of 15 MB, a decoder had held over 110 MB of 64, and with twelve
   replicas up to 276 MB of 256.
 - **Cause:** Each follower's lane read whole chunks. A wide run was copied four times on its way to the spool, while the next arrived.

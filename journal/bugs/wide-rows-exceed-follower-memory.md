@@ -2,6 +2,7 @@
 
 **Fixed.** [A decoder of PostgreSQL](wide-rows-exceed-postgres-decoder-memory.md) has a file of its own.
 
+- **Kind:** Memory and delay
 - **How it showed:** After one transaction of eight rows of 15 MB, a replica had held 220 MB of 160.
   [A decoder of voters](wide-rows-exceed-decoder-memory.md) did the like.
 - **Cause:** A row was one block of RocksDB's. A compaction holds a block of each file that it reads, and two more of the one that

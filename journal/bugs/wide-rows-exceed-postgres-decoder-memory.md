@@ -2,6 +2,8 @@
 
 **Open.** `--memory 176MB` holds with the widest rows, and so does the default.
 
+- **Kind:** Memory and delay
+- **Workaround:** Give the decoder a `--memory` of at least 176MB, as the default is.
 - **How it showed:** Two jobs with rows of 16.7 MB took it to between 122 and 185 MiB under `--memory 64MB`, which is 61. Rows of 4 MB take it to 66.
 - **Cause:** It takes 44 MiB when idle, which leaves room for one copy of such a row. But a message is held whole, and has a `bytea` in hexadecimal: two copies, or four with
   the old row. Beside it lie the row as a value, as it is encoded, and the job's previous row, whole or packed.

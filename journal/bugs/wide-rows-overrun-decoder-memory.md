@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** The first copy of four tables with such rows took it to 400 MB of its 256.
 - **Cause:** Each reader held such a row several times, and kept its buffers afterwards. It also took in whole the rows that it was going to drop.
 - **Fix:** Rows of over 2 MB take turns, among all copies (`source/copy/reader.rs`). A reader without the turn drops one as it arrives, and asks again once it has that.

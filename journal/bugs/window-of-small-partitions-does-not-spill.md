@@ -3,6 +3,7 @@
 **Open.**
 
 - **Kind:** Memory and delay
+- **Workaround:** Raise `--query-memory`.
 - **Found by:** An independent model-run test of SQL's answers.
 - **How it showed:** `max(price * quantity) OVER (PARTITION BY customer)` failed with three rows in a partition.
 - **Cause:** `Stages::of` leaves the window to DataFusion, which keeps all its input.

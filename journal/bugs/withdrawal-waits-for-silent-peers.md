@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** In [a check of the promises](../212-promises-checked-again.md), after a restore and after two failovers that lost commits. Replicas showed those for 1.1 to 2.5 s after a
   decoder had logged in to the source. Another replica was paused, or both decoders had just been started. With nobody silent it takes under 0.1 s.
 - **Cause:** A session held its stream against the source only after `catch_up` (`node/takeover.rs`), which waits a second for a silent peer, and 1.5 s after a start.

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** one session committed each order with its line. Another ran `DELETE FROM orders WHERE id = N AND NOT EXISTS
   (its lines)`, and deleted 46 of 500.
 - **Cause:** a write of one key takes the row's newest version with no view, as if it had come a little later. It did so even when

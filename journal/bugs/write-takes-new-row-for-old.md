@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Lost data
 - **How it showed:** `DELETE … WHERE id <= 2` waited for row 1. Others deleted row 2, inserted a new one and updated it, and the
   `DELETE` removed that. docs/sql.md admitted it.
 - **Cause:** a row's history was read only if some key had been changed lately, and not after a plain delete. The store also

@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Memory and delay
 - **How it showed:** 600 jobs that each inserted 1,000 rows from another table took a primary with 256 MB to 638 MiB.
 - **Cause:** Only so many reports may work towards their first row. After that each gave up its place, and kept up to 16 MB for as long as its INSERT took.
   [Those that go to a client](answers-on-their-way-are-not-counted.md) had the same fault.

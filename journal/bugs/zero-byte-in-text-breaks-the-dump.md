@@ -2,6 +2,7 @@
 
 **Fixed.**
 
+- **Kind:** Wrong answers
 - **How it showed:** the row was stored. `COPY … TO` writes the byte, and `COPY … FROM` refuses it. PostgreSQL refuses
   the literal.
 - **Cause:** a Unicode literal was bound as the parser gave it. `E'…'` and `chr(0)` were refused already.

@@ -104,7 +104,7 @@ impl Crate {
 #[test]
 fn no_two_files_import_each_other() {
     let mut found = Vec::new();
-    for dir in ["crates", "tools"].into_iter().flat_map(crates_in) {
+    for dir in ["crates", "tools"].into_iter().flat_map(crates_in).filter(|dir| dir.join("src").exists()) {
         let mut files = Crate::default();
         files.add_directory(&dir.join("src"), &[]);
         found.extend(files.mutual_imports().into_iter().map(|pair| format!("{}: {pair}", dir.display())));

@@ -10,7 +10,6 @@ mod cluster;
 mod command_line;
 mod damage;
 mod demo;
-mod documents;
 mod example_configs;
 mod faults;
 mod follower_memory;

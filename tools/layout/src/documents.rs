@@ -1,16 +1,12 @@
 //! Every link from a document to another file, or to a heading, leads somewhere, every test that the guarantees name
-//! exists, and the known issues are the open bugs.
+//! exists, and the open bugs are those whose tests are expected to fail.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
-
-fn documents_in(directory: &str) -> impl Iterator<Item = PathBuf> {
-    let paths = fs::read_dir(Path::new(ROOT).join(directory)).unwrap().map(|entry| entry.unwrap().path());
-    paths.filter(|path| path.extension().is_some_and(|extension| extension == "md"))
-}
+use crate::journal::{self, Status};
+use crate::{ROOT, documents_in, read};
 
 fn has_heading(document: &Path, anchor: &str) -> bool {
     let anchor_of = |heading: &str| {
@@ -46,30 +42,16 @@ fn between<'a>(text: &'a str, start: &'a str, end: &'a str) -> impl Iterator<Ite
 fn bugs_marked_in(path: &Path) -> BTreeSet<String> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| bugs_marked_in(&entry.unwrap().path())).collect(),
-        Err(_) if path.ends_with("open_bugs.rs") || path.ends_with("documents.rs") => BTreeSet::new(),
+        Err(_) if path.ends_with("open_bugs.rs") => BTreeSet::new(),
         Err(_) => between(&fs::read_to_string(path).unwrap_or_default(), "expect_failure(", ",").collect(),
     }
 }
 
 #[test]
 fn the_known_issues_are_the_tests_that_are_expected_to_fail() {
-    let read = |path: &str| fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
     let marked = bugs_marked_in(&Path::new(ROOT).join("tools/e2e/tests/e2e"));
-    let bugs_in =
-        |text: &str| between(text, "journal/bugs/", ".md").filter(|bug| bug != "README").collect::<BTreeSet<_>>();
-    let known = read("docs/known-issues.md");
-    assert_eq!(&marked ^ &bugs_in(&known), BTreeSet::new(), "either marked in a test or a known issue, and not both");
-
-    assert_eq!(bugs_in(&read("README.md")), marked, "the README's known issues, and the open bugs");
-
-    let index = read("journal/bugs/README.md");
-    for path in documents_in("journal/bugs").filter(|path| !path.ends_with("README.md")) {
-        let bug = path.file_stem().unwrap().to_str().unwrap().to_owned();
-        let line = index.lines().find(|line| line.ends_with(&format!("({bug}.md)")));
-        let line = line.unwrap_or_else(|| panic!("journal/bugs/README.md lacks {bug}"));
-        let are_open = [line.contains("**Open:**"), fs::read_to_string(&path).unwrap().contains("**Open.**")];
-        assert_eq!(are_open, [marked.contains(&bug); 2], "whether {bug} is open, by the index and by its file");
-    }
+    let open = journal::bugs().into_iter().filter(|bug| bug.status == Status::Open).map(|bug| bug.name).collect();
+    assert_eq!(&marked ^ &open, BTreeSet::new(), "either marked in a test or open in journal/bugs, and not both");
 }
 
 /// The path, and all below it.
@@ -80,7 +62,6 @@ fn paths_under(path: PathBuf) -> Vec<PathBuf> {
 
 #[test]
 fn every_test_that_the_guarantees_name_exists() {
-    let read = |path: &str| fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
     let tree = ["crates", "tools", "scripts"].map(|directory| paths_under(Path::new(ROOT).join(directory))).concat();
     let fault_suite = read("tools/audit/src/check/mod.rs");
     // A name is the end of a path, a checker's file of the simulator's, or one of the fault suite's promises.
