@@ -13,9 +13,10 @@ pub mod upgrade;
 use std::path::PathBuf;
 
 /// The versions that have been released. None ever leaves this list, and their samples never change.
-const RELEASED: &[u16] = &[7, 8];
+const RELEASED: &[u16] = &[7, 8, 9];
 
-/// The versions whose directories have samples. An unreleased one's are recorded again when a stored form changes.
+/// The versions whose directories have samples. A version joins when it is about to be released. Until then the
+/// tests start nodes on directories that this build has just written.
 const SAMPLED: &[u16] = &[7, 8, 9];
 
 fn samples(kind: &str, version: u16) -> PathBuf {
