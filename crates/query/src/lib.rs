@@ -15,6 +15,8 @@
 //! dependencies   keeps DataFusion from a false inference
 //! ```
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod barrier;
 mod bind;
 mod cache;

@@ -5,10 +5,9 @@ use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult};
 use freshet_value::locale::Locale;
-use sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem, Statement, visit_expressions_mut,
-};
+use sqlparser::ast::{Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem, Statement};
 
+use crate::syntax::walk;
 use crate::syntax::{self, Command};
 
 /// From this version of PostgreSQL on, only those are computed here. Their reader's settings count.
@@ -23,7 +22,7 @@ pub fn are_stored(locale: &Locale) -> bool {
 pub fn parse_generated(sql: &str, locale: &Locale) -> SqlResult<Expr> {
     let mut expr = expression(sql)?;
     if are_stored(locale)
-        && let ControlFlow::Break(error) = visit_expressions_mut(&mut expr, check_zone)
+        && let ControlFlow::Break(error) = walk::visit_expressions_mut(&mut expr, check_zone)
     {
         return Err(error);
     }

@@ -11,6 +11,8 @@
 //! indexes     what a replica's indexes mean       routines the source's own functions
 //! ```
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 pub mod access;
 pub mod activity;
 pub mod callees;

@@ -15,8 +15,9 @@
 use std::sync::Arc;
 
 use freshet_sql::scalar::{self, Denial};
+use freshet_sql::syntax::walk;
 use freshet_types::{SqlError, SqlResult, SqlState, Value};
-use sqlparser::ast::{self, Visit, Visitor};
+use sqlparser::ast::{self, Visitor};
 
 use super::Binder;
 use super::relation::{Attribute, Typed};
@@ -61,7 +62,7 @@ impl Binder<'_> {
             Err(error) if self.denied_outputs.are_of(items) && may_be_denial(&error) => error,
             bound => return bound,
         };
-        if expr.visit(&mut QueryFinder).is_break() {
+        if walk::visit(expr, &mut QueryFinder).is_break() {
             return Err(denial);
         }
         let null = self.derived(

@@ -13,9 +13,10 @@ use datafusion::datasource::source_as_provider;
 use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, Union, lit};
 use freshet_sql::scalar::name_in_schema;
+use freshet_sql::syntax::walk;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlResult, Type};
-use sqlparser::ast::{self, Visit, Visitor};
+use sqlparser::ast::{self, Visitor};
 
 use super::Binder;
 use super::aggregate::COLLECTING;
@@ -116,8 +117,9 @@ pub fn is_shuffled(plan: &LogicalPlan) -> bool {
 /// values, or a window over a union that a subquery may shuffle.
 pub fn shows_order(select: &ast::Select, from: &LogicalPlan, has_subquery: fn(&Expr) -> bool) -> bool {
     let mut find = FindCollecting::default();
-    let collects = select.projection.visit(&mut find).is_break() || select.having.visit(&mut find).is_break();
-    let _ = select.selection.visit(&mut find);
+    let collects =
+        walk::visit(&select.projection, &mut find).is_break() || walk::visit(&select.having, &mut find).is_break();
+    let _ = walk::visit(&select.selection, &mut find);
     let mut steps = successors(Some(from), |step| leading_input(step));
     let mut is_to_be_shuffled = || find.has_subquery || steps.any(|step| step.expressions().iter().any(has_subquery));
     collects || find.has_window && reads_union(from) && (is_shuffled(from) || is_to_be_shuffled())

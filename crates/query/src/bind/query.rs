@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::namespace::Reference;
 use freshet_sql::scalar::{Purpose, refuse_nondeterministic};
+use freshet_sql::syntax::walk;
 use freshet_types::{SqlError, SqlResult, SqlState, Type, Value};
 use freshet_value::format::type_name;
 use sqlparser::ast::{self, LimitClause, SetExpr, SetOperator, SetQuantifier};
@@ -375,7 +376,7 @@ fn taken_apart(plan: LogicalPlan, whole: &Attribute, columns: &[Attribute]) -> S
 /// Counts how often each bare name stands in a `FROM`. One that an inner query hides counts too, which costs only a fence.
 fn count_mentions(query: &ast::Query) -> BTreeMap<String, usize> {
     let mut counts = BTreeMap::new();
-    let _ = ast::visit_relations(query, |name| {
+    let _ = walk::visit_relations(query, |name| {
         if let Ok(Reference { schema: None, table }) = Reference::of(name) {
             *counts.entry(table.to_string()).or_default() += 1;
         }
@@ -403,7 +404,7 @@ fn uses_any(cte: &ast::Cte, others: &[ast::Cte]) -> bool {
         }
         _ => ControlFlow::Continue(()),
     };
-    ast::visit_relations(&cte.query, check).is_break()
+    walk::visit_relations(&cte.query, check).is_break()
 }
 
 /// PostgreSQL takes `(… LIMIT 3) OFFSET 1` for one query, and skips before it limits.

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::logical_expr::Expr;
 use freshet_sql::scalar::TableFunction;
+use freshet_sql::syntax::walk;
 use freshet_types::{SqlResult, Type};
 use sqlparser::ast::{self, TableFactor};
 
@@ -92,7 +93,7 @@ impl RoutineInFrom<'_> {
             let (ast::FunctionArg::Unnamed(arg)
             | ast::FunctionArg::Named { arg, .. }
             | ast::FunctionArg::ExprNamed { arg, .. }) = argument;
-            !matches!(arg, ast::FunctionArgExpr::Expr(expr) if ast::visit_expressions(expr, find).is_continue())
+            !matches!(arg, ast::FunctionArgExpr::Expr(expr) if walk::visit_expressions(expr, find).is_continue())
         })
     }
 }

@@ -7,6 +7,7 @@ use datafusion::common::{NullHandling, UnnestOptions};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use freshet_sql::error::syntax_error;
 use freshet_sql::scalar::{SetColumn, check_overloads, name_in_schema, set_columns, type_of};
+use freshet_sql::syntax::walk;
 use freshet_sql::system::PG_CATALOG;
 use freshet_types::{SqlError, SqlResult, Type};
 use freshet_value::cast::Coercion;
@@ -62,7 +63,7 @@ impl<'a> TableCall<'a> {
             ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         };
-        self.arguments.iter().any(|argument| ast::visit_expressions(*argument, find).is_break())
+        self.arguments.iter().any(|argument| walk::visit_expressions(*argument, find).is_break())
     }
 
     pub fn table_name(&self) -> String {

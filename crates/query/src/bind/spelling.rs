@@ -5,8 +5,9 @@
 use std::ops::ControlFlow;
 
 use datafusion::logical_expr::Expr;
+use freshet_sql::syntax::walk;
 use freshet_types::{SqlError, SqlResult};
-use sqlparser::ast::{self, Visit, visit_expressions, visit_expressions_mut};
+use sqlparser::ast;
 
 use super::Binder;
 use super::scope::Clause;
@@ -45,15 +46,15 @@ pub fn two_spellings() -> SqlError {
 }
 
 /// Every expression within it, but for names, literals and those that have a subquery.
-fn parts_of(node: &impl Visit) -> Vec<ast::Expr> {
+fn parts_of(node: &impl walk::Tree) -> Vec<ast::Expr> {
     use ast::Expr::{Exists, InSubquery, Subquery};
     let find_subquery = |expr: &ast::Expr| match expr {
         Subquery(_) | Exists { .. } | InSubquery { .. } => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
     let mut parts = Vec::new();
-    let _ = visit_expressions(node, |expr| {
-        if !is_name_or_literal(expr) && visit_expressions(expr, find_subquery).is_continue() {
+    let _ = walk::visit_expressions(node, |expr| {
+        if !is_name_or_literal(expr) && walk::visit_expressions(expr, find_subquery).is_continue() {
             parts.push(expr.clone());
         }
         ControlFlow::<()>::Continue(())
@@ -70,7 +71,7 @@ pub fn is_name_or_literal(expr: &ast::Expr) -> bool {
 
 /// Without what PostgreSQL ignores too: parentheses, tables' names and the case of letters.
 pub fn spelling(mut expr: ast::Expr) -> String {
-    let _ = visit_expressions_mut(&mut expr, |part| {
+    let _ = walk::visit_expressions_mut(&mut expr, |part| {
         match part {
             ast::Expr::Nested(inner) => *part = (**inner).clone(),
             ast::Expr::CompoundIdentifier(names) => *part = ast::Expr::Identifier(names[names.len() - 1].clone()),

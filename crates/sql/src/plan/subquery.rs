@@ -7,13 +7,14 @@ use std::sync::Arc;
 use freshet_types::row::Field;
 use freshet_types::{SqlError, SqlResult, SqlState, Table, Type, Value};
 use freshet_value::compare::ValueSet;
-use sqlparser::ast::{self, Statement, visit_expressions};
+use sqlparser::ast::{self, Statement};
 
 use super::execution::Execution;
 use crate::error::too_many_rows;
 use crate::memory::{Memory, Tally, footprint};
 use crate::scalar::{Scope, SetSource, Subquery, SubqueryUse, elements_of, identifier};
 use crate::statement::Context;
+use crate::syntax::walk;
 
 /// For all the sets of a statement: over a million integers.
 const SETS_BYTES_MAX: usize = 64 << 20;
@@ -49,7 +50,7 @@ pub async fn describe(
 fn references(query: &ast::Query, outer: Option<&Table>) -> (Vec<usize>, bool) {
     let (mut parameters, mut shares_name) = (Vec::new(), false);
     let is_outer = |name: &ast::Ident| outer.is_some_and(|table| table.column_index(&identifier(name)).is_some());
-    let ControlFlow::<std::convert::Infallible>::Continue(()) = visit_expressions(query, |expr| {
+    let ControlFlow::<std::convert::Infallible>::Continue(()) = walk::visit_expressions(query, |expr| {
         match expr {
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
                 let number = name.strip_prefix('$').and_then(|number| number.parse::<u16>().ok());

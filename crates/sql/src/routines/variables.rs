@@ -9,10 +9,11 @@ use std::ops::ControlFlow;
 
 use freshet_types::{Interned, OpaqueType, Type};
 use freshet_value::composite::built_in_name;
-use sqlparser::ast::{self, Ident, VisitMut, visit_expressions_mut};
+use sqlparser::ast::{self, Ident};
 use sqlparser::tokenizer::{Location, Span};
 
 use crate::scalar::identifier;
+use crate::syntax::walk;
 
 /// No text has so many lines.
 const MARKED_LINE: u64 = 1 << 62;
@@ -70,8 +71,8 @@ impl Variable<'_> {
 }
 
 /// Marks each name that `find` knows. It is asked about `$1` too, which is then numbered anew.
-pub fn mark(tree: &mut impl VisitMut, precedence: Precedence, mut find: impl FnMut(&[String]) -> Option<Meaning>) {
-    let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(tree, |expr| {
+pub fn mark(tree: &mut impl walk::Tree, precedence: Precedence, mut find: impl FnMut(&[String]) -> Option<Meaning>) {
+    let ControlFlow::<Infallible>::Continue(()) = walk::visit_expressions_mut(tree, |expr| {
         let path = match expr {
             ast::Expr::Identifier(name) => std::slice::from_mut(name),
             ast::Expr::CompoundIdentifier(path) => path,

@@ -8,6 +8,8 @@ use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::walk;
+
 /// Whether this is the name of one of those functions.
 fn is_function(name: &str) -> bool {
     let begins = |start: &str| name.get(..start.len()).is_some_and(|it| it.eq_ignore_ascii_case(start));
@@ -49,7 +51,7 @@ pub fn check_inner(query: &ast::Query) -> SqlResult<()> {
         }
         _ => ControlFlow::Continue(()),
     };
-    if ast::visit_expressions(query, find).is_continue() { Ok(()) } else { Err(misplaced()) }
+    if walk::visit_expressions(query, find).is_continue() { Ok(()) } else { Err(misplaced()) }
 }
 
 fn misplaced() -> SqlError {

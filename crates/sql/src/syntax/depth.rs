@@ -9,9 +9,11 @@
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult, SqlState};
-use sqlparser::ast::{Expr, Statement, TableFactor, Visit, Visitor};
+use sqlparser::ast::{Expr, Statement, TableFactor, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::walk;
 
 /// Parentheses, calls and subqueries inside one another.
 pub const NESTING_MAX: usize = 200;
@@ -138,5 +140,5 @@ pub fn check_tree(statement: &Statement) -> SqlResult<()> {
         }
     }
 
-    statement.visit(&mut Depth(0)).continue_value().ok_or_else(too_deep)
+    walk::visit(statement, &mut Depth(0)).continue_value().ok_or_else(too_deep)
 }

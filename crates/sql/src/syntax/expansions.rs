@@ -6,13 +6,14 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{
     self, AccessExpr, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, SelectItem,
-    TableFactor, VisitMut, VisitorMut,
+    TableFactor, VisitorMut,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::print::printed;
+use super::walk;
 use crate::scalar::{identifier, unparenthesized};
 
 const EXPAND_ARRAY: &str = "_pg_expandarray";
@@ -35,13 +36,13 @@ pub fn are_needed(tokens: &[TokenWithSpan]) -> bool {
 
 pub fn expand(statement: &mut ast::Statement) {
     let mut expander = Expander { pairs: Vec::new() };
-    let _ = ast::visit_expressions(statement, |expr| {
+    let _ = walk::visit_expressions(statement, |expr| {
         expander
             .pairs
             .extend(field_of_column(expr).and_then(|(column, _)| Some(identifier(column.last()?).into_owned())));
         ControlFlow::<()>::Continue(())
     });
-    let _ = statement.visit(&mut expander);
+    let _ = walk::visit_mut(statement, &mut expander);
 }
 
 struct Expander {

@@ -5,9 +5,11 @@ use std::convert::Infallible;
 use std::mem::take;
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{Expr, Statement, Value, ValueWithSpan, visit_expressions_mut};
+use sqlparser::ast::{Expr, Statement, Value, ValueWithSpan};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+
+use super::walk;
 
 const MEMBERS_MIN: usize = 32;
 /// Begins a placeholder that no client can write.
@@ -40,7 +42,7 @@ impl NumberLists {
         if self.0.is_empty() {
             return;
         }
-        let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(statement, |expr| {
+        let ControlFlow::<Infallible>::Continue(()) = walk::visit_expressions_mut(statement, |expr| {
             if let Expr::InList { list, .. } = expr
                 && let [Expr::Value(ValueWithSpan { value: Value::Placeholder(name), .. })] = &list[..]
                 && let Some(Ok(index)) = name.strip_prefix(STAND_IN).map(str::parse::<usize>)

@@ -21,6 +21,7 @@ mod source_reading;
 mod split;
 mod template;
 mod wait;
+pub mod walk;
 mod words;
 
 use std::sync::Arc;

@@ -7,21 +7,23 @@ use std::fmt::Display;
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult};
-use sqlparser::ast::{Expr, Ident, LimitClause, Query, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut};
+use sqlparser::ast::{Expr, Ident, LimitClause, Query, UnaryOperator, Value, ValueWithSpan, VisitorMut};
 
-pub fn printed(tree: &(impl Clone + Display + VisitMut)) -> String {
+use super::walk;
+
+pub fn printed(tree: &(impl Clone + Display + walk::Tree)) -> String {
     let mut tree = tree.clone();
-    let _ = tree.visit(&mut Printable);
-    let _ = tree.visit(&mut Quoted);
+    let _ = walk::visit_mut(&mut tree, &mut Printable);
+    let _ = walk::visit_mut(&mut tree, &mut Quoted);
     tree.to_string()
 }
 
 /// Text that is to be kept, and so is first read back.
-pub fn stored_text<T: Clone + Display + PartialEq + VisitMut>(
+pub fn stored_text<T: Clone + Display + PartialEq + walk::Tree>(
     mut tree: T,
     parse: impl FnOnce(&str) -> SqlResult<T>,
 ) -> SqlResult<String> {
-    let _ = tree.visit(&mut Printable);
+    let _ = walk::visit_mut(&mut tree, &mut Printable);
     let text = printed(&tree);
     match parse(&text) {
         Ok(read) if read == tree => Ok(text),

@@ -6,9 +6,10 @@
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlError, SqlResult};
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, Visit, Visitor};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, SelectItem, SetExpr, Visitor};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::walk;
 use crate::scalar::name_in_schema;
 use crate::setting::bears_on_answers;
 use crate::system::PG_CATALOG;
@@ -112,7 +113,7 @@ fn is_sound_select(query: &ast::Query, select: &ast::Select, all: &Calls) -> boo
 }
 
 /// Whether it only passes texts on, or compares values.
-fn computes_nothing(part: &impl Visit) -> bool {
+fn computes_nothing(part: &impl walk::Tree) -> bool {
     let find = |expr: &Expr| match expr {
         Expr::Value(_) | Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Nested(_) => {
             ControlFlow::Continue(())
@@ -122,7 +123,7 @@ fn computes_nothing(part: &impl Visit) -> bool {
         _ if [SET, READ, "coalesce"].iter().any(|name| call_of(expr, name).is_some()) => ControlFlow::Continue(()),
         _ => ControlFlow::Break(()),
     };
-    ast::visit_expressions(part, find).is_continue()
+    walk::visit_expressions(part, find).is_continue()
 }
 
 fn call_of<'e>(expr: &'e Expr, name: &str) -> Option<&'e [FunctionArg]> {
@@ -152,9 +153,9 @@ struct Calls {
 }
 
 impl Calls {
-    fn in_part(part: &impl Visit) -> Calls {
+    fn in_part(part: &impl walk::Tree) -> Calls {
         let mut calls = Calls::default();
-        let _ = part.visit(&mut calls);
+        let _ = walk::visit(part, &mut calls);
         calls
     }
 }
@@ -187,7 +188,7 @@ impl Visitor for Calls {
                 }
                 _ => ControlFlow::Continue(()),
             };
-            self.has_outer_nesting |= ast::visit_expressions(call, find).is_break();
+            self.has_outer_nesting |= walk::visit_expressions(call, find).is_break();
         }
         if let Some(arguments) = call_of(expr, SET) {
             let name = match arguments.first() {

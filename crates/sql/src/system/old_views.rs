@@ -4,19 +4,20 @@
 use std::ops::ControlFlow;
 
 use freshet_types::{SqlResult, TableName, ViewQuery};
-use sqlparser::ast::{self, VisitMut, VisitorMut};
+use sqlparser::ast::{self, VisitorMut};
 
 use super::{PG_CATALOG, computed};
 use crate::namespace::{Reference, SearchPath};
 use crate::plan::{each_relation_named_in, relations_named_in};
 use crate::scalar::output_name;
 use crate::syntax::parse_query;
+use crate::syntax::walk;
 
 /// A view's query, whose names mean what they meant when it was made.
 pub fn parse_view(view: &ViewQuery) -> SqlResult<ast::Query> {
     let mut query = parse_query(&view.sql)?;
     if view.is_of_format_7 {
-        let _ = query.visit(&mut NamesOfFormat7);
+        let _ = walk::visit_mut(&mut query, &mut NamesOfFormat7);
     }
     if view.is_of_format_7 || has_lost_a_name(&query, view) {
         qualify_tables(&mut query, view);
@@ -68,7 +69,7 @@ impl VisitorMut for NamesOfFormat7 {
         for item in &mut select.projection {
             let UnnamedExpr(expr) = item else { continue };
             let (mut as_it_was, mut differs) = (expr.clone(), false);
-            let _ = ast::visit_expressions_mut(&mut as_it_was, |part| {
+            let _ = walk::visit_expressions_mut(&mut as_it_was, |part| {
                 if was_nameless(part) {
                     (*part, differs) = (ast::Expr::value(ast::Value::Null), true);
                 }

@@ -6,14 +6,15 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{Expr, ObjectName, Query, Select, TableFactor, TableWithJoins, Visit, Visitor, visit_expressions};
+use sqlparser::ast::{Expr, ObjectName, Query, Select, TableFactor, TableWithJoins, Visitor};
 
 use crate::scalar::identifier;
+use crate::syntax::walk;
 
 /// The addresses of those names in `query`. `columns_of` gives a table's columns.
 pub fn sure_columns(query: &Query, columns_of: &dyn Fn(&ObjectName) -> Vec<String>) -> HashSet<*const Expr> {
     let mut finder = Finder { columns_of, found: HashSet::new() };
-    let _ = query.visit(&mut finder);
+    let _ = walk::visit(query, &mut finder);
     finder.found
 }
 
@@ -24,8 +25,8 @@ struct Finder<'a> {
 
 impl Finder<'_> {
     /// Notes that `columns` are in scope throughout `part`.
-    fn note(&mut self, part: &impl Visit, columns: &[String]) {
-        let _ = visit_expressions(part, |expr| {
+    fn note(&mut self, part: &impl walk::Tree, columns: &[String]) {
+        let _ = walk::visit_expressions(part, |expr| {
             if matches!(expr, Expr::Identifier(name) if columns.iter().any(|column| *column == identifier(name))) {
                 self.found.insert(expr);
             }

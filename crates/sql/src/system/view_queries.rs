@@ -17,7 +17,7 @@ use std::ops::ControlFlow;
 use freshet_types::{SqlError, SqlResult, Table, TableName, ViewQuery};
 use sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Select, SelectItem, SetExpr, TableFactor,
-    Visit, VisitMut, Visitor, VisitorMut,
+    Visitor, VisitorMut,
 };
 
 use super::old_views::parse_view;
@@ -28,6 +28,7 @@ use crate::plan::each_relation_named_in;
 use crate::quote::quote_name;
 use crate::scalar::identifier;
 use crate::statement::Context;
+use crate::syntax::walk;
 use crate::syntax::{parse_query, printed};
 
 pub const TABLES: &[SystemTable] =
@@ -67,9 +68,9 @@ fn exact_query(view: &ViewQuery, tables: &Tables<'_>) -> SqlResult<String> {
     };
     let sure_columns = sure_columns(&query, &earlier_columns);
     let mut uses = Uses { spans_all_columns: printed(&query).contains(" NATURAL "), sure_columns, ..Uses::default() };
-    let _ = Visit::visit(&query, &mut uses);
+    let _ = walk::visit(&query, &mut uses);
     let mut narrowing = Narrowing { view, tables, uses, is_exact: true };
-    match VisitMut::visit(&mut query, &mut narrowing) {
+    match walk::visit_mut(&mut query, &mut narrowing) {
         ControlFlow::Continue(()) if !narrowing.is_exact => Ok(String::new()),
         ControlFlow::Continue(()) => Ok(printed(&query)),
         ControlFlow::Break(error) => Err(error),

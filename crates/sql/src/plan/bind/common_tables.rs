@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use freshet_types::{SqlError, SqlResult, Type};
-use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, SetQuantifier, Visit};
+use sqlparser::ast::{self, CteAsMaterialized, SetExpr, SetOperator, SetQuantifier};
 
 use super::{Block, QueryBinder};
 use crate::plan::output::Item;
@@ -16,6 +16,7 @@ use crate::plan::simple_query::Clauses;
 use crate::plan::tree::{Admits, Query, Source};
 use crate::routines::RoutineUse;
 use crate::scalar::{Expr, identifier};
+use crate::syntax::walk;
 
 /// In one WITH. The mentions of each are counted by a walk over the whole query.
 const COMMON_TABLES_MAX: usize = 16;
@@ -181,9 +182,9 @@ impl CommonTable {
 }
 
 /// How often `name` stands for a table in `query`, or more, if an inner WITH has it too.
-fn mentions(query: &impl Visit, name: &str) -> usize {
+fn mentions(query: &impl walk::Tree, name: &str) -> usize {
     let mut count = 0;
-    let ControlFlow::<std::convert::Infallible>::Continue(()) = ast::visit_relations(query, |relation| {
+    let ControlFlow::<std::convert::Infallible>::Continue(()) = walk::visit_relations(query, |relation| {
         count +=
             usize::from(matches!(&relation.0[..], [only] if only.as_ident().is_some_and(|it| identifier(it) == name)));
         ControlFlow::Continue(())

@@ -11,15 +11,16 @@ use freshet_types::{OidKind, SqlError, SqlResult, Type, Value};
 use freshet_value::cast::output;
 use freshet_value::format::parse_text;
 use freshet_value::locale::Locale;
-use sqlparser::ast::{self, ValueWithSpan, VisitMut, VisitorMut};
+use sqlparser::ast::{self, ValueWithSpan, VisitorMut};
 
 use crate::quote::quote_name;
 use crate::scalar::{Expr, Scope, StoredLiterals};
 use crate::statement::Context;
+use crate::syntax::walk;
 use crate::system::names::{RELATIONS, parse_name};
 
 /// Has `bind` bind the tree, and then spells out the literals that it has noted.
-pub fn pin<T: VisitMut, Bound>(
+pub fn pin<T: walk::Tree, Bound>(
     tree: &mut T,
     context: &Context,
     bind: impl FnOnce(&T, &Arc<StoredLiterals>) -> SqlResult<Bound>,
@@ -66,7 +67,7 @@ fn with_schema(table: &str, context: &Context) -> SqlResult<String> {
     Ok(format!("{}.{}", quote_name(&schema), quote_name(&name.table)))
 }
 
-fn each_literal(tree: &mut impl VisitMut, visit: impl FnMut(&mut ValueWithSpan) -> SqlResult<()>) -> SqlResult<()> {
+fn each_literal(tree: &mut impl walk::Tree, visit: impl FnMut(&mut ValueWithSpan) -> SqlResult<()>) -> SqlResult<()> {
     struct Each<F>(F);
 
     impl<F: FnMut(&mut ValueWithSpan) -> SqlResult<()>> VisitorMut for Each<F> {
@@ -77,5 +78,5 @@ fn each_literal(tree: &mut impl VisitMut, visit: impl FnMut(&mut ValueWithSpan) 
         }
     }
 
-    tree.visit(&mut Each(visit)).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(tree, &mut Each(visit)).break_value().map_or(Ok(()), Err)
 }

@@ -3,9 +3,10 @@
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
-use sqlparser::ast::{ObjectName, Query, VisitMut, VisitorMut};
+use sqlparser::ast::{ObjectName, Query, VisitorMut};
 
 use crate::scalar::identifier;
+use crate::syntax::walk;
 
 /// The names of the tables and views that the query reads, and of the functions in its FROM clauses.
 pub fn named_in(query: &Query) -> Vec<ObjectName> {
@@ -16,7 +17,7 @@ pub fn named_in(query: &Query) -> Vec<ObjectName> {
 
 /// Lets `visit` change each name that [`named_in`] gives.
 pub fn each_named_in(query: &mut Query, visit: impl FnMut(&mut ObjectName)) {
-    let ControlFlow::Continue(()) = query.visit(&mut Search { scopes: Vec::new(), visit });
+    let ControlFlow::Continue(()) = walk::visit_mut(query, &mut Search { scopes: Vec::new(), visit });
 }
 
 struct Search<F> {

@@ -12,6 +12,7 @@ use crate::routines::origin::Origin;
 use crate::routines::sql_body::{expression_of, parse_read};
 use crate::routines::variables::{Meaning, Precedence, Variable, mark};
 use crate::scalar::{name_in_schema, row_fields, unparenthesized};
+use crate::syntax::walk;
 
 /// The blocks and loops around a place in the body, innermost last.
 pub struct Scopes {
@@ -111,7 +112,7 @@ impl Scopes {
 /// For each of a query's parameters, whether it stands only as the argument of `to_json` or `to_jsonb`.
 fn only_made_json(query: &ast::Query, parameters: usize) -> Vec<bool> {
     let (mut uses, mut uses_for_json, mut has_numbers) = (vec![0; parameters], vec![0; parameters], false);
-    let ControlFlow::<Infallible>::Continue(()) = ast::visit_expressions(query, |expr| {
+    let ControlFlow::<Infallible>::Continue(()) = walk::visit_expressions(query, |expr| {
         match expr {
             ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
                 if name_in_schema(name, PG_CATALOG).is_some_and(|it| it == "to_json" || it == "to_jsonb")

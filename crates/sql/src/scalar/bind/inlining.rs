@@ -20,6 +20,7 @@ use crate::routines::{
     Caller, Descriptor, Origin, Precedence, RoutineCall, Variable, absent_field, only_expression, parse_expression,
 };
 use crate::scalar::{Expr, identifier};
+use crate::syntax::walk;
 
 /// Nothing is inlined so deep, or into an expression that has grown so large.
 const DEPTH_MAX: usize = 8;
@@ -220,5 +221,5 @@ fn has_subquery(call: &ast::Function) -> bool {
         ast::Expr::Function(ast::Function { args: ast::FunctionArguments::Subquery(_), .. }) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
-    ast::visit_expressions(call, find).is_break()
+    walk::visit_expressions(call, find).is_break()
 }
