@@ -1,4 +1,4 @@
-# One image for every role. docs/setup.md shows how to run it.
+# One image for every role. docs/tutorial.md shows how to run it.
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src

@@ -3,8 +3,8 @@
 //! A [`Binder`] resolves names and types once, and leaves an [`Expr`] in which every conversion is
 //! spelled out. Evaluating that against a row looks nothing up.
 //!
-//! Where we cannot give PostgreSQL's answer we give an error, never another answer: a numeric of more
-//! than 38 digits is `22003`, and what is not implemented is `0A000`.
+//! Where we cannot give PostgreSQL's answer we give an error, never another answer. What is not
+//! implemented is `0A000`.
 
 mod bind;
 mod constant;
