@@ -2,7 +2,7 @@
 //!
 //! sqlparser's own walk is generic in its visitor, so each visitor would compile another copy of it:
 //! some 600 kB, with a stack guard at every node. Here it is compiled twice, to read and to change,
-//! and calls the visitor through `dyn`. The guards stay. clippy.toml forbids the generic entries.
+//! and calls the visitor through `dyn`. The guards stay. `clippy.toml` forbids the generic entries.
 
 use std::ops::ControlFlow;
 
@@ -70,10 +70,10 @@ pub trait Tree {
 }
 
 macro_rules! trees {
-    ($($node:ty),*) => {$(
+    ($($node:ident),*) => {$(
         // Inlined, the walk would be compiled again in each crate that starts one.
         #[allow(clippy::disallowed_methods, reason = "these are the two walks")]
-        impl Tree for $node {
+        impl Tree for ast::$node {
             #[inline(never)]
             fn read(&self, reader: &mut Reader<'_>) -> ControlFlow<()> {
                 ast::Visit::visit(self, reader)
@@ -87,7 +87,8 @@ macro_rules! trees {
     )*};
 }
 
-trees!(ast::Statement, ast::Query, ast::SetExpr, ast::Select, ast::SelectItem, ast::Function, Expr);
+trees!(Statement, Query, SetExpr, Select, SelectItem, Distinct, TableFactor, TableAliasColumnDef, JoinOperator);
+trees!(GroupByExpr, NamedWindowDefinition, OrderBy, OrderByExpr, Expr, Function, ObjectName, Ident);
 
 impl<T: Tree> Tree for Box<T> {
     fn read(&self, reader: &mut Reader<'_>) -> ControlFlow<()> {
