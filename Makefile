@@ -7,7 +7,7 @@ override RUSTFLAGS += --cfg tokio_unstable
 export RUSTFLAGS
 endif
 
-.PHONY: build dist test one deny simulate faults differential upheaval front-ends upgrade fuzz demo
+.PHONY: build dist test one lint doc-tests weights deny simulate faults differential upheaval front-ends upgrade fuzz demo
 
 ## Leaves the binary at target/release/freshet.
 build:
@@ -20,29 +20,47 @@ dist: build
 	target/release/freshet-alignment target/release/freshet
 	scripts/dist target/release/freshet target/dist
 
-## Formatting, lints and every test; and `make deny`, once that has installed its tool.
-## The tests behind PostgreSQL run twice: on the default front end, and on pgoutput.
-## Property tests draw the same cases each time. Plain `cargo test` draws new ones.
-test: export PROPTEST_RNG_SEED ?= 1
+# $(call run_tests,CARGO'S FLAGS,WHICH PROGRAMS,THE RUNNER'S FLAGS) builds, and then hands the tests to tools/runner.
+define run_tests
+cargo build $(1)
+cargo test $(1) $(2) --no-run --message-format json-render-diagnostics > target/test-programs.json
+target/release/freshet-runner run --programs target/test-programs.json $(3)
+endef
+
+# Property tests draw the same cases each time. Plain `cargo test` draws new ones.
+test one: export PROPTEST_RNG_SEED ?= 1
+
+## Every test, and the lints beside them. Those behind PostgreSQL run on both front ends, unless they name one.
 test:
 	@scripts/install-dependencies test
+	$(call run_tests,$(CARGO_FLAGS),,--both-front-ends --beside 'make --keep-going lint doc-tests')
+
+## The tests whose names contain a word of T, after a quick build: make one T='psql backup'
+## IN names other test programs: IN=--lib for the unit tests, IN='--test sim' for the simulator's.
+## READ=pgoutput chooses that front end, and --nocapture in T shows what passing tests print.
+QUICK_FLAGS := --config .cargo/quick.toml $(CARGO_FLAGS)
+IN ?= --test e2e
+one:
+	$(call run_tests,$(QUICK_FLAGS),$(IN),--times target/one-times.tsv -- $(T))
+
+## Formatting and lints; and `make deny`, once that has installed its tool.
+lint:
 	cargo fmt --all --check
 	shellcheck scripts/application.sh scripts/many-replicas.sh scripts/reports.sh scripts/dist scripts/install-dependencies etc/debian/post* etc/debian/prerm
 	flake8 --max-line-length 120 scripts/reports
 	mypy --strict --ignore-missing-imports --cache-dir target/mypy scripts/reports
-	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	cargo clippy --quiet $(CARGO_FLAGS) --all-targets -- -D warnings
 	@if cargo deny --version >/dev/null 2>&1; then $(MAKE) deny; else echo "Licences are not checked: see make deny."; fi
-	cargo build $(CARGO_FLAGS)
-	cargo test $(CARGO_FLAGS) --no-fail-fast
-	READ=pgoutput cargo test $(CARGO_FLAGS) --test e2e -- postgres_source:: --skip postgres_source::wal::
 
-## The tests whose names contain a word of T, after a quick build: make one T='psql backup'
-## IN names other test programs: IN=--lib for the unit tests, IN='--test sim' for the simulator's.
-QUICK_FLAGS := --config .cargo/quick.toml $(CARGO_FLAGS)
-IN ?= --test e2e
-one:
-	cargo build $(QUICK_FLAGS)
-	cargo test $(QUICK_FLAGS) $(IN) -- $(T)
+# Examples in doc comments are in no test program.
+doc-tests:
+	cargo test --quiet $(CARGO_FLAGS) --doc
+
+## Has the runner expect of each test what it cost in the last `make test`.
+TIMES ?= target/test-times.tsv
+weights:
+	target/release/freshet-runner weights $(TIMES) > target/weights.tsv
+	mv target/weights.tsv tools/runner/weights.tsv
 
 ## The dependencies' licences, sources and duplicate versions. Installing the tool takes some minutes.
 deny:

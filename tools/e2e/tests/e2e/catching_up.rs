@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 
 use crate::harness::{
     Budgets, Chain, Machine, Node, Setting, Shows, connect, expect_failure, freshet, output_of, rows_or_refusal, sql,
-    take_turn, wait_for,
+    wait_for,
 };
 
 #[tokio::test]
@@ -309,7 +309,6 @@ async fn put(client: &Client, ids: impl Iterator<Item = i32>) {
 #[tokio::test]
 async fn one_base_backup_is_enough_however_much_is_committed_meanwhile() {
     const RETAIN: &[&str] = &["--retain", "20MB", "--segment-size", "2MB"];
-    let _turn = take_turn().await;
     let primary = Node::primary(&[]).await;
     let decoder = Node::decoder(&primary, RETAIN).await;
     let client = primary.connect().await;

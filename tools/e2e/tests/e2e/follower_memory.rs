@@ -7,9 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{SinkExt, StreamExt, stream};
 
-use crate::harness::{
-    Budgets, LEAST_REPLICA, Node, Pair, Setting, assert_right_or_refused, rows_or_refusal, sql, take_turn,
-};
+use crate::harness::{Budgets, LEAST_REPLICA, Node, Pair, Setting, assert_right_or_refused, rows_or_refusal, sql};
 
 const LEAST_DECODER: [&str; 2] = ["--memory", "64MB"];
 /// It only makes large transactions come sooner.
@@ -35,7 +33,6 @@ async fn repeat(primary: &Node, times: usize, transaction: &str) {
 
 #[tokio::test]
 async fn a_job_that_keeps_updating_one_row_fits_a_replica() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE progress (id int PRIMARY KEY, done bigint, state text);
         INSERT INTO progress VALUES (1, 0, repeat('x', 20000))";
     let pair = least_replica(&[], table).await;
@@ -57,7 +54,6 @@ async fn a_job_that_keeps_updating_one_row_fits_a_replica() {
 async fn reports_fit_a_replica_after_many_jobs_with_random_keys() {
     const JOBS: usize = 100;
     const ROWS: usize = 2800;
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id uuid PRIMARY KEY, a text, b text, c bigint, d bigint)";
     let pair = least_replica(&["--memory", "2GB"], table).await;
     let watch = pair.replica.watch_memory().await;
@@ -83,7 +79,6 @@ async fn reports_fit_a_replica_after_many_jobs_with_random_keys() {
 #[tokio::test]
 async fn a_load_of_many_optional_columns_fits_a_replica() {
     const COLUMNS: usize = 300;
-    let _turn = take_turn().await;
     let columns = String::from_iter((0..COLUMNS).map(|column| format!(", answer{column} text")));
     let pair = least_replica(&[], &format!("CREATE TABLE survey (id bigint PRIMARY KEY{columns})")).await;
     let (watch, job) = (pair.replica.watch_memory().await, pair.primary.connect().await);
@@ -102,7 +97,6 @@ async fn a_load_of_many_optional_columns_fits_a_replica() {
 
 #[tokio::test]
 async fn an_open_snapshot_does_not_make_a_replica_grow_with_every_large_transaction() {
-    let _turn = take_turn().await;
     // What is kept of a transaction grows with its tables.
     let each_table = |form: &str| String::from_iter((0..100).map(|table| form.replace('#', &table.to_string())));
     let pair = least_replica(ALL_ARE_LARGE, &each_table("CREATE TABLE t# (a int);")).await;
@@ -123,7 +117,6 @@ async fn an_open_snapshot_does_not_make_a_replica_grow_with_every_large_transact
 
 #[tokio::test]
 async fn retained_spools_fit_a_decoder() {
-    let _turn = take_turn().await;
     let primary = Node::primary(ALL_ARE_LARGE).await;
     // What is kept of a spool grows with its chunks.
     let flags = [LEAST_DECODER, ["--retain", "50GB"], ["--chunk-size", "1kB"]].concat();
@@ -143,7 +136,6 @@ async fn retained_spools_fit_a_decoder() {
 #[tokio::test]
 async fn a_replica_that_is_behind_by_many_large_transactions_lists_only_those_that_fit() {
     const FITTING: usize = 16_000;
-    let _turn = take_turn().await;
     let primary = Node::primary(ALL_ARE_LARGE).await;
     let decoder = Node::decoder(&primary, &["--memory", "2GB", "--retain", "50GB"]).await;
     let mut replica = Node::replica(&[&decoder], LEAST_REPLICA).await;
@@ -176,7 +168,6 @@ async fn write_the_widest_rows(primary: &Node, rows: i32) {
 
 #[tokio::test]
 async fn the_widest_rows_fit_a_decoder_with_several_followers() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&[]).await;
     let decoder = Node::decoder(&primary, &LEAST_DECODER).await;
     let replicas = join_all((0..3).map(async |_| Node::replica(&[&decoder], &[]).await)).await;
@@ -191,7 +182,6 @@ async fn the_widest_rows_fit_a_decoder_with_several_followers() {
 
 #[tokio::test]
 async fn the_widest_rows_fit_a_replica() {
-    let _turn = take_turn().await;
     let pair = Pair::start(Budgets { primary: &[], decoder: &[], replica: LEAST_REPLICA }, &[]).await;
     let watch = pair.replica.watch_memory().await;
     let work = async {

@@ -1,10 +1,9 @@
 //! What a node holds or does between statements is within its budget too.
 
-use crate::harness::{Node, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{Node, rows_or_refusal, sql, wait_for};
 
 #[tokio::test]
 async fn the_definitions_of_many_tables_fit_a_primary() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&["--memory", "256MB"]).await;
     let (watch, client) = (primary.watch_memory().await, primary.connect().await);
     let columns = String::from_iter((0..399).map(|number| format!(", attribute_{number} text NOT NULL DEFAULT ''")));
@@ -24,7 +23,6 @@ async fn the_definitions_of_many_tables_fit_a_primary() {
 
 #[tokio::test]
 async fn cleaning_up_after_rows_with_long_keys_fits_a_primary() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&["--memory", "256MB", "--log", "freshet_store::vacuum=debug"]).await;
     let (watch, client) = (primary.watch_memory().await, primary.connect().await);
     sql(&client, "CREATE TABLE t (name text PRIMARY KEY)").await;

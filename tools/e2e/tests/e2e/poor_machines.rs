@@ -10,8 +10,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, DEADLINE, Machine, Node, Pair, Setting, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn,
-    wait_for,
+    Budgets, DEADLINE, Machine, Node, Pair, Setting, assert_right_or_refused, connect, rows_or_refusal, sql, wait_for,
 };
 
 /// About 1 kB that does not compress to less than half.
@@ -84,7 +83,6 @@ async fn a_flood_of_connections_that_takes_every_thread_does_not_halt_a_replica(
 
 #[tokio::test]
 async fn a_report_on_more_segments_than_a_replica_may_open_does_not_halt_it() {
-    let _turn = take_turn().await;
     // Small segments stand in for a table of some 16 GB.
     let budgets = Budgets {
         primary: &["--large-transaction", "8kB"],
@@ -189,7 +187,6 @@ async fn refuses_writes_while(shortage: Setting) {
 
 #[tokio::test]
 async fn a_replica_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
-    let _turn = take_turn().await;
     let pair = Pair::start(Budgets::default(), &[(Setting::DiskBytes, 64 << 20)]).await;
     pair.write("CREATE TABLE big (body text); CREATE TABLE small (id int)").await;
     let job = pair.primary.connect().await;
@@ -206,7 +203,6 @@ async fn a_replica_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
 /// The other job commits while the decoder is full, and must not be taken for aborted.
 #[tokio::test]
 async fn a_decoder_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&[]).await;
     let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
     let _machine = Machine::under(&mut decoder, &[(Setting::DiskBytes, 64 << 20)]);
@@ -244,14 +240,12 @@ async fn roll_back_what_fills(primary: &Node, follower: &Node, replica: &Node) {
 
 #[tokio::test]
 async fn a_full_replica_goes_on_after_a_rollback_to_a_savepoint() {
-    let _turn = take_turn().await;
     let pair = Pair::start(Budgets::default(), &[(Setting::DiskBytes, 64 << 20)]).await;
     roll_back_what_fills(&pair.primary, &pair.replica, &pair.replica).await;
 }
 
 #[tokio::test]
 async fn a_full_decoder_goes_on_after_a_rollback_to_a_savepoint() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&[]).await;
     let mut decoder = Node::new(Role::Decoder, &["--source", &primary.peer_address]);
     let _machine = Machine::under(&mut decoder, &[(Setting::DiskBytes, 48 << 20)]);
@@ -288,7 +282,6 @@ fn is_full(status: &NodeStatus) -> bool {
 
 #[tokio::test]
 async fn a_replica_that_a_job_has_filled_goes_on_though_its_upstream_no_longer_has_the_rollback() {
-    let _turn = take_turn().await;
     let Filled { pair, mut replica, job, _machine } = Filled::start().await;
     replica.kill();
     sql(&job, "ROLLBACK").await;
@@ -304,7 +297,6 @@ async fn a_replica_that_a_job_has_filled_goes_on_though_its_upstream_no_longer_h
 
 #[tokio::test]
 async fn a_replica_that_a_job_has_filled_during_its_copy_goes_on_once_the_job_is_rolled_back() {
-    let _turn = take_turn().await;
     let Filled { pair, mut replica, job, _machine } = Filled::start().await;
     replica.kill();
     // The last thing that a copy writes.

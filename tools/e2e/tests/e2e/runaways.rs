@@ -7,7 +7,7 @@ use futures::future::join_all;
 
 use crate::harness::{
     Budgets, Node, Pair, Postgres, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
-    take_turn, wait_for,
+    wait_for,
 };
 
 const TOO_COMPLEX: &[&str] = &["54", "0A000"];
@@ -42,7 +42,6 @@ async fn deep_expressions_in_nested_views_are_answered_or_refused() {
 
 #[tokio::test]
 async fn a_window_that_has_timed_out_does_not_hold_up_the_next_report() {
-    let _turn = take_turn().await;
     let pair = Pair::start(Budgets::default(), &[(Setting::Processors, 2)]).await;
     pair.write(
         "CREATE TABLE t (id int PRIMARY KEY, day int, v float8);
@@ -101,7 +100,6 @@ async fn nested_scalar_subqueries_are_answered_or_refused_and_reports_go_on() {
 
 #[tokio::test]
 async fn a_query_that_is_hard_to_plan_holds_up_nobody_and_ends_with_its_timeout() {
-    let _turn = take_turn().await;
     let pair = Pair::start(Budgets::default(), &[(Setting::Processors, 2)]).await;
     pair.write("CREATE TABLE t (v int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     let (other, analysts) = (pair.replica.connect().await, join_all((0..3).map(|_| pair.replica.connect())).await);

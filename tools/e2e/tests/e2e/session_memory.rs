@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use tokio_postgres::Client;
 
-use crate::harness::{Node, assert_right_or_refused, rows_or_refusal, sql, take_turn};
+use crate::harness::{Node, assert_right_or_refused, rows_or_refusal, sql};
 
 async fn least_primary(setup: &str) -> (Node, Client) {
     let primary = Node::primary(&["--memory", "256MB"]).await;
@@ -19,7 +19,6 @@ async fn assert_refused(client: &Client, statements: &str, state: &str) {
 
 #[tokio::test]
 async fn writes_whose_subqueries_fit_only_one_at_a_time_take_turns() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (s int, id int, v int, PRIMARY KEY (s, id));
         INSERT INTO t SELECT s, id, 0 FROM generate_series(0, 6) s, generate_series(0, 700001, 100000) id";
     let (primary, client) = least_primary(table).await;
@@ -36,7 +35,6 @@ async fn writes_whose_subqueries_fit_only_one_at_a_time_take_turns() {
 
 #[tokio::test]
 async fn an_upsert_knows_its_own_rows_among_more_than_a_million_out_of_order() {
-    let _turn = take_turn().await;
     let (_primary, client) = least_primary("CREATE TABLE t (id int PRIMARY KEY, v int)").await;
     let upsert = |rows: &str| format!("INSERT INTO t {rows} ON CONFLICT (id) DO UPDATE SET v = t.v + 1");
     sql(&client, "BEGIN; INSERT INTO t SELECT g, 0 FROM generate_series(1, 30000) g; SAVEPOINT loaded").await;
@@ -52,7 +50,6 @@ async fn an_upsert_knows_its_own_rows_among_more_than_a_million_out_of_order() {
 
 #[tokio::test]
 async fn locks_on_long_keys_fit() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (s int, k text, PRIMARY KEY (s, k))";
     let (primary, client) = least_primary(table).await;
     let mut lockers = Vec::new();
@@ -70,7 +67,6 @@ async fn locks_on_long_keys_fit() {
 
 #[tokio::test]
 async fn savepoints_fit_and_give_their_memory_back() {
-    let _turn = take_turn().await;
     let (primary, client) = least_primary(&format!("SET app.note = '{}'", "x".repeat(8000))).await;
     let watch = primary.watch_memory().await;
     for step in ["SET work_mem = 1; SAVEPOINT s;", &format!("SAVEPOINT {};", "s".repeat(60))] {
@@ -90,7 +86,6 @@ async fn savepoints_fit_and_give_their_memory_back() {
 
 #[tokio::test]
 async fn open_cursors_fit() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 100000) g";
     let (primary, client) = least_primary(table).await;
@@ -114,7 +109,6 @@ async fn open_cursors_fit() {
 
 #[tokio::test]
 async fn one_open_cursor_in_each_of_many_sessions_fits() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 5000) g";
     for (query, count) in [
@@ -139,7 +133,6 @@ async fn one_open_cursor_in_each_of_many_sessions_fits() {
 
 #[tokio::test]
 async fn cursors_on_reports_that_fill_the_files_too_are_refused_and_the_others_go_on() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 10000) g";
     let (primary, client) = least_primary(table).await;
@@ -169,7 +162,6 @@ async fn cursors_on_reports_that_fill_the_files_too_are_refused_and_the_others_g
 
 #[tokio::test]
 async fn a_cursor_that_has_run_ahead_to_disk_keeps_long_rows_and_an_error_in_their_places() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, repeat(md5(g::text), CASE g % 500 WHEN 0 THEN 20000 ELSE 30 END) FROM generate_series(1, 2000) g";
     let (_primary, client) = least_primary(table).await;
@@ -185,7 +177,6 @@ async fn a_cursor_that_has_run_ahead_to_disk_keeps_long_rows_and_an_error_in_the
 
 #[tokio::test]
 async fn values_that_are_many_times_larger_unpacked_fit() {
-    let _turn = take_turn().await;
     let (primary, client) = least_primary("").await;
     let watch = primary.watch_memory().await;
     for (value, length) in [
@@ -200,7 +191,6 @@ async fn values_that_are_many_times_larger_unpacked_fit() {
 
 #[tokio::test]
 async fn rows_of_nearly_the_greatest_size_from_several_sessions_fit() {
-    let _turn = take_turn().await;
     let (primary, client) = least_primary("CREATE TABLE t (id int PRIMARY KEY, body bytea)").await;
     let noise = (0..15_u64 << 17).flat_map(|word| word.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes());
     let body = Vec::from_iter(noise);

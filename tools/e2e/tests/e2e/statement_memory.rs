@@ -4,7 +4,6 @@ use futures::future::join_all;
 
 use crate::harness::{
     Budgets, LEAST_REPLICA, Node, Pair, Setting, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql,
-    take_turn,
 };
 
 const TOO_LARGE: &[&str] = &["53200", "54", "0A000"];
@@ -22,7 +21,6 @@ async fn assert_fits(node: &Node, query: &str, answer: &str) {
 
 #[tokio::test]
 async fn planning_a_chain_of_with_steps_fits() {
-    let _turn = take_turn().await;
     let pair = least_replica("CREATE TABLE stock (units int); INSERT INTO stock SELECT generate_series(1, 100)").await;
     let sell = "SELECT CASE WHEN units > 5 THEN units - 1 ELSE units END AS units";
     let steps =
@@ -33,7 +31,6 @@ async fn planning_a_chain_of_with_steps_fits() {
 
 #[tokio::test]
 async fn planning_over_views_that_each_double_a_column_fits() {
-    let _turn = take_turn().await;
     let views = (0..30).map(|below| format!("CREATE VIEW v{} AS SELECT x + x AS x FROM v{below};", below + 1));
     let table = "CREATE TABLE v0 (x float8); INSERT INTO v0 VALUES (1);";
     let pair = least_replica(&format!("{table} {}", String::from_iter(views))).await;
@@ -45,7 +42,6 @@ async fn planning_over_views_that_each_double_a_column_fits() {
 
 #[tokio::test]
 async fn a_sort_spills_under_a_large_offset_too() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, repeat(lpad((g * 7 % 300000)::text, 6, '0'), 30) FROM generate_series(1, 300000) g";
     let pair = least_replica(table).await;
@@ -55,7 +51,6 @@ async fn a_sort_spills_under_a_large_offset_too() {
 
 #[tokio::test]
 async fn a_long_first_value_of_a_large_window_fits() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, 'y' FROM generate_series(1, 40000) g; INSERT INTO t VALUES (0, repeat('x', 10000))";
     let pair = least_replica(table).await;
@@ -78,7 +73,6 @@ async fn a_long_first_value_of_a_large_window_fits() {
 
 #[tokio::test]
 async fn long_rows_that_follow_the_first_rows_of_an_answer_fit() {
-    let _turn = take_turn().await;
     // On one processor the rows are read in order.
     let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;
     let short = "CREATE TABLE t (id int PRIMARY KEY, kind int, s text); CREATE TABLE kinds (kind int PRIMARY KEY);
@@ -101,7 +95,6 @@ async fn long_rows_that_follow_the_first_rows_of_an_answer_fit() {
 
 #[tokio::test]
 async fn a_last_select_list_that_computes_rows_of_200_kb_fits() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE t (id int PRIMARY KEY, s text);
         INSERT INTO t SELECT g, repeat('z', 1000) FROM generate_series(1, 1000) g";
     let pair = least_replica(table).await;
@@ -113,7 +106,6 @@ async fn a_last_select_list_that_computes_rows_of_200_kb_fits() {
 
 #[tokio::test]
 async fn long_values_that_are_computed_within_an_expression_fit() {
-    let _turn = take_turn().await;
     let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;
     pair.write("CREATE TABLE t (id int PRIMARY KEY, s text)").await;
     pair.write("INSERT INTO t SELECT g, repeat(md5(g::text), 28) FROM generate_series(1, 5000) g").await;
@@ -124,7 +116,6 @@ async fn long_values_that_are_computed_within_an_expression_fit() {
 
 #[tokio::test]
 async fn long_rows_that_are_aggregated_after_another_arm_has_given_rows_fit() {
-    let _turn = take_turn().await;
     // On one processor the rows are read in order.
     let pair = Pair::start(Budgets { replica: LEAST_REPLICA, ..Budgets::default() }, &[(Setting::Processors, 1)]).await;
     pair.write(
@@ -148,7 +139,6 @@ async fn long_rows_that_are_aggregated_after_another_arm_has_given_rows_fit() {
 
 #[tokio::test]
 async fn planning_a_long_union_fits() {
-    let _turn = take_turn().await;
     let pair = least_replica("CREATE TABLE stock (units int)").await;
     let arms = Vec::from_iter((0..990).map(|n| format!("SELECT {n}, 'x{n}', {n}.5, date '2024-01-01', true")));
     let query = format!("SELECT count(*) FROM ({}) AS given", arms.join(" UNION ALL "));
@@ -180,7 +170,6 @@ async fn a_report_on_a_column_that_was_added_with_a_long_default_fits() {
 
 #[tokio::test]
 async fn writes_with_large_subqueries_fit_a_primary() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&["--memory", "256MB"]).await;
     let clients = join_all((0..4).map(|_| primary.connect())).await;
     let table =
@@ -197,7 +186,6 @@ async fn writes_with_large_subqueries_fit_a_primary() {
 
 #[tokio::test]
 async fn an_open_snapshot_does_not_make_a_primary_grow_with_every_large_transaction() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&["--memory", "256MB", "--large-transaction", "1kB"]).await;
     let (writer, report) = (primary.connect().await, primary.connect().await);
     // What is kept of a transaction grows with its tables, and with their keys.

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
-use crate::harness::{DEADLINE, Node, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn, within};
+use crate::harness::{DEADLINE, Node, assert_right_or_refused, connect, rows_or_refusal, sql, within};
 
 /// For a request to reach a queue for memory, which no status shows. If it is late, the test is only easier.
 const TIME_TO_QUEUE: Duration = Duration::from_secs(1);
@@ -126,28 +126,24 @@ async fn assert_waiters_fit(primary: &Node, statement: &str) {
 
 #[tokio::test]
 async fn writers_that_wait_for_one_row_do_not_keep_the_wide_ones_after_it() {
-    let _turn = take_turn().await;
     let (primary, _holder) = with_first_row_locked(&[1_000_000; 2]).await;
     assert_waiters_fit(&primary, "UPDATE docs SET views = views + 1").await;
 }
 
 #[tokio::test]
 async fn queries_that_wait_for_the_first_row_in_their_order_do_not_keep_the_others() {
-    let _turn = take_turn().await;
     let (primary, _holder) = with_first_row_locked(&[1_000_000; 2]).await;
     assert_waiters_fit(&primary, "SELECT id FROM docs ORDER BY views, id LIMIT 1 FOR UPDATE").await;
 }
 
 #[tokio::test]
 async fn writers_that_wait_for_one_row_do_not_keep_the_ordinary_ones_after_it() {
-    let _turn = take_turn().await;
     let (primary, _holder) = with_first_row_locked(&[250_000; 5]).await;
     assert_waiters_fit(&primary, "UPDATE docs SET views = views + 1").await;
 }
 
 #[tokio::test]
 async fn queries_that_wait_on_their_way_backwards_do_not_keep_the_rows_beyond() {
-    let _turn = take_turn().await;
     let (primary, holder) = with_first_row_locked(&[250_000; 7]).await;
     sql(&holder, "UPDATE docs SET views = views WHERE id = 7").await;
     assert_waiters_fit(&primary, "SELECT id FROM docs ORDER BY id DESC FOR UPDATE").await;
@@ -155,7 +151,6 @@ async fn queries_that_wait_on_their_way_backwards_do_not_keep_the_rows_beyond() 
 
 #[tokio::test]
 async fn inserts_that_wait_with_a_full_batch_are_counted() {
-    let _turn = take_turn().await;
     let (primary, holder) = with_first_row_locked(&[]).await;
     let insert = "INSERT INTO docs SELECT 0, 0, repeat('d', 4000) FROM generate_series(1, 256) ON CONFLICT DO NOTHING";
     let (watch, ended) = (primary.watch_memory().await, RefCell::new(Vec::new()));
@@ -174,7 +169,6 @@ async fn inserts_that_wait_with_a_full_batch_are_counted() {
 /// Cursors want the same room, and the holder has a report to insert too.
 #[tokio::test]
 async fn inserts_of_a_report_that_wait_for_one_row_are_not_refused() {
-    let _turn = take_turn().await;
     let tables = "CREATE TABLE t (id int PRIMARY KEY, body text); CREATE TABLE source (id int PRIMARY KEY, body text);
         INSERT INTO source SELECT g, repeat(md5(g::text), 6) FROM generate_series(0, 19999) g";
     let (primary, holder) = least_primary(tables).await;
@@ -350,7 +344,6 @@ const LONG_TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, s text);
 /// Their answers are far more than the files take.
 #[tokio::test]
 async fn clients_that_stop_reading_a_range_of_keys_fit() {
-    let _turn = take_turn().await;
     let (primary, client) = least_primary(LONG_TABLE).await;
     let watch = primary.watch_memory().await;
     let _sockets = watch.during(stop_reading(&primary, "SELECT id, repeat(s, 4) FROM t WHERE id > 0", 400)).await;
@@ -375,7 +368,6 @@ async fn read_on(socket: &mut TcpStream) -> Vec<u32> {
 /// Together their answers are more than the files may take.
 #[tokio::test]
 async fn slow_readers_of_a_long_table_all_get_their_rows() {
-    let _turn = take_turn().await;
     let (primary, _client) = least_primary(LONG_TABLE).await;
     let watch = primary.watch_memory().await;
     let mut sockets = watch.during(stop_reading(&primary, "SELECT id, repeat(s, 4) FROM t", 100)).await;
@@ -386,7 +378,6 @@ async fn slow_readers_of_a_long_table_all_get_their_rows() {
 
 #[tokio::test]
 async fn long_scans_beside_idle_cursors_do_not_keep_a_short_one_waiting() {
-    let _turn = take_turn().await;
     let (primary, client) = least_primary(LONG_TABLE).await;
     sql(&client, "BEGIN").await;
     for name in 0..40 {
@@ -400,7 +391,6 @@ async fn long_scans_beside_idle_cursors_do_not_keep_a_short_one_waiting() {
 
 #[tokio::test]
 async fn clients_that_stop_reading_their_reports_fit() {
-    let _turn = take_turn().await;
     let (primary, client) = least_primary(LONG_TABLE).await;
     let (watch, report) = (primary.watch_memory().await, "SELECT id + 1, upper(s) FROM t WHERE length(s) > 1");
     let mut sockets = watch.during(stop_reading(&primary, report, 100)).await;
@@ -415,7 +405,6 @@ async fn clients_that_stop_reading_their_reports_fit() {
 
 #[tokio::test]
 async fn reports_that_lengthen_their_rows_fit() {
-    let _turn = take_turn().await;
     let (primary, _client) = least_primary(LONG_TABLE).await;
     let (watch, report) = (primary.watch_memory().await, "SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1");
     let mut sockets = watch.during(stop_reading(&primary, report, 8)).await;
@@ -424,7 +413,6 @@ async fn reports_that_lengthen_their_rows_fit() {
 
 #[tokio::test]
 async fn unions_that_lengthen_their_rows_fit() {
-    let _turn = take_turn().await;
     let (primary, _client) = least_primary(LONG_TABLE).await;
     let watch = primary.watch_memory().await;
     let report = "SELECT id, repeat(s, 4) FROM t WHERE length(s) > 1 UNION ALL SELECT 0, ''";
@@ -436,7 +424,6 @@ async fn unions_that_lengthen_their_rows_fit() {
 
 #[tokio::test]
 async fn writes_whose_queries_lengthen_their_rows_fit() {
-    let _turn = take_turn().await;
     let (primary, _client) = least_primary(&format!("{LONG_TABLE}; CREATE TABLE u (id int, s text)")).await;
     let watch = primary.watch_memory().await;
     let clients = join_all((0..8).map(|_| primary.connect())).await;
@@ -447,7 +434,6 @@ async fn writes_whose_queries_lengthen_their_rows_fit() {
 #[tokio::test]
 async fn writes_that_compute_rows_of_48_kb_and_then_wait_fit() {
     const WRITERS: u64 = 60;
-    let _turn = take_turn().await;
     let (primary, holder) = least_primary(&format!("{LONG_TABLE}; CREATE TABLE u (id int PRIMARY KEY, s text)")).await;
     sql(&holder, "BEGIN; INSERT INTO u VALUES (1, '')").await;
     let (watch, ended) = (primary.watch_memory().await, std::cell::Cell::new(0));
@@ -462,7 +448,6 @@ async fn writes_that_compute_rows_of_48_kb_and_then_wait_fit() {
 
 #[tokio::test]
 async fn reports_that_lengthen_their_rows_beneath_a_join_fit() {
-    let _turn = take_turn().await;
     let (primary, _client) = least_primary(LONG_TABLE).await;
     let watch = primary.watch_memory().await;
     let clients = join_all((0..8).map(|_| primary.connect())).await;

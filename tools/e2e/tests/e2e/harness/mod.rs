@@ -33,18 +33,11 @@ pub use ports::Ports;
 pub use postgres::Postgres;
 pub use relay::Relay;
 pub use tap::Tap;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
 pub const DEADLINE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(20);
-
-/// A test that needs gigabytes, or several cores for long, holds this while it runs. Only a few do at a time.
-pub async fn take_turn() -> SemaphorePermit<'static> {
-    static TURNS: Semaphore = Semaphore::const_new(3);
-    TURNS.acquire().await.unwrap()
-}
 
 /// The path of the binary under test. Cargo builds it beside the directory of test programs.
 pub fn binary() -> std::path::PathBuf {
@@ -58,12 +51,18 @@ pub fn freshet() -> Command {
 
 /// As [`freshet`], for the binary of any release.
 pub fn freshet_at(program: &std::path::Path) -> Command {
+    let mut command = without_settings(program);
+    if !reads_wal() {
+        command.env("FRESHET_READ", "pgoutput");
+    }
+    command
+}
+
+/// As [`freshet_at`], for a command to which the test's default front end is nothing.
+fn without_settings(program: &std::path::Path) -> Command {
     let mut command = Command::new(program);
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("FRESHET_") && name != "FRESHET_LOG") {
         command.env_remove(name);
-    }
-    if !reads_wal() {
-        command.env("FRESHET_READ", "pgoutput");
     }
     command.stdin(Stdio::null());
     command

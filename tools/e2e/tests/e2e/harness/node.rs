@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus, kill_pro
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use super::{Ports, connect, freshet, wait_for};
+use super::{Ports, binary, connect, freshet_at, wait_for, without_settings};
 
 const LOG_LINES_SHOWN: usize = 60;
 
@@ -72,7 +72,9 @@ impl Node {
 
     /// What [`Node::start`] runs.
     pub fn command(&self) -> Command {
-        let mut command = self.program.as_deref().map_or_else(freshet, super::freshet_at);
+        let program = self.program.clone().unwrap_or_else(binary);
+        let has_default_front_end = self.role == Role::Decoder && !self.flags.iter().any(|flag| flag == "--read");
+        let mut command = if has_default_front_end { freshet_at(&program) } else { without_settings(&program) };
         command.arg(self.role.to_string()).arg("--data").arg(&self.data).args(&self.flags).envs(self.variables.clone());
         command.args(["--peer-listen", &self.peer_address, "--http", &self.http_address]);
         if self.role != Role::Decoder {

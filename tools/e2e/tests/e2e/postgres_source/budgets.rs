@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 
 use super::promises::{PGOUTPUT, WAL, assert_fits, follow, wait_for_answer};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Postgres, Shows, expect_failure, rows_or_refusal, sql, take_turn, wait_for};
+use crate::harness::{Node, Postgres, Shows, expect_failure, rows_or_refusal, sql, wait_for};
 
 fn with_memory(read: [&'static str; 2], memory: &'static str) -> Vec<&'static str> {
     [read, ["--memory", memory]].concat()
@@ -35,7 +35,6 @@ async fn with_open_jobs(count: usize, decoder_flags: &[&str]) -> (Trio, Vec<Clie
 /// The table may be set aside instead.
 #[tokio::test]
 async fn a_replica_fits_beside_a_row_that_grows_a_column_at_a_time() {
-    let _turn = take_turn().await;
     let columns: String = (0..40).map(|n| format!(", c{n} text")).collect();
     let trio =
         with_small_replica(&format!("CREATE TABLE t (id int PRIMARY KEY {columns}); INSERT INTO t VALUES (1)")).await;
@@ -49,7 +48,6 @@ async fn a_replica_fits_beside_a_row_that_grows_a_column_at_a_time() {
 
 #[tokio::test]
 async fn a_replica_fits_the_first_readers_of_a_row_that_has_grown_wide_in_small_steps() {
-    let _turn = take_turn().await;
     let columns: String = (0..24).map(|n| format!(", c{n} text")).collect();
     let trio =
         with_small_replica(&format!("CREATE TABLE t (id int PRIMARY KEY {columns}); INSERT INTO t VALUES (1)")).await;
@@ -67,7 +65,6 @@ async fn a_replica_fits_the_first_readers_of_a_row_that_has_grown_wide_in_small_
 
 #[tokio::test]
 async fn a_decoder_fits_with_many_open_jobs_of_wide_rows() {
-    let _turn = take_turn().await;
     let (trio, jobs) = with_open_jobs(130, &with_memory(PGOUTPUT, "128MB")).await;
     for job in &jobs {
         sql(job, "INSERT INTO documents (body) SELECT repeat('a line of text ', 70000) FROM generate_series(1, 3)")
@@ -78,7 +75,6 @@ async fn a_decoder_fits_with_many_open_jobs_of_wide_rows() {
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_with_many_open_jobs() {
-    let _turn = take_turn().await;
     let (trio, jobs) = with_open_jobs(100, &with_memory(WAL, "64MB")).await;
     let rows = "INSERT INTO documents (body) SELECT md5(g::text) || repeat('x', 200) FROM generate_series(1, 480) g";
     for statement in [rows, rows, rows, "COMMIT"] {
@@ -91,7 +87,6 @@ async fn a_decoder_fits_its_least_budget_with_many_open_jobs() {
 
 #[tokio::test]
 async fn a_decoder_fits_with_a_job_that_has_a_savepoint_for_each_row() {
-    let _turn = take_turn().await;
     let trio = Trio::start_with(ORDERS, &with_memory(WAL, "96MB")).await;
     let job = trio.begin("").await;
     for first in (0..1_000_000).step_by(50_000) {
@@ -110,7 +105,6 @@ fn savepoint_for_each(first: u32, last: u32) -> String {
 
 #[tokio::test]
 async fn rollbacks_reach_savepoints_that_have_been_spilled() {
-    let _turn = take_turn().await;
     for read in [PGOUTPUT, WAL] {
         let trio = Trio::start_with(ORDERS, &with_memory(read, "64MB")).await;
         let (job, other) = (trio.begin("SAVEPOINT early; INSERT INTO orders VALUES (0)").await, trio.begin("").await);
@@ -139,7 +133,6 @@ async fn rollbacks_reach_savepoints_that_have_been_spilled() {
 
 #[tokio::test]
 async fn jobs_whose_wide_rows_have_been_spilled_commit_and_roll_back() {
-    let _turn = take_turn().await;
     for read in [PGOUTPUT, WAL] {
         let (trio, jobs) = with_open_jobs(12, &with_memory(read, "64MB")).await;
         let wide =
@@ -174,7 +167,6 @@ async fn nor_for_each_savepoint_that_is_rolled_back_after_it() {
 /// Each row is written as a long value, as a change that waits, and to a spool.
 async fn assert_spilled_once(afterwards: &str) {
     const ROW_BYTES: u64 = 640_000;
-    let _turn = take_turn().await;
     let (trio, jobs) = with_open_jobs(30, &with_memory(WAL, "64MB")).await;
     let written_bytes = || {
         let counts = std::fs::read_to_string(format!("/proc/{}/io", trio.decoder.pid().as_raw_nonzero())).unwrap();
@@ -212,7 +204,6 @@ async fn nor_are_savepoints_that_have_been_rolled_back() {
 
 /// If jobs have filled the disk, rolling them back must help. What the last job spills keeps the file from shrinking.
 async fn assert_not_spilled_again(beginning: &str, end: &str) {
-    let _turn = take_turn().await;
     let (mut trio, mut jobs) = with_open_jobs(60, &with_memory(WAL, "64MB")).await;
     trio.decoder.kill();
     let insert = |bytes: usize| {
@@ -248,7 +239,6 @@ async fn assert_not_spilled_again(beginning: &str, end: &str) {
 /// PostgreSQL logs the long values of a thousand such rows before any of the rows.
 #[tokio::test]
 async fn a_binary_copy_of_long_values_costs_no_copy_of_its_table() {
-    let _turn = take_turn().await;
     let table =
         "CREATE TABLE documents (id int PRIMARY KEY, body text); ALTER TABLE documents ALTER body SET STORAGE EXTERNAL";
     let trio = Trio::start_with(table, &with_memory(WAL, "96MB")).await;
@@ -265,7 +255,6 @@ async fn a_binary_copy_of_long_values_costs_no_copy_of_its_table() {
 
 #[tokio::test]
 async fn a_decoder_fits_behind_many_partitions_of_many_columns() {
-    let _turn = take_turn().await;
     let columns: String = (0..100).map(|n| format!("measure_{n} int, ")).collect();
     let table = format!("CREATE TABLE p (day int, id int, {columns} PRIMARY KEY (day, id)) PARTITION BY LIST (day)");
     let postgres = source_with(&table).await;
@@ -293,14 +282,12 @@ async fn with_a_quarter_of_a_million_columns(memory: &'static str) -> Trio {
 
 #[tokio::test]
 async fn a_decoder_fits_behind_a_quarter_of_a_million_columns() {
-    let _turn = take_turn().await;
     let trio = with_a_quarter_of_a_million_columns("128MB").await;
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_behind_a_quarter_of_a_million_columns() {
-    let _turn = take_turn().await;
     let trio = with_a_quarter_of_a_million_columns("64MB").await;
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
 }
@@ -317,7 +304,6 @@ async fn with_columns_that_all_differ(front_end: [&'static str; 2]) -> Trio {
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_behind_columns_that_all_differ_and_after_a_restart() {
-    let _turn = take_turn().await;
     let mut trio = with_columns_that_all_differ(PGOUTPUT).await;
     assert_fits(&trio.decoder, async { drop(trio.catch_up(&trio.replica).await) }).await;
     trio.decoder.restart().await;
@@ -327,7 +313,6 @@ async fn a_decoder_fits_its_least_budget_behind_columns_that_all_differ_and_afte
 
 /// In one transaction, and then again each in its own.
 async fn write_all_those_columns(front_end: [&'static str; 2]) {
-    let _turn = take_turn().await;
     let trio = with_columns_that_all_differ(front_end).await;
     trio.run(&String::from_iter((0..120).map(|table| format!("INSERT INTO t{table} VALUES (1);")))).await;
     trio.run(&String::from_iter((0..120).map(|n| format!("BEGIN; UPDATE t{n} SET measure_{n}_9 = {n}; COMMIT;"))))
@@ -351,7 +336,6 @@ async fn so_does_one_that_reads_their_rows_from_the_wal() {
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_behind_thousands_of_tables() {
-    let _turn = take_turn().await;
     let postgres = source_with("CREATE TABLE p (day int PRIMARY KEY) PARTITION BY LIST (day)").await;
     let source = postgres.connect().await;
     for day in 0..4000 {
@@ -368,7 +352,6 @@ async fn a_decoder_fits_its_least_budget_behind_thousands_of_tables() {
 
 #[tokio::test]
 async fn a_decoder_fits_as_it_copies_rows_of_15_mb() {
-    let _turn = take_turn().await;
     let (postgres, mut file) = (source_with("").await, vec![0; 15_000_000]);
     rand::rng().fill_bytes(&mut file);
     let source = postgres.connect().await;
@@ -400,7 +383,6 @@ async fn after_rows_of_15_mb(decoder_flags: &[&str]) -> Trio {
 
 #[tokio::test]
 async fn a_replica_fits_as_it_catches_up_with_rows_of_15_mb() {
-    let _turn = take_turn().await;
     let (trio, mut file) =
         (with_small_replica("CREATE TABLE files (id int PRIMARY KEY, body bytea)").await, vec![0; 15_000_000]);
     rand::rng().fill_bytes(&mut file);
@@ -426,7 +408,6 @@ async fn a_replica_fits_as_it_catches_up_with_rows_of_15_mb() {
 
 #[tokio::test]
 async fn a_replica_fits_beside_open_cursors_on_a_join() {
-    let _turn = take_turn().await;
     let trio = with_small_replica("CREATE TABLE t (id int PRIMARY KEY, body text)").await;
     trio.run("INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, 20000) g").await;
     let mut sessions = Vec::new();
@@ -442,13 +423,11 @@ async fn a_replica_fits_beside_open_cursors_on_a_join() {
 
 #[tokio::test]
 async fn a_decoder_fits_in_176_mb_beside_rows_of_15_mb() {
-    let _turn = take_turn().await;
     assert_fits(&after_rows_of_15_mb(&with_memory(PGOUTPUT, "176MB")).await.decoder, async {}).await;
 }
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_beside_rows_of_15_mb() {
-    let _turn = take_turn().await;
     let trio = after_rows_of_15_mb(&with_memory(PGOUTPUT, "64MB")).await;
     let fits = assert_fits(&trio.decoder, async {});
     expect_failure("wide-rows-exceed-postgres-decoder-memory", Shows::Saying("peak_bytes"), fits).await;
@@ -456,7 +435,6 @@ async fn a_decoder_fits_its_least_budget_beside_rows_of_15_mb() {
 
 #[tokio::test]
 async fn a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb() {
-    let _turn = take_turn().await;
     let (postgres, mut file) = (source_with("").await, vec![0; 1_000_000]);
     rand::rng().fill_bytes(&mut file);
     let source = postgres.connect().await;
@@ -478,7 +456,6 @@ async fn a_decoder_fits_its_least_budget_as_it_copies_rows_of_1_mb() {
 
 #[tokio::test]
 async fn a_replica_fits_while_a_large_enum_gains_labels() {
-    let _turn = take_turn().await;
     let labels: Vec<_> = (0..10_000).map(|n| format!("'product-{n:05}-{}'", "x".repeat(45))).collect();
     let sales = "CREATE TABLE sales (id int PRIMARY KEY, product product)";
     let trio = with_small_replica(&format!("CREATE TYPE product AS ENUM ({}); {sales}", labels.join(", "))).await;
@@ -494,7 +471,6 @@ async fn a_replica_fits_while_a_large_enum_gains_labels() {
 
 #[tokio::test]
 async fn a_replica_fits_as_it_makes_a_gin_index_of_a_long_document() {
-    let _turn = take_turn().await;
     let trio = with_small_replica(
         "CREATE TABLE series (id int PRIMARY KEY, document jsonb);
          INSERT INTO series SELECT g, jsonb_build_object('sensor', md5(g::text)) FROM generate_series(1, 20000) g;

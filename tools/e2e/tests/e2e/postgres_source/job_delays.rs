@@ -8,14 +8,11 @@ use super::failover::follow;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
-use crate::harness::{
-    Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, sql, take_turn, wait_for, within,
-};
+use crate::harness::{Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, sql, wait_for, within};
 
 /// The wait grows with the job. So it is held against the time that the job took, and the job can be small.
 #[tokio::test]
 async fn a_small_commit_does_not_wait_for_an_idle_job_after_a_reconnect() {
-    let _turn = take_turn().await;
     let ledger = "CREATE TABLE ledger (id int, n int); ALTER TABLE ledger REPLICA IDENTITY FULL";
     let trio = Trio::start(&format!("{ORDERS} {ledger}")).await;
     trio.assert_returns("ledger").await;

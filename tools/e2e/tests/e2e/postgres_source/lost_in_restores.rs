@@ -19,8 +19,7 @@ use super::takeover::wait_until_it_forgets;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
 use crate::harness::link::Link;
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, connect, expect_failure, only_pgoutput, output_of, sql, take_turn,
-    wait_for, within,
+    Node, Postgres, Shows, assert_mentions, connect, expect_failure, only_pgoutput, output_of, sql, wait_for, within,
 };
 
 pub(super) const LOST: &str = "INSERT INTO orders VALUES (1, 'lost')";
@@ -913,7 +912,6 @@ async fn lost_commits_are_withdrawn_though_the_restored_source_has_no_slot() {
 
 #[tokio::test]
 async fn lost_commits_are_withdrawn_after_a_restore_that_goes_back_over_a_gigabyte() {
-    let _turn = take_turn().await;
     let mut trio = Trio::start(ORDERS).await;
     let backup = trio.back_up().await;
     // Segments have 16 MB.

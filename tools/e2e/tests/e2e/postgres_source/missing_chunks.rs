@@ -2,7 +2,7 @@
 
 use super::promises::allow_for;
 use super::{ORDERS, Trio};
-use crate::harness::{Shows, expect_failure, freshet, output_of, sql, take_turn};
+use crate::harness::{Shows, expect_failure, freshet, output_of, sql};
 
 const TABLES: &str = "
     INSERT INTO orders SELECT generate_series(1, 1000000);
@@ -13,7 +13,6 @@ const TABLES: &str = "
 /// The copy and the vacuum may each be over before they are seen, so neither is waited for.
 #[tokio::test]
 async fn the_end_of_a_copy_fails_no_vacuum_full_of_another_table() {
-    let _turn = take_turn().await;
     let mut trio = Trio::start(&format!("{ORDERS} {TABLES}")).await;
     let (watcher, vacuum) = (trio.postgres.connect().await, trio.postgres.connect().await);
     let look_for = async |rows| allow_for(10, async { while sql(&watcher, rows).await.is_empty() {} }).await;

@@ -4,14 +4,13 @@ use tokio_postgres::error::SqlState;
 
 use super::promises::{PGOUTPUT, follow_database, log_in, unless_logged, wait_for_answer, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, sql, take_turn, wait_for};
+use crate::harness::{Node, sql, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
 /// Wide partitions with long names make as large a description as 3,700 partitions of 100 columns, and sooner.
 #[tokio::test]
 async fn a_decoder_starts_behind_a_quarter_of_a_million_columns() {
-    let _turn = take_turn().await;
     let mut trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     trio.decoder.kill();
     let columns: String = (0..1500).map(|n| format!("measure_{n:055} int, ")).collect();
@@ -27,7 +26,6 @@ async fn a_decoder_starts_behind_a_quarter_of_a_million_columns() {
 
 #[tokio::test]
 async fn a_huge_comment_costs_no_copy() {
-    let _turn = take_turn().await;
     let trio = Trio::start_with(&format!("{ORDERS} CREATE ROLE guest LOGIN"), &PGOUTPUT).await;
     let guest = log_in(&trio.postgres, "guest", "postgres").await;
     let comment = "DO $$ BEGIN EXECUTE format('COMMENT ON TABLE mine IS %L', repeat('x', 70000000)); END $$";
@@ -316,7 +314,6 @@ async fn a_column_that_is_generated_from_tableoid_stops_no_other_table() {
 
 #[tokio::test]
 async fn many_columns_of_a_large_enum_stop_no_other_table() {
-    let _turn = take_turn().await;
     let trio = Trio::start_with(ORDERS, &PGOUTPUT).await;
     let labels: Vec<_> = (0..3000).map(|n| format!("'{n:05} {}'", "x".repeat(40))).collect();
     let columns: String = (0..160).map(|n| format!(", q{n} code")).collect();
@@ -343,7 +340,6 @@ async fn many_columns_of_a_large_enum_stop_no_other_table() {
 
 #[tokio::test]
 async fn tables_whose_definitions_only_just_fit_are_copied_together() {
-    let _turn = take_turn().await;
     let labels: Vec<_> = (0..3000).map(|n| format!("'{n:060}'")).collect();
     let columns: String = (0..84).map(|n| format!(", q{n} code")).collect();
     let trio = Trio::start_with(&format!("{ORDERS} CREATE TYPE code AS ENUM ({})", labels.join(", ")), &PGOUTPUT).await;
@@ -360,7 +356,6 @@ async fn tables_whose_definitions_only_just_fit_are_copied_together() {
 
 #[tokio::test]
 async fn many_tables_of_a_huge_enum_stop_no_other_table() {
-    let _turn = take_turn().await;
     let make = "DO $$ BEGIN EXECUTE format('CREATE TYPE code AS ENUM (%s)', (
                     SELECT string_agg(quote_literal(encode(sha384(int4send(n)), 'base64')::name), ', ')
                     FROM generate_series(1, 20000) AS n)); END $$";
@@ -374,7 +369,6 @@ async fn many_tables_of_a_huge_enum_stop_no_other_table() {
 
 #[tokio::test]
 async fn a_second_decoder_stands_by_behind_many_tables_of_a_huge_enum() {
-    let _turn = take_turn().await;
     let make = "DO $$ BEGIN EXECUTE format('CREATE TYPE code AS ENUM (%s)', (
                     SELECT string_agg(quote_literal(encode(sha384(int4send(n)), 'base64')::name), ', ')
                     FROM generate_series(1, 20000) AS n)); END $$;";

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::right_or_refused::{Answers, try_sql};
 use super::{ORDERS, Trio};
-use crate::harness::{DEADLINE, sql, take_turn};
+use crate::harness::{DEADLINE, sql};
 
 /// All rows that the replica gives until `is_over`. Refusals are left out.
 async fn watch(trio: &Trio, query: &str, mut is_over: impl FnMut(&BTreeSet<String>) -> bool) -> BTreeSet<String> {
@@ -26,7 +26,6 @@ const MANY_COMMITS: &str = "DO $$ BEGIN FOR i IN 0..999 LOOP
 
 #[tokio::test]
 async fn a_table_that_came_and_went_while_the_decoder_was_away_hides_its_namesake_meanwhile() {
-    let _turn = take_turn().await;
     let schema = "CREATE SCHEMA staging; ALTER DATABASE postgres SET search_path = staging, public;
         CREATE TABLE rates (id int PRIMARY KEY, origin text); INSERT INTO rates VALUES (1, 'public');
         CREATE TABLE phase (id int PRIMARY KEY, n int); INSERT INTO phase VALUES (1, 0);";
@@ -45,7 +44,6 @@ async fn a_table_that_came_and_went_while_the_decoder_was_away_hides_its_namesak
 
 #[tokio::test]
 async fn a_cast_to_an_enum_has_the_labels_of_the_commit_that_is_shown() {
-    let _turn = take_turn().await;
     let schema =
         "CREATE TYPE stage AS ENUM ('new', 'paid', 'sent'); CREATE TABLE parcels (id int PRIMARY KEY, stage stage);
         CREATE TABLE events (id int PRIMARY KEY, stage text); INSERT INTO events VALUES (0, 'paid');
@@ -85,7 +83,6 @@ async fn a_view_with_aliases_keeps_its_column_when_an_unused_one_is_dropped() {
 #[tokio::test]
 async fn a_view_keeps_its_column_while_two_names_are_swapped_back_and_forth() {
     const TABLES: u32 = 16;
-    let _turn = take_turn().await;
     let table = |n| {
         format!(
             "CREATE TABLE prices_{n} (id int PRIMARY KEY, live int, draft int); INSERT INTO prices_{n} VALUES (1, 100, 999);

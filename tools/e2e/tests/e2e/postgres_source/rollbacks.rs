@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 use super::promises::WAL;
 use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders, source_with};
-use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, take_turn, wait_for};
+use crate::harness::{Machine, Node, Setting, Shows, expect_failure, sql, wait_for};
 
 /// After a reconnect the source reads the savepoint back from its spill, and then forgets to say that it was
 /// rolled back. Its own subscribers keep those rows.
@@ -160,7 +160,6 @@ async fn with_small_standby() -> (Trio, Node, Machine) {
 
 #[tokio::test]
 async fn a_decoder_of_postgres_that_a_job_has_filled_goes_on_once_the_job_is_rolled_back() {
-    let _turn = take_turn().await;
     let (trio, _machine) = with_small_disk(&[]).await;
     let job = fill(&trio, &trio.decoder).await;
     sql(&job, "ROLLBACK").await;
@@ -169,7 +168,6 @@ async fn a_decoder_of_postgres_that_a_job_has_filled_goes_on_once_the_job_is_rol
 
 #[tokio::test]
 async fn a_decoder_that_a_job_has_filled_goes_on_once_that_is_rolled_back_to_a_savepoint_and_commits() {
-    let _turn = take_turn().await;
     let (trio, _machine) = with_small_disk(&[]).await;
     let noise = ["md5(random()::text)"; 32].join(" || ");
     let rows = format!("INSERT INTO orders SELECT g, {noise} FROM generate_series(1, 80000) g");
@@ -194,14 +192,12 @@ async fn roll_back_what_fills(trio: &Trio, decoder: &Node) {
 
 #[tokio::test]
 async fn a_full_decoder_of_the_wal_passes_over_a_savepoint_that_was_rolled_back_and_its_children() {
-    let _turn = take_turn().await;
     let (trio, _machine) = with_small_disk(&WAL).await;
     roll_back_what_fills(&trio, &trio.decoder).await;
 }
 
 #[tokio::test]
 async fn a_full_standby_decoder_is_in_sync_again_after_a_rollback_to_a_savepoint() {
-    let _turn = take_turn().await;
     let (trio, standby, _machine) = with_small_standby().await;
     roll_back_what_fills(&trio, &standby).await;
     let received = trio.decoder.status().await.received;
@@ -212,7 +208,6 @@ async fn a_full_standby_decoder_is_in_sync_again_after_a_rollback_to_a_savepoint
 /// The other job commits while the decoder is full, and must not be taken for aborted.
 #[tokio::test]
 async fn a_full_decoder_of_the_wal_that_has_been_restarted_passes_over_only_the_job_that_was_rolled_back() {
-    let _turn = take_turn().await;
     let (mut trio, _machine) = with_small_disk(&WAL).await;
     let other = trio.begin(&many_orders(100_000)).await;
     let job = fill(&trio, &trio.decoder).await;
@@ -226,7 +221,6 @@ async fn a_full_decoder_of_the_wal_that_has_been_restarted_passes_over_only_the_
 
 #[tokio::test]
 async fn a_standby_decoder_that_a_job_has_filled_is_in_sync_again_once_the_job_is_rolled_back() {
-    let _turn = take_turn().await;
     let (trio, standby, _machine) = with_small_standby().await;
     let job = fill(&trio, &standby).await;
     sql(&job, "ROLLBACK; INSERT INTO orders VALUES (1)").await;
@@ -238,7 +232,6 @@ async fn a_standby_decoder_that_a_job_has_filled_is_in_sync_again_once_the_job_i
 /// A sender before 17 that spilled each of them would slow with every one, and need many minutes.
 #[tokio::test]
 async fn a_reconnect_beside_a_job_of_very_many_savepoints_does_not_stall_the_stream() {
-    let _turn = take_turn().await;
     let trio = Trio::start_with(&format!("{ORDERS} CREATE TABLE numbers (id int PRIMARY KEY)"), &PGOUTPUT).await;
     let each = "BEGIN INSERT INTO numbers VALUES (id); EXCEPTION WHEN unique_violation THEN NULL; END";
     let job = trio.begin(&format!("DO $$ BEGIN FOR id IN 1 .. 250000 LOOP {each}; END LOOP; END $$")).await;

@@ -9,7 +9,7 @@ use tokio_postgres::error::SqlState;
 
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio, decoder_at, many_orders};
-use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, take_turn, wait_for, within};
+use crate::harness::{Node, Postgres, Shows, connect, expect_failure, sql, wait_for, within};
 
 const SCHEMA: &str = "CREATE SCHEMA early; ALTER DATABASE postgres SET search_path = early, public;
     CREATE TABLE public.rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1);
@@ -27,7 +27,6 @@ const CAST: Life = ["CREATE CAST (int AS text) WITH FUNCTION word(int)", "DROP C
 
 /// The object lives for a few milliseconds at a time. A large transaction within its life has a replica stop there.
 async fn answers_beside(flags: &[&str], life: Life<'_>) -> BTreeSet<String> {
-    let _turn = take_turn().await;
     answers_of(&Trio::start_with(SCHEMA, flags).await, life).await
 }
 
@@ -79,7 +78,6 @@ async fn a_cast_that_lives_for_a_moment_is_not_passed_by() {
 
 #[tokio::test]
 async fn a_role_that_loses_bypassrls_for_a_moment_is_bound_meanwhile() {
-    let _turn = take_turn().await;
     let schema = format!(
         "{SCHEMA} CREATE ROLE ann BYPASSRLS IN ROLE pg_read_all_data; ALTER TABLE rates ENABLE ROW LEVEL SECURITY;
          CREATE VIEW anns AS TABLE rates; ALTER VIEW anns OWNER TO ann"
@@ -98,7 +96,6 @@ async fn a_cast_whose_transaction_was_open_during_a_reading_is_not_passed_by() {
 
 #[tokio::test]
 async fn a_cast_whose_transaction_was_open_during_a_reading_of_a_standby_is_not_passed_by() {
-    let _turn = take_turn().await;
     let mut postgres = Postgres::start_at_least(16, &["wal_level=logical"]).await;
     sql(&postgres.connect().await, &format!("{SCHEMA} CREATE PUBLICATION reports FOR ALL TABLES")).await;
     let (standby, other) = (postgres.standby().await, postgres.connect().await);
@@ -124,7 +121,6 @@ async fn a_cast_whose_transaction_was_open_during_a_reading_of_a_standby_is_not_
 
 /// The dictionaries make each count long, and the commits make the readings many.
 async fn answers_beside_long_counts(life: Life<'_>) -> BTreeSet<String> {
-    let _turn = take_turn().await;
     let dictionaries = "DO $$ BEGIN FOR n IN 1..20000 LOOP
         EXECUTE format('CREATE TEXT SEARCH DICTIONARY public.d%s (TEMPLATE = simple)', n); END LOOP; END $$";
     let trio = Trio::start_with(&format!("{SCHEMA} {dictionaries}"), &["--read", "pgoutput"]).await;
@@ -150,7 +146,6 @@ async fn a_cast_that_is_made_in_the_middle_of_a_count_is_not_passed_by() {
 /// keeps all that between two readings.
 #[tokio::test]
 async fn a_type_that_takes_the_place_of_a_dead_index_entry_is_not_passed_by() {
-    let _turn = take_turn().await;
     let schema = format!(
         "{SCHEMA} CREATE SCHEMA other; CREATE TYPE public.mood AS ENUM ('a', 'b'); ALTER TABLE phase ADD mood public.mood"
     );
@@ -197,7 +192,6 @@ async fn a_cast_that_lives_for_a_moment_is_found_in_the_wal() {
 
 #[tokio::test]
 async fn a_table_is_not_called_missing_just_after_its_namesake_was_dropped() {
-    let _turn = take_turn().await;
     let trio =
         Trio::start_with(&format!("{SCHEMA} CREATE TABLE public.noise (id serial PRIMARY KEY)"), &["--read", "wal"])
             .await;
@@ -288,7 +282,6 @@ async fn a_replica_moves_on_while_the_catalog_never_rests() {
 /// Three sessions wait for a standby, and are let go in turn. So at every moment the source shows a commit of the fourth
 /// that is later in its WAL than one that it does not show yet. In `churn`, `$SESSION` is the session's number.
 async fn beside_commits_out_of_order(read: &str, churn: [&str; 2], check: impl AsyncFnOnce(&Trio)) {
-    let _turn = take_turn().await;
     let postgres =
         Postgres::start_with(&["wal_level=logical", "synchronous_standby_names=away", "synchronous_commit=local"])
             .await;

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio_postgres::Client;
 
 use super::orders::execute;
-use crate::harness::{Group, Node, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql, take_turn};
+use crate::harness::{Group, Node, Shows, assert_right_or_refused, expect_failure, rows_or_refusal, sql};
 
 const JOBS: usize = 300;
 const STEPS: usize = 4;
@@ -16,7 +16,6 @@ const ROWS_IN_A_STEP: usize = 900;
 /// The jobs keep in step, so all are open together.
 #[tokio::test]
 async fn three_hundred_open_jobs_fit_a_leader() {
-    let _turn = take_turn().await;
     let group = Group::start(3, &["--memory", "256MB"]).await;
     let url = group.write_url();
     execute(&url, "CREATE TABLE IF NOT EXISTS work (id int PRIMARY KEY, body text)").await;
@@ -44,7 +43,6 @@ async fn three_hundred_open_jobs_fit_a_leader() {
 /// Any of them may be refused.
 #[tokio::test]
 async fn twelve_hundred_jobs_that_write_at_once_fit_a_primary() {
-    let _turn = take_turn().await;
     let primary = Node::primary(&["--memory", "256MB"]).await;
     sql(&primary.connect().await, "CREATE TABLE work (id int PRIMARY KEY, body text)").await;
     let mut clients = Vec::new();
@@ -73,7 +71,6 @@ async fn least_primary_and_clients(tables: &str, count: usize) -> (Node, Vec<Cli
 /// Their statements are short, so none waits its turn to be parsed. None may be refused.
 #[tokio::test]
 async fn twelve_hundred_jobs_that_make_their_own_rows_fit_a_primary() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE work (id int PRIMARY KEY, body text)";
     let (primary, clients) = least_primary_and_clients(table, 4 * JOBS).await;
     let jobs = join_all(clients.iter().enumerate().map(async |(job, client)| {
@@ -85,7 +82,6 @@ async fn twelve_hundred_jobs_that_make_their_own_rows_fit_a_primary() {
 
 #[tokio::test]
 async fn twelve_hundred_writes_that_wait_do_not_keep_their_trees() {
-    let _turn = take_turn().await;
     let table = "CREATE TABLE work (id int PRIMARY KEY); INSERT INTO work VALUES (0)";
     let (primary, clients) = least_primary_and_clients(table, 4 * JOBS).await;
     let holder = primary.connect().await;
@@ -103,7 +99,6 @@ async fn twelve_hundred_writes_that_wait_do_not_keep_their_trees() {
 
 #[tokio::test]
 async fn three_hundred_jobs_that_insert_the_rows_of_a_report_fit_a_primary() {
-    let _turn = take_turn().await;
     let tables =
         "CREATE TABLE work (id int PRIMARY KEY, body text); CREATE TABLE source (id int PRIMARY KEY, body text);
         INSERT INTO source SELECT g, repeat('x', 600) FROM generate_series(1, 2000) g";
@@ -117,7 +112,6 @@ async fn three_hundred_jobs_that_insert_the_rows_of_a_report_fit_a_primary() {
 
 #[tokio::test]
 async fn wide_rows_that_values_and_updates_compute_fit_a_primary() {
-    let _turn = take_turn().await;
     let table = format!(
         "CREATE TABLE work (id int PRIMARY KEY, body text); INSERT INTO work SELECT g, '' FROM generate_series(0, {JOBS}) g"
     );
@@ -162,7 +156,6 @@ async fn assert_waiters_fit(held: (Node, Vec<Client>, Client), write: impl Async
 /// They are all connected beforehand, and so fill their batches at the same time.
 #[tokio::test]
 async fn inserts_that_come_together_and_wait_with_a_full_batch_fit_a_primary() {
-    let _turn = take_turn().await;
     let insert = "INSERT INTO work SELECT 0, repeat('d', 4000) FROM generate_series(1, 256) ON CONFLICT DO NOTHING";
     let hold = "BEGIN; ALTER TABLE work ADD body text; COMMIT; BEGIN; DELETE FROM work";
     let write = async |client: &Client| {
@@ -174,7 +167,6 @@ async fn inserts_that_come_together_and_wait_with_a_full_batch_fit_a_primary() {
 
 #[tokio::test]
 async fn writes_that_wait_do_not_keep_the_trees_of_the_statements_after_them() {
-    let _turn = take_turn().await;
     let text = format!("DELETE FROM work WHERE id = 0;{}", "(SELECT 1);".repeat(85));
     assert_waiters_fit(held_primary("BEGIN; DELETE FROM work", 100).await, async |client| {
         client.batch_execute(&text).await.is_ok()
@@ -184,7 +176,6 @@ async fn writes_that_wait_do_not_keep_the_trees_of_the_statements_after_them() {
 
 #[tokio::test]
 async fn other_short_writes_that_wait_with_their_trees_fit_a_primary() {
-    let _turn = take_turn().await;
     let sum = vec!["abs(g)"; 125].join("+");
     let insert = format!("INSERT INTO work SELECT {sum} FROM generate_series(0, 0) g ON CONFLICT DO NOTHING");
     let with_subquery = insert.replace("SELECT", "SELECT (SELECT min(id) FROM work) +");
@@ -211,7 +202,6 @@ async fn other_short_writes_that_wait_with_their_trees_fit_a_primary() {
 
 #[tokio::test]
 async fn twelve_hundred_jobs_that_each_make_a_wide_row_fit_a_primary() {
-    let _turn = take_turn().await;
     let (primary, clients) =
         least_primary_and_clients("CREATE TABLE work (id int PRIMARY KEY, body text)", 4 * JOBS).await;
     let jobs = join_all(clients.iter().enumerate().map(async |(job, client)| {

@@ -11,7 +11,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error, SimpleQueryMessage};
 
 use super::orders::{execute, session};
-use crate::harness::{Budgets, Group, take_turn, wait_for};
+use crate::harness::{Budgets, Group, wait_for};
 
 const TABLES: &str = "CREATE TABLE IF NOT EXISTS desk (id int PRIMARY KEY);
     CREATE TABLE IF NOT EXISTS orders (id int PRIMARY KEY, number bigint);
@@ -41,7 +41,6 @@ struct Office {
 
 #[tokio::test]
 async fn locks_and_snapshots_keep_their_meaning_while_leaders_are_killed_and_paused() {
-    let _turn = take_turn().await;
     let mut group = Group::start(3, Budgets::TINY.primary).await;
     let (url, office) = (group.write_url(), Office::default());
     execute(&url, TABLES).await;

@@ -15,7 +15,7 @@ use super::orders::execute;
 use super::{TABLE, run};
 use crate::cluster::Site;
 use crate::harness::link::State;
-use crate::harness::{Group, Node, freshet, sql, take_turn, wait_for};
+use crate::harness::{Group, Node, freshet, sql, wait_for};
 
 /// Fails in a large statement and rolls back to its savepoint, again and again, until that fails too.
 async fn fail_and_retry(job: &Client, first: usize) -> tokio_postgres::Error {
@@ -31,7 +31,6 @@ async fn fail_and_retry(job: &Client, first: usize) -> tokio_postgres::Error {
 
 #[tokio::test]
 async fn a_deposed_leader_does_not_tell_a_session_that_its_savepoint_never_was() {
-    let _turn = take_turn().await;
     let group = Group::start(3, &[]).await;
     let url = group.write_url();
     execute(&url, "CREATE TABLE IF NOT EXISTS t (id int PRIMARY KEY, v int, pad text)").await;

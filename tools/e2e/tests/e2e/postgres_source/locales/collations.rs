@@ -5,9 +5,7 @@ use std::process::Command;
 use freshet_net::status::Role;
 
 use super::Shop;
-use crate::harness::{
-    Node, Postgres, assert_mentions, connect, freshet, output_of, rows_or_refusal, sql, take_turn, wait_for,
-};
+use crate::harness::{Node, Postgres, assert_mentions, connect, freshet, output_of, rows_or_refusal, sql, wait_for};
 
 const WORDS: &str = include_str!("words.sql");
 const QUERIES: &str = include_str!("collated-queries.sql");
@@ -189,7 +187,6 @@ async fn shop_with_little_query_memory(schema: &str) -> Shop {
 
 #[tokio::test]
 async fn a_sort_under_a_collation_spills() {
-    let _turn = take_turn().await;
     let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
         INSERT INTO words SELECT g, md5(g::text) FROM generate_series(1, 300000) g";
     let shop = shop_with_little_query_memory(schema).await;
@@ -198,7 +195,6 @@ async fn a_sort_under_a_collation_spills() {
 
 #[tokio::test]
 async fn a_sort_of_longer_text_by_two_keys_spills() {
-    let _turn = take_turn().await;
     let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
         INSERT INTO words SELECT g, repeat(md5(g::text), 4) FROM generate_series(1, 250000) g";
     let shop = shop_with_little_query_memory(schema).await;
@@ -211,7 +207,6 @@ async fn a_sort_of_longer_text_by_two_keys_spills() {
 
 #[tokio::test]
 async fn a_sort_of_pages_of_text_spills() {
-    let _turn = take_turn().await;
     let schema = "CREATE TABLE words (id int PRIMARY KEY, word text);
         INSERT INTO words SELECT g, repeat(md5(g::text), 60) FROM generate_series(1, 6000) g";
     let shop = shop_with_little_query_memory(schema).await;

@@ -9,14 +9,13 @@ use tokio_postgres::Client;
 
 use super::super::promises::{WAL, follow_database, log_in, wait_for_answer, wait_for_row};
 use super::super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Relay, sql, take_turn, wait_for, within};
+use crate::harness::{Node, Relay, sql, wait_for, within};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
 /// Each new column puts two invalidations in the record, which is cheaper than 4.5 million subtransactions.
 #[tokio::test]
 async fn a_commit_record_of_18_mb_in_another_database_is_passed_over() {
-    let _turn = take_turn().await;
     let trio = Trio::reading_wal(ORDERS).await;
     trio.postgres.create_database("other").await;
     let other = log_in(&trio.postgres, "freshet", "other").await;
@@ -129,7 +128,6 @@ async fn nor_on_any_host_for_one_that_was_dropped_or_renamed_with_none_in_its_pl
 
 #[tokio::test]
 async fn a_long_value_shows_beside_open_jobs_that_have_written_such_values() {
-    let _turn = take_turn().await;
     let trio = Trio::reading_wal("CREATE TABLE files (id int PRIMARY KEY, body bytea)").await;
     let (mut jobs, mut file) = (Vec::new(), vec![0; 1_000_000]);
     rand::rng().fill_bytes(&mut file);

@@ -5,7 +5,7 @@ use futures::TryStreamExt;
 use tokio_postgres::error::SqlState;
 
 use super::super::Trio;
-use crate::harness::{Postgres, assert_mentions, freshet, output_of, sql, take_turn, wait_for};
+use crate::harness::{Postgres, assert_mentions, freshet, output_of, sql, wait_for};
 
 const GENERATORS: &str = include_str!("opaque.sql");
 
@@ -213,7 +213,6 @@ async fn pgvector_types_print_as_on_the_source() {
 
 #[tokio::test]
 async fn long_deep_and_compressed_values_need_no_copy() {
-    let _turn = take_turn().await;
     let trio = Trio::reading_wal(
         "CREATE TABLE notes (id int PRIMARY KEY, body text, words tsvector);
          CREATE TYPE nothing AS ();

@@ -3,7 +3,7 @@
 use futures::SinkExt;
 
 use super::super::Trio;
-use crate::harness::{sql, take_turn, wait_for};
+use crate::harness::{sql, wait_for};
 
 /// Each type with some values. A row takes one from each.
 const TYPES: [(&str, &str); 29] = [
@@ -165,7 +165,6 @@ impl Trio {
 
 #[tokio::test]
 async fn commits_of_wide_rows_that_come_in_one_message_leave_in_several_frames() {
-    let _turn = take_turn().await;
     let mut trio = Trio::reading_wal("CREATE TABLE documents (id int PRIMARY KEY, body text)").await;
     trio.decoder.kill();
     let mut writers = Vec::new();
@@ -183,7 +182,6 @@ async fn commits_of_wide_rows_that_come_in_one_message_leave_in_several_frames()
 /// `COPY` logs the long values of a batch of rows first, and then all its rows in one record.
 #[tokio::test]
 async fn one_record_of_many_wide_rows_leaves_in_several_frames() {
-    let _turn = take_turn().await;
     let trio = Trio::reading_wal(
         "CREATE FUNCTION noise(megabytes int) RETURNS bytea STABLE
              RETURN (SELECT string_agg(sha512(int4send(g)), '') FROM generate_series(1, megabytes * 16000) g);

@@ -1,0 +1,204 @@
+//! Starts jobs as slots come free, and reports each as it ends.
+//!
+//! The longest go first, so that the run ends with short ones and no core waits. The quiet tests go
+//! after all others. No job overtakes one that is waiting for slots.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::process::Child;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+
+use crate::jobs::Job;
+use crate::processes::Processes;
+use crate::slots::{Lock, Slots};
+use crate::weights::{RECORD_HEADER, Weight, Weights};
+
+const POLL: Duration = Duration::from_millis(20);
+const MEMORY_INTERVAL: Duration = Duration::from_millis(500);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
+/// Tests have deadlines of their own. This one names a test that hangs where it has none.
+const HANG: Duration = Duration::from_secs(30 * 60);
+
+pub struct Queue {
+    slots: Slots,
+    weights: Weights,
+    record: File,
+    shows_output: bool,
+    waiting: BTreeMap<Place, Job>,
+    running: Vec<Running>,
+    /// Invariant: `queued == waiting.len() + running.len() + passed + failed.len()`.
+    queued: usize,
+    passed: usize,
+    failed: Vec<Job>,
+    /// Tests that were spared their second run, since they name their front end.
+    spared: usize,
+    processor_seconds: f64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    is_quiet: bool,
+    seconds: Reverse<u64>,
+    arrival: usize,
+}
+
+struct Running {
+    job: Job,
+    supervisor: Child,
+    slots: Vec<Lock>,
+    /// Holds the files [`OUTPUT`] and [`MARK`].
+    directory: TempDir,
+    began: Instant,
+    peak_kb: u64,
+}
+
+const OUTPUT: &str = "output";
+const MARK: &str = "used-default-front-end";
+
+impl Queue {
+    pub fn new(slots: Slots, weights: Weights, times: &Path, shows_output: bool) -> Result<Queue> {
+        let mut record = File::create(times).with_context(|| format!("making {}", times.display()))?;
+        writeln!(record, "{RECORD_HEADER}")?;
+        Ok(Queue {
+            slots,
+            weights,
+            record,
+            shows_output,
+            waiting: BTreeMap::new(),
+            running: Vec::new(),
+            queued: 0,
+            passed: 0,
+            failed: Vec::new(),
+            spared: 0,
+            processor_seconds: 0.0,
+        })
+    }
+
+    /// Runs every job, whatever fails, and says whether all have passed.
+    pub fn run(mut self, jobs: Vec<Job>) -> Result<bool> {
+        jobs.into_iter().for_each(|job| self.push(job));
+        println!("{} to run, in {} slots", self.queued, self.slots.count());
+        let began = Instant::now();
+        let (mut sampled, mut reported) = (began, began);
+        while !self.waiting.is_empty() || !self.running.is_empty() {
+            self.start_jobs()?;
+            self.collect_ended()?;
+            if sampled.elapsed() >= MEMORY_INTERVAL {
+                sampled = Instant::now();
+                self.sample_memory();
+            }
+            if reported.elapsed() >= PROGRESS_INTERVAL {
+                reported = Instant::now();
+                println!("{}, {} running, {} waiting", self.tally(began), self.running.len(), self.waiting.len());
+            }
+            // Other runs have this long to take the slots that have just been freed.
+            thread::sleep(POLL);
+        }
+
+        assert_eq!(self.passed + self.failed.len(), self.queued, "every job that was listed has run");
+        println!("{}, in {:.1} core-minutes", self.tally(began), self.processor_seconds / 60.0);
+        if self.spared > 0 {
+            println!(
+                "{} tests behind PostgreSQL ran once, since the default front end is nothing to them",
+                self.spared
+            );
+        }
+        self.failed.iter().for_each(|job| println!("  failed: {job}"));
+        Ok(self.failed.is_empty())
+    }
+
+    fn tally(&self, began: Instant) -> String {
+        let seconds = began.elapsed().as_secs();
+        format!("[{}:{:02}] {} passed, {} failed", seconds / 60, seconds % 60, self.passed, self.failed.len())
+    }
+
+    fn weight(&self, job: &Job) -> Weight {
+        match job {
+            Job::Test(_) => self.weights.of(&job.name()),
+            Job::Chore(_) => Weight::CHORE,
+        }
+    }
+
+    fn push(&mut self, job: Job) {
+        let (is_quiet, seconds) = (self.weights.is_quiet(&job.name()), Reverse(self.weight(&job).seconds));
+        self.waiting.insert(Place { is_quiet, seconds, arrival: self.queued }, job);
+        self.queued += 1;
+    }
+
+    fn start_jobs(&mut self) -> Result<()> {
+        while let Some(next) = self.waiting.values().next()
+            && let Some(slots) = self.slots.try_take(self.slots.needed_by(&self.weight(next)))?
+        {
+            let (_, job) = self.waiting.pop_first().expect("it was just seen");
+            let directory = TempDir::with_prefix("freshet-test-")?;
+            let mut command = job.command(slots.len(), &directory.path().join(MARK));
+            command.stderr(File::create(directory.path().join(OUTPUT))?);
+            let supervisor = command.spawn().with_context(|| format!("starting {job}"))?;
+            self.running.push(Running { job, supervisor, slots, directory, began: Instant::now(), peak_kb: 0 });
+        }
+        Ok(())
+    }
+
+    fn sample_memory(&mut self) {
+        let processes = Processes::now();
+        for running in &mut self.running {
+            running.peak_kb = running.peak_kb.max(processes.kilobytes_below(running.supervisor.id()));
+        }
+    }
+
+    fn collect_ended(&mut self) -> Result<()> {
+        for mut running in std::mem::take(&mut self.running) {
+            if running.supervisor.try_wait()?.is_some() {
+                self.report(running)?;
+                continue;
+            }
+            if running.began.elapsed() > HANG && running.supervisor.stdin.take().is_some() {
+                println!("{} has hung, and is killed", running.job);
+            }
+            self.running.push(running);
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, ended: Running) -> Result<()> {
+        let Running { job, supervisor, slots, directory, began, peak_kb } = ended;
+        let (seconds, end) = (began.elapsed().as_secs_f64(), supervisor.wait_with_output()?);
+        let processor_seconds = String::from_utf8_lossy(&end.stdout).trim().parse().unwrap_or(0.0);
+        let output = String::from_utf8_lossy(&fs::read(directory.path().join(OUTPUT))?).into_owned();
+        let has_passed = end.status.success() && job.has_run(&output);
+
+        self.processor_seconds += processor_seconds;
+        let result = if has_passed { "ok" } else { "failed" };
+        let costs = format!("{}\t{seconds:.2}\t{processor_seconds:.2}\t{}", slots.len(), peak_kb / 1024);
+        writeln!(self.record, "{}\t{}\t{result}\t{costs}", job.name(), job.front_end())?;
+
+        match job.on_other_front_end() {
+            Some(again) if directory.path().join(MARK).exists() => self.push(again),
+            Some(_) => self.spared += 1,
+            None => {}
+        }
+        if !has_passed {
+            let reason = if end.status.success() { "it did not run".into() } else { end.status.to_string() };
+            println!("FAILED {job} after {seconds:.1} s, {reason}\n{}", indented(&output));
+            self.failed.push(job);
+            return Ok(());
+        }
+        if self.shows_output || matches!(job, Job::Chore(_)) {
+            println!("ok {job} in {seconds:.1} s\n{}", indented(&output));
+        }
+        self.passed += 1;
+        Ok(())
+    }
+}
+
+/// Only the runner's own lines start at the margin, so that they can be searched for.
+fn indented(output: &str) -> String {
+    output.lines().filter(|line| !line.is_empty()).map(|line| format!("    {line}\n")).collect()
+}
