@@ -1,5 +1,6 @@
 //! The source's time zone, and its other defaults.
 
+use super::super::{decoder_at, source_with};
 use super::{Shop, answer};
 use crate::harness::{Postgres, assert_mentions, connect, freshet, output_of, sql, wait_for};
 
@@ -83,6 +84,22 @@ async fn every_zone_has_the_sources_rules() {
     let offsets = "sum(date_part('epoch', at AT TIME ZONE name)::int8 - date_part('epoch', at)::int8)";
     let query = format!("SELECT name, {offsets} FROM zones, times GROUP BY name ORDER BY name");
     shop.sessions().await.assert_same(&query).await;
+}
+
+/// To trace a zone's history costs the source ten times as much as to confirm a guess.
+#[tokio::test]
+async fn most_zones_are_confirmed_by_a_digest() {
+    let postgres = source_with("").await;
+    let mut decoder = decoder_at(&postgres.address, &["--read", "wal"]);
+    decoder.variables.push(("FRESHET_LOG", "info,freshet_postgres::catalog::zones=debug".into()));
+    decoder.restart().await;
+    let counts = async || {
+        let log = decoder.log();
+        let (before, after) = log.split_once(" time zones, of which ")?;
+        Some((before.rsplit(' ').next()?.parse::<usize>().ok()?, after.split_once(' ')?.0.parse::<usize>().ok()?))
+    };
+    let (all, traced) = wait_for("the zones to be read", counts).await;
+    assert!(traced < all / 2, "{traced} of {all} zones were traced");
 }
 
 #[tokio::test]
