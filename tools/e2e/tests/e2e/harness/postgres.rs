@@ -1,10 +1,12 @@
 //! A real PostgreSQL of a test's own, from `$PG_BIN` or the system's package.
 
 use std::fs::{self, File, Permissions};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
@@ -77,11 +79,7 @@ impl Postgres {
     async fn start_from(programs: PathBuf, settings: &[&str]) -> Postgres {
         let (directory, ports) = (TempDir::with_prefix("freshet-postgres-").unwrap(), Ports::claim());
         let data = directory.path().join("data");
-        let locale = ["--locale=C", "--encoding=UTF8"];
-        let access = ["--username=freshet", "--auth=trust"];
-        output_of(
-            program(&programs.join("initdb"), directory.path()).arg(&data).args(locale).args(access).arg("--no-sync"),
-        );
+        make_data_directory(&programs, &data);
 
         let settings = SETTINGS.iter().chain(settings).map(|setting| setting.to_string()).collect();
         let (address, variables) = (ports.address(0), Vec::new());
@@ -253,6 +251,36 @@ impl Postgres {
 impl Drop for Postgres {
     fn drop(&mut self) {
         self.crash();
+    }
+}
+
+/// A process's first server gets a copy of a directory that `initdb` made earlier, at a fifth of the cost. Its others
+/// must differ from that one in their system identifier, so they get their own.
+fn make_data_directory(programs: &Path, data: &Path) {
+    static IS_FIRST: AtomicBool = AtomicBool::new(true);
+    // Built first, since that hands the parent directory to the server's user.
+    let mut initdb = program(&programs.join("initdb"), data.parent().unwrap());
+    initdb.arg(data).args(["--locale=C", "--encoding=UTF8", "--username=freshet", "--auth=trust", "--no-sync"]);
+
+    let mut key = DefaultHasher::new();
+    let server = fs::metadata(programs.join("postgres")).unwrap();
+    (programs, server.ino(), server.ctime(), geteuid().as_raw()).hash(&mut key);
+    initdb.get_args().skip(1).for_each(|flag| flag.hash(&mut key));
+    let template = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("initdb-{:x}", key.finish()));
+
+    let copy = |from: &Path, to: &Path| {
+        output_of(Command::new("cp").args(["--recursive", "--preserve=mode,ownership"]).args([from, to]));
+    };
+    let is_first = IS_FIRST.swap(false, Ordering::Relaxed);
+    if is_first && template.exists() {
+        return copy(&template, data);
+    }
+    output_of(&mut initdb);
+    if is_first {
+        let staging = TempDir::new_in(template.parent().unwrap()).unwrap();
+        copy(data, &staging.path().join("data"));
+        // This fails if another test was quicker, and either copy will do.
+        let _ = fs::rename(staging.path().join("data"), template);
     }
 }
 
