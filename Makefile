@@ -21,8 +21,9 @@ dist: build
 	scripts/dist target/release/freshet target/dist
 
 # $(call run_tests,CARGO'S FLAGS,WHICH PROGRAMS,THE RUNNER'S FLAGS) builds, and then hands the tests to tools/runner.
+# Tests turn on more features of some dependencies, so a build of the binaries alone would compile those again.
 define run_tests
-cargo build $(1)
+cargo build $(1) --bins --test e2e $(2)
 cargo test $(1) $(2) --no-run --message-format json-render-diagnostics > target/test-programs.json
 target/release/freshet-runner run --programs target/test-programs.json $(3)
 endef
@@ -33,7 +34,7 @@ test one: export PROPTEST_RNG_SEED ?= 1
 ## Every test, and the lints beside them. Those behind PostgreSQL run on both front ends, unless they name one.
 test:
 	@scripts/install-dependencies test
-	$(call run_tests,$(CARGO_FLAGS),,--both-front-ends --beside 'make --keep-going lint doc-tests')
+	$(call run_tests,$(CARGO_FLAGS),--tests,--both-front-ends --beside 'make --keep-going lint doc-tests')
 
 ## The tests whose names contain a word of T, after a quick build: make one T='psql backup'
 ## IN names other test programs: IN=--lib for the unit tests, IN='--test sim' for the simulator's.
