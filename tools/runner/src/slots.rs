@@ -41,7 +41,7 @@ impl Slots {
         let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(usable).collect();
 
         let wanted = RefreshKind::nothing().with_cpu(CpuRefreshKind::nothing());
-        let system = System::new_with_specifics(wanted.with_memory(MemoryRefreshKind::nothing().with_ram()));
+        let system = System::new_with_specifics(wanted.with_memory(MemoryRefreshKind::nothing().with_ram()))?;
         let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
         // The other half is for the page cache, builds, and peaks that the record missed.
         let megabytes_each = (bytes >> 20) / 2 / system.cpus().len().max(usable) as u64;
