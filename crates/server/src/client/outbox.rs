@@ -100,11 +100,17 @@ impl Outbox {
                 Poll::Ready(()) => {}
                 Poll::Pending if sending.wait.is_some() => return Poll::Pending,
                 Poll::Pending => {
+                    sending.keep_only_unwritten();
                     let stall = sending.stall.get_or_insert_with(|| Box::pin(sleep(self.send_timeout)));
                     return stall.poll_unpin(cx).map(|()| Err(connection_lost("the client has stopped reading")));
                 }
             }
         }
+    }
+
+    #[cfg(test)]
+    pub fn capacity(&self) -> usize {
+        self.sending.lock().batch.bytes.capacity()
     }
 
     pub fn poll_close(&self, cx: &mut Context) -> Poll<SqlResult<()>> {
@@ -141,6 +147,15 @@ impl Sending {
         ready!(Pin::new(&mut self.socket).poll_flush(cx)).map_err(connection_lost)?;
         self.stall = None;
         Poll::Ready(Ok(()))
+    }
+
+    /// Frees what the batch no longer needs, since its client may never read on.
+    fn keep_only_unwritten(&mut self) {
+        // A long row stalls many times, and must not be moved at each.
+        if self.written >= self.batch.bytes.len() / 2 {
+            self.batch.bytes.drain(..std::mem::take(&mut self.written));
+        }
+        self.batch.bytes.shrink_to_fit();
     }
 
     /// Returns whether the session may sleep on.

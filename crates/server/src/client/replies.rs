@@ -4,7 +4,8 @@
 //! given to [`Replies::rest_on`] before that byte was added.
 //!
 //! There are two batches. One gathers replies while the other waits in the [outbox](super::outbox), so a
-//! steady stream of new commits never puts off the replies to earlier ones.
+//! steady stream of new commits never puts off the replies to earlier ones. While a session waits for its
+//! client, neither has room to spare.
 
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -153,7 +154,14 @@ impl Replies {
     /// Sends all that has gathered. Safe to cancel. After an error the connection is of no more use:
     /// the client must be left in doubt about a commit that may not be durable.
     pub async fn flush(&self) -> SqlResult<()> {
-        poll_fn(|cx| self.outbox.poll_send(cx, |sent| self.gathering.lock().hand_over(sent), || true)).await
+        poll_fn(|cx| {
+            let sent = self.outbox.poll_send(cx, |sent| self.gathering.lock().hand_over(sent), || true);
+            if sent.is_pending() {
+                self.gathering.lock().batch.bytes.shrink_to(IDLE_BYTES_MAX);
+            }
+            sent
+        })
+        .await
     }
 
     /// [`Replies::flush`] for a session that is waiting for something else, and is not to be woken merely
@@ -196,7 +204,28 @@ fn abridged(text: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use tokio::io::AsyncReadExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn replies_that_a_client_does_not_read_keep_no_spare_room_and_lose_no_byte() {
+        const TAKEN_BYTES: usize = 4 * BATCH_BYTES_MAX;
+        let (socket, mut client) = tokio::io::duplex(TAKEN_BYTES);
+        let replies = Replies::new(tokio::io::split(Box::new(socket) as Connection).1, Duration::from_secs(60));
+        let sent = Vec::from_iter((0..=250).cycle().take(TAKEN_BYTES + 20_000));
+        for batch in sent.chunks(BATCH_BYTES_MAX + 5000) {
+            replies.append(|out| batch.chunks(1000).for_each(|row| out.extend(row)));
+            let _ = replies.flush().now_or_never();
+        }
+        let kept_bytes = replies.gathering.lock().batch.bytes.capacity() + replies.outbox.capacity();
+        assert!(kept_bytes <= 20_000 + IDLE_BYTES_MAX, "{kept_bytes} bytes");
+
+        let mut received = vec![0; sent.len()];
+        let (flushed, read) = tokio::join!(replies.flush(), client.read_exact(&mut received));
+        assert!(flushed.is_ok() && read.is_ok() && received == sent);
+    }
 
     #[tokio::test]
     async fn a_panic_leaves_no_half_of_a_message() {
