@@ -22,8 +22,8 @@ struct Stage {
     trio: Trio,
     logical_decoder: Node,
     logical_replica: Node,
-    /// Each is in a transaction, with this many savepoints.
-    sessions: Vec<(Client, usize)>,
+    /// Each is in a transaction, with this many savepoints, and may have rolled back to one.
+    sessions: Vec<(Client, usize, bool)>,
     prepared: Vec<String>,
     comparisons: u64,
     crashes: u64,
@@ -83,24 +83,24 @@ impl Stage {
     async fn connect(&mut self) {
         self.sessions.clear();
         for _ in 0..WRITERS {
-            self.sessions.push((self.session("BEGIN").await, 0));
+            self.sessions.push((self.session("BEGIN").await, 0, false));
         }
     }
 
     async fn step(&mut self, dice: &mut StdRng) {
         let (writer, table) = (dice.random_range(0..WRITERS), *TABLES.choose(dice).unwrap());
-        let (session, depth) = &mut self.sessions[writer as usize];
+        let (session, depth, has_rolled_back) = &mut self.sessions[writer as usize];
         let (roll, found) = (dice.random_range(0..200), statements::describe(session, table).await);
         let statement = match (roll, &found) {
             (0..110, Some(found)) => statements::write(table, found, writer, roll < 40, dice),
-            (110..114, Some(found)) => statements::migration(table, found, dice),
+            (110..114, Some(found)) => statements::migration(table, found, *has_rolled_back, dice),
             (0..114, None) => statements::create_any(table, dice),
             (114..136, _) => {
                 *depth += 1;
                 format!("SAVEPOINT s{depth}")
             }
             (136..148, _) if *depth > 0 => {
-                *depth = dice.random_range(1..=*depth);
+                (*depth, *has_rolled_back) = (dice.random_range(1..=*depth), true);
                 format!("ROLLBACK TO s{depth}")
             }
             (148..152, _) if *depth > 0 => {
@@ -117,7 +117,7 @@ impl Stage {
                 };
                 sql(session, end).await;
                 sql(session, "BEGIN").await;
-                *depth = 0;
+                (*depth, *has_rolled_back) = (0, false);
                 self.prepared.extend(prepares.then_some(name));
                 return self.compare_what_is_answered(dice).await;
             }
@@ -142,6 +142,7 @@ impl Stage {
             _ => return,
         };
         if session.batch_execute(&statement).await.is_err() {
+            *has_rolled_back = *depth > 0;
             sql(session, &if *depth > 0 { format!("ROLLBACK TO s{depth}") } else { "ROLLBACK; BEGIN".into() }).await;
         }
     }
@@ -162,7 +163,7 @@ impl Stage {
     }
 
     async fn settle(&mut self) {
-        for (session, _) in &self.sessions {
+        for (session, ..) in &self.sessions {
             sql(session, "COMMIT").await;
         }
         for name in std::mem::take(&mut self.prepared) {

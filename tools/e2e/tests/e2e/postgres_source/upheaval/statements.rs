@@ -161,12 +161,14 @@ pub fn write(table: &str, found: &Description, writer: u64, is_job: bool, dice: 
     }
 }
 
-pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String {
+/// After a rollback to a savepoint there is no `CLUSTER`, which PostgreSQL 15 would let lose rows of the transaction's own.
+pub fn migration(table: &str, found: &Description, follows_rollback: bool, dice: &mut StdRng) -> String {
     let is_free = |name: &&&str| !found.plain.iter().chain(&found.generated).any(|taken| taken == **name);
     let (new, old) = (OTHER_COLUMNS.iter().filter(is_free).choose(dice), found.plain.choose(dice));
     let (ty, serial) =
         (["int", "bigint", "text", "varchar(20)", "numeric(12, 2)"].choose(dice).unwrap(), dice.random::<u32>());
     let alter = format!("ALTER TABLE {table}");
+    let has_index = matches!(found.identity, Identity::PrimaryKey | Identity::UniqueIndex | Identity::FullWithKey);
     match (dice.random_range(0..28), new, old) {
         (0, Some(new), _) => format!("{alter} ADD {new} {ty}"),
         (1, Some(new), _) => format!("{alter} ADD {new} {ty} DEFAULT '{}'", serial % 100),
@@ -195,9 +197,7 @@ pub fn migration(table: &str, found: &Description, dice: &mut StdRng) -> String 
             format!("DELETE FROM {table} WHERE id % 16 > 0; {alter} ADD {new} text DEFAULT '{long}'")
         }
         (21, ..) => format!("{alter} SET SCHEMA elsewhere; DELETE FROM elsewhere.{table} WHERE id % 7 = 0; ALTER TABLE elsewhere.{table} SET SCHEMA public"),
-        (25, ..) if matches!(found.identity, Identity::PrimaryKey | Identity::UniqueIndex | Identity::FullWithKey) => {
-            with_its_index(table, &format!("CLUSTER {table} USING %I"))
-        }
+        (25, ..) if has_index && !follows_rollback => with_its_index(table, &format!("CLUSTER {table} USING %I")),
         (26, ..) if found.identity == Identity::PrimaryKey => {
             let (drop_key, load) = (with_its_index(table, &format!("{alter} DROP CONSTRAINT %I")), fill(table, table, 2000));
             format!("TRUNCATE {table}; {drop_key}; {load} {}", identify(table, table, Identity::PrimaryKey, serial))
