@@ -10,8 +10,8 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
 use crate::harness::{
-    Budgets, DEADLINE, Machine, Node, Pair, Setting, assert_right_or_refused, connect, rows_or_refusal, sql, take_turn,
-    wait_for,
+    Budgets, DEADLINE, Machine, Node, Pair, Setting, assert_right_or_refused, connect, in_fair_time, rows_or_refusal,
+    sql, take_turn, wait_for,
 };
 
 /// About 1 kB that does not compress to less than half.
@@ -153,7 +153,7 @@ async fn cursors_that_wait_on_disk_leave_a_replica_files_to_open() {
     }
     let mut others = Vec::new();
     for _ in 0..20 {
-        others.push(timeout(DEADLINE, pair.replica.connect()).await.expect("a login"));
+        others.push(in_fair_time(DEADLINE, pair.replica.connect()).await.expect("a login"));
     }
     pair.write("INSERT INTO t VALUES (0)").await;
 }
@@ -178,7 +178,7 @@ async fn refuses_writes_while(shortage: Setting) {
     machine.set(shortage, 1);
 
     let refusal = loop {
-        if let Err(refusal) = timeout(DEADLINE, rows_or_refusal(&client, &insert)).await.expect("a write hangs") {
+        if let Err(refusal) = in_fair_time(DEADLINE, rows_or_refusal(&client, &insert)).await.expect("a write hangs") {
             break refusal;
         }
     };

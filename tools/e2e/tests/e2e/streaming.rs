@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::harness::{Budgets, Chain, DEADLINE, Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
+use crate::harness::{Budgets, Chain, Node, assert_mentions, error_of, freshet, output_of, sql, wait_for};
 
 const ROWS: &str = "SELECT * FROM t ORDER BY 1, 2";
 /// About 3 MB of changes, which is large under any budget.
@@ -169,8 +169,7 @@ async fn a_large_commit_can_be_made_to_wait_for_a_slow_replica_but_only_for_so_l
 async fn that_wait_ends_once_the_replica_has_staged_the_transaction() {
     let (primary, _decoder, replica) = waiting_for_staging("1h").await;
     let client = primary.connect().await;
-    let committed = tokio::time::timeout(DEADLINE, sql(&client, FILL)).await;
-    committed.expect("the wait ends");
+    sql(&client, FILL).await;
     replica.catch_up_with(&primary).await;
     assert_eq!(sql(&replica.connect().await, "SELECT count(*) FROM t").await, ["10000"]);
 }

@@ -13,6 +13,7 @@ mod machine;
 mod node;
 mod open_bugs;
 mod pair;
+mod patience;
 mod ports;
 mod postgres;
 pub mod proxy;
@@ -20,7 +21,7 @@ mod relay;
 mod tap;
 
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 pub use chain::{Budgets, Chain};
 pub use front_end::{only_pgoutput, reads_wal};
@@ -29,6 +30,7 @@ pub use machine::{Machine, Setting};
 pub use node::Node;
 pub use open_bugs::{Shows, expect_failure, within};
 pub use pair::{LEAST_REPLICA, Pair, assert_right_or_refused, rows_or_refusal};
+pub use patience::{in_fair_time, promptly};
 pub use ports::Ports;
 pub use postgres::Postgres;
 pub use relay::Relay;
@@ -36,7 +38,7 @@ pub use tap::Tap;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
-/// Far longer than anything should take, so that only a hang reaches it, and not a busy machine.
+/// Far longer than anything should take, so that only a hang reaches it. Waits count it [in fair time](in_fair_time).
 pub const DEADLINE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -96,14 +98,15 @@ pub fn assert_mentions(text: &str, phrases: &[&str]) {
 
 /// Asks `probe` until it has an answer. `what` completes "waiting for ...".
 pub async fn wait_for<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + DEADLINE;
-    loop {
-        if let Ok(Some(answer)) = tokio::time::timeout_at(deadline.into(), probe()).await {
-            return answer;
+    let ask = async {
+        loop {
+            match probe().await {
+                Some(answer) => return answer,
+                None => tokio::time::sleep(POLL).await,
+            }
         }
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        tokio::time::sleep(POLL).await;
-    }
+    };
+    promptly(DEADLINE.as_secs(), what, ask).await
 }
 
 pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
@@ -114,8 +117,8 @@ pub async fn connect(url: &str) -> Result<Client, tokio_postgres::Error> {
 
 /// Runs statements that must succeed. Returns their rows as `psql -At` prints them: `1|a|`.
 pub async fn sql(client: &Client, statements: &str) -> Vec<String> {
-    let reply = tokio::time::timeout(DEADLINE, client.simple_query(statements)).await;
-    let messages = reply.unwrap_or_else(|_| panic!("{statements}: no reply"));
+    let reply = in_fair_time(DEADLINE, client.simple_query(statements)).await;
+    let messages = reply.unwrap_or_else(|| panic!("{statements}: no reply"));
     let line = |message| match message {
         SimpleQueryMessage::Row(row) => {
             Some((0..row.len()).map(|column| row.get(column).unwrap_or("")).collect::<Vec<_>>().join("|"))

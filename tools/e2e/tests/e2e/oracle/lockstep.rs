@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use super::session::{Reply, Session};
-use crate::harness::{DEADLINE, Node, Postgres, sql};
+use crate::harness::{DEADLINE, Node, Postgres, in_fair_time, sql};
 
 pub const SESSIONS: [char; 3] = ['a', 'b', 'c'];
 const POLL: Duration = Duration::from_millis(4);
@@ -162,8 +162,8 @@ impl<'a> Lockstep<'a> {
     pub async fn step(&mut self, name: char, action: Action<'_>) -> Outcome {
         let words = if let Action::Send(statement) = action { statement } else { "cancel" };
         self.history += &format!("{name}: {words}\n");
-        let steps = timeout(DEADLINE, join_all(self.systems.iter_mut().map(|system| system.step(name, action))));
-        let mut outcomes = steps.await.unwrap_or_else(|_| panic!("\n{}is neither answered nor blocked", self.history));
+        let steps = in_fair_time(DEADLINE, join_all(self.systems.iter_mut().map(|system| system.step(name, action))));
+        let mut outcomes = steps.await.unwrap_or_else(|| panic!("\n{}is neither answered nor blocked", self.history));
         self.history += &format!("=> {}\n", outcomes[0]);
         for (system, outcome) in self.systems.iter().zip(&outcomes) {
             assert!(

@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
-use crate::harness::DEADLINE;
+use crate::harness::{DEADLINE, in_fair_time};
 
 pub struct Session {
     pub process_id: i32,
@@ -51,7 +51,7 @@ impl Session {
 
     pub async fn ask(&mut self, sql: &str) -> Reply {
         self.send(sql).await;
-        tokio::time::timeout(DEADLINE, self.reply()).await.unwrap_or_else(|_| panic!("{sql}: no reply"))
+        in_fair_time(DEADLINE, self.reply()).await.unwrap_or_else(|| panic!("{sql}: no reply"))
     }
 
     pub async fn send(&mut self, sql: &str) {

@@ -9,7 +9,8 @@ use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
 use crate::harness::{
-    Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, sql, take_turn, wait_for, within,
+    Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, promptly, sql, take_turn, wait_for,
+    within,
 };
 
 /// The wait grows with the job. So it is held against the time that the job took, and the job can be small.
@@ -157,5 +158,5 @@ async fn a_job_does_not_wait_for_the_copy_of_another_table() {
     trio.assert_same_on(&far, "orders").await;
 
     trio.run(&many_orders(0)).await;
-    within(30, "the job", trio.assert_same_on(&far, "orders")).await;
+    promptly(30, "the job", trio.assert_same_on(&far, "orders")).await;
 }

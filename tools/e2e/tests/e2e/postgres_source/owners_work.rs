@@ -8,7 +8,8 @@ use super::promises::{PGOUTPUT, allow_for, drop_slots, wait_for_log, wait_for_ro
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::{Link, State};
 use crate::harness::{
-    Node, Postgres, Shows, assert_mentions, expect_failure, freshet, only_pgoutput, output_of, sql, wait_for, within,
+    Node, Postgres, Shows, assert_mentions, expect_failure, freshet, only_pgoutput, output_of, promptly, sql, wait_for,
+    within,
 };
 
 #[tokio::test]
@@ -38,7 +39,7 @@ async fn a_migration_does_not_wait_for_a_decoder_that_was_paused_as_it_read_the_
     for attempt in 0..4 {
         if allow_for(5, wait_for_row(&source, holding)).await {
             trio.decoder.pause();
-            within(5, "the migration", sql(&source, "ALTER TABLE t ALTER id SET DEFAULT 1")).await;
+            promptly(5, "the migration", sql(&source, "ALTER TABLE t ALTER id SET DEFAULT 1")).await;
             trio.decoder.resume();
         }
         sql(&source, &format!("CREATE TABLE nudge{attempt} (id int PRIMARY KEY)")).await;
@@ -72,7 +73,7 @@ async fn nor_does_a_catalog_stay_locked_by_one_that_was_paused_as_it_began_a_cop
     })
     .await;
     let whole = count(&decoder, "the copy is whole");
-    within(30, "the catalog's vacuum", sql(&source, "VACUUM FULL pg_attrdef")).await;
+    promptly(30, "the catalog's vacuum", sql(&source, "VACUUM FULL pg_attrdef")).await;
     decoder.resume();
     wait_for("the copy", async || (count(&decoder, "the copy is whole") > whole).then_some(())).await;
 }

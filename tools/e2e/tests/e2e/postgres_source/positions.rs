@@ -11,7 +11,7 @@ use super::promises::{drop_slots, is_copy_held_by_a_job};
 use super::right_or_refused::try_sql;
 use super::{ORDERS, Trio};
 use crate::harness::link::{Link, State};
-use crate::harness::{DEADLINE, Node, only_pgoutput, sql, within};
+use crate::harness::{DEADLINE, Node, only_pgoutput, promptly, sql};
 
 /// The next record's place is then past a page's header, where the WAL of an idle source never ends.
 /// On a primary the decoder writes a record to move it on, but on a standby it cannot.
@@ -106,7 +106,7 @@ async fn waits_pass_again_after_a_stall_in_which_they_have_timed_out() {
     let wait = async || sql(&trio.replica.connect().await, "WAIT FOR LSN '0/1' WITH (TIMEOUT '4s', NO_THROW)").await;
     let (mut waits, mut ticks) = (FuturesUnordered::new(), tokio::time::interval(Duration::from_millis(100)));
     link.set(State::Cut);
-    within(DEADLINE.as_secs(), "a wait to pass", async {
+    promptly(DEADLINE.as_secs(), "a wait to pass", async {
         loop {
             tokio::select! {
                 _ = ticks.tick(), if waits.len() < 50 => waits.push(wait()),

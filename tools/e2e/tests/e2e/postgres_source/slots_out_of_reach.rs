@@ -8,7 +8,7 @@ use tokio_postgres::Client;
 use super::promises::{PGOUTPUT, allow_for, drop_slots, follow, follow_database, wait_for_log, wait_for_row};
 use super::{ORDERS, Trio, decoder_at, source_with};
 use crate::harness::link::Link;
-use crate::harness::{Node, only_pgoutput, output_of, sql, wait_for, within};
+use crate::harness::{Node, only_pgoutput, output_of, promptly, sql, wait_for};
 
 const CAPPED: [&str; 4] = ["--read", "pgoutput", "--max-source-wal", "20MB"];
 const HAS_NO_SLOT: &str = "SELECT WHERE NOT EXISTS (SELECT FROM pg_replication_slots)";
@@ -143,7 +143,7 @@ async fn a_standby_decoder_takes_the_slot_from_one_that_is_paused_before_it_stre
     second.start();
     first.pause();
     sql(&job, "COMMIT").await;
-    within(15, "a takeover", wait_for_log(&second, "the copy is whole")).await;
+    promptly(15, "a takeover", wait_for_log(&second, "the copy is whole")).await;
 
     let replica = Node::replica(&[&first, &second], &[]).await;
     first.resume();

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, sql, wait_for, within};
+use crate::harness::{Node, promptly, sql, wait_for};
 
 const LAG: Duration = Duration::from_secs(3);
 
@@ -102,7 +102,7 @@ async fn a_replica_that_restarts_answers_once_it_has_the_commits_from_before_its
     let source = postgres.connect().await;
     let count = async |client| sql(client, "SELECT count(*) FROM ticks").await[0].parse::<u64>().unwrap();
     let before = count(&source).await;
-    within(20, "the replica to answer", replica.restart()).await;
+    promptly(20, "the replica to answer", replica.restart()).await;
     let reader = replica.connect().await;
     assert!(count(&reader).await >= before);
 

@@ -9,7 +9,7 @@ use super::super::lost_in_restores::{keep_writing, put_back};
 use super::super::promises::wait_for_row;
 use super::{ON_A_STANDBY, flags_for, follow, servers};
 use crate::harness::link::{Link, State};
-use crate::harness::{DEADLINE, Postgres, Shows, expect_failure, output_of, sql, wait_for, within};
+use crate::harness::{DEADLINE, Postgres, Shows, expect_failure, output_of, promptly, sql, wait_for};
 
 async fn passes(reader: &Client, position: &str) -> bool {
     reader.simple_query(&format!("WAIT FOR LSN '{position}' WITH (TIMEOUT '5s')")).await.is_ok()
@@ -166,7 +166,7 @@ async fn a_wait_does_not_pass_for_a_write_to_a_standby_that_has_just_been_promot
 
     sql(&writer, "SELECT pg_promote(false)").await;
     let write = "INSERT INTO orders VALUES (1) RETURNING pg_current_wal_insert_lsn()::text";
-    let written: String = within(DEADLINE.as_secs(), "the promotion", async {
+    let written: String = promptly(DEADLINE.as_secs(), "the promotion", async {
         loop {
             if let Ok(row) = writer.query_one(write, &[]).await {
                 break row.get(0);

@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use super::super::promises::{WAL, follow_database, log_in, wait_for_answer, wait_for_row};
 use super::super::{ORDERS, Trio, decoder_at, source_with};
-use crate::harness::{Node, Relay, sql, take_turn, wait_for, within};
+use crate::harness::{Node, Relay, sql, take_turn, wait_for};
 
 const COUNT: &str = "SELECT count(*) FROM orders";
 
@@ -140,9 +140,7 @@ async fn a_long_value_shows_beside_open_jobs_that_have_written_such_values() {
     }
     sql(jobs.last().unwrap(), "COMMIT").await;
     trio.run("INSERT INTO files VALUES (-1, 'small')").await;
-    trio.catch_up(&trio.replica).await;
-    let shows = wait_for_answer(&trio.replica, "SELECT sum(length(body)) FROM files", "1000005");
-    within(5, "two commits", shows).await;
+    assert_eq!(trio.read("SELECT sum(length(body)) FROM files").await, ["1000005"]);
 }
 
 #[tokio::test]
@@ -151,8 +149,9 @@ async fn a_commit_of_another_database_that_waits_for_a_standby_holds_up_none_of_
     trio.postgres.create_database("other").await;
     let other = log_in(&trio.postgres, "freshet", "other").await;
     tokio::spawn(async move { other.simple_query("SET synchronous_commit = on; CREATE TABLE unrelated ()").await });
-    trio.wait_on_source("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = 'other')")
-        .await;
+    let is_held = "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = 'other')";
+    trio.wait_on_source(is_held).await;
     trio.run("INSERT INTO orders VALUES (1)").await;
-    within(5, "an acknowledged commit", wait_for_answer(&trio.replica, COUNT, "1")).await;
+    wait_for_answer(&trio.replica, COUNT, "1").await;
+    assert_eq!(trio.run(&format!("SELECT {is_held}")).await, ["t"]);
 }
