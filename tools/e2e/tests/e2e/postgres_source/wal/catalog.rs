@@ -8,9 +8,7 @@ const BYSTANDER: &str = "CREATE TABLE bystander (id int PRIMARY KEY);";
 #[tokio::test]
 async fn rows_in_a_file_that_no_reading_saw_are_not_lost() {
     let mut trio = Trio::reading_wal(&format!("{ORDERS} {BYSTANDER} CREATE TABLE lines (id int PRIMARY KEY)")).await;
-    let place = trio.postgres.data.with_file_name("tablespace");
-    trio.run(&format!("COPY (SELECT WHERE false) TO PROGRAM 'mkdir {}'", place.display())).await;
-    trio.run(&format!("CREATE TABLESPACE elsewhere LOCATION '{}'", place.display())).await;
+    trio.create_tablespace().await;
     let both = format!("TRUNCATE lines, orders; INSERT INTO lines VALUES (1); {}", many_orders(100));
     let mut rewrites = vec![
         vec![both.as_str()],
@@ -18,7 +16,7 @@ async fn rows_in_a_file_that_no_reading_saw_are_not_lost() {
         vec!["VACUUM FULL orders", "VACUUM FULL orders"],
         vec!["ALTER TABLE orders ALTER id TYPE bigint", "ALTER TABLE orders ALTER id TYPE int USING id + 1000"],
         vec!["ALTER TABLE orders SET UNLOGGED", "ALTER TABLE orders SET LOGGED"],
-        vec!["ALTER TABLE orders SET TABLESPACE elsewhere"],
+        vec!["ALTER TABLE orders SET TABLESPACE cold"],
     ];
     if trio.run("SELECT current_setting('server_version_num')::int >= 190000").await == ["t"] {
         rewrites.push(vec!["REPACK (CONCURRENTLY) orders"]);

@@ -137,17 +137,15 @@ async fn rewrites_new_columns_and_new_tables_of_any_size_need_no_copy() {
 #[tokio::test]
 async fn rows_that_move_by_whole_pages_are_kept() {
     let trio = Trio::following(&format!("{ORDERS} {DOCUMENTS} {} {LOAD_DOCUMENTS}", many_orders(0))).await;
-    let place = trio.postgres.data.with_file_name("tablespace");
-    trio.run(&format!("COPY (SELECT) TO PROGRAM 'mkdir {}'", place.display())).await;
-    trio.run(&format!("CREATE TABLESPACE elsewhere LOCATION '{}'", place.display())).await;
+    trio.create_tablespace().await;
     let write = "UPDATE orders SET note = note || 'w' WHERE id % 2 = 0; UPDATE documents SET tags = tags || 1;";
     for statement in [
         "ALTER TABLE orders ADD n int DEFAULT 7; ALTER TABLE orders ALTER n DROP DEFAULT",
         "VACUUM FULL",
         "CLUSTER documents USING documents_pkey",
         &format!("{write} CLUSTER orders USING orders_pkey; {write} CLUSTER orders"),
-        "ALTER TABLE documents SET TABLESPACE elsewhere",
-        &format!("{write} ALTER TABLE orders SET TABLESPACE elsewhere; {write}"),
+        "ALTER TABLE documents SET TABLESPACE cold",
+        &format!("{write} ALTER TABLE orders SET TABLESPACE cold; {write}"),
         "DELETE FROM documents",
         "VACUUM FULL documents",
     ] {
