@@ -14,6 +14,8 @@ use crate::{Result, Source};
 
 /// So many rows fit in the socket's buffers, and are held uncompressed at a time.
 const PART_ROWS: usize = 1500;
+/// After much DDL a catalog's statistics are old, and the server would sort all its further rows for each part.
+const IN_INDEX_ORDER: &str = "SET LOCAL enable_sort = off";
 
 /// The rows of one catalog that belong to some objects, or with `None` to any.
 pub(crate) type Wanted<'a> = (SystemTable, Option<&'a BTreeSet<Oid>>);
@@ -88,7 +90,7 @@ impl RowReader {
             while let Some(last) = after {
                 let part =
                     format!("{query} AND {owner} > '{last}' ORDER BY {owner} FETCH FIRST {PART_ROWS} ROWS WITH TIES");
-                after = self.ask(sql, &part, &mut false, &mut take).await?;
+                after = self.ask(sql, &format!("{IN_INDEX_ORDER}; {part}"), &mut false, &mut take).await?;
             }
         }
         Ok(())

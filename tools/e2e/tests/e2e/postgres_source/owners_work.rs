@@ -115,6 +115,7 @@ async fn a_catalog_that_is_larger_than_the_sockets_buffers_is_read_over_a_slow_l
     let tables: String = (0..30).map(|n| format!("CREATE TABLE t{n} (id int PRIMARY KEY{columns});")).collect();
     let postgres = source_with(&tables).await;
     let (link, source) = (Link::to(&postgres.address).await, postgres.connect().await);
+    sql(&source, "ALTER ROLE freshet SET log_temp_files = 0; ALTER ROLE freshet SET work_mem = '1MB'").await;
     let mut decoder = decoder_at(&link.address, &PGOUTPUT);
     decoder.start();
     let readings = "SELECT FROM pg_stat_activity
@@ -130,6 +131,11 @@ async fn a_catalog_that_is_larger_than_the_sockets_buffers_is_read_over_a_slow_l
     let trio = Trio { replica: Node::replica(&[&decoder], &[]).await, decoder, postgres };
     trio.assert_returns("t29").await;
     trio.assert_same("t0").await;
+
+    // A part is far smaller than `work_mem`, so one that needs a file has sorted those after it too.
+    let log = trio.postgres.log();
+    let mut spilled = log.lines().zip(log.lines().skip(1)).filter(|(line, _)| line.contains("temporary file"));
+    assert_eq!(spilled.find(|(_, statement)| statement.contains("WITH TIES")), None);
 }
 
 #[tokio::test]
