@@ -9,13 +9,12 @@ use super::right_or_refused::PGOUTPUT;
 use super::{ORDERS, Trio, decoder_at, many_orders};
 use crate::harness::link::{Link, State};
 use crate::harness::{
-    Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, sql, take_turn, wait_for, within,
+    Node, Postgres, Shows, expect_failure, freshet, only_pgoutput, output_of, promptly, sql, wait_for, within,
 };
 
 /// The wait grows with the job. So it is held against the time that the job took, and the job can be small.
 #[tokio::test]
 async fn a_small_commit_does_not_wait_for_an_idle_job_after_a_reconnect() {
-    let _turn = take_turn().await;
     let ledger = "CREATE TABLE ledger (id int, n int); ALTER TABLE ledger REPLICA IDENTITY FULL";
     let trio = Trio::start(&format!("{ORDERS} {ledger}")).await;
     trio.assert_returns("ledger").await;
@@ -157,5 +156,5 @@ async fn a_job_does_not_wait_for_the_copy_of_another_table() {
     trio.assert_same_on(&far, "orders").await;
 
     trio.run(&many_orders(0)).await;
-    within(30, "the job", trio.assert_same_on(&far, "orders")).await;
+    promptly(30, "the job", trio.assert_same_on(&far, "orders")).await;
 }
