@@ -25,7 +25,7 @@ Each was seen on real processes. The causes are by reading.
 - With `pgoutput` and only a standby in the URL, a restart of that standby after `ALTER PUBLICATION … ADD TABLE` cost a copy.
 - A prepared `= ANY('{payed}')` is `22P02` once that label is renamed.
 - A clean stop took 16 s, on a loaded machine, to store the last rows of 150 tables that had just been set aside.
-- `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica leaves out unlogged rows in silence, and fails with `--quote-all-identifiers` or beside a user mapping.
+- `freshet backup` took 46 s of a core for 2,000 views. `pg_dump` of a replica fails with `--quote-all-identifiers` or beside a user mapping.
 - While a job locks a table, unrelated DDL makes that table's views and SQL functions `55006` until the job ends.
 
 ## Only by reading

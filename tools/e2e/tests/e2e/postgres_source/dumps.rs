@@ -63,7 +63,7 @@ async fn the_documented_dump_has_the_rows_of_a_table_that_is_named_like_a_sequen
 async fn a_dump_fails_for_unlogged_rows_unless_it_is_told_to_leave_them_out() {
     let trio = Trio::start("CREATE UNLOGGED TABLE carts (id int); INSERT INTO carts VALUES (1)").await;
     trio.catch_up(&trio.replica).await;
-    assert_mentions(&error_of(&mut documented_dump(&trio)), &["carts", "unlogged"]);
+    assert_mentions(&error_of(&mut documented_dump(&trio)), &["public.carts", "not replicated"]);
     for option in ["--no-unlogged-table-data", "--schema-only"] {
         let (mut dump, url) =
             (Command::new("pg_dump"), format!("postgres://freshet@{}/postgres", trio.replica.sql_address));
