@@ -1,5 +1,8 @@
 //! The settings that go with a PostgreSQL `--source`, for every command that takes one.
 
+use std::fmt;
+use std::time::Duration;
+
 use anyhow::{Context, anyhow, bail};
 use bytesize::ByteSize;
 use freshet_postgres::{Choice, ColumnName, FrontEnd, Interruption, Obstacle, Selection, Source};
@@ -47,6 +50,10 @@ pub struct PostgresArgs {
     #[arg(long, value_name = "SIZE", value_parser = wal_cap)]
     max_source_wal: Option<ByteSize>,
 
+    /// How long commits wait for a standby in the URL that lacks them, or "forever" [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = patience)]
+    standby_patience: Option<Patience>,
+
     /// How many connections copy large tables [default: 4 to 16, by their size]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=64))]
     copy_readers: Option<u16>,
@@ -77,6 +84,28 @@ enum Read {
     Pgoutput,
     /// The decoder reads the source's physical WAL, which is faster and costs the source less
     Wal,
+}
+
+/// A time to wait. `None` is for ever.
+#[derive(Clone, Copy)]
+struct Patience(Option<Duration>);
+
+impl fmt::Display for Patience {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(time) => humantime::format_duration(time).fmt(f),
+            None => f.write_str("forever"),
+        }
+    }
+}
+
+/// A standby that is not awaited is asked twice a second, so a shorter patience would never see it current.
+fn patience(text: &str) -> Result<Patience, &'static str> {
+    match humantime::parse_duration(text) {
+        _ if text == "forever" => Ok(Patience(None)),
+        Ok(time) if (1..=86_400).contains(&time.as_secs()) => Ok(Patience(Some(time))),
+        _ => Err("give a time from 1s to 1d, or forever"),
+    }
 }
 
 /// A source that can be followed.
@@ -113,6 +142,7 @@ impl PostgresArgs {
                 Read::Wal => Some(FrontEnd::Wal),
             },
             wal_bytes_max: self.max_source_wal.unwrap_or(ByteSize::gb(250)).as_u64(),
+            standby_patience: self.standby_patience.map_or(Some(Duration::from_secs(5)), |it| it.0),
             copy_readers: self.copy_readers,
             range_bytes_min: self.copy_range.as_u64(),
             selection,
@@ -196,6 +226,7 @@ impl PostgresArgs {
         let stand_ins: Vec<_> = self.collation_stand_in.iter().map(|(name, other)| format!("{name}={other}")).collect();
         settings.extend((!stand_ins.is_empty()).then(|| ("collation-stand-in".into(), stand_ins.into())));
         settings.extend(self.max_source_wal.map(|size| ("max-source-wal".into(), size.as_u64().to_string().into())));
+        settings.extend(self.standby_patience.map(|it| ("standby-patience".into(), it.to_string().into())));
         settings.extend(self.copy_readers.map(|count| ("copy-readers".into(), i64::from(count).into())));
         settings.to_string()
     }

@@ -63,6 +63,8 @@ pub struct Source {
     pub read: Option<FrontEnd>,
     /// The most WAL that the slot may hold.
     pub wal_bytes_max: u64,
+    /// How long commits wait for a standby that lacks them. `None` is for ever.
+    pub standby_patience: Option<std::time::Duration>,
     /// How many connections copy large tables. `None` goes by their size.
     pub copy_readers: Option<u16>,
     /// No table is copied in smaller ranges than this.

@@ -4,6 +4,7 @@ use freshet_types::Lsn;
 
 use super::catalog::{Replicated, Rows, Transition};
 use super::lineage::Loss;
+use super::pgoutput::Oid;
 use super::sequencer::Sequencer;
 use super::tables::{Tables, table_mut};
 use crate::Interruption;
@@ -12,19 +13,28 @@ use crate::Interruption;
 /// stream, so a change of schema that is still in transition may be one that it never got.
 pub fn enter_timeline(log: &mut Sequencer) {
     forget_unproved_places(log);
-    let passed = log.source_position().passed;
-    let in_transition = log.unsettled_tables().filter(|table| table.transition.is_some());
-    for oid in Vec::from_iter(in_transition.map(|table| table.schema.oid)) {
-        if let Some(transition) = log.table_mut(oid).and_then(|table| table.transition.as_mut()) {
-            transition.until = transition.until.min(passed);
-        }
+    for oid in end_transitions_by(log, log.source_position().passed) {
         Tables::default().recopy(log, oid, "it was altered just before the source failed over".into());
     }
 }
 
+/// Returns the tables that are in transition.
+fn end_transitions_by(log: &mut Sequencer, lsn: Lsn) -> Vec<Oid> {
+    let in_transition = log.unsettled_tables().filter(|table| table.transition.is_some());
+    let oids = Vec::from_iter(in_transition.map(|table| table.schema.oid));
+    for &oid in &oids {
+        if let Some(transition) = log.table_mut(oid).and_then(|table| table.transition.as_mut()) {
+            transition.until = transition.until.min(lsn);
+        }
+    }
+    oids
+}
+
 /// So it may be after a restart, which could have been a restore. No landmark covers such a change yet.
-pub fn enter_restart(log: &mut Sequencer) {
+/// Whatever change the server has kept lies before `wal_end`, and a transition must not wait for more.
+pub fn enter_restart(log: &mut Sequencer, wal_end: Lsn) {
     forget_unproved_places(log);
+    end_transitions_by(log, wal_end);
     let is_altered = |table: &&Replicated| {
         let differs = |Transition { from, .. }: &Transition| from.as_ref().is_some_and(|from| *from != table.schema);
         (table.rows == Rows::Current || table.ranged_copy().is_some()) && table.transition.as_ref().is_some_and(differs)

@@ -4,7 +4,7 @@
 //! Invariant: it is kept until the rows are disowned, or a fresh copy is whole. Each change of the catalog that has ended
 //! on the replicas, and each copy that they show, lies before its landmark.
 
-use freshet_types::{CommitRecord, Lsn};
+use freshet_types::{CommitRecord, Lsn, SourcePosition};
 use serde::{Deserialize, Serialize};
 
 use super::pgoutput::Oid;
@@ -23,6 +23,12 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// The end of the WAL on which replicas' rows and definitions rest. The stream may have passed
+    /// more, such as an open job's, which a source can lose without losing anything that they show.
+    pub fn shown_through(&self, position: SourcePosition) -> Lsn {
+        position.last_commit.end.max(self.landmark.lsn).min(position.passed)
+    }
+
     /// If it follows all that replicas show. A source may lack it, and still have all that.
     pub fn waymark_after(&self, last_commit: CommitRecord) -> Option<CommitRecord> {
         let Waymark { start, end, time } =

@@ -252,9 +252,24 @@ fn a_keepalive_within_a_transaction_moves_no_source_position() {
 }
 
 #[test]
-fn a_position_in_the_physical_wal_keeps_up_with_a_standby_and_is_never_inside_a_record() {
+fn a_commit_waits_for_a_standby_that_has_half_of_its_record() {
+    let mut story = Story::new();
+    story.translator.readings.latest.flushed = Lsn(120);
+    story.say(b'B', &[0, 100, 0, 0, 50], &[]);
+    story.say(b'R', &[TABLE], &description(&[ID, NOTE]));
+    story.say(b'I', &[TABLE], &new_row(1));
+    let commit = Message::Commit(CommitRecord::from_pgoutput(Lsn(100), Lsn(140), 1, 1, false));
+    assert_eq!(story.translator.take(&commit).unwrap(), Some(Question::Catalog));
+    assert_eq!(story.shown(), [0; 0]);
+
+    story.translator.readings.latest.flushed = Lsn(140);
+    assert_eq!(story.translator.take(&commit).unwrap(), None);
+    assert_eq!(story.shown(), [1]);
+}
+
+#[test]
+fn a_position_keeps_up_with_a_standby_and_is_never_inside_a_record() {
     let mut translator = Story::new().translator;
-    translator.log.catalog_mut().choices.reads_wal = true;
     let mut passed = |sent: u64, flushed: u64| {
         let latest = Moment { flushed: Lsn(flushed), ..Moment::default() };
         translator.learn_catalog(&mut Readings { latest, ..Readings::default() });

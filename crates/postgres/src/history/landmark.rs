@@ -23,7 +23,8 @@ pub(crate) async fn leave(sql: &mut Connection) -> Result<Landmark> {
     let commits = (0..TRANSACTIONS).map(|bit| drawn >> bit & 1 == 1);
     let end = |commits| if commits { "COMMIT" } else { "ROLLBACK" };
     let each: String = commits.clone().map(|it| format!("BEGIN; SELECT pg_current_xact_id(); {};", end(it))).collect();
-    let flush = "SELECT pg_logical_emit_message(true, 'freshet', '') - '0/0'";
+    // The message's commit flushes the WAL. Its own result is not used: on Aurora that can lie far beyond the WAL's end.
+    let flush = "SELECT pg_current_wal_insert_lsn() - '0/0' FROM pg_logical_emit_message(true, 'freshet', '')";
     let mut numbers: Vec<u64> = sql.ask_each(&format!("{each} {flush}")).await?;
     let lsn = Lsn(numbers.pop().ok_or(Malformed("a logical message has no place"))?);
     Ok(Landmark { lsn, fates: numbers.into_iter().zip(commits).collect() })

@@ -12,8 +12,10 @@ pub(crate) mod upgraded;
 
 use std::time::Duration;
 
+use freshet_translate::Sequencer;
 use freshet_translate::lineage::{Landmark, Lineage, Loss};
 use freshet_types::{Lsn, SourcePosition};
+use tracing::info;
 
 use crate::connection::{Connection, hosts, in_time, wal};
 use crate::slot::{self, Slot};
@@ -58,16 +60,30 @@ pub(crate) async fn judge(
     position: SourcePosition,
     is_slot_read: bool,
 ) -> Result<Verdict> {
-    let (source, timeline) = (slot.source, slot.timeline);
     // First, since a standby may catch up between two findings.
     if !slot.connection.is_to_primary {
         check_is_not_behind(slot, lineage, position).await?;
     }
-    let verdict = inquire(slot, lineage, position, is_slot_read).await?;
-    if matches!(verdict, Verdict::Broken(_)) {
-        hosts::check_has_taken_over(source, timeline).await?;
+    inquire(slot, lineage, position, is_slot_read).await
+}
+
+/// Moves the stream back if the server, which has proved its history, lacks some of the WAL that the
+/// stream has passed. A standby that is promoted beside an open job usually does.
+pub(crate) async fn step_back_if_short(slot: &mut Slot<'_>, log: &mut Sequencer, position: SourcePosition, confirmed: Lsn) -> Result<()> {
+    let sql = &mut slot.connection;
+    if in_time(shared_wal(sql, slot.timeline, position.timeline)).await? >= Some(position.passed) {
+        return Ok(());
     }
-    Ok(verdict)
+    let Some(lineage) = log.lineage_mut() else { return Ok(()) };
+    // Left in the WAL that is gone, it would seem to follow the new commits there.
+    if let Some(spare) = &lineage.spare_landmark
+        && landmark::look_for(sql, spare).await? != Some(true)
+    {
+        lineage.spare_landmark = None;
+    }
+    log.step_back(confirmed);
+    info!("the source lacks some of the WAL before {}, but nothing that replicas show", position.passed);
+    Ok(())
 }
 
 /// Fails if the server is a standby that has yet to replay what replicas show, and may well come to.
@@ -121,7 +137,12 @@ async fn inquire(
     loop {
         let sql = &mut slot.connection;
         match inquiry.next_step() {
-            Step::Done(verdict) => return Ok(verdict),
+            Step::Done(verdict) => {
+                if matches!(verdict, Verdict::Broken(_)) || inquiry.lacks_passed_wal() {
+                    hosts::check_has_taken_over(slot.source, slot.timeline).await?;
+                }
+                return Ok(verdict);
+            }
             Step::LookForWaymark(waymark) => {
                 inquiry.waymark = Some(last_commit::look(sql, server, waymark).await.unwrap_or(Sighting::Impossible));
             }
@@ -153,13 +174,13 @@ pub(crate) async fn judge_without_the_slot(
     if let Some(replication) = sender.as_mut().filter(|_| timeline != position.timeline) {
         shared = in_time(shared_wal(replication, timeline, position.timeline)).await?;
     }
-    if shared < Some(position.passed) {
+    let Some(shared) = shared.filter(|&shared| shared >= lineage.shown_through(position)) else {
         return Ok(Impression::Broken(Loss::Commits));
-    }
-    if let Some(impression) = lag(sql, position.passed.max(lineage.landmark.lsn)).await? {
+    };
+    if let Some(impression) = lag(sql, position.passed.min(shared).max(lineage.landmark.lsn)).await? {
         return Ok(impression);
     }
-    let shared = shared.min(Some(wal::flushed(sql).await?));
+    let shared = Some(shared.min(wal::flushed(sql).await?));
     let mut inquiry = Inquiry::new(lineage, position, findings(sql, lineage, timeline, shared).await?);
     let (server, commit, may_send) = (&source.server, position.last_commit, sender.is_some());
     // Each look uses up its sender.
@@ -208,6 +229,7 @@ async fn findings(sql: &mut Connection, lineage: &Lineage, timeline: u32, shared
         server_start: sql.server_start().await?,
         timeline,
         shared_wal,
+        wal_end: wal::flushed(sql).await?,
         landmark: landmark::look_for(sql, &lineage.landmark).await?,
         spare_landmark: match &lineage.spare_landmark {
             Some(spare) => landmark::look_for(sql, spare).await?,

@@ -2,8 +2,8 @@
 //! thing to find out, until the evidence so far settles the matter.
 //!
 //! Invariant: a history is trusted only on proof. A restore keeps the server's id and may keep its timeline, and the WAL
-//! soon grows as long as it was. So the database must be the same one, the WAL must reach, the
-//! [landmark](freshet_translate::lineage::Landmark) must not be missing, and one of these must hold:
+//! soon grows as long as it was. So the database must be the same one, the WAL must reach [all that replicas
+//! show](Lineage::shown_through), the [landmark](Landmark) must not be missing, and one of these must hold:
 //!
 //! | Proof | Serves after |
 //! |---|---|
@@ -53,6 +53,7 @@ pub(super) struct Findings {
     pub timeline: u32,
     /// How far its WAL can be the one that we followed. `None` if that is no ancestor of its timeline.
     pub shared_wal: Option<Lsn>,
+    pub wal_end: Lsn,
     /// Whether it has each landmark. `None` if there is no telling.
     pub landmark: Option<bool>,
     pub spare_landmark: Option<bool>,
@@ -113,14 +114,23 @@ impl<'a> Inquiry<'a> {
         if findings.database != lineage.database {
             return Some(Verdict::Broken(Loss::OtherDatabase));
         }
-        if findings.landmark == Some(false) || findings.shared_wal < Some(position.passed) {
+        let is_same_run = findings.server_start == lineage.server_start;
+        // Only a machine that is put back with its memory loses WAL and keeps its start and timeline.
+        let is_put_back = is_same_run && findings.timeline == position.timeline && self.lacks_passed_wal();
+        if findings.landmark == Some(false) || findings.shared_wal < Some(lineage.shown_through(*position)) || is_put_back {
             return Some(Verdict::Broken(Loss::Commits));
         }
-        let follows = |landmark: &Landmark| landmark.lsn >= position.last_commit.end;
-        let is_proved = findings.server_start == lineage.server_start
+        // Releases up to format 9 stored a place that some servers give wrongly, beyond their WAL.
+        let follows = |landmark: &Landmark| (position.last_commit.end..=findings.wal_end).contains(&landmark.lsn);
+        let is_proved = is_same_run
             || findings.landmark == Some(true) && follows(&lineage.landmark)
             || findings.spare_landmark == Some(true) && lineage.spare_landmark.as_ref().is_some_and(follows);
         is_proved.then_some(Verdict::Continues)
+    }
+
+    /// Whether the server lacks some of the WAL that the stream has passed, which need hold no commit.
+    pub fn lacks_passed_wal(&self) -> bool {
+        self.findings.shared_wal < Some(self.position.passed)
     }
 
     fn could_slot_prove(&self, sighting: Sighting, slot: SlotReach) -> bool {
@@ -129,7 +139,8 @@ impl<'a> Inquiry<'a> {
         // The physical WAL has a commit for all that a landmark stands for. And pgoutput is asked only for one that ends after it.
         let covers_catalog = self.findings.landmark.is_some() || reads_wal || commit.end > self.lineage.landmark.lsn;
         let can_be_recognized = commit.start < commit.end && (sighting == Sighting::Found || !commit.may_have_origin);
-        covers_catalog && can_be_recognized && confirmed <= commit.start
+        // The slot's agreement shows in the stream's moving on, so that must not have to step back first.
+        covers_catalog && can_be_recognized && confirmed <= commit.start && !self.lacks_passed_wal()
     }
 }
 
@@ -142,13 +153,14 @@ mod tests {
     /// A server that has restarted with our history up to `kept`, and perhaps another after that.
     struct Server {
         kept: Lsn,
-        /// Bit by bit: its WAL is recycled, its landmarks' fates are forgotten, it has been promoted, it has the slot.
+        /// Bit by bit: its WAL is recycled, its landmarks' fates are forgotten, it has been promoted, it has the slot,
+        /// its WAL ends with our history.
         traits: u8,
     }
 
     impl Server {
         fn judge(&self, lineage: &Lineage, commit: CommitRecord) -> Verdict {
-            let [is_recycled, has_forgotten, is_promoted, has_slot] = [1, 2, 4, 8].map(|bit| self.traits & bit != 0);
+            let [is_recycled, has_forgotten, is_promoted, has_slot, is_short] = [1, 2, 4, 8, 16].map(|bit| self.traits & bit != 0);
             let has = |landmark: &Landmark| (!has_forgotten).then_some(landmark.lsn <= self.kept);
             let read = |it: CommitRecord| if it.end <= self.kept { Sighting::Found } else { Sighting::Replaced };
             let look = |commit| Some(if is_recycled { Sighting::Recycled } else { read(commit) });
@@ -156,7 +168,8 @@ mod tests {
                 database: lineage.database,
                 server_start: "later".into(),
                 timeline: 1 + u32::from(is_promoted),
-                shared_wal: Some(Lsn::MAX),
+                shared_wal: Some(if is_short { self.kept } else { Lsn::MAX }),
+                wal_end: Lsn(1000),
                 landmark: has(&lineage.landmark),
                 spare_landmark: lineage.spare_landmark.as_ref().and_then(has),
             };
@@ -191,10 +204,28 @@ mod tests {
     }
 
     #[test]
+    fn a_landmark_that_was_stored_with_a_place_beyond_the_wal_proves_no_commit() {
+        let commit = CommitRecord { start: Lsn(29), end: Lsn(30), ..CommitRecord::default() };
+        let mut lineage = lineages().next().unwrap();
+        lineage.landmark.lsn = Lsn(1 << 50);
+        let position = SourcePosition { passed: Lsn(60), timeline: 1, last_commit: commit, restart: None };
+        let findings = Findings {
+            database: lineage.database,
+            server_start: "later".into(),
+            timeline: 1,
+            shared_wal: Some(Lsn(1000)),
+            wal_end: Lsn(1000),
+            landmark: Some(true),
+            spare_landmark: None,
+        };
+        assert!(matches!(Inquiry::new(&lineage, position, findings).next_step(), Step::LookForLastCommit));
+    }
+
+    #[test]
     fn no_restore_that_has_lost_something_is_trusted_and_no_other_is_accused() {
         let commit = CommitRecord { start: Lsn(29), end: Lsn(30), ..CommitRecord::default() };
         for lineage in lineages() {
-            for (kept, traits) in (5..60).step_by(10).flat_map(|kept| (0..16).map(move |traits| (Lsn(kept), traits))) {
+            for (kept, traits) in (5..60).step_by(10).flat_map(|kept| (0..32).map(move |traits| (Lsn(kept), traits))) {
                 let verdict = Server { kept, traits }.judge(&lineage, commit);
                 let has_all = kept >= commit.end.max(lineage.landmark.lsn);
                 let wrong = if has_all { Verdict::Broken(Loss::Commits) } else { Verdict::Continues };

@@ -160,8 +160,10 @@ impl Judge {
         let mut sql = Connection::for_sql(&source.server).await?;
         let source = hosts::pin(source.clone(), &mut sql).await?;
         let (start, mut lineage) = (source.server.pin().expect("it was pinned").to_owned(), lineage.clone());
-        if *self.proved.lock() == Some((start.clone(), shown.tip)) {
+        let mut position = shown.position;
+        if start != lineage.server_start && *self.proved.lock() == Some((start.clone(), shown.tip)) {
             lineage.server_start.clone_from(&start);
+            position.passed = lineage.shown_through(position);
         }
         let has_restarted = start != lineage.server_start;
         let mut sender = if has_restarted { Connection::for_replication(&source.server).await.ok() } else { None };
@@ -172,7 +174,7 @@ impl Judge {
         if database != shown.database || timeline < source.seen.note_timeline(Some(shown.position.timeline)) {
             return Ok(None);
         }
-        match history::judge_without_the_slot(&mut sql, sender, &source, timeline, &lineage, shown.position).await {
+        match history::judge_without_the_slot(&mut sql, sender, &source, timeline, &lineage, position).await {
             Ok(impression) => Ok(Some((sql, start, timeline, impression))),
             Err(_) if has_restarted => Ok(Some((sql, start, timeline, Impression::Unproved))),
             Err(why) => Err(why),

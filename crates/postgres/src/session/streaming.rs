@@ -64,7 +64,7 @@ impl Streaming<'_> {
     ) -> Result<Infallible> {
         let (session, mailbox, passed) = (self.session, self.mailbox, self.translator.log.source_position().passed);
         tokio::select! {
-            never = mailbox.receipts.run(&session.source.server, passed, &mailbox.filled) => match never {},
+            never = mailbox.receipts.run(&session.source, &session.status.slot, passed, &mailbox.filled) => match never {},
             ended = self.follow(reader, arrived, probed, changed_settings, mirrored) => ended,
         }
     }

@@ -90,6 +90,14 @@ impl SlotStatus {
         let _ = held_at.wait_for(|&at| at > Some(asked)).await;
     }
 
+    /// Returns once the primary has answered a question from after this moment. Behind a standby
+    /// whose primary has never answered, that standby's answer must do.
+    pub async fn hear_primary_after(&self, moment: Instant) {
+        let _ = self.held_at.subscribe().wait_for(|&at| at > Some(moment)).await;
+        let has_answered = |lag: StandbyLag| lag.primary_answered_at.is_none_or(|at| at > moment);
+        let _ = self.standby_lag.subscribe().wait_for(|lag| lag.is_none_or(has_answered)).await;
+    }
+
     pub fn note_lost(&self) {
         self.held_at.send_replace(None);
     }

@@ -42,6 +42,8 @@ pub(crate) struct StandbyLag {
     /// The primary was still in the standby's history at some moment after this. If it has never answered, that is
     /// only so far as the standby's receiver shows.
     pub followed_at: Option<Instant>,
+    /// When the last question was asked that a primary has answered, whatever its history.
+    pub primary_answered_at: Option<Instant>,
     /// For people: how far behind it seems to be.
     pub apparent: Duration,
 }
@@ -56,7 +58,7 @@ struct State {
     reckoned_through: Option<Instant>,
     /// The latest moment with which it has seemed current.
     seemed_current_at: Option<Instant>,
-    has_primary_answered: bool,
+    primary_answered_at: Option<Instant>,
     followed_at: Option<Instant>,
     standby_start: Option<String>,
     replayed: Lsn,
@@ -82,7 +84,7 @@ struct Replay {
 
 impl Marks {
     pub fn new() -> Marks {
-        let (ahead, proved_through, reckoned_through, seemed_current_at, has_primary_answered) = Default::default();
+        let (ahead, proved_through, reckoned_through, seemed_current_at, primary_answered_at) = Default::default();
         let (replayed, received) = (Lsn::ZERO, (Lsn::ZERO, Instant::now()));
         Marks(Mutex::new(State {
             followed_at: None,
@@ -92,7 +94,7 @@ impl Marks {
             proved_through,
             reckoned_through,
             seemed_current_at,
-            has_primary_answered,
+            primary_answered_at,
             received,
             receiver: None,
             cut_off_at: Lsn::ZERO,
@@ -137,7 +139,7 @@ impl Marks {
         loop {
             let (asked, replayed) = (Instant::now(), self.0.lock().replayed);
             let (inserted, flushed, timeline): (String, String, Option<u32>) = primary.ask(&query).await?;
-            self.0.lock().note_answer_of_primary();
+            self.0.lock().note_answer_of_primary(asked);
             if timeline != Some(source.seen.note_timeline(None)) || inserted.parse::<Lsn>()? < replayed {
                 *source.seen.followed_starts.lock() = None;
                 return Ok(());
@@ -167,8 +169,8 @@ impl Marks {
 
 impl State {
     /// From now on all marks are by our own clock.
-    fn note_answer_of_primary(&mut self) {
-        if !std::mem::replace(&mut self.has_primary_answered, true) {
+    fn note_answer_of_primary(&mut self, asked: Instant) {
+        if self.primary_answered_at.replace(asked).is_none() {
             self.ahead.clear();
         }
     }
@@ -194,7 +196,7 @@ impl State {
         if std::mem::replace(&mut self.receiver, replay.receiver).is_some_and(|last| Some(last) != replay.receiver) {
             self.cut_off_at = received.max(replayed);
         }
-        if !self.has_primary_answered {
+        if self.primary_answered_at.is_none() {
             // A restore ends the receiver, and the standby can replay nothing that comes after that.
             if replayed > self.cut_off_at {
                 self.followed_at = Some(asked);
@@ -210,13 +212,14 @@ impl State {
         }
         while let Some((_, at)) = self.ahead.pop_front_if(|&mut (end, _)| end <= replayed) {
             self.reckoned_through = self.reckoned_through.max(Some(at));
-            self.proved_through = self.proved_through.max(self.has_primary_answered.then_some(at));
+            self.proved_through = self.proved_through.max(self.primary_answered_at.and(Some(at)));
         }
         // With nothing to go by, it has been behind since we began to look.
         let current_at = self.seemed_current_at.max(self.reckoned_through).unwrap_or(asked);
         self.seemed_current_at = Some(current_at);
         StandbyLag {
             followed_at: self.followed_at,
+            primary_answered_at: self.primary_answered_at,
             proved_through: self.proved_through,
             reckoned_through: self.reckoned_through,
             apparent: asked.saturating_duration_since(current_at),

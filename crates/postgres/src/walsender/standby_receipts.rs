@@ -1,12 +1,19 @@
-//! Holds commits back until the URL's standbys have received them, so that a failover to one loses nothing that
-//! replicas have shown. Each standby is asked itself, since the primary tells that only to privileged users.
+//! Holds commits back until the URL's standbys have received them, so that a failover to one loses
+//! nothing that replicas have shown. Each standby is asked itself, since the primary tells that
+//! only to privileged users.
 //!
-//! Invariant: the stream passes no place that an *awaited* standby lacks. A standby is awaited from when it is less
-//! than [`LAG_MAX`] behind, until it has owed anything for [`PATIENCE`]. Progress does not extend that, or a job's
-//! WAL on a thin link would hold up every later commit.
+//! Invariant: the stream passes no place that an *awaited* standby lacks, and a standby is given up
+//! only on the word of a primary that lives. A dead machine sends no reset. Its standby then stands
+//! still, and is about to be promoted, so what that lacks must never show.
 //!
-//! A standby that is cut off cannot be told from one that is gone, and may yet be promoted. Only the source's
-//! `synchronized_standby_slots` makes the stream wait for that.
+//! | An awaited standby is given up once | And the primary |
+//! |---|---|
+//! | it has owed something for `--standby-patience` | has answered a question from after that |
+//! | it refuses or drops our connection | says that it has no sender for it |
+//!
+//! Progress does not extend the patience, or a job's WAL on a thin link would hold up every later
+//! commit. A standby that is cut off from a living primary may yet be promoted. Only a patience of
+//! `forever`, or the source's `synchronized_standby_slots`, makes the stream wait for that.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -17,17 +24,19 @@ use freshet_net::sql_client::Server;
 use freshet_types::Lsn;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use postgres_protocol::escape::escape_literal;
+use serde::Deserialize;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-use crate::Result;
+use super::prober::SlotStatus;
 use crate::connection::{Connection, hosts};
+use crate::{Result, Source};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-/// A standby that is no further behind becomes awaited. It is less than the patience, so that it then stays so.
-const LAG_MAX: Duration = Duration::from_millis(4500);
 const LAG_NOTABLE: Duration = Duration::from_millis(500);
+/// `status` names a late standby for this long.
+const NAMED_FOR: Duration = Duration::from_secs(5);
 /// A session waits this long for a host's first answer.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// Between two questions to a standby that owes something. It grows with the wait.
@@ -52,31 +61,23 @@ pub(crate) struct StandbyReceipts {
 pub(crate) struct LateStandby(Mutex<Option<(String, Instant)>>);
 
 impl LateStandby {
-    /// What `status` says of it, if that was just now.
+    /// What `status` says of the late standby, if there was one just now.
     pub fn cause(&self) -> Option<String> {
-        let (host, _) = self.0.lock().clone().filter(|(_, at)| at.elapsed() < PATIENCE)?;
+        let (host, _) = self.0.lock().clone().filter(|(_, at)| at.elapsed() < NAMED_FOR)?;
         Some(format!("commits wait until the standby {host} has received them; see to it, or take it out of the URL"))
     }
-}
 
-/// The places that the stream has wanted to pass in the last [`LAG_MAX`], oldest first.
-#[derive(Default)]
-struct RecentPlaces(VecDeque<(Lsn, Instant)>);
-
-impl RecentPlaces {
-    fn note(&mut self, place: Lsn, now: Instant) {
-        self.0.retain(|&(_, at)| now - at < LAG_MAX);
-        self.0.push_back((place, now));
+    fn note(&self, host: &Server) {
+        *self.0.lock() = Some((host.to_string(), Instant::now()));
     }
 
-    /// Whether a standby that `has` so much has reached any of them.
-    fn are_reached(&self, has: Lsn, now: Instant) -> bool {
-        self.0.iter().any(|&(place, at)| place <= has && now - at < LAG_MAX)
+    fn forget(&self, host: &Server) {
+        self.0.lock().take_if(|(late, _)| *late == host.to_string());
     }
 }
 
 impl StandbyReceipts {
-    /// How much of the WAL up to `flushed` the stream may pass now.
+    /// How much of the WAL up to `flushed` the stream may pass now. That may end within a record.
     pub fn grant(&self, flushed: Lsn) -> Lsn {
         self.wanted.send_if_modified(|wanted| std::mem::replace(wanted, flushed) != flushed);
         let least = self.received.lock().iter().flatten().copied().fold(flushed, Lsn::min);
@@ -85,94 +86,171 @@ impl StandbyReceipts {
         flushed.min(*granted)
     }
 
-    /// Keeps asking the hosts beside `server`. From this call on, the stream stays at what it has `passed` until they
-    /// have answered. `moved` is notified whenever more may be granted.
-    pub fn run(&self, server: &Server, passed: Lsn, moved: &Notify) -> impl Future<Output = Infallible> {
-        let hosts = hosts::others(server);
+    /// Keeps asking the hosts beside the source's. From this call on, the stream stays at what it
+    /// has `passed` until they have answered. `moved` is notified whenever more may be granted.
+    pub fn run(&self, source: &Source, slot: &SlotStatus, passed: Lsn, moved: &Notify) -> impl Future<Output = Infallible> {
+        let hosts = hosts::others(&source.server);
         (*self.received.lock(), *self.granted.lock()) = (vec![Some(passed); hosts.len()], passed);
         async move {
-            join_all(hosts.iter().enumerate().map(|(place, host)| self.watch(host, place, moved))).await;
+            let watch = |(place, host)| Watch { receipts: self, source, slot, moved, host, place, sql: None }.run();
+            join_all(hosts.into_iter().enumerate().map(watch)).await;
             std::future::pending().await
         }
     }
+}
 
-    async fn watch(&self, host: &Server, place: usize, moved: &Notify) {
-        let note = |lsn| {
-            self.received.lock()[place] = lsn;
-            moved.notify_one();
-        };
-        let (mut sql, mut recent) = (None, RecentPlaces::default());
-        recent.note(*self.granted.lock(), Instant::now());
-        let mut answer = timeout(FIRST_PATIENCE, ask(host, &mut sql)).await.ok().and_then(Result::ok).flatten();
-        if answer.is_some_and(|has| !recent.are_reached(has, Instant::now())) {
-            warn!(
-                "commits do not wait yet for {host}, which is behind; a failover to it would lose some that replicas show"
-            );
-        }
+/// What a standby says of itself.
+#[derive(Deserialize)]
+struct Receipt {
+    /// The bytes of WAL that it has on its disk.
+    received: u64,
+    /// The physical slot through which it streams, or nothing.
+    slot: String,
+}
+
+/// Follows the receipts of one other host.
+struct Watch<'a> {
+    receipts: &'a StandbyReceipts,
+    source: &'a Source,
+    slot: &'a SlotStatus,
+    moved: &'a Notify,
+    host: Server,
+    /// The host's index in [`StandbyReceipts::received`].
+    place: usize,
+    /// Kept only while the host answers.
+    sql: Option<Connection>,
+}
+
+impl Watch<'_> {
+    async fn run(mut self) -> Infallible {
+        const RISK: &str = "a failover to it would lose some that replicas show";
+        let (receipts, patience) = (self.receipts, self.source.standby_patience);
+        // The places that the stream has lately wanted to pass. A standby that has reached one is
+        // awaited. They last for less than the patience, so that it then stays awaited.
+        let mut recent = VecDeque::from([(*receipts.granted.lock(), Instant::now())]);
+        let mut answer = timeout(FIRST_PATIENCE, self.ask()).await.ok().and_then(Result::ok);
+        let mut is_first = true;
         loop {
-            if let Some(mut has) = answer.filter(|&has| recent.are_reached(has, Instant::now())) {
-                info!("commits wait until {host} has received them");
-                note(Some(has));
-                recent = RecentPlaces::default();
-                let mut owed = VecDeque::new();
-                while let Some(more) = self.await_more(host, &mut sql, has, &mut owed).await {
-                    if owed[0].1.elapsed() > LAG_NOTABLE {
-                        *self.late.0.lock() = Some((host.to_string(), Instant::now()));
-                    }
-                    has = more;
-                    note(Some(has));
+            recent.retain(|&(_, at)| patience.is_some_and(|patience| at.elapsed() < patience.mul_f32(0.9)));
+            let is_near = |has| patience.is_none() || recent.iter().any(|&(place, _)| place <= has);
+            let is_silent = answer.is_none();
+            match answer.flatten() {
+                Some(receipt) if is_near(Lsn(receipt.received)) => {
+                    info!("commits wait until {} has received them", self.host);
+                    self.keep_awaiting(receipt).await;
+                    warn!("commits no longer wait for {}, which is away or behind; {RISK}", self.host);
+                    receipts.late.forget(&self.host);
+                    recent.clear();
                 }
-                warn!(
-                    "commits no longer wait for {host}, which is away or behind; a failover to it would lose some that replicas show"
-                );
+                Some(_) if is_first => warn!("commits do not wait yet for {}, which is behind; {RISK}", self.host),
+                _ => {}
             }
-            note(None);
-            let wanted = *self.wanted.borrow();
-            recent.note(wanted.max(*self.granted.lock()), Instant::now());
+            // A host that has not answered in this session may be a standby.
+            if is_silent && patience.is_none() && receipts.received.lock()[self.place].is_some() {
+                receipts.late.note(&self.host);
+            } else {
+                self.note(None);
+            }
+            let wanted = *receipts.wanted.borrow();
+            recent.push_back((wanted.max(*receipts.granted.lock()), Instant::now()));
             sleep(IDLE_PAUSE).await;
-            answer = ask(host, &mut sql).await.ok().flatten();
+            (answer, is_first) = (self.ask().await.ok(), false);
         }
     }
 
-    /// Waits until the standby owes something beyond what it `has`, and then until it has more. `None` if that takes too long.
-    /// `owed` has the places that it has yet to reach, each with the time from which that was wanted.
-    async fn await_more(
-        &self,
-        host: &Server,
-        sql: &mut Option<Connection>,
-        has: Lsn,
-        owed: &mut VecDeque<(Lsn, Instant)>,
-    ) -> Option<Lsn> {
-        owed.retain(|&(lsn, _)| lsn > has);
-        // A standby that makes steady progress must not be asked without a pause either.
-        if let Some((_, since)) = owed.front() {
-            sleep((since.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX)).await;
-        }
-        let wanted = *self.wanted.subscribe().wait_for(|&wanted| wanted > has).await.ok()?;
-        let began = Instant::now();
-        owed.push_back((wanted, began));
-        let deadline = Some(owed[0].1 + PATIENCE).filter(|&deadline| began < deadline)?;
-        let asking = async {
-            loop {
-                if let Some(more) = ask(host, sql).await.ok().flatten().filter(|&now| now > has) {
-                    return more;
-                }
-                sleep((began.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX)).await;
+    fn note(&self, received: Option<Lsn>) {
+        self.receipts.received.lock()[self.place] = received;
+        self.moved.notify_one();
+    }
+
+    /// Holds the stream to the standby's receipts, and returns once that is given up.
+    async fn keep_awaiting(&mut self, mut last: Receipt) -> Option<Infallible> {
+        let (slot, patience) = (self.slot, self.source.standby_patience);
+        // The places that it has yet to reach, each with the time from which that was wanted.
+        let mut owed = VecDeque::<(Lsn, Instant)>::new();
+        loop {
+            let has = Lsn(last.received);
+            self.note(Some(has));
+            owed.retain(|&(lsn, _)| lsn > has);
+            // A standby that makes steady progress must not be asked without a pause either.
+            if let Some(&(_, since)) = owed.front() {
+                sleep(pause_since(since)).await;
             }
-        };
-        timeout_at(deadline, asking).await.ok()
+            let wanted = *self.receipts.wanted.subscribe().wait_for(|&wanted| wanted > has).await.ok()?;
+            // Only a patience bounds the queue, and only a patience needs more than its front.
+            if patience.is_some() || owed.is_empty() {
+                owed.push_back((wanted, Instant::now()));
+            }
+            let since = owed[0].1;
+            let overdue = async {
+                match patience.and_then(|patience| since.checked_add(patience)) {
+                    Some(deadline) => slot.hear_primary_after(deadline).await,
+                    None => std::future::pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                () = overdue => return None,
+                more = self.await_more(&last, since) => last = more?,
+            }
+        }
+    }
+
+    /// Waits until the standby has more than at its `last` receipt. `None` if it has stopped.
+    async fn await_more(&mut self, last: &Receipt, owed_since: Instant) -> Option<Receipt> {
+        let (began, mut primary) = (Instant::now(), None);
+        loop {
+            let answer = self.ask().await;
+            if owed_since.elapsed() > LAG_NOTABLE {
+                self.receipts.late.note(&self.host);
+            }
+            match answer {
+                Ok(Some(receipt)) if receipt.received > last.received => return Some(receipt),
+                Err(_) if self.source.standby_patience.is_some() => {
+                    if self.has_no_sender(&mut primary, &last.slot).await.unwrap_or(false) {
+                        return None;
+                    }
+                }
+                _ => {}
+            }
+            sleep(pause_since(began)).await;
+        }
+    }
+
+    /// Whether the primary says that it sends this standby nothing. Without a slot, an ordinary
+    /// user cannot tell whose a sender is, but can see that they are too few.
+    async fn has_no_sender(&self, kept: &mut Option<Connection>, slot: &str) -> Result<bool> {
+        let awaited = self.receipts.received.lock().iter().flatten().count();
+        let query = format!(
+            "SELECT to_json(NOT pg_is_in_recovery() AND coalesce(
+                 (SELECT NOT active FROM pg_replication_slots WHERE slot_name = {}),
+                 (SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'freshet') < {awaited}))",
+            escape_literal(slot)
+        );
+        ask_through(kept, &self.source.server, &query).await
+    }
+
+    /// `None` unless the host is a standby.
+    async fn ask(&mut self) -> Result<Option<Receipt>> {
+        const QUERY: &str = "SELECT json_build_object(
+                'received', greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0',
+                'slot', current_setting('primary_slot_name'))
+            WHERE pg_is_in_recovery()";
+        ask_through(&mut self.sql, &self.host, QUERY).await
     }
 }
 
-/// How much WAL the host has on its disk. `None` unless it is a standby. The connection is `kept` only if it has answered.
-async fn ask(host: &Server, kept: &mut Option<Connection>) -> Result<Option<Lsn>> {
+fn pause_since(since: Instant) -> Duration {
+    (since.elapsed() / 2).clamp(PAUSE_MIN, PAUSE_MAX)
+}
+
+/// Logs in unless a connection has been `kept`, and keeps that only if the server answers.
+async fn ask_through<T: serde::de::DeserializeOwned>(kept: &mut Option<Connection>, server: &Server, query: &str) -> Result<T> {
     let mut sql = match kept.take() {
         Some(sql) => sql,
-        None => Connection::for_sql(host).await?,
+        None => Connection::for_sql(server).await?,
     };
-    let query =
-        "SELECT greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' WHERE pg_is_in_recovery()";
-    let received: Option<u64> = sql.ask(query).await?;
+    let answer = sql.ask(query).await?;
     *kept = Some(sql);
-    Ok(received.map(Lsn))
+    Ok(answer)
 }

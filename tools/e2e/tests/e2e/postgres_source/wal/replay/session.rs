@@ -118,7 +118,7 @@ impl<'a> Session<'a> {
         let server_start = (scene.restarts, durable.server_start.1 + usize::from(is_feigned));
         if std::mem::replace(&mut durable.server_start, server_start) != server_start {
             log.fall_back_to_slot(confirmed);
-            failover::enter_restart(&mut log);
+            failover::enter_restart(&mut log, Lsn::MAX);
         }
         let (position, mut poller) = (log.source_position(), Poller::new(recording, log.catalog()));
         let sizes = if manner.buffers_rows { SMALL } else { TINY };
